@@ -1,0 +1,28 @@
+// Package clock reads the clock that leases and timeouts use.
+package clock
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Instant is a reading of CLOCK_BOOTTIME, which is monotonic and advances during suspend.
+// Instants of different machines are not comparable.
+type Instant int64
+
+// Now returns the current Instant.
+func Now() Instant {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading); err != nil {
+		panic(fmt.Errorf("clock_gettime(CLOCK_BOOTTIME): %w", err))
+	}
+	return Instant(reading.Nano())
+}
+
+// Add returns instant plus duration.
+func (instant Instant) Add(duration time.Duration) Instant { return instant + Instant(duration) }
+
+// Sub returns instant minus other.
+func (instant Instant) Sub(other Instant) time.Duration { return time.Duration(instant - other) }

@@ -1,0 +1,34 @@
+package fragment
+
+import "time"
+
+// Limits of the file system.
+const (
+	MaxNameLength    = 255
+	MaxSymlinkLength = 4095
+	MaxInlineLength  = 64 << 10
+	MaxExtentLength  = 16 << 20
+	MaxFileSize      = 1 << 50
+	MaxLinkCount     = 4096
+	MaxLockCount     = 8192
+	// MaxSliceCount allows a dense file of 8 TiB.
+	MaxSliceCount = 1 << 19
+	// MaxEntryCount keeps the listing of a directory within one message for typical name lengths.
+	MaxEntryCount = 4 << 20
+	// MaxXattrBytes limits the sum of all names and values of one fragment.
+	MaxXattrBytes = 64 << 10
+
+	// AttachedLength is the prefix of a file whose extents are always owned by the file's owner.
+	AttachedLength = 256 << 20
+)
+
+// Timeouts that mounts and shards must agree on.
+const (
+	// RefusalTimeout is how long after the last completed round trip with a peer a request that
+	// depends on that peer fails.
+	RefusalTimeout = 4 * time.Second
+	// OrphanTimeout is how long an unlinked fragment outlives the last read that reached its owner.
+	OrphanTimeout = 20 * time.Second
+	// OrphanRefreshInterval is how often a mount reads each open fragment that may be an orphan.
+	OrphanRefreshInterval = 4 * time.Second
+)

@@ -1,0 +1,67 @@
+package fragment
+
+import (
+	"sort"
+
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// GetSliceEnd returns the file offset after slice.
+func GetSliceEnd(slice *pb.Slice) uint64 { return slice.FileOffset + uint64(slice.Length) }
+
+// ClipSlices returns the parts of sorted slices that lie in [start, end). It changes no slice.
+func ClipSlices(slices []*pb.Slice, start, end uint64) []*pb.Slice {
+	return appendClipped(nil, slices, start, end)
+}
+
+func appendClipped(result, slices []*pb.Slice, start, end uint64) []*pb.Slice {
+	if start >= end {
+		return result
+	}
+	first := sort.Search(len(slices), func(index int) bool { return GetSliceEnd(slices[index]) > start })
+	for _, slice := range slices[first:] {
+		if slice.FileOffset >= end {
+			break
+		}
+		if from, to := max(slice.FileOffset, start), min(GetSliceEnd(slice), end); to-from < uint64(slice.Length) {
+			slice = &pb.Slice{
+				FileOffset:   from,
+				Length:       uint32(to - from),
+				ExtentOffset: slice.ExtentOffset + uint32(from-slice.FileOffset),
+				Extent:       slice.Extent,
+			}
+		}
+		result = append(result, slice)
+	}
+	return result
+}
+
+// OverlaySlices returns lower with the ranges of upper replaced. Both are sorted and have no overlaps.
+func OverlaySlices(lower, upper []*pb.Slice) []*pb.Slice {
+	result := make([]*pb.Slice, 0, len(lower)+len(upper))
+	var offset uint64
+	for _, slice := range upper {
+		result = append(appendClipped(result, lower, offset, slice.FileOffset), slice)
+		offset = GetSliceEnd(slice)
+	}
+	return appendClipped(result, lower, offset, MaxFileSize)
+}
+
+// ExtentID identifies an extent as a map key.
+type ExtentID struct{ Mount, Sequence uint64 }
+
+// GetExtentID returns the ID of extent.
+func GetExtentID(extent *pb.Extent) ExtentID { return ExtentID{extent.GetMount(), extent.GetSequence()} }
+
+// ListExtents returns the distinct extents of slices in order of first use.
+func ListExtents(slices []*pb.Slice) []*pb.Extent {
+	var extents []*pb.Extent
+	seen := make(map[ExtentID]bool, len(slices))
+	for _, slice := range slices {
+		if id := GetExtentID(slice.Extent); !seen[id] {
+			seen[id] = true
+			extents = append(extents, slice.Extent)
+		}
+	}
+	return extents
+}

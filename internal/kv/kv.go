@@ -1,0 +1,23 @@
+// Package kv defines the ordered key-value view that a replicated state machine has of its own
+// rows, and an in-memory implementation.
+//
+// No method returns an error: a replica that cannot read or write its state stops the process.
+package kv
+
+// Reader reads the rows of one Raft group.
+type Reader interface {
+	// Get returns the value of key. The caller may keep the value but must not change it.
+	Get(key []byte) (value []byte, found bool)
+	// Scan calls visit for each row whose key has prefix and is not below start, in key order, until
+	// visit returns false. start may be nil. key and value are valid only during the call, and visit
+	// must not write to the store.
+	Scan(prefix, start []byte, visit func(key, value []byte) bool)
+}
+
+// Store reads and writes the rows of one Raft group. Reads observe earlier writes. The caller must
+// not change a key or value after passing it.
+type Store interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+}
