@@ -1,0 +1,74 @@
+// Package cli implements the commands of the roamfs program, one file per command.
+//
+// A command writes its result to standard output and its progress to standard error, and returns
+// an error instead of exiting. Every command has an example. The first SIGINT or SIGTERM cancels
+// the command's context; the second ends the process.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Run executes the command line, given without the program name, and returns the exit status.
+func Run(arguments []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	if command, err := root.ExecuteContextC(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "roamfs",
+		Short: "A shared file system for many sites whose files move to the site that uses them",
+		Example: `  roamfs demo
+  roamfs sim up --detach`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see %q)", err, command.CommandPath()+" --help")
+	})
+	root.AddCommand(
+		newVersionCommand(),
+	)
+	return root
+}
+
+// newGroupCommand returns a command that only holds subcommands. Unlike a cobra command without
+// RunE, it fails on a missing or unknown subcommand.
+func newGroupCommand(name, summary, example string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:     name,
+		Short:   summary,
+		Example: example,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return fmt.Errorf("a subcommand is required\n\n%s", command.UsageString())
+		},
+	}
+	group.AddCommand(subcommands...)
+	return group
+}
+
+// printJSON writes value as the output of a --json flag.
+func printJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

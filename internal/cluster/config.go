@@ -1,0 +1,103 @@
+// Package cluster reads and writes the cluster file, the one TOML file that names a cluster's sites
+// and nodes and their addresses.
+//
+// Site numbers, node numbers and the shard count are part of stored data, so they never change and
+// a number is never reused. Addresses are not: two processes of one cluster may hold files with
+// different addresses for the same node, and addresses may change between restarts. A process
+// therefore takes addresses only from its own file, and never stores them or sends them to a peer.
+package cluster
+
+import "slices"
+
+// FormatVersion is the version of the cluster file format.
+const FormatVersion = 1
+
+// RootSite is the number of the site that creates the root directory.
+const RootSite = 1
+
+// Config is the content of a cluster file. It is read-only once validated.
+type Config struct {
+	Name       string `toml:"name"`
+	ShardCount uint32 `toml:"shard_count"`
+	Sites      []Site `toml:"sites"`
+}
+
+// Site is a group of nodes on one LAN.
+type Site struct {
+	// Number is between 1 and fragment.MaxSite, and unique in the cluster.
+	Number uint32 `toml:"number"`
+	Name   string `toml:"name"`
+	Nodes  []Node `toml:"nodes"`
+}
+
+// Node is one storage process with one data directory.
+type Node struct {
+	// Number is at least 1, and unique in the cluster.
+	Number uint32 `toml:"number"`
+	// Name is unique in the cluster.
+	Name string `toml:"name"`
+	// Address is the host:port on which the node listens, and which its own site dials.
+	Address string `toml:"address"`
+	// WANAddress is the host:port that other sites dial. If it is empty, they dial Address.
+	WANAddress string `toml:"wan_address"`
+}
+
+// GetSite returns the site with the given number, or nil.
+func (c *Config) GetSite(number uint32) *Site {
+	return findElement(c.Sites, func(site Site) bool { return site.Number == number })
+}
+
+// GetSiteByName returns the site with the given name, or nil.
+func (c *Config) GetSiteByName(name string) *Site {
+	return findElement(c.Sites, func(site Site) bool { return site.Name == name })
+}
+
+// GetNode returns the node with the given number and its site, or nil for both.
+func (c *Config) GetNode(number uint32) (*Node, *Site) {
+	return c.findNode(func(node Node) bool { return node.Number == number })
+}
+
+// GetNodeByName returns the node with the given name and its site, or nil for both.
+func (c *Config) GetNodeByName(name string) (*Node, *Site) {
+	return c.findNode(func(node Node) bool { return node.Name == name })
+}
+
+// GetSiteNumbers returns the numbers of all sites in ascending order.
+func (c *Config) GetSiteNumbers() []uint32 {
+	numbers := make([]uint32, len(c.Sites))
+	for index, site := range c.Sites {
+		numbers[index] = site.Number
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// GetDialAddress returns the address at which a node or mount of fromSite reaches the node toNode.
+// It returns "" if the cluster has no such node.
+func (c *Config) GetDialAddress(fromSite, toNode uint32) string {
+	node, site := c.GetNode(toNode)
+	if node == nil {
+		return ""
+	}
+	if site.Number != fromSite && node.WANAddress != "" {
+		return node.WANAddress
+	}
+	return node.Address
+}
+
+func (c *Config) findNode(matches func(Node) bool) (*Node, *Site) {
+	for index := range c.Sites {
+		site := &c.Sites[index]
+		if node := findElement(site.Nodes, matches); node != nil {
+			return node, site
+		}
+	}
+	return nil, nil
+}
+
+func findElement[T any](elements []T, matches func(T) bool) *T {
+	if index := slices.IndexFunc(elements, matches); index >= 0 {
+		return &elements[index]
+	}
+	return nil
+}

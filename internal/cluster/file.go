@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+
+	"github.com/guhl-pictures/roamfs/internal/tomlfile"
+)
+
+// versionedConfig is the top-level table of a cluster file.
+type versionedConfig struct {
+	Version int `toml:"version"`
+	Config
+}
+
+func (v *versionedConfig) Validate() error {
+	if v.Version != FormatVersion {
+		return tomlfile.NewFieldError("version", "is %d, but this program reads only version %d", v.Version, FormatVersion)
+	}
+	return v.Config.Validate()
+}
+
+// Load reads and validates the cluster file at path.
+func Load(path string) (*Config, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	return Parse(path, content)
+}
+
+// Parse decodes and validates the content of a cluster file. fileName appears only in errors.
+func Parse(fileName string, content []byte) (*Config, error) {
+	var document versionedConfig
+	if err := tomlfile.Decode(fileName, content, &document); err != nil {
+		return nil, err
+	}
+	return &document.Config, nil
+}
+
+const headerFormat = `# roamfs cluster file. Every node and every mount needs a copy.
+
+# Format of this file.
+version = %d
+
+name = %q
+
+# Shards per site. It cannot change once a node has started.
+shard_count = %d
+
+# Each [[sites]] table is one site, with:
+#   number       Stored in the data: never change or reuse it. Site 1 creates the root directory.
+#   name         The site's name in commands and logs.
+#
+# Each [[sites.nodes]] table is one storage node of the site above it, with:
+#   number       Unique in the cluster and stored in the data: never change or reuse it.
+#   name         Unique in the cluster.
+#   address      The host:port on which the node listens, and which its own site dials.
+#   wan_address  Optional: the host:port that other sites dial, if it differs (NAT, tunnel).
+#
+# A site needs three nodes, on separate machines, to survive the loss of one.
+`
+
+// Format returns the commented cluster file of a valid Config.
+func (c *Config) Format() []byte {
+	var content bytes.Buffer
+	fmt.Fprintf(&content, headerFormat, FormatVersion, c.Name, c.ShardCount)
+	for _, site := range c.Sites {
+		fmt.Fprintf(&content, "\n[[sites]]\nnumber = %d\nname = %q\n", site.Number, site.Name)
+		for _, node := range site.Nodes {
+			fmt.Fprintf(&content, "\n  [[sites.nodes]]\n  number = %d\n  name = %q\n  address = %q\n", node.Number, node.Name, node.Address)
+			if node.WANAddress != "" {
+				fmt.Fprintf(&content, "  wan_address = %q\n", node.WANAddress)
+			}
+		}
+	}
+	return content.Bytes()
+}
