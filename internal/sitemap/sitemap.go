@@ -1,0 +1,140 @@
+// Package sitemap assigns the shards of one site to its nodes. It does no I/O.
+//
+// The map is the state of one more Raft group per site. It is off the data path: shards keep
+// serving, and elect leaders, while that group has no quorum.
+//
+// Invariants:
+//   - A pb.SiteMap is immutable once it is shared. A change makes a copy with the next version.
+//   - A replica set changes by one node at a time, and a voter is replaced only by a learner that
+//     has reported that it holds the group's state and every extent of the shard.
+//   - Leader hints are not part of the map and never decide safety.
+package sitemap
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/cluster"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+const (
+	// MapGroup is the Raft group number of the site map. A shard's group number is its shard number.
+	MapGroup = fragment.MaxShardCount
+	// ReplicaCount is the number of voters of each group at a site with at least that many nodes.
+	ReplicaCount = 3
+)
+
+// BuildInitial returns version 0 of the map of site, which must be in config. It depends only on
+// config, so every process derives the same map. The preferred leaders are spread round robin.
+func BuildInitial(config *cluster.Config, site uint32) *pb.SiteMap {
+	siteMap := &pb.SiteMap{Site: site}
+	for _, node := range config.GetSite(site).Nodes {
+		siteMap.Nodes = append(siteMap.Nodes, &pb.SiteNode{Number: node.Number})
+	}
+	sortNodes(siteMap)
+	for shard := range int(config.ShardCount) {
+		siteMap.Shards = append(siteMap.Shards, buildInitialReplicaSet(siteMap.Nodes, shard))
+	}
+	siteMap.MapGroup = buildInitialReplicaSet(siteMap.Nodes, int(config.ShardCount))
+	return siteMap
+}
+
+// buildInitialReplicaSet takes the leader round robin. The distance to the followers changes with
+// each round, so that the groups of a failed node are repaired from, and led by, many others.
+func buildInitialReplicaSet(nodes []*pb.SiteNode, groupIndex int) *pb.ReplicaSet {
+	nodeCount := len(nodes)
+	set := &pb.ReplicaSet{Voters: []uint32{nodes[groupIndex%nodeCount].Number}}
+	round := groupIndex / nodeCount
+	for follower := range min(ReplicaCount, nodeCount) - 1 {
+		distance := 1 + (round*(ReplicaCount-1)+follower)%(nodeCount-1)
+		set.Voters = append(set.Voters, nodes[(groupIndex+distance)%nodeCount].Number)
+	}
+	return set
+}
+
+func sortNodes(siteMap *pb.SiteMap) {
+	slices.SortFunc(siteMap.Nodes, func(left, right *pb.SiteNode) int { return cmp.Compare(left.Number, right.Number) })
+}
+
+// MergeConfig returns config with the nodes and sites that were added to the running cluster, and
+// without the removed nodes. For a node that is in both, config's addresses are kept.
+func MergeConfig(config *cluster.Config, siteMap *pb.SiteMap) *cluster.Config {
+	merged := *config
+	merged.Sites = slices.Clone(config.Sites)
+	for _, added := range siteMap.AddedNodes {
+		if node, _ := merged.GetNode(added.Number); node != nil {
+			continue
+		}
+		if merged.GetSite(added.Site) == nil {
+			merged.Sites = append(merged.Sites, cluster.Site{Number: added.Site, Name: added.SiteName})
+		}
+		site := merged.GetSite(added.Site)
+		site.Nodes = append(slices.Clip(site.Nodes),
+			cluster.Node{Number: added.Number, Name: added.Name, Address: added.Address, WANAddress: added.WanAddress})
+	}
+	for index := range merged.Sites {
+		site := &merged.Sites[index]
+		site.Nodes = slices.DeleteFunc(slices.Clone(site.Nodes), func(node cluster.Node) bool {
+			return slices.Contains(siteMap.RemovedNodes, node.Number)
+		})
+	}
+	return &merged
+}
+
+// FindNode returns the node of siteMap with number, or nil.
+func FindNode(siteMap *pb.SiteMap, number uint32) *pb.SiteNode {
+	for _, node := range siteMap.Nodes {
+		if node.Number == number {
+			return node
+		}
+	}
+	return nil
+}
+
+// ListGroups returns the shard numbers followed by MapGroup.
+func ListGroups(siteMap *pb.SiteMap) []uint32 {
+	groups := make([]uint32, 0, len(siteMap.Shards)+1)
+	for shard := range uint32(len(siteMap.Shards)) {
+		groups = append(groups, shard)
+	}
+	return append(groups, MapGroup)
+}
+
+// GetReplicaSet returns the replica set of group, or nil if siteMap has no such group.
+func GetReplicaSet(siteMap *pb.SiteMap, group uint32) *pb.ReplicaSet {
+	if group == MapGroup {
+		return siteMap.MapGroup
+	}
+	if group >= uint32(len(siteMap.Shards)) {
+		return nil
+	}
+	return siteMap.Shards[group]
+}
+
+// HasReplica reports whether node is a voter or the learner of set.
+func HasReplica(set *pb.ReplicaSet, node uint32) bool {
+	return set.Learner == node || slices.Contains(set.Voters, node)
+}
+
+// Validate checks that every replica set of siteMap names distinct nodes of the site.
+func Validate(siteMap *pb.SiteMap) error {
+	for _, group := range ListGroups(siteMap) {
+		set := GetReplicaSet(siteMap, group)
+		if len(set.GetVoters()) == 0 {
+			return fmt.Errorf("site map version %d: group %d has no voters", siteMap.Version, group)
+		}
+		members := slices.Clone(set.Voters)
+		if set.Learner != 0 {
+			members = append(members, set.Learner)
+		}
+		for index, member := range members {
+			if FindNode(siteMap, member) == nil || slices.Contains(members[:index], member) {
+				return fmt.Errorf("site map version %d: group %d names node %d, which is unknown or repeated", siteMap.Version, group, member)
+			}
+		}
+	}
+	return nil
+}

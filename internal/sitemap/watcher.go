@@ -1,0 +1,140 @@
+package sitemap
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// Hooks are a Watcher's notifications. Each may be nil. They run without a lock, on the goroutine
+// that passed the update, and must not block.
+type Hooks struct {
+	// OnMap reports that GetMap returns a newer version.
+	OnMap func()
+	// OnLeader reports that node has become the leader of group and is ready for requests.
+	OnLeader func(group, node uint32)
+}
+
+// Watcher holds the newest site map and leader hints that a process has heard of. It does no I/O
+// and is safe for concurrent use.
+//
+// A mount subscribes by sending an empty transport.ServiceSiteMap frame on each new connection.
+// The node answers with a pb.SiteUpdate, and sends another whenever the map or the set of groups
+// that it leads changes. The mount passes these frames to Receive.
+type Watcher struct {
+	hooks   Hooks
+	current atomic.Pointer[pb.SiteMap]
+	// leaders is indexed by getGroupIndex. An element is 0 while the leader is unknown.
+	leaders []atomic.Uint32
+
+	mutex sync.Mutex
+	// terms holds the highest announced term of each group, so that a deposed leader that has not
+	// noticed cannot replace the hint of its successor.
+	terms []uint64
+}
+
+// NewWatcher returns a Watcher that starts from initial, which it never modifies.
+func NewWatcher(initial *pb.SiteMap, hooks Hooks) *Watcher {
+	groupCount := len(initial.Shards) + 1
+	watcher := &Watcher{
+		hooks:   hooks,
+		leaders: make([]atomic.Uint32, groupCount),
+		terms:   make([]uint64, groupCount),
+	}
+	watcher.current.Store(initial)
+	return watcher
+}
+
+// GetMap returns the newest known map. The caller must not modify it.
+func (watcher *Watcher) GetMap() *pb.SiteMap { return watcher.current.Load() }
+
+// GetLeader returns the node that last announced that it leads group, or 0 if there is none.
+// That node may have failed since.
+func (watcher *Watcher) GetLeader(group uint32) uint32 {
+	index, isValid := watcher.getGroupIndex(group)
+	if !isValid {
+		return 0
+	}
+	return watcher.leaders[index].Load()
+}
+
+// Receive applies an encoded pb.SiteUpdate.
+func (watcher *Watcher) Receive(payload []byte) error {
+	update := &pb.SiteUpdate{}
+	if err := update.UnmarshalVT(payload); err != nil {
+		return fmt.Errorf("decode site update: %w", err)
+	}
+	return watcher.Apply(update)
+}
+
+// Apply records update. The updates of one sender must be applied in the order of sending.
+func (watcher *Watcher) Apply(update *pb.SiteUpdate) error {
+	if update.Map != nil {
+		if err := watcher.SetMap(update.Map); err != nil {
+			return err
+		}
+	}
+	for _, group := range watcher.recordLeaderships(update.Node, update.Leaderships) {
+		if watcher.hooks.OnLeader != nil {
+			watcher.hooks.OnLeader(group, update.Node)
+		}
+	}
+	return nil
+}
+
+// SetMap adopts siteMap if it is newer than the current map.
+func (watcher *Watcher) SetMap(siteMap *pb.SiteMap) error {
+	for {
+		current := watcher.current.Load()
+		if siteMap.Site != current.Site || len(siteMap.Shards) != len(current.Shards) {
+			return fmt.Errorf("site map has site %d and %d shards, expected site %d and %d shards",
+				siteMap.Site, len(siteMap.Shards), current.Site, len(current.Shards))
+		}
+		if siteMap.Version <= current.Version {
+			return nil
+		}
+		if err := Validate(siteMap); err != nil {
+			return err
+		}
+		if watcher.current.CompareAndSwap(current, siteMap) {
+			if watcher.hooks.OnMap != nil {
+				watcher.hooks.OnMap()
+			}
+			return nil
+		}
+	}
+}
+
+// recordLeaderships returns the groups whose leader or term changed.
+func (watcher *Watcher) recordLeaderships(node uint32, leaderships []*pb.Leadership) (changedGroups []uint32) {
+	watcher.mutex.Lock()
+	defer watcher.mutex.Unlock()
+	isAnnounced := make([]bool, len(watcher.leaders))
+	for _, leadership := range leaderships {
+		index, isValid := watcher.getGroupIndex(leadership.Group)
+		if !isValid || leadership.Term < watcher.terms[index] {
+			continue
+		}
+		isAnnounced[index] = true
+		if watcher.leaders[index].Swap(node) != node || leadership.Term > watcher.terms[index] {
+			changedGroups = append(changedGroups, leadership.Group)
+		}
+		watcher.terms[index] = leadership.Term
+	}
+	for index := range watcher.leaders {
+		if !isAnnounced[index] {
+			watcher.leaders[index].CompareAndSwap(node, 0)
+		}
+	}
+	return changedGroups
+}
+
+func (watcher *Watcher) getGroupIndex(group uint32) (index int, isValid bool) {
+	shardCount := len(watcher.leaders) - 1
+	if group == MapGroup {
+		return shardCount, true
+	}
+	return int(group), int64(group) < int64(shardCount)
+}
