@@ -1,0 +1,81 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// BeginMutation returns the value for mutation.kept: the leases that this cache has on the affected
+// fragments. Until EndMutation it withholds what the mutation changes, so the grantor need not
+// recall them. The holder must first invalidate the same in the caches below it, and must not have
+// two unresolved mutations of one name.
+func (cache *Cache) BeginMutation(mutation *pb.Mutation, now clock.Instant) []*pb.LeaseStamp {
+	var kept []*pb.LeaseStamp
+	for _, id := range fragment.ListAffected(mutation) {
+		cached, _ := cache.getLeased(id, now)
+		if cached == nil {
+			continue
+		}
+		names := fragment.ListChangedNames(mutation, id)
+		if slices.ContainsFunc(names, func(name string) bool { return cached.changingNames[name] > 0 }) {
+			continue // Two patches of one name could arrive in the wrong order.
+		}
+		if cached.changingNames == nil && len(names) > 0 {
+			cached.changingNames = map[string]int{}
+		}
+		for _, name := range names {
+			cached.changingNames[name]++
+		}
+		cached.mutationCount++
+		kept = append(kept, &pb.LeaseStamp{Fragment: id, Stamp: cached.stamp, Session: cached.session.number})
+	}
+	return kept
+}
+
+// EndMutation resolves a mutation whose kept field came from BeginMutation. reply is nil if the
+// outcome is unknown. Call it before Accept. It applies the patches, clears the stamp of each patch
+// that it rejects, and ends the kept leases that have none.
+func (cache *Cache) EndMutation(mutation *pb.Mutation, reply *pb.Reply) {
+	var patched []uint64
+	for _, kept := range mutation.Kept {
+		cached := cache.objects[kept.Fragment]
+		cached.mutationCount--
+		for _, name := range fragment.ListChangedNames(mutation, kept.Fragment) {
+			if cached.changingNames[name]--; cached.changingNames[name] == 0 {
+				delete(cached.changingNames, name)
+			}
+		}
+		isIntact := cached.isLeased() && cached.session.number == kept.Session && cached.stamp == kept.Stamp
+		index := slices.IndexFunc(reply.GetGrants(), func(grant *pb.Grant) bool {
+			return grant.IsPatch && grant.Inode.Id == kept.Fragment && grant.Stamp == kept.Stamp
+		})
+		switch {
+		case isIntact && index >= 0 && reply.Session == kept.Session:
+			cached.applyPatch(reply.Grants[index])
+			patched = append(patched, kept.Fragment)
+		case isIntact || !cached.isLeased():
+			// Patches of other mutations may have advanced data_version past this one's change.
+			cached.stamp = 0
+			cached.discardData()
+		}
+		cache.updateUsage(cached)
+	}
+	for _, grant := range reply.GetGrants() {
+		if grant.IsPatch && !slices.Contains(patched, grant.Inode.Id) {
+			grant.Stamp = 0
+		}
+	}
+}
+
+func (cached *object) applyPatch(grant *pb.Grant) {
+	if grant.Inode.Version >= cached.inode.Version {
+		if grant.Inode.DataVersion != cached.inode.DataVersion {
+			cached.content, cached.hasContent = nil, false
+		}
+		cached.inode = grant.Inode
+	}
+	cached.mergeData(grant)
+}

@@ -1,0 +1,26 @@
+// Package lease implements both sides of read leases: Table for a grantor, Cache for a holder.
+// Leases nest, so a peer shard has both: it holds leases from owners and grants leases to mounts.
+// The package does no I/O, takes time as a parameter and is not safe for concurrent use.
+//
+// Invariants:
+//   - A lease has no timer. It is usable until the horizon that its session has for the fragment's
+//     owner site. A holder counts a horizon from the time it sent the request; a grantor counts it
+//     from the time it answered, plus DriftMargin.
+//   - Every renewal lists the unacknowledged recalls, and the holder processes them first. A recall
+//     is therefore effective at the horizon that the session had when the recall was made, even if
+//     the session is renewed afterwards.
+//   - Grants and recalls have increasing stamps. A holder ignores a grant that a recall overtook.
+//   - Sessions have increasing numbers. A higher number ends all leases of lower ones.
+//   - A holder that is recalled keeps its bytes and revalidates them by data_version.
+package lease
+
+import "time"
+
+const (
+	// Duration is the longest horizon of a session.
+	Duration = 3 * time.Second
+	// RenewalInterval is the time between the heartbeats of a session.
+	RenewalInterval = 500 * time.Millisecond
+	// DriftMargin covers a difference of 2% in clock rates, and the kernel's timer granularity.
+	DriftMargin = 80 * time.Millisecond
+)
