@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/guhl-pictures/roamfs/internal/pki"
+)
+
+// maxRoundTripAllowance caps the round-trip time that a slow handshake can suggest.
+const maxRoundTripAllowance = 500 * time.Millisecond
+
+type streamConstructor func(net.Conn, *tls.Config) *tls.Conn
+
+// startConn authenticates a TCP connection and starts its goroutines. It closes it on failure.
+func (endpoint *Endpoint) startConn(ctx context.Context, tcp net.Conn, newStream streamConstructor, config *tls.Config) (*Conn, error) {
+	conn, err := endpoint.authenticate(ctx, tcp, newStream, config)
+	if err == nil {
+		err = endpoint.runConn(conn, conn.writer.tls)
+	}
+	if err != nil {
+		_ = tcp.Close() // The handshake's error is the one to report.
+		return nil, fmt.Errorf("handshake with %s: %w", tcp.RemoteAddr(), err)
+	}
+	return conn, nil
+}
+
+func (endpoint *Endpoint) authenticate(ctx context.Context, tcp net.Conn, newStream streamConstructor, config *tls.Config) (*Conn, error) {
+	buffered, err := newSocket(tcp)
+	if err != nil {
+		return nil, err
+	}
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{protocolName}, true
+	stream, startTime := newStream(buffered, config), time.Now()
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := stream.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	roundTripTime := min(time.Since(startTime), maxRoundTripAllowance)
+	state := stream.ConnectionState()
+	if state.NegotiatedProtocol != protocolName {
+		return nil, fmt.Errorf("peer speaks protocol %q, expected %q", state.NegotiatedProtocol, protocolName)
+	}
+	identity, err := pki.ParseIdentity(state.PeerCertificates[0])
+	if err != nil {
+		return nil, err
+	}
+	buffered.isBuffering = true
+	conn := &Conn{endpoint: endpoint, socket: buffered, identity: identity, serial: pki.FormatSerial(state.PeerCertificates[0])}
+	conn.ctx, conn.cancel = context.WithCancelCause(context.Background())
+	conn.writer.conn, conn.writer.tls, conn.writer.wakeup = conn, stream, make(chan struct{}, 1)
+	conn.caller.window, conn.caller.calls = semaphore.NewWeighted(callWindow), map[uint32]*call{}
+	conn.callee.cancels = map[uint32]context.CancelFunc{}
+	conn.liveness.timeoutTicks = silenceTicks + int(2*roundTripTime/tickInterval)
+	return conn, nil
+}
+
+// isAbandonedHandshake reports whether the dialler gave up, as it does with redundant attempts.
+func isAbandonedHandshake(err error) bool {
+	for _, cause := range []error{io.EOF, syscall.ECONNRESET, syscall.EPIPE, net.ErrClosed, context.Canceled, context.DeadlineExceeded} {
+		if errors.Is(err, cause) {
+			return true
+		}
+	}
+	return false
+}

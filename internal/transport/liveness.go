@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/pki"
+)
+
+// Liveness is counted in ticks of one timer per endpoint and not in elapsed time, so a process that
+// was itself paused or starved does not blame its peers.
+const (
+	tickInterval = 100 * time.Millisecond
+	// ackDelayTicks is how long received traffic may wait for other traffic to answer it.
+	ackDelayTicks = 3
+	// silenceTicks is how long sent traffic may stay unanswered, besides the round trip.
+	silenceTicks = 12
+	// callPingTicks and idlePingTicks are the silence after which a connection with and without
+	// outgoing calls sends a ping.
+	callPingTicks = 2
+	idlePingTicks = 100
+)
+
+// liveness detects a silent peer. Every frame but an ack must be followed by some bytes in the
+// opposite direction.
+type liveness struct {
+	isAnswerExpected atomic.Bool
+	isAnswerOwed     atomic.Bool
+	isReadSuspended  atomic.Bool
+	// owedTicks counts the ticks for which an answer has been owed. Every sent frame resets it.
+	owedTicks atomic.Int32
+
+	// These belong to the monitor goroutine.
+	timeoutTicks    int
+	unansweredTicks int
+	quietTicks      int
+}
+
+func (l *liveness) noteSent(kind frameKind) {
+	l.isAnswerOwed.Store(false)
+	l.owedTicks.Store(0)
+	if kind != kindAck {
+		l.isAnswerExpected.Store(true)
+	}
+}
+
+func (l *liveness) noteReceived(kind frameKind) {
+	if l.isAnswerExpected.Load() {
+		l.isAnswerExpected.Store(false)
+	}
+	if kind != kindAck && !l.isAnswerOwed.Load() {
+		l.isAnswerOwed.Store(true)
+	}
+}
+
+// checkLiveness runs once per tick.
+func (conn *Conn) checkLiveness() {
+	l := &conn.liveness
+	isReadSuspended := l.isReadSuspended.Load()
+	if conn.socket.hasReceived.Swap(false) || isReadSuspended {
+		l.quietTicks, l.unansweredTicks = 0, 0
+	} else {
+		l.quietTicks++
+		if l.isAnswerExpected.Load() {
+			l.unansweredTicks++
+		}
+	}
+	switch {
+	case conn.endpoint.credentials.IsRevoked(conn.serial):
+		conn.closeWithCause(pki.ErrRevoked)
+	case l.unansweredTicks >= l.timeoutTicks:
+		conn.closeWithCause(ErrPeerSilent)
+	case (isReadSuspended || l.isAnswerOwed.Load()) && l.owedTicks.Add(1) == ackDelayTicks:
+		conn.sendSignal(kindAck, 0)
+	case l.isAnswerExpected.Load():
+	case l.quietTicks >= idlePingTicks || (l.quietTicks >= callPingTicks && conn.caller.hasCalls()):
+		// The ping may stay queued behind a blocked write, so the timeout starts here.
+		l.isAnswerExpected.Store(true)
+		conn.sendSignal(kindPing, 0)
+	}
+}

@@ -1,0 +1,261 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	minRedialInterval     = 10 * time.Millisecond
+	defaultRedialInterval = 400 * time.Millisecond
+	// connectGracePeriod is how long messages and calls wait for a connection to a peer that is not known to be down.
+	connectGracePeriod = 2 * time.Second
+	// maxBacklogBytes bounds the messages that wait for a connection.
+	maxBacklogBytes = 8 << 20
+)
+
+// PeerConfig describes the node that a Peer dials.
+type PeerConfig struct {
+	Address string
+	// Node is the expected node number, or pki.AnyNode.
+	Node uint32
+	// OnConnect, if not nil, runs for each new connection before the Peer sends anything else on it.
+	OnConnect func(*Conn)
+	// RedialInterval is the longest time between two attempts. The default is 400 ms.
+	RedialInterval time.Duration
+}
+
+// Peer keeps one connection to a node. It is connecting, connected or down. While it is connecting,
+// at the start and after a reset, messages and calls wait. While it is down, after a failed attempt or
+// a silence, they fail at once. Attempts overlap, so one that hangs does not delay the next.
+type Peer struct {
+	endpoint *Endpoint
+	config   PeerConfig
+	cancel   context.CancelFunc
+	conn     atomic.Pointer[Conn]
+
+	mutex        sync.Mutex
+	err          error // Not nil exactly while the peer is down.
+	changed      chan struct{}
+	backlog      []backlogEntry
+	backlogBytes int
+}
+
+type backlogEntry struct {
+	service Service
+	payload Payload
+}
+
+// NewPeer starts to dial and returns at once.
+func (endpoint *Endpoint) NewPeer(config PeerConfig) *Peer {
+	config.RedialInterval = cmp.Or(config.RedialInterval, defaultRedialInterval)
+	ctx, cancel := context.WithCancel(endpoint.ctx)
+	peer := &Peer{endpoint: endpoint, config: config, cancel: cancel, changed: make(chan struct{})}
+	go peer.maintainConn(ctx)
+	return peer
+}
+
+// Close stops dialling and closes the connection.
+func (peer *Peer) Close() { peer.cancel() }
+
+// GetConn returns the open connection, or nil.
+func (peer *Peer) GetConn() *Conn {
+	if conn := peer.conn.Load(); conn != nil && conn.ctx.Err() == nil {
+		return conn
+	}
+	return nil
+}
+
+// IsDown reports whether messages and calls currently fail at once.
+func (peer *Peer) IsDown() bool {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	return peer.err != nil
+}
+
+// Connect returns the open connection. It waits while the peer is connecting and fails while it is down.
+func (peer *Peer) Connect(ctx context.Context) (*Conn, error) { return peer.awaitConn(ctx, false) }
+
+// WaitUntilConnected is Connect that also waits while the peer is down.
+func (peer *Peer) WaitUntilConnected(ctx context.Context) (*Conn, error) {
+	return peer.awaitConn(ctx, true)
+}
+
+func (peer *Peer) awaitConn(ctx context.Context, waitsWhileDown bool) (*Conn, error) {
+	for conn := peer.GetConn(); ; {
+		if conn != nil {
+			return conn, nil
+		}
+		peer.mutex.Lock()
+		conn = peer.GetConn()
+		err, changed := peer.err, peer.changed
+		peer.mutex.Unlock()
+		if conn != nil {
+			continue
+		}
+		if changed == nil || (err != nil && !waitsWhileDown) {
+			return nil, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+// Send is Conn.Send on the current or, while the peer is connecting, the next connection.
+func (peer *Peer) Send(service Service, payload []byte) bool {
+	if conn := peer.GetConn(); conn != nil {
+		return conn.Send(service, payload)
+	}
+	return peer.SendPayload(service, NewPayload(payload))
+}
+
+// SendPayload is Send for a vectored or pooled payload.
+func (peer *Peer) SendPayload(service Service, payload Payload) bool {
+	peer.mutex.Lock()
+	conn := peer.GetConn()
+	isBacklogged := conn == nil && peer.err == nil && peer.backlogBytes < maxBacklogBytes
+	if isBacklogged {
+		peer.backlog = append(peer.backlog, backlogEntry{service, payload})
+		peer.backlogBytes += payload.GetLength() + frameOverhead
+	}
+	peer.mutex.Unlock()
+	if conn != nil {
+		return conn.SendPayload(service, payload)
+	}
+	if !isBacklogged {
+		payload.Discard()
+	}
+	return isBacklogged
+}
+
+// Call is Connect followed by Conn.Call. It does not retry.
+func (peer *Peer) Call(ctx context.Context, service Service, request ...[]byte) ([]byte, error) {
+	return peer.CallInto(ctx, service, nil, request...)
+}
+
+// CallInto is Connect followed by Conn.CallInto. It does not retry.
+func (peer *Peer) CallInto(ctx context.Context, service Service, buffer []byte, request ...[]byte) ([]byte, error) {
+	conn, err := peer.Connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return conn.CallInto(ctx, service, buffer, request...)
+}
+
+// setState sets connected (conn), down (err) or connecting (neither). After a final state nothing changes.
+func (peer *Peer) setState(conn *Conn, err error, isFinal bool) {
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	if conn != nil || err != nil {
+		for _, entry := range peer.backlog {
+			if conn != nil {
+				conn.SendPayload(entry.service, entry.payload)
+			} else {
+				entry.payload.Discard()
+			}
+		}
+		peer.backlog, peer.backlogBytes = nil, 0
+	}
+	if err != nil && !errors.Is(err, ErrDisconnected) {
+		err = fmt.Errorf("%w from node %d at %s: %w", ErrDisconnected, peer.config.Node, peer.config.Address, err)
+	}
+	peer.conn.Store(conn)
+	close(peer.changed)
+	if peer.err, peer.changed = err, make(chan struct{}); isFinal {
+		peer.changed = nil
+	}
+}
+
+func (peer *Peer) maintainConn(ctx context.Context) {
+	defer peer.setState(nil, net.ErrClosed, true)
+	for delay := time.Duration(0); ; {
+		conn := peer.dialUntilConnected(ctx, delay)
+		if conn == nil {
+			return
+		}
+		connectTime := time.Now()
+		if peer.config.OnConnect != nil {
+			peer.config.OnConnect(conn)
+		}
+		peer.setState(conn, nil, false)
+		select {
+		case <-ctx.Done():
+			conn.Close()
+			return
+		case <-conn.Done():
+		}
+		// A peer that refuses our certificate does so after our side of the handshake has succeeded.
+		if time.Since(connectTime) < peer.config.RedialInterval {
+			delay = peer.increaseDelay(delay)
+		} else {
+			delay = 0
+		}
+		if delay > minRedialInterval || errors.Is(conn.Err(), ErrPeerSilent) {
+			peer.setState(nil, conn.Err(), false)
+		} else {
+			peer.setState(nil, nil, false)
+		}
+	}
+}
+
+func (peer *Peer) increaseDelay(delay time.Duration) time.Duration {
+	return min(max(2*delay, minRedialInterval), peer.config.RedialInterval)
+}
+
+type dialResult struct {
+	conn *Conn
+	err  error
+}
+
+// dialUntilConnected makes its first attempt after delay. It returns nil when ctx ends.
+func (peer *Peer) dialUntilConnected(ctx context.Context, delay time.Duration) *Conn {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan dialResult)
+	attemptTimer, graceTimer := time.NewTimer(delay), time.NewTimer(connectGracePeriod)
+	defer attemptTimer.Stop()
+	defer graceTimer.Stop()
+	for attemptCount := 0; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-graceTimer.C:
+			if !peer.IsDown() {
+				peer.setState(nil, ErrPeerSilent, false)
+			}
+		case <-attemptTimer.C:
+			attemptCount++
+			go peer.attemptDial(ctx, results)
+			attemptTimer.Reset(peer.config.RedialInterval)
+		case result := <-results:
+			if result.err == nil {
+				return result.conn
+			}
+			peer.setState(nil, result.err, false)
+			if attemptCount--; attemptCount == 0 {
+				delay = peer.increaseDelay(delay)
+				attemptTimer.Reset(delay)
+			}
+		}
+	}
+}
+
+func (peer *Peer) attemptDial(ctx context.Context, results chan<- dialResult) {
+	conn, err := peer.endpoint.Dial(ctx, peer.config.Address, peer.config.Node)
+	select {
+	case results <- dialResult{conn, err}:
+	case <-ctx.Done():
+		if conn != nil {
+			conn.Close()
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// socketBufferLength is the amount of ciphertext that one system call moves during a bulk transfer.
+const socketBufferLength = 256 << 10
+
+// socket buffers beneath TLS, which would otherwise make one system call per 16 KiB record. It holds
+// pooled buffers only while they contain data.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+
+	// hasReceived is set by every read and cleared by the monitor.
+	hasReceived atomic.Bool
+
+	// These belong to the reader goroutine.
+	isReadingBulk bool
+	input, unread []byte // unread is a suffix of the filled part of input.
+
+	// isBuffering is false during the handshake and constant afterwards.
+	isBuffering bool
+	// outputMutex is needed because TLS also writes from Read, to send alerts.
+	outputMutex sync.Mutex
+	output      []byte
+}
+
+func newSocket(conn net.Conn) (*socket, error) {
+	tcp, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn", conn)
+	}
+	raw, err := tcp.SyscallConn()
+	return &socket{Conn: conn, raw: raw}, err
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if len(s.unread) == 0 {
+		if !s.isReadingBulk {
+			return s.readDirectly(buffer)
+		}
+		s.input = GetBuffer(socketBufferLength)
+		length, err := s.readDirectly(s.input)
+		if err != nil {
+			return 0, err
+		}
+		s.unread = s.input[:length]
+	}
+	length := copy(buffer, s.unread)
+	if s.unread = s.unread[length:]; len(s.unread) == 0 {
+		PutBuffer(s.input)
+		s.input, s.unread = nil, nil
+	}
+	return length, nil
+}
+
+func (s *socket) readDirectly(buffer []byte) (int, error) {
+	length, err := s.Conn.Read(buffer)
+	if length > 0 {
+		s.hasReceived.Store(true)
+	}
+	return length, err
+}
+
+// Write never blocks after the handshake.
+func (s *socket) Write(data []byte) (int, error) {
+	if !s.isBuffering {
+		return s.Conn.Write(data)
+	}
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if s.output == nil {
+		s.output = GetBuffer(socketBufferLength)[:0]
+	}
+	s.output = append(s.output, data...)
+	return len(data), nil
+}
+
+// isFull reports whether another record might not fit the output buffer.
+func (s *socket) isFull() bool {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	return len(s.output) > socketBufferLength-recordLength
+}
+
+// flush writes the output buffer, blocking as needed.
+func (s *socket) flush() error {
+	s.outputMutex.Lock()
+	output := s.output
+	s.output = nil
+	s.outputMutex.Unlock()
+	if len(output) == 0 {
+		return nil
+	}
+	_, err := s.Conn.Write(output)
+	PutBuffer(output)
+	return err
+}
+
+// tryFlush writes what the kernel accepts at once and reports whether that was everything.
+func (s *socket) tryFlush() (bool, error) {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	var length int
+	var writeErr error
+	if err := s.raw.Write(func(descriptor uintptr) bool {
+		length, writeErr = syscall.Write(int(descriptor), s.output)
+		return true
+	}); err != nil {
+		return false, err
+	}
+	switch {
+	case errors.Is(writeErr, syscall.EAGAIN) || errors.Is(writeErr, syscall.EINTR):
+		return false, nil
+	case writeErr != nil:
+		return false, writeErr
+	case length < len(s.output):
+		s.output = s.output[:copy(s.output, s.output[length:])]
+		return false, nil
+	}
+	PutBuffer(s.output)
+	s.output = nil
+	return true, nil
+}
