@@ -7,7 +7,13 @@
 // therefore takes addresses only from its own file, and never stores them or sends them to a peer.
 package cluster
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/tomlfile"
+)
 
 // FormatVersion is the version of the cluster file format.
 const FormatVersion = 1
@@ -15,11 +21,18 @@ const FormatVersion = 1
 // RootSite is the number of the site that creates the root directory.
 const RootSite = 1
 
+// DefaultReplacementTimeout is long enough for a machine to reboot without a rebuild of its replicas.
+const DefaultReplacementTimeout = 10 * time.Minute
+
 // Config is the content of a cluster file. It is read-only once validated.
 type Config struct {
 	Name       string `toml:"name"`
 	ShardCount uint32 `toml:"shard_count"`
-	Sites      []Site `toml:"sites"`
+	// ReplacementTimeout is zero for the default. Read it with GetReplacementTimeout.
+	ReplacementTimeout tomlfile.Duration `toml:"replacement_timeout"`
+	// RevokedSerials are the hexadecimal serial numbers of the certificates that are refused.
+	RevokedSerials []string `toml:"revoked_serials"`
+	Sites          []Site   `toml:"sites"`
 }
 
 // Site is a group of nodes on one LAN.
@@ -40,6 +53,17 @@ type Node struct {
 	Address string `toml:"address"`
 	// WANAddress is the host:port that other sites dial. If it is empty, they dial Address.
 	WANAddress string `toml:"wan_address"`
+	// IsAdded marks a node that joined after its site first started, and so is not part of the
+	// site's initial assignment of replicas.
+	IsAdded bool `toml:"added"`
+	// IsRemoved marks a node that has left. Its entry reserves its number and keeps the initial
+	// assignment computable.
+	IsRemoved bool `toml:"removed"`
+}
+
+// GetReplacementTimeout returns how long a node is silent before its replicas are rebuilt elsewhere.
+func (c *Config) GetReplacementTimeout() time.Duration {
+	return cmp.Or(c.ReplacementTimeout.Duration, DefaultReplacementTimeout)
 }
 
 // GetSite returns the site with the given number, or nil.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 
 	"github.com/guhl-pictures/roamfs/internal/tomlfile"
 )
@@ -49,6 +51,12 @@ name = %q
 # Shards per site. It cannot change once a node has started.
 shard_count = %d
 
+# How long a node is silent before its replicas are rebuilt on the site's other nodes.
+replacement_timeout = "%s"
+
+# Serial numbers, in hexadecimal, of certificates that must be refused.
+revoked_serials = [%s]
+
 # Each [[sites]] table is one site, with:
 #   number       Stored in the data: never change or reuse it. Site 1 creates the root directory.
 #   name         The site's name in commands and logs.
@@ -58,6 +66,8 @@ shard_count = %d
 #   name         Unique in the cluster.
 #   address      The host:port on which the node listens, and which its own site dials.
 #   wan_address  Optional: the host:port that other sites dial, if it differs (NAT, tunnel).
+#   added        Optional: true if the node joined after its site first started.
+#   removed      Optional: true once the node has left. Keep its table in the file.
 #
 # A site needs three nodes, on separate machines, to survive the loss of one.
 `
@@ -65,13 +75,23 @@ shard_count = %d
 // Format returns the commented cluster file of a valid Config.
 func (c *Config) Format() []byte {
 	var content bytes.Buffer
-	fmt.Fprintf(&content, headerFormat, FormatVersion, c.Name, c.ShardCount)
+	serials := make([]string, len(c.RevokedSerials))
+	for index, serial := range c.RevokedSerials {
+		serials[index] = strconv.Quote(serial)
+	}
+	fmt.Fprintf(&content, headerFormat, FormatVersion, c.Name, c.ShardCount, c.GetReplacementTimeout(), strings.Join(serials, ", "))
 	for _, site := range c.Sites {
 		fmt.Fprintf(&content, "\n[[sites]]\nnumber = %d\nname = %q\n", site.Number, site.Name)
 		for _, node := range site.Nodes {
 			fmt.Fprintf(&content, "\n  [[sites.nodes]]\n  number = %d\n  name = %q\n  address = %q\n", node.Number, node.Name, node.Address)
 			if node.WANAddress != "" {
 				fmt.Fprintf(&content, "  wan_address = %q\n", node.WANAddress)
+			}
+			if node.IsAdded {
+				content.WriteString("  added = true\n")
+			}
+			if node.IsRemoved {
+				content.WriteString("  removed = true\n")
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/tomlfile"
@@ -14,14 +15,23 @@ import (
 
 var (
 	// namePattern keeps names usable as file names and in comma-separated arguments.
-	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-	hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
+	namePattern   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+	serialPattern = regexp.MustCompile(`^[0-9A-Fa-f]+(:[0-9A-Fa-f]+)*$`)
+	hostPattern   = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
 )
 
 // Validate returns a *tomlfile.FieldError for the first invalid field.
 func (c *Config) Validate() error {
-	if err := cmp.Or(CheckName("name", c.Name), checkRange("shard_count", c.ShardCount, fragment.MaxShardCount)); err != nil {
+	if err := cmp.Or(CheckName("name", c.Name), CheckRange("shard_count", c.ShardCount, fragment.MaxShardCount)); err != nil {
 		return err
+	}
+	if timeout := c.GetReplacementTimeout(); timeout < time.Second {
+		return tomlfile.NewFieldError("replacement_timeout", "must be at least 1s, not %s", timeout)
+	}
+	for index, serial := range c.RevokedSerials {
+		if !serialPattern.MatchString(serial) {
+			return tomlfile.NewFieldError(fmt.Sprintf("revoked_serials[%d]", index), "%q must be a hexadecimal number", serial)
+		}
 	}
 	used := usedValues{}
 	for index, site := range c.Sites {
@@ -45,7 +55,7 @@ func CheckName(field, name string) error {
 
 func checkSite(field string, site Site, used usedValues) error {
 	err := cmp.Or(
-		checkRange(field+".number", site.Number, fragment.MaxSite),
+		CheckRange(field+".number", site.Number, fragment.MaxSite),
 		used.addValue(field+".number", "site number", site.Number),
 		CheckName(field+".name", site.Name),
 		used.addValue(field+".name", "site name", site.Name),
@@ -57,14 +67,17 @@ func checkSite(field string, site Site, used usedValues) error {
 	usedAddresses := usedValues{}
 	for index, node := range site.Nodes {
 		nodeField := fmt.Sprintf("%s.nodes[%d]", field, index)
-		err = cmp.Or(err, checkNode(nodeField, node, used), usedAddresses.addValue(nodeField+".address", "address", node.Address))
+		err = cmp.Or(err, checkNode(nodeField, node, used))
+		if !node.IsRemoved {
+			err = cmp.Or(err, usedAddresses.addValue(nodeField+".address", "address", node.Address))
+		}
 	}
 	return err
 }
 
 func checkNode(field string, node Node, used usedValues) error {
 	err := cmp.Or(
-		checkRange(field+".number", node.Number, math.MaxUint32),
+		CheckRange(field+".number", node.Number, math.MaxUint32),
 		used.addValue(field+".number", "node number", node.Number),
 		CheckName(field+".name", node.Name),
 		used.addValue(field+".name", "node name", node.Name),
@@ -73,10 +86,11 @@ func checkNode(field string, node Node, used usedValues) error {
 	if node.WANAddress == "" {
 		return err
 	}
-	return cmp.Or(err, checkAddress(field+".wan_address", node.WANAddress), used.addValue(field+".wan_address", "WAN address", node.WANAddress))
+	return cmp.Or(err, checkAddress(field+".wan_address", node.WANAddress))
 }
 
-func checkRange(field string, value, maximum uint32) error {
+// CheckRange returns a *tomlfile.FieldError for field unless value is between 1 and maximum.
+func CheckRange(field string, value, maximum uint32) error {
 	if value < 1 || value > maximum {
 		return tomlfile.NewFieldError(field, "must be set to a number from 1 to %d, not %d", maximum, value)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 )
@@ -24,6 +25,18 @@ func NewFieldError(field, format string, arguments ...any) error {
 }
 
 func (e *FieldError) Error() string { return e.Field + ": " + e.Message }
+
+// Duration is a field written as a string with a unit, such as "150ms".
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
 
 // Document is a pointer to a struct with toml tags.
 type Document interface {
