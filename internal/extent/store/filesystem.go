@@ -1,0 +1,51 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// ByteRange is the bytes [Offset, Offset+Length) of a file.
+type ByteRange struct {
+	Offset, Length int64
+}
+
+// FileSystem is the disk of a Store.
+type FileSystem interface {
+	vfs.FS
+	// PunchHoles durably deallocates ranges of the file at path, which then read as zeros.
+	PunchHoles(path string, ranges []ByteRange) error
+}
+
+// LocalFileSystem is the operating system's FileSystem. It needs FALLOC_FL_PUNCH_HOLE, which ext4,
+// XFS, Btrfs, ZFS and tmpfs support.
+var LocalFileSystem FileSystem = localFileSystem{vfs.Default}
+
+type localFileSystem struct{ vfs.FS }
+
+func (localFileSystem) PunchHoles(path string, ranges []ByteRange) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, hole := range ranges {
+		err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, hole.Offset, hole.Length)
+		if err != nil {
+			return &fs.PathError{Op: "punch hole", Path: path, Err: err}
+		}
+	}
+	return file.Sync()
+}
+
+func syncDirectory(fileSystem FileSystem, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

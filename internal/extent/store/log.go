@@ -1,0 +1,135 @@
+package store
+
+import (
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// maxPageLength limits the claims that one call returns.
+const maxPageLength = 512
+
+// ListLog returns the replicas of cursor.Shard that were put or touched after cursor. It stops at
+// the first entry that is younger than minAge. A cursor of an unknown incarnation lists from the start.
+func (store *Store) ListLog(cursor *pb.ExtentLogCursor, minAge time.Duration) (*pb.ExtentLogPage, error) {
+	shard, lastSequence := uint64(cursor.Shard), store.GetState().LastSequence
+	next := &pb.ExtentLogCursor{Shard: cursor.Shard, Incarnation: store.identity.Incarnation, Sequence: lastSequence}
+	page := &pb.ExtentLogPage{Cursor: next}
+	start := min(store.resolveCursor(cursor), lastSequence)
+	if start == lastSequence {
+		return page, nil
+	}
+	err := visitRows(store.index, makeKey(prefixLog, shard, start+1), makeKey(prefixLog, shard, lastSequence+1), func(key []byte, entry *pb.ExtentLogEntry) bool {
+		page.HasMore = len(page.Claims) == maxPageLength
+		// The absolute value keeps a wall clock that was set back from blocking the log.
+		if page.HasMore || time.Since(time.Unix(0, entry.TimeNs)).Abs() < minAge {
+			next.Sequence = getKeyValue(key, 1) - 1
+			return false
+		}
+		page.Claims = append(page.Claims, entry.Claim)
+		return true
+	})
+	return page, err
+}
+
+// resolveCursor returns the sequence number up to which the holder of cursor has seen today's log.
+func (store *Store) resolveCursor(cursor *pb.ExtentLogCursor) uint64 {
+	if cursor.Incarnation == store.identity.Incarnation {
+		return cursor.Sequence
+	}
+	for _, ancestor := range store.identity.Ancestors {
+		if ancestor.Incarnation == cursor.Incarnation {
+			return min(cursor.Sequence, ancestor.Sequence)
+		}
+	}
+	return 0
+}
+
+// GetCursor returns how far this store has copied the log of shard at node.
+func (store *Store) GetCursor(shard, node uint32) (*pb.ExtentLogCursor, error) {
+	cursor := &pb.ExtentLogCursor{Shard: shard}
+	_, err := getRow(store.index, makeKey(prefixCursor, uint64(shard), uint64(node)), cursor)
+	return cursor, err
+}
+
+// SetCursor records the value for GetCursor. It never outlives an earlier update in a crash.
+func (store *Store) SetCursor(node uint32, cursor *pb.ExtentLogCursor) error {
+	return store.updateIndex(func(update *indexUpdate) {
+		update.setRow(makeKey(prefixCursor, uint64(cursor.Shard), uint64(node)), cursor)
+	})
+}
+
+// ResetCursors deletes the cursors of shard.
+func (store *Store) ResetCursors(shard uint32) error {
+	return store.updateIndex(func(update *indexUpdate) {
+		start, end := makeKey(prefixCursor, uint64(shard)), makeKey(prefixCursor, uint64(shard)+1)
+		update.recordError(visitRows(store.index, start, end, func(key []byte, _ *pb.ExtentLogCursor) bool {
+			update.deleteRow(key)
+			return true
+		}))
+	})
+}
+
+// QueueRepair records that the store lacks a good replica of claim.
+func (store *Store) QueueRepair(claim *pb.ExtentClaim) error {
+	return store.updateIndex(func(update *indexUpdate) {
+		update.setRow(makeExtentKey(prefixRepair, block.GetID(claim.Extent)), claim)
+	})
+}
+
+// FinishRepair removes id from the repair queue, unless its replica is damaged.
+func (store *Store) FinishRepair(id block.ID) error {
+	return store.updateIndex(func(update *indexUpdate) {
+		if !update.getReplica(id).GetIsDamaged() {
+			update.deleteRow(makeExtentKey(prefixRepair, id))
+		}
+	})
+}
+
+// Scan names a cyclic iteration whose position survives restarts. Each has one user at a time.
+type Scan uint64
+
+// The values of Scan are stored on disk.
+const (
+	// ScanSweep and ScanScrub visit every replica.
+	ScanSweep Scan = 1
+	ScanScrub Scan = 2
+	// ScanRepair visits the repair queue.
+	ScanRepair Scan = 3
+)
+
+// ScanClaims returns the next maxCount claims of scan. It returns fewer at the end of a cycle.
+func (store *Store) ScanClaims(scan Scan, maxCount int) (claims []*pb.ExtentClaim, err error) {
+	positionKey, position := makeKey(prefixScan, uint64(scan)), &pb.Extent{}
+	hasPosition, err := getRow(store.index, positionKey, position)
+	if err != nil {
+		return nil, err
+	}
+	var next *pb.Extent
+	addClaim := func(_ []byte, claim *pb.ExtentClaim) bool {
+		if len(claims) == maxCount {
+			next = claim.Extent
+			return false
+		}
+		claims = append(claims, claim)
+		return true
+	}
+	if start := block.GetID(position); scan == ScanRepair {
+		err = visitRows(store.index, makeExtentKey(prefixRepair, start), makeKey(prefixRepair+1), addClaim)
+	} else {
+		err = visitRows(store.index, makeExtentKey(prefixReplica, start), makeKey(prefixReplica+1), func(key []byte, replica *pb.ExtentReplica) bool {
+			return addClaim(key, replica.Claim)
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return claims, store.updateIndex(func(update *indexUpdate) {
+		if next != nil {
+			update.setRow(positionKey, next)
+		} else if hasPosition {
+			update.deleteRow(positionKey)
+		}
+	})
+}
