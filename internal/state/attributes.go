@@ -1,0 +1,63 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+func (edit *change) setAttributes(inode *pb.Inode, operation *pb.SetAttributes) error {
+	if operation.Size != nil {
+		size := operation.GetSize()
+		if err := edit.changeContent(inode, &pb.ContentChange{TruncateSize: &size, Size: size, MtimeNs: edit.timeNs}); err != nil {
+			return err
+		}
+	}
+	if operation.Mode != nil {
+		inode.Mode = inode.Mode&syscall.S_IFMT | operation.GetMode()&0o7777
+	}
+	assignIfPresent(&inode.Uid, operation.Uid)
+	assignIfPresent(&inode.Gid, operation.Gid)
+	assignIfPresent(&inode.AtimeNs, operation.AtimeNs)
+	assignIfPresent(&inode.MtimeNs, operation.MtimeNs)
+	inode.CtimeNs = edit.timeNs
+	return nil
+}
+
+func assignIfPresent[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+func (edit *change) setXattr(inode *pb.Inode, operation *pb.SetXattr) error {
+	index, exists := slices.BinarySearchFunc(inode.Xattrs, operation.Name, func(xattr *pb.Xattr, name []byte) int {
+		return bytes.Compare(xattr.Name, name)
+	})
+	switch {
+	case !exists && (operation.Remove || operation.Flags&unix.XATTR_REPLACE != 0):
+		return syscall.ENODATA
+	case exists && operation.Flags&unix.XATTR_CREATE != 0:
+		return syscall.EEXIST
+	case operation.Remove:
+		inode.Xattrs = slices.Delete(inode.Xattrs, index, index+1)
+	case exists:
+		inode.Xattrs[index].Value = operation.Value
+	default:
+		inode.Xattrs = slices.Insert(inode.Xattrs, index, &pb.Xattr{Name: operation.Name, Value: operation.Value})
+	}
+	byteCount := 0
+	for _, xattr := range inode.Xattrs {
+		byteCount += len(xattr.Name) + len(xattr.Value)
+	}
+	if byteCount > fragment.MaxXattrBytes {
+		return syscall.ENOSPC
+	}
+	inode.CtimeNs = edit.timeNs
+	return nil
+}

@@ -1,0 +1,128 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// allocateID returns a new ID. A failed command may leave a gap in the sequence.
+func (state *machine) allocateID(mode uint32) uint64 {
+	sequence := state.advanceCounter(counterLastSequence, 0, 1)
+	return fragment.NewID(state.site, state.shard, sequence, mode&syscall.S_IFMT == syscall.S_IFDIR)
+}
+
+func (edit *change) createInode(id uint64, create *pb.CreateInode) error {
+	if id == 0 {
+		id = edit.state.allocateID(create.Inode.Mode)
+	} else if edit.state.IsOwned(id) || edit.state.GetPointer(id) != nil {
+		return errFenced
+	}
+	inode := create.Inode.CloneVT()
+	inode.Id, inode.Epoch, inode.Version, inode.DataVersion = id, 1, 1, 1
+	inode.AtimeNs, inode.MtimeNs, inode.CtimeNs = edit.timeNs, edit.timeNs, edit.timeNs
+	if len(create.InlineContent) > 0 {
+		inode.Size = uint64(len(create.InlineContent))
+		edit.setContent(inode, create.InlineContent)
+	}
+	if create.AcquireWrite {
+		edit.grantWriteLease(inode)
+	}
+	links := inode.Links
+	edit.addWrite(func() { edit.state.indexLinks(inode, links, true) })
+	edit.inodes = append(edit.inodes, &changedInode{Inode: inode})
+	edit.created = id
+	return nil
+}
+
+func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error {
+	entry := operation.Entry.CloneVT()
+	if operation.NamesCreated {
+		entry.Child = edit.created
+	}
+	current := edit.state.GetEntry(directory.Id, entry.Name)
+	switch {
+	case !fragment.IsDirectory(directory.Id):
+		return syscall.ENOTDIR
+	case operation.Fence != 0 && !edit.isReservedBy(directory, operation.Fence, entry.Child):
+		return errFenced
+	case IsOrphan(directory):
+		return syscall.ENOENT
+	case current.Child != operation.ExpectedChild && operation.NamesCreated:
+		return syscall.EEXIST
+	case current.Child != operation.ExpectedChild:
+		return errConflict
+	case current.Child == 0 && directory.EntryCount >= fragment.MaxEntryCount && !edit.isPrepared:
+		return syscall.ENOSPC
+	}
+	countEntry(directory, current, -1)
+	countEntry(directory, entry, 1)
+	directory.DataVersion++
+	directory.MtimeNs, directory.CtimeNs = edit.timeNs, edit.timeNs
+	edit.addWrite(func() {
+		if key := makeEntryKey(directory.Id, entry.Name); entry.Child == 0 {
+			edit.state.store.Delete(key)
+		} else {
+			edit.state.store.Set(key, encodeEntry(entry))
+		}
+	})
+	return nil
+}
+
+func countEntry(directory *pb.Inode, entry *pb.Entry, delta int) {
+	if entry.Child != 0 {
+		directory.EntryCount += uint64(delta)
+	}
+	if fragment.IsDirectory(entry.Child) {
+		directory.SubdirectoryCount += uint32(delta)
+	}
+}
+
+func (edit *change) changeLink(inode *pb.Inode, operation *pb.ChangeLink) error {
+	if removed := operation.Removed; removed != nil {
+		index := slices.IndexFunc(inode.Links, func(link *pb.ParentLink) bool {
+			return link.Directory == removed.Directory && bytes.Equal(link.Name, removed.Name)
+		})
+		if index < 0 {
+			return errConflict
+		}
+		inode.Links = slices.Delete(inode.Links, index, index+1)
+		edit.addWrite(func() { edit.state.indexLinks(inode, []*pb.ParentLink{removed}, false) })
+	} else if err := checkHardLink(inode); err != nil {
+		return err
+	}
+	if added := operation.Added; added != nil {
+		inode.Links = append(inode.Links, added)
+		edit.addWrite(func() { edit.state.indexLinks(inode, []*pb.ParentLink{added}, true) })
+	}
+	if IsOrphan(inode) {
+		if inode.EntryCount > 0 {
+			return syscall.ENOTEMPTY
+		}
+		edit.addWrite(func() { edit.state.setFlag(makeKey(tableOrphan, inode.Id), true) })
+	}
+	inode.CtimeNs = edit.timeNs
+	return nil
+}
+
+func checkHardLink(inode *pb.Inode) error {
+	switch {
+	case fragment.IsDirectory(inode.Id):
+		return syscall.EPERM
+	case IsOrphan(inode):
+		return syscall.ENOENT
+	case len(inode.Links) >= fragment.MaxLinkCount:
+		return syscall.EMLINK
+	}
+	return nil
+}
+
+func checkParent(directory *pb.Inode, operation *pb.CheckParent) error {
+	if len(directory.Links) != 1 || directory.Links[0].Directory != operation.Parent {
+		return errConflict
+	}
+	return nil
+}
