@@ -320,8 +320,10 @@ type ReplicaSet struct {
 	// replaced_voter, or is appended if that is 0.
 	Learner       uint32 `protobuf:"varint,2,opt,name=learner,proto3" json:"learner,omitempty"`
 	ReplacedVoter uint32 `protobuf:"varint,3,opt,name=replaced_voter,json=replacedVoter,proto3" json:"replaced_voter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// learner_version is the map version that assigned learner.
+	LearnerVersion uint64 `protobuf:"varint,4,opt,name=learner_version,json=learnerVersion,proto3" json:"learner_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaSet) Reset() {
@@ -375,6 +377,84 @@ func (x *ReplicaSet) GetReplacedVoter() uint32 {
 	return 0
 }
 
+func (x *ReplicaSet) GetLearnerVersion() uint64 {
+	if x != nil {
+		return x.LearnerVersion
+	}
+	return 0
+}
+
+// MembershipChange is an administrator's change to the nodes of the cluster. Repeating it has no
+// further effect.
+type MembershipChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// added_nodes and removed_node may belong to any site; the others, to the map's site.
+	AddedNodes      []*AddedNode `protobuf:"bytes,1,rep,name=added_nodes,json=addedNodes,proto3" json:"added_nodes,omitempty"`
+	DrainedNode     uint32       `protobuf:"varint,2,opt,name=drained_node,json=drainedNode,proto3" json:"drained_node,omitempty"`
+	ReactivatedNode uint32       `protobuf:"varint,3,opt,name=reactivated_node,json=reactivatedNode,proto3" json:"reactivated_node,omitempty"`
+	RemovedNode     uint32       `protobuf:"varint,4,opt,name=removed_node,json=removedNode,proto3" json:"removed_node,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MembershipChange) Reset() {
+	*x = MembershipChange{}
+	mi := &file_sitemap_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipChange) ProtoMessage() {}
+
+func (x *MembershipChange) ProtoReflect() protoreflect.Message {
+	mi := &file_sitemap_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipChange.ProtoReflect.Descriptor instead.
+func (*MembershipChange) Descriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MembershipChange) GetAddedNodes() []*AddedNode {
+	if x != nil {
+		return x.AddedNodes
+	}
+	return nil
+}
+
+func (x *MembershipChange) GetDrainedNode() uint32 {
+	if x != nil {
+		return x.DrainedNode
+	}
+	return 0
+}
+
+func (x *MembershipChange) GetReactivatedNode() uint32 {
+	if x != nil {
+		return x.ReactivatedNode
+	}
+	return 0
+}
+
+func (x *MembershipChange) GetRemovedNode() uint32 {
+	if x != nil {
+		return x.RemovedNode
+	}
+	return 0
+}
+
 // SiteUpdate is what a node pushes to the other nodes of its site and to its mounts.
 type SiteUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -384,14 +464,17 @@ type SiteUpdate struct {
 	Map        *SiteMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	MapVersion uint64   `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// leaderships lists all groups that the sender leads.
-	Leaderships   []*Leadership `protobuf:"bytes,4,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
+	Leaderships []*Leadership `protobuf:"bytes,4,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
+	// The remaining fields are sent only to nodes.
+	ReadyLearners []*ReadyLearner `protobuf:"bytes,5,rep,name=ready_learners,json=readyLearners,proto3" json:"ready_learners,omitempty"`
+	Capacity      *Capacity       `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteUpdate) Reset() {
 	*x = SiteUpdate{}
-	mi := &file_sitemap_proto_msgTypes[4]
+	mi := &file_sitemap_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +486,7 @@ func (x *SiteUpdate) String() string {
 func (*SiteUpdate) ProtoMessage() {}
 
 func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[4]
+	mi := &file_sitemap_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +499,7 @@ func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteUpdate.ProtoReflect.Descriptor instead.
 func (*SiteUpdate) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{4}
+	return file_sitemap_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SiteUpdate) GetNode() uint32 {
@@ -447,6 +530,125 @@ func (x *SiteUpdate) GetLeaderships() []*Leadership {
 	return nil
 }
 
+func (x *SiteUpdate) GetReadyLearners() []*ReadyLearner {
+	if x != nil {
+		return x.ReadyLearners
+	}
+	return nil
+}
+
+func (x *SiteUpdate) GetCapacity() *Capacity {
+	if x != nil {
+		return x.Capacity
+	}
+	return nil
+}
+
+// ReadyLearner states that the sender holds the state and extents of a group.
+type ReadyLearner struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Group          uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	LearnerVersion uint64                 `protobuf:"varint,2,opt,name=learner_version,json=learnerVersion,proto3" json:"learner_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReadyLearner) Reset() {
+	*x = ReadyLearner{}
+	mi := &file_sitemap_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadyLearner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadyLearner) ProtoMessage() {}
+
+func (x *ReadyLearner) ProtoReflect() protoreflect.Message {
+	mi := &file_sitemap_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadyLearner.ProtoReflect.Descriptor instead.
+func (*ReadyLearner) Descriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadyLearner) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReadyLearner) GetLearnerVersion() uint64 {
+	if x != nil {
+		return x.LearnerVersion
+	}
+	return 0
+}
+
+type Capacity struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TotalBytes     uint64                 `protobuf:"varint,1,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	AvailableBytes uint64                 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Capacity) Reset() {
+	*x = Capacity{}
+	mi := &file_sitemap_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Capacity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Capacity) ProtoMessage() {}
+
+func (x *Capacity) ProtoReflect() protoreflect.Message {
+	mi := &file_sitemap_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
+func (*Capacity) Descriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Capacity) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
 type Leadership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -457,7 +659,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_sitemap_proto_msgTypes[5]
+	mi := &file_sitemap_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +671,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[5]
+	mi := &file_sitemap_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +684,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{5}
+	return file_sitemap_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Leadership) GetGroup() uint32 {
@@ -523,19 +725,35 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vwan_address\x18\x06 \x01(\tR\n" +
-	"wanAddress\"e\n" +
+	"wanAddress\"\x8e\x01\n" +
 	"\n" +
 	"ReplicaSet\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\rR\alearner\x12%\n" +
-	"\x0ereplaced_voter\x18\x03 \x01(\rR\rreplacedVoter\"\x9a\x01\n" +
+	"\x0ereplaced_voter\x18\x03 \x01(\rR\rreplacedVoter\x12'\n" +
+	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\"\xb7\x01\n" +
+	"\x10MembershipChange\x122\n" +
+	"\vadded_nodes\x18\x01 \x03(\v2\x11.roamfs.AddedNodeR\n" +
+	"addedNodes\x12!\n" +
+	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
+	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
+	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\"\x85\x02\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
 	"\x03map\x18\x02 \x01(\v2\x0f.roamfs.SiteMapR\x03map\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
 	"mapVersion\x124\n" +
-	"\vleaderships\x18\x04 \x03(\v2\x12.roamfs.LeadershipR\vleaderships\"6\n" +
+	"\vleaderships\x18\x04 \x03(\v2\x12.roamfs.LeadershipR\vleaderships\x12;\n" +
+	"\x0eready_learners\x18\x05 \x03(\v2\x14.roamfs.ReadyLearnerR\rreadyLearners\x12,\n" +
+	"\bcapacity\x18\x06 \x01(\v2\x10.roamfs.CapacityR\bcapacity\"M\n" +
+	"\fReadyLearner\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12'\n" +
+	"\x0flearner_version\x18\x02 \x01(\x04R\x0elearnerVersion\"T\n" +
+	"\bCapacity\x12\x1f\n" +
+	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
+	"totalBytes\x12'\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"6\n" +
 	"\n" +
 	"Leadership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
@@ -558,29 +776,35 @@ func file_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_sitemap_proto_goTypes = []any{
-	(SiteNodeState)(0), // 0: roamfs.SiteNodeState
-	(*SiteMap)(nil),    // 1: roamfs.SiteMap
-	(*SiteNode)(nil),   // 2: roamfs.SiteNode
-	(*AddedNode)(nil),  // 3: roamfs.AddedNode
-	(*ReplicaSet)(nil), // 4: roamfs.ReplicaSet
-	(*SiteUpdate)(nil), // 5: roamfs.SiteUpdate
-	(*Leadership)(nil), // 6: roamfs.Leadership
+	(SiteNodeState)(0),       // 0: roamfs.SiteNodeState
+	(*SiteMap)(nil),          // 1: roamfs.SiteMap
+	(*SiteNode)(nil),         // 2: roamfs.SiteNode
+	(*AddedNode)(nil),        // 3: roamfs.AddedNode
+	(*ReplicaSet)(nil),       // 4: roamfs.ReplicaSet
+	(*MembershipChange)(nil), // 5: roamfs.MembershipChange
+	(*SiteUpdate)(nil),       // 6: roamfs.SiteUpdate
+	(*ReadyLearner)(nil),     // 7: roamfs.ReadyLearner
+	(*Capacity)(nil),         // 8: roamfs.Capacity
+	(*Leadership)(nil),       // 9: roamfs.Leadership
 }
 var file_sitemap_proto_depIdxs = []int32{
-	2, // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
-	4, // 1: roamfs.SiteMap.shards:type_name -> roamfs.ReplicaSet
-	4, // 2: roamfs.SiteMap.map_group:type_name -> roamfs.ReplicaSet
-	3, // 3: roamfs.SiteMap.added_nodes:type_name -> roamfs.AddedNode
-	0, // 4: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
-	1, // 5: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
-	6, // 6: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
+	4,  // 1: roamfs.SiteMap.shards:type_name -> roamfs.ReplicaSet
+	4,  // 2: roamfs.SiteMap.map_group:type_name -> roamfs.ReplicaSet
+	3,  // 3: roamfs.SiteMap.added_nodes:type_name -> roamfs.AddedNode
+	0,  // 4: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
+	3,  // 5: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
+	1,  // 6: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
+	9,  // 7: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
+	7,  // 8: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
+	8,  // 9: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_sitemap_proto_init() }
@@ -594,7 +818,7 @@ func file_sitemap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sitemap_proto_rawDesc), len(file_sitemap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

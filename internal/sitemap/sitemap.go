@@ -25,32 +25,42 @@ const (
 	MapGroup = fragment.MaxShardCount
 	// ReplicaCount is the number of voters of each group at a site with at least that many nodes.
 	ReplicaCount = 3
+	// maxRingDistance keeps the initial replicas of a group near each other. A node exchanges Raft
+	// heartbeats with each node that it shares a group with, so their number decides its idle cost.
+	maxRingDistance = 4
 )
 
 // BuildInitial returns version 0 of the map of site, which must be in config. It depends only on
-// config, so every process derives the same map. The preferred leaders are spread round robin.
+// the nodes that the site had at its first start, so every process derives the same map.
 func BuildInitial(config *cluster.Config, site uint32) *pb.SiteMap {
 	siteMap := &pb.SiteMap{Site: site}
 	for _, node := range config.GetSite(site).Nodes {
-		siteMap.Nodes = append(siteMap.Nodes, &pb.SiteNode{Number: node.Number})
+		if !node.IsAdded {
+			siteMap.Nodes = append(siteMap.Nodes, &pb.SiteNode{Number: node.Number})
+		}
 	}
 	sortNodes(siteMap)
-	for shard := range int(config.ShardCount) {
-		siteMap.Shards = append(siteMap.Shards, buildInitialReplicaSet(siteMap.Nodes, shard))
+	nodeCount, shardCount := len(siteMap.Nodes), int(config.ShardCount)
+	remainder := shardCount % nodeCount
+	for shard := range shardCount - remainder {
+		siteMap.Shards = append(siteMap.Shards, buildReplicaSet(siteMap.Nodes, shard, shard/nodeCount))
 	}
-	siteMap.MapGroup = buildInitialReplicaSet(siteMap.Nodes, int(config.ShardCount))
+	// The last round has fewer shards than nodes, so it is spaced evenly around the ring.
+	for index := range remainder {
+		siteMap.Shards = append(siteMap.Shards, buildReplicaSet(siteMap.Nodes, index*nodeCount/remainder, 0))
+	}
+	siteMap.MapGroup = buildReplicaSet(siteMap.Nodes, nodeCount-1, 0)
 	return siteMap
 }
 
-// buildInitialReplicaSet takes the leader round robin. The distance to the followers changes with
-// each round, so that the groups of a failed node are repaired from, and led by, many others.
-func buildInitialReplicaSet(nodes []*pb.SiteNode, groupIndex int) *pb.ReplicaSet {
+// buildReplicaSet picks the followers among the nodes that follow the leader on a ring. Their
+// distances change with round, so that several nodes share the load of a failed one.
+func buildReplicaSet(nodes []*pb.SiteNode, leaderIndex, round int) *pb.ReplicaSet {
 	nodeCount := len(nodes)
-	set := &pb.ReplicaSet{Voters: []uint32{nodes[groupIndex%nodeCount].Number}}
-	round := groupIndex / nodeCount
+	set := &pb.ReplicaSet{Voters: []uint32{nodes[leaderIndex%nodeCount].Number}}
 	for follower := range min(ReplicaCount, nodeCount) - 1 {
-		distance := 1 + (round*(ReplicaCount-1)+follower)%(nodeCount-1)
-		set.Voters = append(set.Voters, nodes[(groupIndex+distance)%nodeCount].Number)
+		distance := 1 + (round*(ReplicaCount-1)+follower)%min(maxRingDistance, nodeCount-1)
+		set.Voters = append(set.Voters, nodes[(leaderIndex+distance)%nodeCount].Number)
 	}
 	return set
 }
@@ -78,7 +88,7 @@ func MergeConfig(config *cluster.Config, siteMap *pb.SiteMap) *cluster.Config {
 	for index := range merged.Sites {
 		site := &merged.Sites[index]
 		site.Nodes = slices.DeleteFunc(slices.Clone(site.Nodes), func(node cluster.Node) bool {
-			return slices.Contains(siteMap.RemovedNodes, node.Number)
+			return node.IsRemoved || slices.Contains(siteMap.RemovedNodes, node.Number)
 		})
 	}
 	return &merged
@@ -117,6 +127,18 @@ func GetReplicaSet(siteMap *pb.SiteMap, group uint32) *pb.ReplicaSet {
 // HasReplica reports whether node is a voter or the learner of set.
 func HasReplica(set *pb.ReplicaSet, node uint32) bool {
 	return set.Learner == node || slices.Contains(set.Voters, node)
+}
+
+// ListTargetVoters returns the voters that set has once its learner is promoted. The first is the
+// preferred leader.
+func ListTargetVoters(set *pb.ReplicaSet) []uint32 {
+	voters := slices.Clone(set.Voters)
+	if index := slices.Index(voters, set.ReplacedVoter); index >= 0 {
+		voters[index] = set.Learner
+	} else if set.Learner != 0 {
+		voters = append(voters, set.Learner)
+	}
+	return voters
 }
 
 // Validate checks that every replica set of siteMap names distinct nodes of the site.

@@ -11,4 +11,6 @@ const (
 	ServiceExtent   Service = 4
 	ServiceGateway  Service = 5
 	ServiceAdmin    Service = 6
+	ServiceSiteMap  Service = 7 // pb.SiteUpdate
+	ServiceLastHop  Service = 8 // pb.Message that its receiver must not forward
 )
