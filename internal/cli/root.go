@@ -45,6 +45,9 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w (see %q)", err, command.CommandPath()+" --help")
 	})
 	root.AddCommand(
+		newInitCommand(),
+		newCertCommand(),
+		newSimCommand(),
 		newVersionCommand(),
 	)
 	return root

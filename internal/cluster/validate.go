@@ -22,11 +22,13 @@ var (
 
 // Validate returns a *tomlfile.FieldError for the first invalid field.
 func (c *Config) Validate() error {
-	if err := cmp.Or(CheckName("name", c.Name), CheckRange("shard_count", c.ShardCount, fragment.MaxShardCount)); err != nil {
+	err := cmp.Or(
+		CheckName("name", c.Name),
+		CheckRange("shard_count", c.ShardCount, fragment.MaxShardCount),
+		CheckReplacementTimeout(c.ReplacementTimeout),
+	)
+	if err != nil {
 		return err
-	}
-	if timeout := c.GetReplacementTimeout(); timeout < time.Second {
-		return tomlfile.NewFieldError("replacement_timeout", "must be at least 1s, not %s", timeout)
 	}
 	for index, serial := range c.RevokedSerials {
 		if !serialPattern.MatchString(serial) {
@@ -49,6 +51,14 @@ func (c *Config) Validate() error {
 func CheckName(field, name string) error {
 	if !namePattern.MatchString(name) {
 		return tomlfile.NewFieldError(field, "%q must be 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// CheckReplacementTimeout returns a *tomlfile.FieldError unless timeout is unset or at least 1 s.
+func CheckReplacementTimeout(timeout tomlfile.Duration) error {
+	if timeout.Duration != 0 && timeout.Duration < time.Second {
+		return tomlfile.NewFieldError("replacement_timeout", "must be at least 1s, not %s", timeout)
 	}
 	return nil
 }

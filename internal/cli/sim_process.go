@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/guhl-pictures/roamfs/internal/sim"
+)
+
+func newSimNodeCommand() *cobra.Command {
+	command := newSimProcessCommand(sim.KindNode)
+	command.AddCommand(newSimActionCommand(sim.KindNode, sim.ActionWipe, "Empty the disk of a %s that is down"))
+	return command
+}
+
+func newSimMountCommand() *cobra.Command { return newSimProcessCommand(sim.KindMount) }
+
+func newSimProcessCommand(kind sim.ProcessKind) *cobra.Command {
+	return newGroupCommand(string(kind), fmt.Sprintf("Kill, start, pause, resume or isolate one %s", kind),
+		fmt.Sprintf("  roamfs sim %[1]s kill tokyo-1\n  roamfs sim %[1]s start tokyo-1", kind),
+		newSimActionCommand(kind, sim.ActionKill, "End a %s with SIGKILL"),
+		newSimActionCommand(kind, sim.ActionStart, "Start a %s that is down"),
+		newSimActionCommand(kind, sim.ActionPause, "Stop a %s with SIGSTOP"),
+		newSimActionCommand(kind, sim.ActionResume, "Continue a paused %s with SIGCONT"),
+		newSimActionCommand(kind, sim.ActionIsolate, `Cut a %s off from all other processes until "sim heal" (needs "sim up --lan-faults")`),
+	)
+}
+
+func newSimActionCommand(kind sim.ProcessKind, action sim.Action, summaryFormat string) *cobra.Command {
+	return &cobra.Command{
+		Use:     fmt.Sprintf("%s %s", action, strings.ToUpper(string(kind))),
+		Short:   fmt.Sprintf(summaryFormat, kind),
+		Example: fmt.Sprintf("  roamfs sim %s %s tokyo-1", kind, action),
+		Args:    cobra.ExactArgs(1),
+		RunE: runWithSimulation(func(_ *cobra.Command, simulation *sim.Simulation, arguments []string) error {
+			return simulation.ControlProcess(kind, arguments[0], action)
+		}),
+	}
+}

@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/guhl-pictures/roamfs/internal/cluster"
+	"github.com/guhl-pictures/roamfs/internal/pki"
+)
+
+const clusterName = "simulation"
+
+// defineProcesses fills s.processes from the topology.
+func (s *supervisor) defineProcesses() {
+	var nodeNumber uint32
+	for siteIndex, site := range s.topology.Sites {
+		addProcess := func(kind ProcessKind, index int, role pki.Role) *process {
+			p := &process{kind: kind, id: FormatProcessID(site.Name, index), site: site.Name, directory: s.directory}
+			p.identity = pki.Identity{Role: role, Site: uint32(siteIndex + 1), Name: p.id}
+			s.processes = append(s.processes, p)
+			return p
+		}
+		for index := range int(site.getNodeCount()) {
+			node := addProcess(KindNode, index+1, pki.RoleNode)
+			nodeNumber++
+			node.identity.Node = nodeNumber
+			node.address = s.network.addresses.getAddress(siteIndex+1, index+1)
+		}
+		for index := range int(site.getMountCount()) {
+			addProcess(KindMount, index+1, pki.RoleMount)
+		}
+	}
+}
+
+// writeProcessFiles gives every process a new certificate and a cluster file. The processes of a
+// site share their routes, unless each must be isolable.
+func (s *supervisor) writeProcessFiles() error {
+	authority, err := s.loadOrCreateAuthority()
+	if err != nil {
+		return err
+	}
+	var clusterFile []byte
+	for index, p := range s.processes {
+		if s.topology.HasLANFaults || index == 0 || s.processes[index-1].site != p.site {
+			if clusterFile, err = s.buildClusterFile(p); err != nil {
+				return err
+			}
+		}
+		bundle, err := authority.Issue(p.identity, pki.DefaultValidity)
+		if err != nil {
+			return err
+		}
+		// Every start writes these files again, so they need no fsync.
+		err = errors.Join(os.WriteFile(p.getClusterPath(), clusterFile, 0o600), os.WriteFile(p.getCertificatePath(), bundle, 0o600))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *supervisor) loadOrCreateAuthority() (*pki.Authority, error) {
+	path := s.directory.getPrivatePath("authority.pem")
+	authority, err := pki.LoadAuthority(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return authority, err
+	}
+	if authority, err = pki.NewAuthority(clusterName); err != nil {
+		return nil, err
+	}
+	return authority, authority.Save(path)
+}
+
+// buildClusterFile adds the routes from source and returns a cluster file with their addresses.
+func (s *supervisor) buildClusterFile(source *process) ([]byte, error) {
+	config := cluster.Config{Name: clusterName, ShardCount: s.topology.ShardCount, ReplacementTimeout: s.topology.ReplacementTimeout}
+	for index, site := range s.topology.Sites {
+		config.Sites = append(config.Sites, cluster.Site{Number: uint32(index + 1), Name: site.Name})
+	}
+	for _, target := range s.getProcesses(KindNode) {
+		node := cluster.Node{Number: target.identity.Node, Name: target.id, Address: target.address}
+		var err error
+		if target.site != source.site {
+			node.WANAddress, err = s.network.addRoute(source, target)
+		} else if s.topology.HasLANFaults && target != source {
+			node.Address, err = s.network.addRoute(source, target)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w (the emulator needs a socket per site and node, and with --lan-faults per process and node)", err)
+		}
+		site := config.GetSite(target.identity.Site)
+		site.Nodes = append(site.Nodes, node)
+	}
+	return config.Format(), config.Validate()
+}
