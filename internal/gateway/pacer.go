@@ -1,0 +1,228 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// initialRate, in bytes per second, is assumed until a link has been measured. It errs on the
+	// high side: TCP still limits a slower link, and feedback corrects it after one round trip.
+	initialRate = 1e9 / 8
+	minRate     = 1e6 / 8
+	maxRate     = 100e9 / 8
+
+	// targetDelay is the queue that the pacer maintains at the bottleneck.
+	targetDelay = 8 * time.Millisecond
+	// A queue of busyDelay proves that the bottleneck is busy; one of overloadDelay that the rate is wrong.
+	busyDelay     = 3 * time.Millisecond
+	overloadDelay = 3 * targetDelay
+
+	probeInterval = 4 * time.Millisecond
+	// sampleInterval is the span of arrival times whose fastest probe becomes one sample. The probes
+	// that a stalled process delays arrive together, so they count as one, with the delay of the last.
+	sampleInterval = 16 * time.Millisecond
+	// minEstimateSpan is the shortest span of samples that can fully replace the rate estimate.
+	minEstimateSpan = 64 * time.Millisecond
+
+	// Every drainPeriod the pacer lets the queue run empty for drainDuration, to measure the baseline.
+	drainPeriod   = 4 * time.Second
+	drainDuration = 28 * time.Millisecond
+
+	// While the queue stays empty, the rate grows by a factor per round trip that doubles from minGrowth to maxGrowth.
+	minGrowth = 0.05
+	maxGrowth = 0.4
+)
+
+// probe records the sender's state when it sent a probe, and then the echo's content.
+type probe struct {
+	sendTime  time.Duration
+	sentBytes int64
+	// isPaced means that the pacer predicted a queue, so it was the pacer that limited the sender.
+	isPaced bool
+	// isQuiet means that almost nothing was in flight, so the probe waited for none of our bytes.
+	isQuiet bool
+
+	arrivalTime   time.Duration // On the receiver's clock.
+	receivedBytes int64
+}
+
+// getDelay returns the one-way delay plus the offset between the two clocks.
+func (p probe) getDelay() time.Duration { return p.arrivalTime - p.sendTime }
+
+// pacer decides when a session may send. It does no I/O and takes time as a parameter.
+//
+// It models the bottleneck as a FIFO queue that drains at rate, and sends while the modelled queue is
+// shorter than targetDelay. Probes measure the real queue one round trip late; each sample resets the
+// model at the probe's send time, and the bytes sent since are replayed on top. While the real queue is
+// not empty, the probes' arrival times also give the rate. While it is empty, the rate grows.
+type pacer struct {
+	rate          float64 // Bytes per second.
+	roundTripTime time.Duration
+	// emptyTime is when the modelled queue runs empty.
+	emptyTime                 time.Duration
+	sentBytes, confirmedBytes int64
+
+	// probes[:echoCount] have been echoed and are the candidates for the next sample.
+	probes        []probe
+	echoCount     int
+	lastProbeTime time.Duration
+
+	baseline baseline
+	// busySamples are the latest consecutive samples that found the bottleneck busy.
+	busySamples    []probe
+	lastSampleTime time.Duration
+	growth         float64
+
+	// overloadDuration is for how long samples have shown an overload that holding back did not reduce.
+	overloadDuration   time.Duration
+	rateBeforeOverload float64
+	// isRecalibrating stops sending until quiet samples have confirmed or replaced the baseline.
+	isRecalibrating bool
+}
+
+func newPacer(rate float64) pacer {
+	return pacer{rate: rate, rateBeforeOverload: rate, growth: minGrowth}
+}
+
+func (p *pacer) getTransmissionTime(byteCount int64) time.Duration {
+	return time.Duration(float64(byteCount) / p.rate * float64(time.Second))
+}
+
+// getQueueDelay returns the modelled queueing delay.
+func (p *pacer) getQueueDelay(now time.Duration) time.Duration { return p.emptyTime - now }
+
+// getSendDelay returns how long paced traffic must wait. It may send if that is not positive.
+func (p *pacer) getSendDelay(now time.Duration) time.Duration {
+	switch {
+	case p.isRecalibrating:
+		return probeInterval
+	case now%drainPeriod >= drainPeriod-drainDuration:
+		return p.getQueueDelay(now) + time.Millisecond
+	}
+	return p.getQueueDelay(now) - targetDelay
+}
+
+func (p *pacer) noteSent(now time.Duration, byteCount int64) {
+	p.sentBytes += byteCount
+	p.emptyTime = max(p.emptyTime, now) + p.getTransmissionTime(byteCount)
+}
+
+func (p *pacer) isProbeDue(now time.Duration) bool { return now-p.lastProbeTime >= probeInterval }
+
+func (p *pacer) noteProbe(now time.Duration) {
+	p.lastProbeTime = now
+	p.probes = append(p.probes, probe{
+		sendTime: now, sentBytes: p.sentBytes,
+		isPaced: p.getQueueDelay(now) >= targetDelay/2,
+		isQuiet: p.getTransmissionTime(p.sentBytes-p.confirmedBytes) < busyDelay,
+	})
+}
+
+// noteEcho takes the echo of the oldest unanswered probe. It returns false if there is none.
+func (p *pacer) noteEcho(now, arrivalTime time.Duration, receivedBytes int64) bool {
+	if p.echoCount == len(p.probes) {
+		return false
+	}
+	echoed := &p.probes[p.echoCount]
+	echoed.arrivalTime, echoed.receivedBytes, p.confirmedBytes = arrivalTime, receivedBytes, receivedBytes
+	if p.roundTripTime == 0 {
+		p.roundTripTime = now - echoed.sendTime
+	}
+	p.roundTripTime += (now - echoed.sendTime - p.roundTripTime) / 4
+	if p.echoCount > 0 && arrivalTime-p.probes[0].arrivalTime >= sampleInterval {
+		fastestIndex := 0
+		for index, candidate := range p.probes[:p.echoCount] {
+			if candidate.getDelay() <= p.probes[fastestIndex].getDelay() {
+				fastestIndex = index
+			}
+		}
+		p.replaySince(fastestIndex, p.applySample(p.probes[fastestIndex]))
+		p.probes, p.echoCount = slices.Delete(p.probes, 0, p.echoCount), 0
+	}
+	p.echoCount++
+	return true
+}
+
+// replaySince recomputes the model from the queueing delay that probes[index] met.
+func (p *pacer) replaySince(index int, queueDelay time.Duration) {
+	p.emptyTime = p.probes[index].sendTime + queueDelay
+	for ; index < len(p.probes); index++ {
+		endBytes := p.sentBytes
+		if index+1 < len(p.probes) {
+			endBytes = p.probes[index+1].sentBytes
+		}
+		p.emptyTime = max(p.emptyTime, p.probes[index].sendTime) + p.getTransmissionTime(endBytes-p.probes[index].sentBytes)
+	}
+}
+
+// applySample updates the baseline and the rate, and returns the queueing delay of sample.
+func (p *pacer) applySample(sample probe) time.Duration {
+	elapsed := min(sample.sendTime-p.lastSampleTime, 2*sampleInterval)
+	p.lastSampleTime = sample.sendTime
+	if p.baseline.addSample(sample) {
+		// The path became longer, so the overload that reduced the rate was not real.
+		p.rate = max(p.rate, p.rateBeforeOverload)
+	}
+	queueDelay := sample.getDelay() - p.baseline.getDelay()
+	if sample.isQuiet {
+		p.busySamples, p.growth, p.overloadDuration = p.busySamples[:0], minGrowth, 0
+		p.isRecalibrating = p.isRecalibrating && !p.baseline.isConfirmed()
+		return 0
+	}
+	switch {
+	case queueDelay >= overloadDelay || (queueDelay >= busyDelay && sample.isPaced):
+		p.estimateRate(sample, queueDelay >= overloadDelay)
+	case sample.isPaced:
+		p.growRate(elapsed)
+	default:
+		p.busySamples = p.busySamples[:0]
+	}
+	p.rate = min(max(p.rate, minRate), maxRate)
+	return p.trackOverload(sample, queueDelay, elapsed)
+}
+
+func (p *pacer) estimateRate(sample probe, isOverloaded bool) {
+	p.growth = minGrowth
+	p.busySamples = append(p.busySamples, sample)
+	for sample.arrivalTime-p.busySamples[0].arrivalTime > max(p.roundTripTime, 2*minEstimateSpan) {
+		p.busySamples = slices.Delete(p.busySamples, 0, 1)
+	}
+	first := p.busySamples[0]
+	span := sample.arrivalTime - first.arrivalTime
+	if span < sampleInterval {
+		return
+	}
+	// Sent bytes are exact for a FIFO queue. Received bytes lag while TCP repairs a loss, but only they
+	// are right when the queue overflows.
+	byteCount := sample.sentBytes - first.sentBytes
+	if isOverloaded {
+		byteCount = sample.receivedBytes - first.receivedBytes
+	}
+	p.rate += (float64(byteCount)/span.Seconds() - p.rate) * min(span.Seconds()/minEstimateSpan.Seconds(), 1)
+}
+
+func (p *pacer) growRate(elapsed time.Duration) {
+	p.busySamples = p.busySamples[:0]
+	roundTrips := elapsed.Seconds() / max(p.roundTripTime, 2*sampleInterval).Seconds()
+	p.rate *= 1 + p.growth*roundTrips
+	p.growth = min(p.growth*math.Exp2(roundTrips), maxGrowth)
+}
+
+// trackOverload returns the delay of the whole backlog, which exceeds queueDelay if the bottleneck's
+// queue has overflowed into the sockets.
+func (p *pacer) trackOverload(sample probe, queueDelay, elapsed time.Duration) time.Duration {
+	if queueDelay < 2*targetDelay {
+		p.overloadDuration, p.rateBeforeOverload = 0, p.rate
+		return queueDelay
+	}
+	backlogDelay := p.getTransmissionTime(sample.sentBytes - sample.receivedBytes)
+	if queueDelay >= overloadDelay && backlogDelay > targetDelay {
+		return max(queueDelay, backlogDelay)
+	}
+	if p.overloadDuration += elapsed; p.overloadDuration > 2*p.roundTripTime+4*minEstimateSpan {
+		p.isRecalibrating = true
+	}
+	return queueDelay
+}

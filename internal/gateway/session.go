@@ -1,0 +1,247 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/transport"
+)
+
+// The connections of a session. Probes have their own, so that they measure the queue of the link
+// and not that of a socket, and so that the loss of one does not stall control messages.
+const (
+	laneProbe = iota
+	laneControl
+	laneDemand
+	firstBulkLane
+	// bulkLaneCount connections of at most 4 MB each, the Linux default, cover 1 Gbit/s at 300 ms.
+	bulkLaneCount = 16
+	laneCount     = firstBulkLane + bulkLaneCount
+)
+
+const (
+	// idleProbeTicks is the interval between the probes of an idle session.
+	idleProbeTicks = 2
+	// After suspectTicks without an echo new traffic avoids the session. After closeTicks it is closed.
+	suspectTicks = 7
+	closeTicks   = 15
+	// maxUnsentBytes is what the kernel may hold back per bulk connection, where priorities no longer apply.
+	maxUnsentBytes = 128 << 10
+	// congestionControl does not mistake random loss for congestion, unlike the usual default, cubic.
+	congestionControl = "bbr"
+)
+
+type lane struct {
+	conn atomic.Pointer[transport.Conn]
+	// queuedBytes have been given to conn and not yet released by it.
+	queuedBytes atomic.Int64
+}
+
+// session is a bundle of connections between two nodes of different sites. It delivers everything
+// that it accepted, or it closes: the loss of one connection closes all.
+type session struct {
+	link    *link
+	gateway *Gateway
+	id      uint64
+	// remote has an address only on the side that dialled.
+	remote nodeAddress
+	ctx    context.Context
+	close  context.CancelCauseFunc
+	lanes  [laneCount]lane
+	wakeup chan struct{}
+	// handlerSlots bound, per class, the incoming calls that are running or have a queued response.
+	handlerSlots [classCount]chan struct{}
+
+	hasRequestedBulk atomic.Bool
+	// silentTicks counts the ticks since the last echo.
+	silentTicks   atomic.Int32
+	roundTripTime atomic.Int64 // 0 until the first echo.
+	receivedBytes atomic.Int64
+	lastMessageID atomic.Uint64
+	reassembler   reassembler
+
+	mutex     sync.Mutex
+	scheduler scheduler
+	pacer     pacer
+	nextLane  int
+	// outgoingCalls and incomingCalls are keyed by call ID.
+	outgoingCalls map[uint64]chan<- callResult
+	incomingCalls map[uint64]context.CancelFunc
+}
+
+func startSession(l *link, id uint64, remote nodeAddress) *session {
+	s := &session{
+		link: l, gateway: l.gateway, id: id, remote: remote, wakeup: make(chan struct{}, 1),
+		pacer:         newPacer(float64(l.rate.Load())),
+		outgoingCalls: map[uint64]chan<- callResult{}, incomingCalls: map[uint64]context.CancelFunc{},
+	}
+	s.ctx, s.close = context.WithCancelCause(l.gateway.ctx)
+	for class := range s.handlerSlots {
+		s.handlerSlots[class] = make(chan struct{}, maxHandlerCount)
+	}
+	l.gateway.goroutines.Go(s.runSender)
+	return s
+}
+
+func (s *session) isDialler() bool { return s.remote.address != "" }
+
+// isUp accepts a nil session.
+func (s *session) isUp() bool {
+	return s != nil && s.roundTripTime.Load() != 0 && s.silentTicks.Load() < suspectTicks && s.ctx.Err() == nil
+}
+
+func (s *session) receiveEcho(echo *pb.GatewayEcho) error {
+	now := s.gateway.getTime()
+	s.mutex.Lock()
+	previousRate := s.pacer.rate
+	isExpected := s.pacer.noteEcho(now, time.Duration(echo.GetArrivalNs()), echo.GetReceivedBytes())
+	rate, roundTripTime, hasQueue := s.pacer.rate, s.pacer.roundTripTime, !s.scheduler.isEmpty()
+	s.mutex.Unlock()
+	if !isExpected {
+		return errors.New("echo without a probe")
+	}
+	if rate != previousRate {
+		s.link.rate.Store(int64(rate))
+	}
+	s.silentTicks.Store(0)
+	s.link.noteRoundTrip(now)
+	// The first echo proves that the acceptor has attached the probe lane, which must precede the others.
+	if isFirst := s.roundTripTime.Swap(int64(max(roundTripTime, 1))) == 0; isFirst && s.isDialler() {
+		go s.dialLane(laneControl)
+		go s.dialLane(laneDemand)
+	}
+	if hasQueue {
+		s.wakeSender()
+	}
+	return nil
+}
+
+// requestBulkLanes opens the bulk lanes, which a standby session does without.
+func (s *session) requestBulkLanes() {
+	if s.hasRequestedBulk.Swap(true) {
+		return
+	}
+	if !s.isDialler() {
+		s.sendControlSignal(&pb.GatewaySignal{Body: &pb.GatewaySignal_OpenBulkLanes{OpenBulkLanes: true}})
+		return
+	}
+	for index := firstBulkLane; index < laneCount; index++ {
+		go s.dialLane(uint32(index))
+	}
+}
+
+func (s *session) dialLane(index uint32) {
+	conn, err := s.gateway.endpoint.Dial(s.ctx, s.remote.address, s.remote.node)
+	if err == nil {
+		if err = s.attachLane(index, conn); err != nil {
+			conn.Close()
+		}
+	}
+	if err != nil {
+		s.close(err)
+	}
+}
+
+func (s *session) attachLane(index uint32, conn *transport.Conn) error {
+	if index >= laneCount {
+		return fmt.Errorf("lane %d exceeds the limit of %d", index, laneCount-1)
+	}
+	if index != laneProbe && s.lanes[laneProbe].conn.Load() == nil {
+		return fmt.Errorf("lane %d of session %x precedes its probe lane", index, s.id)
+	}
+	if _, isAttached := s.gateway.sessionsByConn.LoadOrStore(conn, s); isAttached {
+		return errors.New("connection already belongs to a session")
+	}
+	context.AfterFunc(s.ctx, conn.Close)
+	context.AfterFunc(conn.Context(), func() {
+		s.close(conn.Err())
+		s.gateway.sessionsByConn.Delete(conn)
+	})
+	if index >= firstBulkLane {
+		s.tuneBulkLane(conn)
+	}
+	// The mutex keeps the sender from using the lane before the hello.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.lanes[index].conn.CompareAndSwap(nil, conn) {
+		return fmt.Errorf("session %x already has lane %d", s.id, index)
+	}
+	if s.isDialler() {
+		sendSignal(conn, &pb.GatewaySignal{Body: &pb.GatewaySignal_Hello{Hello: &pb.GatewayHello{Session: s.id, Lane: index}}})
+	}
+	if index == laneProbe {
+		s.sendProbe(nil)
+	}
+	s.wakeSender()
+	return nil
+}
+
+func (s *session) tuneBulkLane(conn *transport.Conn) {
+	err := errors.Join(conn.SetUnsentLimit(maxUnsentBytes), conn.SetCongestionControl(congestionControl))
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		s.gateway.congestionWarning.Do(func() {
+			s.gateway.logger.Warn("packet loss will slow transfers between sites; load the tcp_bbr module "+
+				"and add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
+		})
+	}
+}
+
+// getConn returns a lane for small frames, or the probe lane until that one is connected. The probe
+// lane is attached first, so it exists in every session that is up or has received a frame.
+func (s *session) getConn(index int) *transport.Conn {
+	if conn := s.lanes[index].conn.Load(); conn != nil {
+		return conn
+	}
+	return s.lanes[laneProbe].conn.Load()
+}
+
+// runTick sends a probe with contacts unless that is nil.
+func (s *session) runTick(contacts []*pb.GatewayContact) {
+	if s.silentTicks.Add(1) >= closeTicks {
+		s.close(fmt.Errorf("node %d of site %d: %w", s.remote.node, s.link.site, transport.ErrPeerSilent))
+	} else if contacts != nil && s.lanes[laneProbe].conn.Load() != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.sendProbe(contacts)
+	}
+}
+
+// sendControlSignal must be called without the mutex.
+func (s *session) sendControlSignal(signal *pb.GatewaySignal) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sendSignal(s.getConn(laneControl), signal)
+}
+
+// sendProbe needs the mutex, which keeps the probes in the order in which the pacer recorded them.
+func (s *session) sendProbe(contacts []*pb.GatewayContact) {
+	s.pacer.noteProbe(s.gateway.getTime())
+	sendSignal(s.getConn(laneProbe), &pb.GatewaySignal{Body: &pb.GatewaySignal_Probe{Probe: &pb.GatewayProbe{Contacts: contacts}}})
+}
+
+func (s *session) receiveSignal(signal *pb.GatewaySignal) error {
+	now := s.gateway.getTime()
+	switch body := signal.Body.(type) {
+	case *pb.GatewaySignal_Probe:
+		echo := &pb.GatewayEcho{ArrivalNs: int64(now), ReceivedBytes: s.receivedBytes.Load()}
+		sendSignal(s.getConn(laneProbe), &pb.GatewaySignal{Body: &pb.GatewaySignal_Echo{Echo: echo}})
+		if contacts := body.Probe.GetContacts(); len(contacts) > 0 {
+			s.link.setOnward(decodeContacts(contacts, now))
+		}
+	case *pb.GatewaySignal_Echo:
+		return s.receiveEcho(body.Echo)
+	case *pb.GatewaySignal_CancelCall:
+		s.cancelIncomingCall(body.CancelCall)
+	case *pb.GatewaySignal_OpenBulkLanes:
+		s.requestBulkLanes()
+	default:
+		return fmt.Errorf("unexpected signal %T from another site", body)
+	}
+	return nil
+}
