@@ -746,6 +746,8 @@ type ExtentResponse struct {
 	IsDurable []bool `protobuf:"varint,5,rep,packed,name=is_durable,json=isDurable,proto3" json:"is_durable,omitempty"`
 	// pages answers list_logs, with one page per cursor.
 	Pages []*ExtentLogPage `protobuf:"bytes,6,rep,name=pages,proto3" json:"pages,omitempty"`
+	// silence_ns, with EXTENT_CODE_UNAVAILABLE, is how long the nodes that the receiver needs have been silent.
+	SilenceNs int64 `protobuf:"varint,7,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
 	// checksums and data answer read and read_stored.
 	Checksums     []uint32 `protobuf:"fixed32,14,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	Data          []byte   `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
@@ -823,6 +825,13 @@ func (x *ExtentResponse) GetPages() []*ExtentLogPage {
 		return x.Pages
 	}
 	return nil
+}
+
+func (x *ExtentResponse) GetSilenceNs() int64 {
+	if x != nil {
+		return x.SilenceNs
+	}
+	return 0
 }
 
 func (x *ExtentResponse) GetChecksums() []uint32 {
@@ -1249,7 +1258,7 @@ const file_extent_proto_rawDesc = "" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12 \n" +
 	"\fis_caught_up\x18\x05 \x01(\bR\n" +
-	"isCaughtUp\"\xa4\x02\n" +
+	"isCaughtUp\"\xc3\x02\n" +
 	"\x0eExtentResponse\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.roamfs.ExtentCodeR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x129\n" +
@@ -1258,7 +1267,9 @@ const file_extent_proto_rawDesc = "" +
 	"\twan_bytes\x18\x04 \x01(\x03R\bwanBytes\x12\x1d\n" +
 	"\n" +
 	"is_durable\x18\x05 \x03(\bR\tisDurable\x12+\n" +
-	"\x05pages\x18\x06 \x03(\v2\x15.roamfs.ExtentLogPageR\x05pages\x12\x1c\n" +
+	"\x05pages\x18\x06 \x03(\v2\x15.roamfs.ExtentLogPageR\x05pages\x12\x1d\n" +
+	"\n" +
+	"silence_ns\x18\a \x01(\x03R\tsilenceNs\x12\x1c\n" +
 	"\tchecksums\x18\x0e \x03(\aR\tchecksums\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04data\"]\n" +
 	"\x12ExtentRecordHeader\x12)\n" +

@@ -299,6 +299,7 @@ func (m *ExtentResponse) CloneVT() *ExtentResponse {
 	r.Error = m.Error
 	r.ReplicaSet = m.ReplicaSet.CloneVT()
 	r.WanBytes = m.WanBytes
+	r.SilenceNs = m.SilenceNs
 	if rhs := m.IsDurable; rhs != nil {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1181,6 +1182,11 @@ func (m *ExtentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
+	if m.SilenceNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceNs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Pages) > 0 {
 		for iNdEx := len(m.Pages) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Pages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1876,6 +1882,9 @@ func (m *ExtentResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SilenceNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceNs))
 	}
 	if len(m.Checksums) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Checksums)*4)) + len(m.Checksums)*4
@@ -3729,6 +3738,25 @@ func (m *ExtentResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceNs", wireType)
+			}
+			m.SilenceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType == 5 {
 				var v uint32
@@ -6330,6 +6358,25 @@ func (m *ExtentResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceNs", wireType)
+			}
+			m.SilenceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType == 5 {
 				var v uint32

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -25,12 +26,10 @@ var ErrCorrupt = errors.New("extent is corrupt")
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // ID identifies an extent.
-type ID struct {
-	Mount, Sequence uint64
-}
+type ID fragment.ExtentID
 
 // GetID returns the ID of extent.
-func GetID(extent *pb.Extent) ID { return ID{extent.GetMount(), extent.GetSequence()} }
+func GetID(extent *pb.Extent) ID { return ID(fragment.GetExtentID(extent)) }
 
 // String returns id for logs and errors.
 func (id ID) String() string { return fmt.Sprintf("%016x.%d", id.Mount, id.Sequence) }
@@ -95,6 +94,19 @@ func NewRun(id ID, data []byte) Run {
 		run.Checksums[position] = run.computeChecksum(id, position)
 	}
 	return run
+}
+
+// NewEmptyRun returns a run of blocks to be filled. buffer has the length of blocks.
+func NewEmptyRun(blocks Range, buffer []byte) Run {
+	return Run{blocks.First, buffer, make([]uint32, blocks.GetCount())}
+}
+
+// CopyFrom fills the blocks of the run that source also has. The two must overlap.
+func (run Run) CopyFrom(source Run) {
+	overlap := Range{max(run.First, source.First), min(run.GetRange().End, source.GetRange().End)}
+	run, source = run.Slice(overlap), source.Slice(overlap)
+	copy(run.Data, source.Data)
+	copy(run.Checksums, source.Checksums)
 }
 
 // GetRange returns the indexes of the run's blocks.

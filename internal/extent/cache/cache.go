@@ -110,14 +110,13 @@ func (cache *Cache) GetPresence(id block.ID, blocks block.Range) []bool {
 	return isPresent
 }
 
-// Read returns verified blocks, or false unless all of them are cached.
-func (cache *Cache) Read(extent *pb.Extent, blocks block.Range) (block.Run, bool) {
-	id := block.GetID(extent)
-	found, checksums := cache.getChecksums(id, blocks)
+// Read fills and verifies run. It returns false unless all of its blocks are cached.
+func (cache *Cache) Read(extent *pb.Extent, run block.Run) bool {
+	id, blocks := block.GetID(extent), run.GetRange()
+	found := cache.copyChecksums(id, run)
 	if found == nil {
-		return block.Run{}, false
+		return false
 	}
-	run := block.Run{First: blocks.First, Data: make([]byte, blocks.GetLength(extent.Length)), Checksums: checksums}
 	file, err := os.Open(cache.getPath(found))
 	if err == nil {
 		defer file.Close()
@@ -131,27 +130,26 @@ func (cache *Cache) Read(extent *pb.Extent, blocks block.Range) (block.Run, bool
 			cache.logger.Warn("discarding an unreadable cached extent", "extent", id, "error", err)
 		}
 		cache.Remove(id)
-		return block.Run{}, false
 	}
-	return run, true
+	return err == nil
 }
 
-// getChecksums returns a nil entry unless all of blocks are cached.
-func (cache *Cache) getChecksums(id block.ID, blocks block.Range) (*entry, []uint32) {
+// copyChecksums fills run.Checksums. It returns nil unless all blocks of run are cached.
+func (cache *Cache) copyChecksums(id block.ID, run block.Run) *entry {
+	blocks := run.GetRange()
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	found, isFound := cache.entries.Get(id)
 	if !isFound || int(blocks.End) > len(found.blocks) {
-		return nil, nil
+		return nil
 	}
-	checksums := make([]uint32, blocks.GetCount())
 	for position, state := range found.blocks[blocks.First:blocks.End] {
 		if !state.isPresent {
-			return nil, nil
+			return nil
 		}
-		checksums[position] = state.checksum
+		run.Checksums[position] = state.checksum
 	}
-	return found, checksums
+	return found
 }
 
 // Write adds verified blocks of extent.

@@ -49,11 +49,11 @@ func (store *Store) protectLocked(id block.ID) {
 // AuditResult describes the effect of Audit.Finish.
 type AuditResult struct {
 	FreedCount, DemotedCount int
-	// Protected lists the claims whose FREE or CACHE verdict may be outdated, and was not applied.
-	Protected []*pb.ExtentClaim
+	// Kept lists the claims that had no FREE or CACHE verdict, or one that may be outdated.
+	Kept []*pb.ExtentClaim
 }
 
-// Finish applies verdicts, which is empty or has one element per element of Claims.
+// Finish applies verdicts, which has one element per element of Claims.
 func (audit *Audit) Finish(verdicts []pb.ExtentVerdict) (result AuditResult, err error) {
 	err = audit.store.updateIndex(func(update *indexUpdate) {
 		delete(audit.store.audits, audit)
@@ -62,9 +62,9 @@ func (audit *Audit) Finish(verdicts []pb.ExtentVerdict) (result AuditResult, err
 			replica := update.getReplica(id)
 			_, isUnprotected := audit.unprotected[id]
 			switch {
-			case replica == nil || !IsRelease(verdict):
-			case !isUnprotected:
-				result.Protected = append(result.Protected, replica.Claim)
+			case replica == nil:
+			case !isUnprotected || !IsRelease(verdict):
+				result.Kept = append(result.Kept, replica.Claim)
 			case verdict == pb.ExtentVerdict_EXTENT_VERDICT_FREE || replica.IsDamaged:
 				update.freeReplica(replica)
 				result.FreedCount++

@@ -90,38 +90,38 @@ func (store *Store) Confirm(claims []*pb.ExtentClaim) (missing []*pb.ExtentClaim
 	return missing, err
 }
 
-// Read returns verified blocks, which must lie within extent. If they fail their checksums or are
+// Read fills and verifies run, which must lie within extent. If a block fails its checksum or is
 // unreadable, it returns block.ErrCorrupt, and queues a durable replica for repair or frees a demoted one.
-func (store *Store) Read(extent *pb.Extent, blocks block.Range) (block.Run, error) {
+func (store *Store) Read(extent *pb.Extent, run block.Run) error {
 	for {
 		replica, err := store.GetReplica(block.GetID(extent))
 		if err != nil {
-			return block.Run{}, err
+			return err
 		}
 		if stored := replica.Claim.Extent.Length; stored != extent.Length {
-			return block.Run{}, fmt.Errorf("%w: %v has length %d, not %d", ErrConflict, block.GetID(extent), stored, extent.Length)
+			return fmt.Errorf("%w: %v has length %d, not %d", ErrConflict, block.GetID(extent), stored, extent.Length)
 		}
-		run, readErr := store.readReplica(replica, blocks)
+		readErr := store.readReplica(replica, run)
 		if !errors.Is(readErr, block.ErrCorrupt) {
-			return run, readErr
+			return readErr
 		}
 		// The record may have been freed or replaced since its row was read.
 		if isCurrent, err := store.markDamaged(replica); isCurrent || err != nil {
-			return block.Run{}, errors.Join(readErr, err)
+			return errors.Join(readErr, err)
 		}
 	}
 }
 
-func (store *Store) readReplica(replica *pb.ExtentReplica, blocks block.Range) (run block.Run, err error) {
+func (store *Store) readReplica(replica *pb.ExtentReplica, run block.Run) error {
 	file, err := store.config.FileSystem.Open(store.getSegmentPath(replica.Segment))
 	if err == nil {
 		defer file.Close()
-		run, err = readBlocks(file, replica, blocks)
+		err = readBlocks(file, replica, run)
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 		err = fmt.Errorf("%w: %w", block.ErrCorrupt, err)
 	}
-	return run, err
+	return err
 }
 
 // markDamaged reports whether the index still named the record of observed.

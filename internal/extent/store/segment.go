@@ -70,23 +70,23 @@ func readRecord(file io.ReaderAt, segment uint64, offset int64) (*pb.ExtentRepli
 		Claim: header.Claim, Checksums: header.Checksums,
 		Segment: segment, RecordOffset: offset, HeaderLength: uint32(headerLength),
 	}
-	_, err := readBlocks(file, replica, blocks)
+	err := readBlocks(file, replica, block.NewEmptyRun(blocks, make([]byte, length)))
 	if errors.Is(err, block.ErrCorrupt) {
 		return nil, errInvalidRecord
 	}
 	return replica, err
 }
 
-// readBlocks reads and verifies blocks of the record of replica.
-func readBlocks(file io.ReaderAt, replica *pb.ExtentReplica, blocks block.Range) (block.Run, error) {
-	extent := replica.Claim.Extent
-	data := make([]byte, blocks.GetLength(extent.Length))
-	length, err := file.ReadAt(data, replica.RecordOffset+int64(replica.HeaderLength)+blocks.GetOffset())
+// readBlocks fills run from the record of replica and verifies it.
+func readBlocks(file io.ReaderAt, replica *pb.ExtentReplica, run block.Run) error {
+	blocks := run.GetRange()
+	length, err := file.ReadAt(run.Data, replica.RecordOffset+int64(replica.HeaderLength)+blocks.GetOffset())
 	if err != nil && !errors.Is(err, io.EOF) {
-		return block.Run{}, err
+		return err
 	}
-	run := block.Run{First: blocks.First, Data: data[:length], Checksums: replica.Checksums[blocks.First:blocks.End]}
-	return run, run.Verify(extent, blocks)
+	run.Data = run.Data[:length]
+	copy(run.Checksums, replica.Checksums[blocks.First:])
+	return run.Verify(replica.Claim.Extent, blocks)
 }
 
 // createSegment returns a new empty segment that Open would replay.

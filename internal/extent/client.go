@@ -1,0 +1,156 @@
+package extent
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/transport"
+)
+
+// Each lane is a connection with its own call window, so reads never queue behind puts or
+// prefetches. Handlers call other nodes only on laneRead, with requests that make no further call.
+const (
+	laneRead transport.Lane = 16 + iota
+	laneWrite
+	laneBackground
+)
+
+// LAN reaches the nodes of the caller's site.
+type LAN interface {
+	// CallNode calls transport.ServiceExtent of node, with the semantics of transport.Peer.Call.
+	CallNode(ctx context.Context, node uint32, lane transport.Lane, request ...[]byte) ([]byte, error)
+}
+
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	Site       uint32
+	ShardCount uint32
+	Shards     ShardMap
+	LAN        LAN
+}
+
+// Client reads and writes extents through the nodes of its own site. It is safe for concurrent use.
+type Client struct {
+	config ClientConfig
+	health healthTable
+	// stragglerBytes bounds the data of puts that have returned while a replica is still receiving it.
+	stragglerBytes *semaphore.Weighted
+}
+
+// NewClient returns a Client. It needs no closing: its goroutines end when the LAN's connections close.
+func NewClient(config ClientConfig) *Client {
+	return &Client{config: config, stragglerBytes: semaphore.NewWeighted(maxStragglerBytes)}
+}
+
+// Put makes data durable on a majority of the extent's replicas at the client's site.
+// claim.Extent.Length must equal len(data). The caller must never modify data again, because the
+// transfer to the slowest replica continues after Put returns.
+func (client *Client) Put(ctx context.Context, claim *pb.ExtentClaim, data []byte) error {
+	if err := validateExtent(claim.GetExtent()); err != nil {
+		return err
+	}
+	id := block.GetID(claim.Extent)
+	if len(data) != int(claim.Extent.Length) {
+		return fmt.Errorf("%w: extent %v has length %d, but data has %d bytes", ErrInvalid, id, claim.Extent.Length, len(data))
+	}
+	return client.putRun(ctx, claim, block.NewRun(id, data), pb.Class_CLASS_DEMAND)
+}
+
+func (client *Client) putRun(ctx context.Context, claim *pb.ExtentClaim, run block.Run, class pb.Class) error {
+	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Put{Put: &pb.ExtentPut{Claim: claim, Checksums: run.Checksums, Class: class}}}
+	if _, err := client.callQuorum(ctx, GetShard(claim.Extent, client.config.ShardCount), request, run.Data); err != nil {
+		return fmt.Errorf("put extent %v: %w", block.GetID(claim.Extent), err)
+	}
+	return nil
+}
+
+// ReadAt fills buffer with the extent's bytes from offset. Only claim.Extent is used. The whole
+// 64 KiB blocks that contain the range are transferred.
+func (client *Client) ReadAt(ctx context.Context, claim *pb.ExtentClaim, buffer []byte, offset uint32, class pb.Class) error {
+	if err := validateByteRange(claim.GetExtent(), offset, int64(len(buffer))); err != nil || len(buffer) == 0 {
+		return err
+	}
+	return client.readBlocks(ctx, claim.Extent, block.GetCoveringRange(offset, uint32(len(buffer))), class, func(run block.Run) {
+		shift := run.GetRange().GetOffset() - int64(offset)
+		copy(buffer[max(shift, 0):], run.Data[max(-shift, 0):])
+	})
+}
+
+// readBlocks passes disjoint runs that cover blocks to consume, concurrently. A run is valid only
+// during that call.
+func (client *Client) readBlocks(ctx context.Context, extent *pb.Extent, blocks block.Range, class pb.Class, consume func(block.Run)) error {
+	readPiece := func(ctx context.Context, piece block.Range) error {
+		request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: newRead(extent, piece, class)}}
+		received, err := client.callCacheNode(ctx, request, request.GetRead())
+		if err != nil {
+			return fmt.Errorf("read extent %v of site %d: %w", block.GetID(extent), extent.Site, err)
+		}
+		consume(received.getRun(piece.First))
+		received.releaseBuffer()
+		return nil
+	}
+	if blocks.GetCount() <= maxReadBlockCount {
+		return readPiece(ctx, blocks)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, piece := range blocks.Split(maxReadBlockCount) {
+		group.Go(func() error { return readPiece(ctx, piece) })
+	}
+	return group.Wait()
+}
+
+// Warm copies a range into the site cache and returns the number of bytes that crossed the WAN
+// because of this call. It does nothing for an extent of the client's own site.
+func (client *Client) Warm(ctx context.Context, claim *pb.ExtentClaim, offset, length uint32, class pb.Class) (wanBytes int64, err error) {
+	extent := claim.GetExtent()
+	if err := validateByteRange(extent, offset, int64(length)); err != nil || length == 0 || extent.Site == client.config.Site {
+		return 0, err
+	}
+	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Warm{Warm: newRead(extent, block.GetCoveringRange(offset, length), class)}}
+	received, err := client.callCacheNode(ctx, request, request.GetWarm())
+	if err != nil {
+		return 0, fmt.Errorf("warm extent %v of site %d: %w", block.GetID(extent), extent.Site, err)
+	}
+	return received.WanBytes, nil
+}
+
+// callNode sends the encoded parts of request once.
+func (client *Client) callNode(ctx context.Context, node uint32, lane transport.Lane, request *pb.ExtentRequest, parts [][]byte) (response, error) {
+	start := time.Now()
+	buffer, err := client.config.LAN.CallNode(ctx, node, lane, parts...)
+	if err != nil {
+		if ctx.Err() != nil {
+			return response{}, ctx.Err()
+		}
+		return response{}, client.health.recordFailure(node, start, fmt.Errorf("node %d: %w", node, err))
+	}
+	client.health.recordSuccess(node)
+	received, err := decodeResponse(request, buffer)
+	if err != nil {
+		return response{}, fmt.Errorf("node %d: %w", node, err)
+	}
+	return received, nil
+}
+
+func (client *Client) probeNode(node uint32) {
+	client.health.startProbe(node, func() {
+		ctx, cancel := context.WithTimeout(context.Background(), fragment.RefusalTimeout)
+		defer cancel()
+		// callNode records the outcome.
+		_, _ = client.callNode(ctx, node, transport.LaneControl, &pb.ExtentRequest{}, nil)
+	})
+}
+
+// nodeResult is the outcome of one callNode.
+type nodeResult struct {
+	node     uint32
+	received response
+	err      error
+}

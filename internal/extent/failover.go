@@ -1,0 +1,126 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/transport"
+)
+
+// slowDiskTimeout is how long a demand read of stored bytes waits for a node that answers pings
+// before it also asks the next one.
+const slowDiskTimeout = 500 * time.Millisecond
+
+// failoverCall is a request that any one voter can answer.
+type failoverCall struct {
+	request *pb.ExtentRequest
+	// read is the ExtentRead of request.
+	read *pb.ExtentRead
+	lane transport.Lane
+	// mayCrossWAN is true if asking a second node could transfer the bytes over the WAN twice.
+	mayCrossWAN bool
+	// isFinal reports whether one node's error is also the answer of the others.
+	isFinal func(error) bool
+}
+
+// callCacheNode sends a read or warm, which the node answers with the help of other nodes and sites.
+func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead) (received response, err error) {
+	call := failoverCall{
+		request: request, read: read, lane: laneRead,
+		mayCrossWAN: read.Extent.Site != client.config.Site,
+		isFinal: func(err error) bool {
+			return errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnreachable) || errors.Is(err, ErrInvalid)
+		},
+	}
+	if isBackground(read.Class) || request.GetWarm() != nil {
+		call.lane = laneBackground
+	}
+	err = retryUntilRefusal(ctx, func() (err error) {
+		received, err = client.callAnyVoter(ctx, call)
+		return err
+	})
+	return received, err
+}
+
+// callHolder sends a read_stored or locate, which each node answers from its own disk. It does not retry.
+func (client *Client) callHolder(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead) (response, error) {
+	return client.callAnyVoter(ctx, failoverCall{
+		request: request, read: read, lane: laneRead,
+		isFinal: func(err error) bool { return errors.Is(err, ErrInvalid) },
+	})
+}
+
+// callAnyVoter asks the voters in order until one succeeds. It asks the next one when the previous
+// one fails and, for a demand read, also when that one is suspect or slow.
+func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (response, error) {
+	id, mayHedge := block.GetID(call.read.Extent), !isBackground(call.read.Class)
+	set := client.config.Shards.GetReplicas(id.GetShard(client.config.ShardCount))
+	nodes := client.moveSuspectsLast(orderVoters(set, id), mayHedge)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	parts, results, failures := encodeMessage(call.request, nil), make(chan nodeResult, len(nodes)), map[uint32]error{}
+	var lastStart time.Time
+	for startedCount, shouldStart := 0, true; len(failures) < len(nodes); {
+		if shouldStart && startedCount < len(nodes) {
+			go func(node uint32) {
+				received, err := client.callNode(ctx, node, call.lane, call.request, parts)
+				results <- nodeResult{node, received, err}
+			}(nodes[startedCount])
+			startedCount, lastStart = startedCount+1, time.Now()
+		}
+		select {
+		case result := <-results:
+			if result.err == nil || call.isFinal(result.err) {
+				return result.received, result.err
+			}
+			failures[result.node], shouldStart = result.err, result.node == nodes[startedCount-1]
+		case <-ticker.C:
+			if shouldStart = false; mayHedge {
+				client.probeNode(nodes[startedCount-1])
+				shouldStart = client.health.isSuspect(nodes[startedCount-1], true) || !call.mayCrossWAN && time.Since(lastStart) > slowDiskTimeout
+			}
+		case <-ctx.Done():
+			return response{}, ctx.Err()
+		}
+	}
+	err := combineReadFailures(set, failures)
+	if isUnavailable(err) {
+		client.config.Shards.RequestRefresh()
+	}
+	return response{}, err
+}
+
+// moveSuspectsLast also pings the suspects, so that they regain their position when they answer.
+func (client *Client) moveSuspectsLast(nodes []uint32, includeSlow bool) []uint32 {
+	var suspects []uint32
+	nodes = slices.DeleteFunc(nodes, func(node uint32) bool {
+		isSuspect := client.health.isSuspect(node, includeSlow)
+		if isSuspect {
+			suspects = append(suspects, node)
+			client.probeNode(node)
+		}
+		return isSuspect
+	})
+	return append(nodes, suspects...)
+}
+
+// combineReadFailures returns the error of a request that failed at every voter of set.
+func combineReadFailures(set *pb.ExtentReplicaSet, failures map[uint32]error) error {
+	causes := slices.Collect(maps.Values(failures))
+	corruptIndex := slices.IndexFunc(causes, func(err error) bool { return errors.Is(err, ErrCorrupt) })
+	switch {
+	case corruptIndex >= 0 && !slices.ContainsFunc(causes, isUnavailable):
+		return causes[corruptIndex]
+	case corruptIndex < 0 && isMajority(set.Voters, func(node uint32) bool { return errors.Is(failures[node], ErrNotFound) }):
+		return ErrNotFound
+	default:
+		return newUnavailableError(causes...)
+	}
+}

@@ -1,0 +1,88 @@
+package extent
+
+import (
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+)
+
+const (
+	// probeInterval is how long a call waits before its node is pinged, and the time between pings.
+	probeInterval = 50 * time.Millisecond
+	// suspicionTimeout is how long a ping stays unanswered before demand reads avoid the node.
+	suspicionTimeout = 150 * time.Millisecond
+	// maxDetectionDelay is the longest silence that a failed call is taken to prove. The transport
+	// closes a silent connection after about this long.
+	maxDetectionDelay = 1500 * time.Millisecond
+)
+
+// healthTable tracks the round trips with each node of a site.
+type healthTable struct {
+	mutex sync.Mutex
+	peers map[uint32]*peerHealth
+}
+
+type peerHealth struct {
+	lastSuccess time.Time
+	// silentSince is zero unless every call that ended since then has failed, the last at lastFailure.
+	silentSince, lastFailure time.Time
+	// lastProbe is the start of the last ping, which isProbing is true during.
+	lastProbe time.Time
+	isProbing bool
+}
+
+// lockPeer returns with the mutex held.
+func (table *healthTable) lockPeer(peer uint32) *peerHealth {
+	table.mutex.Lock()
+	if table.peers == nil {
+		table.peers = map[uint32]*peerHealth{}
+	}
+	if table.peers[peer] == nil {
+		table.peers[peer] = &peerHealth{}
+	}
+	return table.peers[peer]
+}
+
+func (table *healthTable) recordSuccess(peer uint32) {
+	health := table.lockPeer(peer)
+	defer table.mutex.Unlock()
+	health.lastSuccess, health.silentSince = time.Now(), time.Time{}
+}
+
+// recordFailure returns the unavailableError of a call that began at start.
+func (table *healthTable) recordFailure(peer uint32, start time.Time, cause error) error {
+	health := table.lockPeer(peer)
+	defer table.mutex.Unlock()
+	now := time.Now()
+	// The peer may have been up during a long time without calls.
+	if health.silentSince.IsZero() || now.Sub(health.lastFailure) > fragment.RefusalTimeout {
+		health.silentSince = now.Add(-min(now.Sub(start), now.Sub(health.lastSuccess), maxDetectionDelay))
+	}
+	health.lastFailure = now
+	return &unavailableError{health.silentSince, cause}
+}
+
+// isSuspect reports whether the last call to peer failed or, with includeSlow, a ping is overdue.
+func (table *healthTable) isSuspect(peer uint32, includeSlow bool) bool {
+	health := table.lockPeer(peer)
+	defer table.mutex.Unlock()
+	return !health.silentSince.IsZero() ||
+		includeSlow && health.isProbing && min(time.Since(health.lastProbe), time.Since(health.lastSuccess)) > suspicionTimeout
+}
+
+// startProbe runs ping on a new goroutine, unless there is a recent round trip or ping.
+func (table *healthTable) startProbe(peer uint32, ping func()) {
+	health := table.lockPeer(peer)
+	defer table.mutex.Unlock()
+	if health.isProbing || min(time.Since(health.lastProbe), time.Since(health.lastSuccess)) < probeInterval {
+		return
+	}
+	health.isProbing, health.lastProbe = true, time.Now()
+	go func() {
+		ping()
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		health.isProbing = false
+	}()
+}

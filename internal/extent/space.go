@@ -1,0 +1,142 @@
+package extent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/extent/cache"
+	"github.com/guhl-pictures/roamfs/internal/extent/store"
+)
+
+const (
+	maxDefaultReserveBytes = 2 << 30
+	// minFreeBytes is the space below which HasFreeSpace is false.
+	minFreeBytes = 1 << 20
+)
+
+// spaceManager admits writes to the store and the cache, and evicts to make space for them.
+// Evictable bytes are cached blocks and demoted replicas.
+type spaceManager struct {
+	directory string
+	store     *store.Store
+	cache     *cache.Cache
+
+	capacityBytes, cacheLimitBytes, reserveBytes int64
+	// pendingBytes counts the admitted writes that have not ended.
+	pendingBytes atomic.Int64
+	// availableBytes is the space for replicas, including evictable bytes, at the last enforceLimits.
+	availableBytes atomic.Int64
+	evictionMutex  sync.Mutex
+}
+
+func newSpaceManager(config ServiceConfig, replicas *store.Store, blocks *cache.Cache) (*spaceManager, error) {
+	totalBytes, _, err := getFileSystemBytes(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	space := &spaceManager{directory: config.Directory, store: replicas, cache: blocks}
+	space.reserveBytes = cmp.Or(config.ReserveBytes, min(totalBytes/20, maxDefaultReserveBytes))
+	space.capacityBytes = min(cmp.Or(config.CapacityBytes, totalBytes), max(0, totalBytes-space.reserveBytes))
+	space.cacheLimitBytes = cmp.Or(config.CacheBytes, space.capacityBytes/10)
+	return space, space.enforceLimits()
+}
+
+func getFileSystemBytes(directory string) (totalBytes, freeBytes int64, err error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return 0, 0, &fs.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	return int64(status.Blocks) * status.Frsize, int64(status.Bavail) * status.Frsize, nil
+}
+
+func (space *spaceManager) getEvictableBytes() int64 {
+	return space.cache.GetByteCount() + space.store.GetState().DemotedBytes
+}
+
+// getUnusedBytes returns the space that is left without eviction. It is negative above a limit.
+func (space *spaceManager) getUnusedBytes() (int64, error) {
+	_, freeBytes, err := getFileSystemBytes(space.directory)
+	belowCapacity := space.capacityBytes - space.store.GetState().ReplicaBytes - space.getEvictableBytes()
+	return min(belowCapacity, freeBytes-space.reserveBytes) - space.pendingBytes.Load(), err
+}
+
+// reserveReplica admits a write of byteCount bytes. The caller must call release after it.
+func (space *spaceManager) reserveReplica(byteCount int64) (release func(), err error) {
+	space.pendingBytes.Add(byteCount)
+	release = func() { space.pendingBytes.Add(-byteCount) }
+	if err := space.evictWhile(func() (int64, error) {
+		unusedBytes, err := space.getUnusedBytes()
+		return -unusedBytes, err
+	}); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
+// reserveCache is reserveReplica for evictable bytes.
+func (space *spaceManager) reserveCache(byteCount int64) (release func(), err error) {
+	if err := space.evictWhile(func() (int64, error) { return space.getEvictableBytes() + byteCount - space.cacheLimitBytes, nil }); err != nil {
+		return nil, err
+	}
+	return space.reserveReplica(byteCount)
+}
+
+// evictWhile evicts until getExcessBytes is not positive, or returns ErrNoSpace.
+func (space *spaceManager) evictWhile(getExcessBytes func() (int64, error)) error {
+	if excessBytes, err := getExcessBytes(); err != nil || excessBytes <= 0 {
+		return err
+	}
+	space.evictionMutex.Lock()
+	defer space.evictionMutex.Unlock()
+	if err := space.store.Reclaim(); err != nil {
+		return err
+	}
+	for {
+		excessBytes, err := getExcessBytes()
+		if err != nil || excessBytes <= 0 {
+			return err
+		}
+		cachedBytes, demotedBytes := space.cache.GetByteCount(), space.store.GetState().DemotedBytes
+		if cachedBytes+demotedBytes == 0 {
+			return fmt.Errorf("%w: %q is %d bytes short of its capacity of %d bytes or its reserve of %d free bytes",
+				ErrNoSpace, space.directory, excessBytes, space.capacityBytes, space.reserveBytes)
+		}
+		// Evicting from the larger of the two keeps each from displacing the other.
+		if cachedBytes >= demotedBytes {
+			space.cache.Evict(excessBytes)
+			continue
+		}
+		// Each eviction of demoted replicas needs fsyncs, so it frees more than the excess.
+		if err := space.store.EvictDemoted(excessBytes + min(space.cacheLimitBytes/64, 64<<20)); err != nil {
+			return err
+		}
+	}
+}
+
+// enforceLimits evicts after demotions, or growth of other files, have exceeded a limit.
+func (space *spaceManager) enforceLimits() error {
+	release, err := space.reserveCache(0)
+	if err == nil {
+		release()
+	} else if !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	unusedBytes, err := space.getUnusedBytes()
+	if err == nil {
+		space.availableBytes.Store(max(0, unusedBytes+space.pendingBytes.Load()+space.getEvictableBytes()))
+	}
+	return err
+}
+
+// HasFreeSpace reports whether the node had space for extents within the last Intervals.Maintenance.
+// It does no I/O.
+func (service *Service) HasFreeSpace() bool {
+	return service.space.availableBytes.Load() >= minFreeBytes
+}
