@@ -48,6 +48,8 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newCertCommand(),
 		newSimCommand(),
+		newDemoCommand(),
+		newBenchCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -51,7 +51,9 @@ func (d Directory) GetLogDirectory() string { return d.joinPath("logs") }
 // GetMountPath returns the mount point of the mount with the given ID.
 func (d Directory) GetMountPath(id string) string { return d.joinPath("mnt", id) }
 
-func (d Directory) getDataDirectory(id string) string { return d.joinPath("data", id) }
+// GetDataDirectory returns the data directory of the node with the given ID.
+func (d Directory) GetDataDirectory(id string) string { return d.joinPath("data", id) }
+
 func (d Directory) getTopologyPath() string           { return d.joinPath("topology.toml") }
 func (d Directory) getPrivatePath(name string) string { return d.joinPath("private", name) }
 func (d Directory) getLockPath() string               { return d.getPrivatePath("lock") }

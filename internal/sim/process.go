@@ -71,7 +71,7 @@ func (p *process) getCertificatePath() string {
 // getPath returns a node's data directory or a mount's mount point.
 func (p *process) getPath() string {
 	if p.kind == KindNode {
-		return p.directory.getDataDirectory(p.id)
+		return p.directory.GetDataDirectory(p.id)
 	}
 	return p.directory.GetMountPath(p.id)
 }

@@ -57,16 +57,6 @@ type LinkStatus struct {
 	BytesBToA int64 `json:"bytes_b_to_a"`
 }
 
-// GetWANBytes returns the bytes that site has sent and received over all its links.
-func (s *Status) GetWANBytes(site string) (byteCount int64) {
-	for _, link := range s.Links {
-		if link.A == site || link.B == site {
-			byteCount += link.BytesAToB + link.BytesBToA
-		}
-	}
-	return byteCount
-}
-
 func (s *supervisor) buildStatus() Status {
 	status := Status{PID: os.Getpid(), Links: []LinkStatus{}}
 	for _, name := range s.topology.GetSiteNames() {

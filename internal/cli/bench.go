@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/guhl-pictures/roamfs/internal/bench"
+	"github.com/guhl-pictures/roamfs/internal/sim"
+	"github.com/guhl-pictures/roamfs/internal/sim/operator"
+)
+
+func newBenchCommand() *cobra.Command {
+	return newGroupCommand("bench", "Measure a scenario on a new simulated cluster", "  roamfs bench handover --json",
+		newBenchHandoverCommand(),
+	)
+}
+
+func newBenchHandoverCommand() *cobra.Command {
+	options := bench.HandoverOptions{ShotOptions: bench.ShotOptions{FileCount: 5000, Duration: 5 * time.Second}}
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "handover",
+		Short: "Measure how tokyo takes over a shot that was written at vancouver",
+		Long: `Write a shot at vancouver, then measure at tokyo: the cold read against the link's limit, a
+second mount's read, the time until ownership follows, and reads and saves after the move
+against those of a shot born at tokyo. The workloads are shotbench's, and verify every byte.`,
+		Example: `  roamfs bench handover --json
+  roamfs bench handover --background --rtt 40ms --mbit 100 --seed 7`,
+		Args: cobra.NoArgs,
+		RunE: runWithLauncher(func(command *cobra.Command, launcher bench.Launcher) error {
+			report, err := launcher.RunHandover(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return printJSON(command.OutOrStdout(), report)
+			}
+			return report.PrintTable(command.OutOrStdout())
+		}),
+	}
+	addShotFlags(command, &options.ShotOptions)
+	command.Flags().BoolVar(&options.HasBackground, "background", false,
+		"meanwhile, every site reads a shared library and works on its own shot")
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return command
+}
+
+// addShotFlags takes the defaults of --files and --duration from options.
+func addShotFlags(command *cobra.Command, options *bench.ShotOptions) {
+	flags := command.Flags()
+	flags.IntVar(&options.SiteCount, "sites", sim.DefaultSiteCount, "number of sites")
+	flags.DurationVar(&options.Link.RTT, "rtt", 150*time.Millisecond, "round-trip time between vancouver and tokyo")
+	flags.Float64Var(&options.Link.Mbit, "mbit", sim.DefaultMbit, "bandwidth between vancouver and tokyo in Mbit/s")
+	flags.IntVar(&options.FileCount, "files", options.FileCount, "number of files in the shot, besides two of 64 MiB")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the shot's layout, content and access order")
+	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of each timed workload")
+	flags.String("dir", "", "new directory for the simulation, which is kept (default: a temporary directory)")
+}
+
+// runWithLauncher returns a RunE function for a command that has the flag --dir.
+func runWithLauncher(run func(*cobra.Command, bench.Launcher) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, _ []string) error {
+		executable, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		return run(command, bench.Launcher{
+			Program:   operator.Program(executable),
+			Directory: command.Flag("dir").Value.String(),
+			Progress:  command.ErrOrStderr(),
+		})
+	}
+}

@@ -1,0 +1,69 @@
+// Package test holds the end-to-end tests. They use roamfs as its users do: through FUSE mounts and
+// commands, on clusters of real processes.
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/shotbench"
+	"github.com/guhl-pictures/roamfs/internal/sim"
+	"github.com/guhl-pictures/roamfs/test/harness"
+)
+
+const (
+	// shotPath is deep, so that walking it depends on several directories of another site.
+	shotPath      = "shows/alpha/sh0420"
+	shotSeed      = 1
+	shotFileCount = 200
+)
+
+func TestMain(m *testing.M) { os.Exit(harness.RunTests(m)) }
+
+func buildTopology(siteCount int, mountCount uint32) *sim.Topology {
+	topology := sim.NewTopology(siteCount)
+	topology.SetMountCount(mountCount)
+	return topology
+}
+
+// buildWorkload returns a workload that is small enough for two cores.
+func buildWorkload(command string, directories ...string) shotbench.Options {
+	workload := shotbench.NewOptions(command, directories...)
+	workload.Seed, workload.FileCount, workload.ThreadCount, workload.Duration = shotSeed, shotFileCount, 4, 2*time.Second
+	return workload
+}
+
+func listShotFiles() []string { return shotbench.ListShotFiles(shotSeed, shotFileCount) }
+
+// useShotUntilOwned reads the shot through the site's first mount until the site owns all its files
+// and the directories that contain them.
+func useShotUntilOwned(t *testing.T, cluster *harness.Cluster, site string) {
+	t.Helper()
+	shot := cluster.GetPath(sim.FormatProcessID(site, 1), shotPath)
+	harness.WaitUntil(t, site+" owns the shot's bytes", func() error {
+		cluster.RunWorkload(buildWorkload(shotbench.Read, shot))
+		location, err := harness.Program.LocateSubtree(t.Context(), shot)
+		harness.RequireNoError(t, err)
+		if !location.HasAllBytesAt(site) {
+			return fmt.Errorf("where -r reports %+v", location)
+		}
+		return nil
+	})
+	pendingPaths := map[string]bool{}
+	for _, file := range listShotFiles() {
+		pendingPaths[file], pendingPaths[filepath.Dir(file)] = true, true
+	}
+	harness.WaitUntil(t, site+" owns each file and its directory", func() error {
+		cluster.RunWorkload(buildWorkload(shotbench.Read, shot))
+		for path := range pendingPaths {
+			if err := cluster.CheckOwner(filepath.Join(shot, path), site); err != nil {
+				return err
+			}
+			delete(pendingPaths, path)
+		}
+		return nil
+	})
+}
