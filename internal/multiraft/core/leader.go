@@ -1,0 +1,304 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// leader is the state of a replica for one term in which it leads.
+type leader struct {
+	replica *replica
+	node    *Node
+	term    uint64
+	// isAnnounced is true once SetLeadership(term, true) is posted.
+	isAnnounced bool
+	followers   []*follower // all other members, in the order of the membership
+
+	quorumDeadline clock.Instant // the leader steps down then, unless a majority replies
+
+	proposals proposalQueue
+	// membershipIndex is not below the index of any membership change in the log.
+	membershipIndex uint64
+
+	transferTarget   *follower // no entry is appended while it is set
+	transferDeadline clock.Instant
+	isReadingLog     bool
+}
+
+// follower is what a leader knows about another member.
+type follower struct {
+	member *pb.RaftMember
+	// confirmedTime is the send time of the newest heartbeat that the follower answered; 0 if none.
+	confirmedTime clock.Instant
+	replyTime     clock.Instant // when that answer arrived
+	// readySince is when the follower began to be active, ready and caught up; 0 if it is not.
+	readySince clock.Instant
+	// previousCommitIndex is the leader's commit index at the previous heartbeat.
+	previousCommitIndex uint64
+	isReady, isCaughtUp bool
+
+	retryTime         clock.Instant // no retransmission or snapshot starts before then
+	needsProbe        bool          // the next MsgApp is sent even if it is empty
+	isSendingSnapshot bool
+}
+
+func startLeader(local *replica) {
+	current := &leader{
+		replica: local, node: local.node, term: local.term,
+		quorumDeadline: local.node.now.Add(quorumTimeout), membershipIndex: local.lastIndex,
+	}
+	local.leader = current
+	local.node.config.Logger.Debug("elected leader", "group", local.group.number, "term", local.term)
+	current.updateFollowers()
+	current.sendHeartbeats()
+}
+
+// stop revokes the lease and fails the proposals that are not posted to the application.
+func (current *leader) stop() {
+	group := current.replica.group
+	group.lease.Store(nil)
+	group.isCongested.Store(false)
+	current.replica.leader = nil
+	current.replica.log.loaded = nil
+	callbacks := current.proposals.takeAllCallbacks()
+	group.application.Post(func() {
+		if current.isAnnounced {
+			group.application.SetLeadership(current.term, false)
+		}
+		for _, done := range callbacks {
+			done(nil, ErrLeadershipLost)
+		}
+	})
+}
+
+// stepDown makes the replica a follower in the same term. The library has no such call, but its
+// first quorum check marks all followers inactive, so the second one fails unless it is alone.
+func (current *leader) stepDown() {
+	for range 2 {
+		current.replica.stepMessage(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+}
+
+// updateFollowers follows a change of the membership. The lease may shrink.
+func (current *leader) updateFollowers() {
+	var followers []*follower
+	for _, member := range current.replica.group.state.Membership.Members {
+		if member.ReplicaId == current.replica.id {
+			continue
+		}
+		remote := current.findFollower(getNode(member.ReplicaId))
+		if remote == nil || remote.member.ReplicaId != member.ReplicaId {
+			remote = &follower{}
+		}
+		remote.member = member
+		followers = append(followers, remote)
+	}
+	current.followers, current.transferTarget = followers, nil
+	current.updateLease()
+}
+
+func (current *leader) findFollower(node uint32) *follower {
+	for _, remote := range current.followers {
+		if getNode(remote.member.ReplicaId) == node {
+			return remote
+		}
+	}
+	return nil
+}
+
+func (current *leader) getProgress(remote *follower) tracker.Progress {
+	var found tracker.Progress
+	current.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == remote.member.ReplicaId {
+			found = progress
+		}
+	})
+	return found
+}
+
+func (current *leader) isActive(remote *follower) bool {
+	return remote.replyTime != 0 && current.node.now.Sub(remote.replyTime) < voteDelay
+}
+
+// advance runs before the library's output is taken.
+func (current *leader) advance() {
+	if current.transferTarget != nil {
+		current.continueTransfer()
+	} else {
+		current.appendProposals()
+	}
+	current.readMissingEntries()
+}
+
+func (current *leader) runTimer() {
+	current.updateLease()
+	if current.node.now >= current.quorumDeadline {
+		current.node.config.Logger.Warn("stepping down: no heartbeat reply from a majority", "group", current.replica.group.number, "term", current.term)
+		current.stepDown()
+		return
+	}
+	current.sendHeartbeats()
+	if current.transferTarget != nil && current.node.now >= current.transferDeadline {
+		current.transferTarget.readySince, current.transferTarget = 0, nil
+		current.replica.markChanged()
+	}
+	if current.node.isLogStalled() {
+		current.leaveStalledLog()
+	} else {
+		current.reconcileMembers()
+	}
+}
+
+func (current *leader) sendHeartbeats() {
+	local, now := current.replica, current.node.now
+	matchIndexes := make([]uint64, len(current.followers))
+	local.replicatedIndex = local.commitIndex
+	for index, remote := range current.followers {
+		matchIndexes[index] = current.getProgress(remote).Match
+		local.replicatedIndex = min(local.replicatedIndex, matchIndexes[index])
+	}
+	for index, remote := range current.followers {
+		remote.isCaughtUp = remote.previousCommitIndex > 0 && matchIndexes[index] >= remote.previousCommitIndex
+		remote.previousCommitIndex = local.commitIndex
+		if !remote.isCaughtUp || !remote.isReady || !current.isActive(remote) {
+			remote.readySince = 0
+		} else if remote.readySince == 0 {
+			remote.readySince = now
+		}
+		envelope := current.node.getEnvelope(current.node.getPeer(getNode(remote.member.ReplicaId)), LaneControl)
+		envelope.Heartbeats = append(envelope.Heartbeats, &pb.RaftHeartbeat{
+			Group: local.group.number, From: local.id, To: remote.member.ReplicaId, Term: current.term,
+			CommitIndex: min(local.commitIndex, matchIndexes[index]), ReplicatedIndex: local.replicatedIndex, SendTime: int64(now),
+		})
+	}
+}
+
+func (current *leader) receiveHeartbeatReply(reply *pb.RaftHeartbeatReply) {
+	remote := current.findFollower(getNode(reply.From))
+	switch {
+	case remote == nil || remote.member.ReplicaId != reply.From || reply.Term < current.term:
+	case reply.Term > current.term:
+		current.stepFromFollower(remote, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), Term: &reply.Term})
+	case reply.IsAbsent:
+		// A member that has acknowledged entries is absent only while it installs a snapshot.
+		if current.getProgress(remote).Match == 0 && remote.member.IsLearner && !current.hasLostDisk(remote) {
+			current.sendSnapshot(remote)
+		}
+	default:
+		remote.confirmedTime = max(remote.confirmedTime, clock.Instant(reply.SendTime))
+		remote.replyTime, remote.isReady = current.node.now, reply.IsReady
+		current.updateLease()
+		current.resumeReplication(remote)
+	}
+}
+
+// updateLease derives the lease and the quorum deadline from the replies of the current voters.
+func (current *leader) updateLease() {
+	confirmedTime := current.getMajorityTime(func(remote *follower) clock.Instant { return remote.confirmedTime })
+	if confirmedTime == 0 {
+		current.replica.group.lease.Store(nil)
+		return
+	}
+	current.replica.group.lease.Store(&leaderLease{current.term, confirmedTime.Add(LeaseDuration)})
+	replyTime := current.getMajorityTime(func(remote *follower) clock.Instant { return remote.replyTime })
+	current.quorumDeadline = max(current.quorumDeadline, replyTime.Add(quorumTimeout))
+}
+
+// getMajorityTime returns the latest time that a majority of the voters has reached. The leader
+// counts with the current time.
+func (current *leader) getMajorityTime(getTime func(*follower) clock.Instant) clock.Instant {
+	times := append(make([]clock.Instant, 0, 8), current.node.now)
+	for _, remote := range current.followers {
+		if !remote.member.IsLearner {
+			times = append(times, getTime(remote))
+		}
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
+}
+
+// stepFromFollower steps a response that the library did not receive from remote itself.
+func (current *leader) stepFromFollower(remote *follower, message *raftpb.Message) {
+	message.From, message.To = new(remote.member.ReplicaId), new(current.replica.id)
+	if message.Term == nil {
+		message.Term = new(current.term)
+	}
+	current.replica.stepMessage(message)
+	current.replica.processOutput()
+}
+
+// resumeReplication repairs the loss of messages to or from a follower.
+func (current *leader) resumeReplication(remote *follower) {
+	progress := current.getProgress(remote)
+	isIdle := progress.Match == current.replica.lastIndex && progress.State == tracker.StateReplicate
+	switch {
+	case isIdle || current.node.now < remote.retryTime:
+	case progress.Next <= current.replica.log.getUnavailableIndex():
+		current.sendSnapshot(remote)
+	default:
+		current.probeFollower(remote)
+	}
+}
+
+// probeFollower makes the library send one MsgApp to remote, even if flow control has paused it.
+func (current *leader) probeFollower(remote *follower) {
+	remote.needsProbe = true
+	current.stepFromFollower(remote, &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum()})
+}
+
+// admitAppend reports whether a MsgApp is worth sending. One without entries would only advance
+// the commit index, which the next entry or heartbeat does as well; dropping it halves the messages
+// per commit.
+func (current *leader) admitAppend(message *raftpb.Message) bool {
+	remote := current.findFollower(getNode(message.GetTo()))
+	if remote == nil || len(message.GetEntries()) == 0 && !remote.needsProbe {
+		return false
+	}
+	remote.needsProbe = false
+	if size := getDataSize(message.GetEntries()); size >= maxMessageSize {
+		remote.retryTime = max(remote.retryTime, current.node.now.Add(time.Duration(size)*time.Second/retransmissionRate))
+	}
+	return true
+}
+
+// readMissingEntries loads applied entries that a lagging follower needs.
+func (current *leader) readMissingEntries() {
+	log := current.replica.log
+	if current.isReadingLog || log.missedIndex == 0 {
+		return
+	}
+	firstIndex, locations := log.takeMissedLocations()
+	if len(locations) == 0 {
+		return
+	}
+	current.isReadingLog = true
+	current.node.environment.Log.Read(locations, func(records []*pb.RaftLogRecord, err error) {
+		current.node.runStep(func() { current.finishRead(firstIndex, locations, records, err) })
+	})
+}
+
+func (current *leader) finishRead(firstIndex uint64, locations []Location, records []*pb.RaftLogRecord, err error) {
+	local := current.replica
+	current.isReadingLog, local.log.missedIndex = false, 0
+	if local.leader != current || firstIndex <= local.log.truncatedIndex {
+		return
+	}
+	if err != nil {
+		current.node.config.Logger.Error("cannot read applied log entries; followers get a snapshot instead", "group", local.group.number, "error", err)
+		local.log.unreadableIndex = local.group.state.AppliedIndex
+		return
+	}
+	local.log.loadEntries(firstIndex, locations, records)
+	for _, remote := range current.followers {
+		if local.leader == current && local.log.isLoaded(current.getProgress(remote).Next) {
+			current.probeFollower(remote)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// peer is another node of the site. It is kept after the node has left, because a record of its
+// disk must outlive its membership.
+type peer struct {
+	node     uint32
+	isListed bool // is one of the configured peers
+
+	// The newest disk state that the peer has reported. (incarnation, generation) never decreases.
+	incarnation, runID, generation uint64
+	isRecordChanged                bool // the log has an older copy
+
+	hasConfirmed bool // found the disk of this node's current run up to date
+	lastContact  clock.Instant
+	lastSend     clock.Instant
+
+	envelopes    [laneCount]*pb.RaftEnvelope // being filled
+	envelopeSize int                         // entry bytes in envelopes[LaneLog]
+	isPending    bool                        // is in Node.pendingPeers
+}
+
+// SetPeers replaces the nodes of the site.
+func (node *Node) SetPeers(nodes []uint32) {
+	node.runStep(func() { node.setPeers(nodes) })
+}
+
+func (node *Node) setPeers(nodes []uint32) {
+	for _, remote := range node.peers {
+		remote.isListed = false
+	}
+	for _, number := range nodes {
+		if number != node.config.Node {
+			node.getPeer(number).isListed = true
+		}
+	}
+}
+
+// getPeer returns the peer with number, which it creates if necessary.
+func (node *Node) getPeer(number uint32) *peer {
+	index, found := slices.BinarySearchFunc(node.peers, number, func(remote *peer, number uint32) int {
+		return cmp.Compare(remote.node, number)
+	})
+	if !found {
+		node.peers = slices.Insert(node.peers, index, &peer{node: number})
+	}
+	return node.peers[index]
+}
+
+// getEnvelope returns the envelope that goes to remote at the end of the current step.
+func (node *Node) getEnvelope(remote *peer, lane Lane) *pb.RaftEnvelope {
+	if !remote.isPending {
+		remote.isPending = true
+		node.pendingPeers = append(node.pendingPeers, remote)
+	}
+	if remote.envelopes[lane] == nil {
+		remote.envelopes[lane] = &pb.RaftEnvelope{Version: wireVersion}
+	}
+	return remote.envelopes[lane]
+}
+
+func (node *Node) sendEnvelopes() {
+	for _, remote := range node.pendingPeers {
+		remote.isPending = false
+		for lane := range laneCount {
+			node.sendEnvelope(remote, lane)
+		}
+	}
+	node.pendingPeers = node.pendingPeers[:0]
+}
+
+func (node *Node) sendEnvelope(remote *peer, lane Lane) {
+	envelope := remote.envelopes[lane]
+	if envelope == nil {
+		return
+	}
+	remote.envelopes[lane] = nil
+	if lane == LaneLog {
+		remote.envelopeSize = 0
+	}
+	remote.lastSend = node.now
+	node.identity.stampEnvelope(envelope)
+	node.environment.Network.Send(remote.node, lane, envelope)
+}
+
+// sendStatus tells the peers the disk generation and asks them about replicas without a leader.
+func (node *Node) sendStatus() {
+	leaderless := node.listLeaderlessReplicas()
+	for _, remote := range node.peers {
+		if remote.isListed && (len(leaderless) > 0 || node.now.Sub(remote.lastSend) >= statusInterval/2) {
+			node.getEnvelope(remote, LaneControl).Leaderless = leaderless
+		}
+	}
+}
+
+// Receive handles an envelope from the authenticated node sender. It keeps the entries' data.
+func (node *Node) Receive(sender uint32, envelope *pb.RaftEnvelope) error {
+	if err := node.validateEnvelope(sender, envelope); err != nil {
+		return fmt.Errorf("invalid Raft envelope from node %d: %w", sender, err)
+	}
+	node.runStep(func() {
+		remote := node.getPeer(sender)
+		if node.checkIdentities(remote, envelope) {
+			node.dispatchEnvelope(remote, envelope)
+		}
+	})
+	return nil
+}
+
+func (node *Node) dispatchEnvelope(remote *peer, envelope *pb.RaftEnvelope) {
+	for _, heartbeat := range envelope.Heartbeats {
+		node.receiveHeartbeat(remote, heartbeat)
+	}
+	for _, reply := range envelope.HeartbeatReplies {
+		if local := node.findReplica(reply.Group, reply.To); local != nil && local.leader != nil {
+			local.leader.receiveHeartbeatReply(reply)
+		}
+	}
+	for _, message := range envelope.Messages {
+		if local := node.findReplica(message.Group, message.To); local != nil {
+			local.receiveMessage(message)
+		}
+	}
+	for _, name := range envelope.Leaderless {
+		if group := node.findGroup(name.Group); group != nil && hasRemovedReplica(group.state.GetMembership(), name.ReplicaId) {
+			answer := node.getEnvelope(remote, LaneControl)
+			answer.Removed = append(answer.Removed, name)
+		}
+	}
+	for _, name := range envelope.Removed {
+		if group := node.findGroup(name.Group); group != nil && group.state.GetReplicaId() == name.ReplicaId {
+			group.destroyReplica()
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package pebblestore
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// rowReader implements kv.Reader for one group.
+type rowReader struct {
+	group  uint32
+	source pebble.Reader
+}
+
+func getValue(source pebble.Reader, key []byte) ([]byte, bool) {
+	value, closer, err := source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	stopOnError(err)
+	value = bytes.Clone(value)
+	stopOnError(closer.Close())
+	return value, true
+}
+
+func (reader *rowReader) Get(key []byte) ([]byte, bool) {
+	return getValue(reader.source, buildKey(reader.group, kindRow, key))
+}
+
+func (reader *rowReader) Scan(prefix, start []byte, visit func(key, value []byte) bool) {
+	if bytes.Compare(start, prefix) < 0 {
+		start = prefix
+	}
+	if !bytes.HasPrefix(start, prefix) {
+		return
+	}
+	iterator, err := reader.source.NewIter(&pebble.IterOptions{
+		LowerBound: buildKey(reader.group, kindRow, start),
+		UpperBound: convertToPrefixEnd(buildKey(reader.group, kindRow, prefix)),
+	})
+	stopOnError(err)
+	defer func() { stopOnError(iterator.Close()) }()
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		stopOnError(err)
+		if !visit(iterator.Key()[keyPrefixLength:], value) {
+			return
+		}
+	}
+}
+
+// convertToPrefixEnd changes a row key into the lowest key above all that start with it. The kind
+// byte ends the carry.
+func convertToPrefixEnd(key []byte) []byte {
+	for key[len(key)-1] == 0xff {
+		key = key[:len(key)-1]
+	}
+	key[len(key)-1]++
+	return key
+}
+
+// groupStore implements core.GroupStore. It reads through the open batch, if there is one.
+type groupStore struct {
+	rowReader
+	database *pebble.DB
+	batch    *pebble.Batch
+}
+
+func (store *groupStore) openBatch() *pebble.Batch {
+	if store.batch == nil {
+		store.batch = store.database.NewIndexedBatch()
+		store.source = store.batch
+	}
+	return store.batch
+}
+
+func (store *groupStore) Set(key, value []byte) {
+	stopOnError(store.openBatch().Set(buildKey(store.group, kindRow, key), value, nil))
+}
+
+func (store *groupStore) Delete(key []byte) {
+	stopOnError(store.openBatch().Delete(buildKey(store.group, kindRow, key), nil))
+}
+
+func (store *groupStore) Commit(state *pb.RaftReplicaState) {
+	setState(store.openBatch(), state)
+	commitBatch(store.batch)
+	store.batch, store.source = nil, store.database
+}
+
+func (store *groupStore) Destroy(tombstone *pb.RaftReplicaState) {
+	stopOnError(store.openBatch().DeleteRange(buildKey(store.group, kindRow, nil), buildKey(store.group, kindEnd, nil), nil))
+	store.Commit(tombstone)
+	stopOnError(store.database.Flush())
+}

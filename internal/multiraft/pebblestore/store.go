@@ -1,0 +1,187 @@
+// Package pebblestore keeps the rows of all Raft groups of a node in one Pebble database.
+//
+// Pebble's own write-ahead log is off: after a crash the database is at its last flush, and the Raft
+// log replays the rest.
+//
+// Invariants:
+//   - A group's pb.RaftReplicaState changes atomically with its rows.
+//   - A failed read or write stops the process, because a replica must never skip a command.
+package pebblestore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/guhl-pictures/roamfs/internal/kv"
+	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// A key is the big-endian group number, one of these kinds, and for a row the application's key.
+const (
+	kindState = iota
+	kindRow
+	kindEnd
+	keyPrefixLength = 5
+)
+
+func buildKey(group uint32, kind byte, suffix []byte) []byte {
+	key := binary.BigEndian.AppendUint32(make([]byte, 0, keyPrefixLength+len(suffix)), group)
+	return append(append(key, kind), suffix...)
+}
+
+const (
+	// memtableSize is the period in which overwritten and deleted values cost no disk write.
+	memtableSize = 64 << 20
+	// cacheSize includes the memtables.
+	cacheSize = 320 << 20
+)
+
+// Store implements core.Store.
+type Store struct {
+	database *pebble.DB
+	options  *pebble.Options
+	// incomingDirectory holds the tables of snapshots that are not ingested yet.
+	incomingDirectory string
+	tasks             sync.WaitGroup
+}
+
+// Open opens or creates the database in directory, and locks it against other processes.
+func Open(directory string, logger *slog.Logger) (*Store, error) {
+	store := &Store{options: buildOptions(logger), incomingDirectory: filepath.Join(directory, "incoming")}
+	var err error
+	if store.database, err = pebble.Open(directory, store.options); err != nil {
+		return nil, fmt.Errorf("open state database %q: %w", directory, err)
+	}
+	if err := errors.Join(os.RemoveAll(store.incomingDirectory), os.Mkdir(store.incomingDirectory, 0o700)); err != nil {
+		return nil, errors.Join(err, store.database.Close())
+	}
+	return store, nil
+}
+
+func buildOptions(logger *slog.Logger) *pebble.Options {
+	options := &pebble.Options{
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		CacheSize:                   cacheSize,
+		MemTableSize:                memtableSize,
+		MemTableStopWritesThreshold: 3,
+		L0StopWritesThreshold:       24,
+		LBaseMaxBytes:               4 * memtableSize,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		Logger:                      pebbleLogger{logger},
+	}
+	// Without the write-ahead log, an ingestion that is queued as a memtable would not be durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
+	options.TargetFileSizes[0] = 16 << 20
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.EnsureDefaults()
+	return options
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (adapter pebbleLogger) Infof(format string, arguments ...any) {
+	adapter.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
+	adapter.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (pebbleLogger) Fatalf(format string, arguments ...any) {
+	stopOnError(fmt.Errorf(format, arguments...))
+}
+
+func stopOnError(err error) {
+	if err != nil {
+		panic(fmt.Errorf("state database: %w", err))
+	}
+}
+
+// Close flushes and closes the database. No view or GroupStore may be in use.
+func (store *Store) Close() error {
+	store.tasks.Wait()
+	return errors.Join(store.database.Flush(), store.database.Close())
+}
+
+// LoadStates returns the state of every stored replica and tombstone.
+func (store *Store) LoadStates() (states []*pb.RaftReplicaState, err error) {
+	iterator, err := store.database.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for isValid := iterator.First(); isValid; {
+		state := &pb.RaftReplicaState{}
+		if err := state.UnmarshalVT(iterator.Value()); err != nil || string(iterator.Key()) != string(buildKey(state.Group, kindState, nil)) {
+			return nil, errors.Join(fmt.Errorf("key %x of the state database is not a replica state", iterator.Key()), err)
+		}
+		states = append(states, state)
+		isValid = iterator.SeekGE(buildKey(state.Group, kindEnd, nil))
+	}
+	return states, nil
+}
+
+// Create implements core.Store.
+func (store *Store) Create(states []*pb.RaftReplicaState, done func()) {
+	store.tasks.Go(func() {
+		batch := store.database.NewBatch()
+		for _, state := range states {
+			setState(batch, state)
+		}
+		commitBatch(batch)
+		stopOnError(store.database.Flush())
+		done()
+	})
+}
+
+// Flush implements core.Store.
+func (store *Store) Flush(done func()) {
+	store.tasks.Go(func() {
+		stopOnError(store.database.Flush())
+		done()
+	})
+}
+
+// OpenGroup implements core.Store.
+func (store *Store) OpenGroup(group uint32) core.GroupStore {
+	return &groupStore{rowReader: rowReader{group, store.database}, database: store.database}
+}
+
+// ViewGroup calls view with a consistent snapshot of a group. state is nil if none is stored.
+func (store *Store) ViewGroup(group uint32, view func(state *pb.RaftReplicaState, rows kv.Reader)) {
+	snapshot := store.database.NewSnapshot()
+	defer func() { stopOnError(snapshot.Close()) }()
+	var state *pb.RaftReplicaState
+	if encoded, found := getValue(snapshot, buildKey(group, kindState, nil)); found {
+		state = &pb.RaftReplicaState{}
+		stopOnError(state.UnmarshalVT(encoded))
+	}
+	view(state, &rowReader{group, snapshot})
+}
+
+func encodeState(state *pb.RaftReplicaState) (key, value []byte) {
+	value, err := state.MarshalVT()
+	stopOnError(err)
+	return buildKey(state.Group, kindState, nil), value
+}
+
+func setState(batch *pebble.Batch, state *pb.RaftReplicaState) {
+	key, value := encodeState(state)
+	stopOnError(batch.Set(key, value, nil))
+}
+
+func commitBatch(batch *pebble.Batch) {
+	stopOnError(batch.Commit(pebble.NoSync))
+	stopOnError(batch.Close())
+}
