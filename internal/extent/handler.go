@@ -201,7 +201,21 @@ func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, ru
 	if err := service.readReplica(read.Extent, run); err == nil || errors.Is(err, store.ErrConflict) {
 		return err
 	}
-	return service.fetcher.readBlocks(ctx, read.Extent, run, read.Class)
+	err := service.fetcher.readBlocks(ctx, read.Extent, run, read.Class)
+	if !errors.Is(err, ErrCorrupt) || len(run.Checksums) == 1 {
+		return err
+	}
+	// The replicas may be damaged in different blocks.
+	return service.readEachBlock(ctx, read.Extent, run, read.Class)
+}
+
+func (service *Service) readEachBlock(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class) error {
+	for _, blocks := range run.GetRange().Split(1) {
+		if err := service.readAnyCopy(ctx, newRead(extent, blocks, class), run.Slice(blocks)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (service *Service) handleWarm(ctx context.Context, read *pb.ExtentRead) (wanBytes int64, err error) {

@@ -127,12 +127,7 @@ func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim
 	extent.Site = service.config.Site
 	if !store.IsRelease(verdict) && isMember(service.config.Shards.GetReplicas(service.getShard(extent)), service.config.Node) {
 		err := service.restoreReplica(claim, func(run block.Run) error {
-			for _, blocks := range run.GetRange().Split(1) {
-				if err := service.readAnyCopy(ctx, newRead(extent, blocks, pb.Class_CLASS_MIGRATION), run.Slice(blocks)); err != nil {
-					return err
-				}
-			}
-			return nil
+			return service.readEachBlock(ctx, extent, run, pb.Class_CLASS_MIGRATION)
 		})
 		if err != nil {
 			return fmt.Errorf("repair extent %v: %w", id, err)

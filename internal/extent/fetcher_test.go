@@ -1,0 +1,161 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/gateway"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+func (site *testSite) warmExtent(ctx context.Context, extent testExtent) (int64, error) {
+	return site.client.Warm(ctx, extent.claim, 0, uint32(len(extent.data)), prefetch)
+}
+
+func (cluster *testCluster) cutOffSite(unreachable uint32) {
+	cluster.setWANHook(func(_ context.Context, site uint32, _ *gateway.Priority) error {
+		if site == unreachable {
+			return gateway.ErrUnreachable
+		}
+		return nil
+	})
+}
+
+func TestSmallReadFetchesOneBlockInOneCall(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	extent := cluster.sites[1].putExtent(1 << 20)
+	requireError(t, cluster.sites[2].readRange(extent, 3*block.Size+5, 10), nil)
+	requireEqual(t, "WAN bytes", cluster.wanBytes.Load(), block.Size)
+	requireEqual(t, "WAN call count", cluster.wanCallCount.Load(), 1)
+
+	wanBytes, err := cluster.sites[2].warmExtent(t.Context(), extent)
+	requireError(t, err, nil)
+	requireEqual(t, "bytes reported by Warm", wanBytes, 1<<20-block.Size)
+	requireError(t, cluster.sites[2].readExtents(extent), nil)
+	requireEqual(t, "WAN bytes", cluster.wanBytes.Load(), 1<<20)
+}
+
+func TestConcurrentMissesCrossWANOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	extent := cluster.sites[1].putExtent(3<<20 + 11)
+	cluster.setWANHook(func(ctx context.Context, _ uint32, _ *gateway.Priority) error {
+		sleepUnlessDone(ctx, 20*time.Millisecond)
+		return nil
+	})
+	// A direct call excludes hedging, which an overloaded test machine could trigger.
+	service := cluster.sites[2].getService(1)
+	var group errgroup.Group
+	for first := range uint32(30) {
+		blocks := block.Range{First: first, End: first + 9}
+		group.Go(func() error {
+			run := newWholeRun(extent.claim.Extent).Slice(blocks)
+			return errors.Join(service.readAnyCopy(t.Context(), newRead(extent.claim.Extent, blocks, demand), run), run.Verify(extent.claim.Extent, blocks))
+		})
+		group.Go(func() error {
+			_, err := service.handleWarm(t.Context(), newRead(extent.claim.Extent, block.Range{First: first, End: 49}, prefetch))
+			return err
+		})
+	}
+	requireError(t, group.Wait(), nil)
+	requireEqual(t, "WAN bytes", cluster.wanBytes.Load(), int64(len(extent.data)))
+}
+
+func TestDemandReadPromotesOnlyItsPrefetch(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	extent := cluster.sites[1].putExtent(4 * maxFetchBlockCount * block.Size)
+	var waitingCount atomic.Int32
+	cluster.setWANHook(func(ctx context.Context, _ uint32, priority *gateway.Priority) error {
+		waitingCount.Add(1)
+		defer waitingCount.Add(-1)
+		for priority.GetClass() != demand && sleepUnlessDone(ctx, time.Millisecond) {
+			continue
+		}
+		return ctx.Err()
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	warmed := make(chan error)
+	go func() {
+		_, err := cluster.sites[2].warmExtent(ctx, extent)
+		warmed <- err
+	}()
+	waitUntil(t, "all requests of the range are queued", func() bool { return waitingCount.Load() == 4 })
+	requireError(t, cluster.sites[2].readRange(extent, 9*block.Size, 1), nil)
+	requireEqual(t, "WAN call count", cluster.wanCallCount.Load(), 4)
+	requireEqual(t, "queued call count", waitingCount.Load(), 3)
+
+	cancel()
+	requireError(t, <-warmed, context.Canceled)
+	waitUntil(t, "the other requests are cancelled", func() bool { return waitingCount.Load() == 0 })
+}
+
+func TestSlowTransferIsNotRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	extent := cluster.sites[1].putExtent(100)
+	cluster.setWANHook(func(ctx context.Context, _ uint32, _ *gateway.Priority) error {
+		if cluster.wanCallCount.Load() > 1 {
+			return nil
+		}
+		sleepUnlessDone(ctx, fragment.RefusalTimeout+200*time.Millisecond)
+		return gateway.ErrInterrupted
+	})
+	requireError(t, cluster.sites[2].readExtents(extent), nil)
+}
+
+func TestOutdatedSiteHintFindsAnyCopy(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, nil)
+	requireError(t, cluster.sites[1].readExtents(cluster.sites[1].putExtent(300_000).withSite(2)), nil)
+	requireEqual(t, "WAN call count", cluster.wanCallCount.Load(), 0)
+	for hint := uint32(2); hint <= 3; hint++ {
+		requireError(t, cluster.sites[3].readExtents(cluster.sites[1].putExtent(300_000).withSite(hint)), nil)
+	}
+	requireEqual(t, "WAN bytes", cluster.wanBytes.Load(), 600_000)
+	requireError(t, cluster.sites[3].readExtents(cluster.sites[1].newExtent(100)), ErrNotFound)
+}
+
+func TestCacheOfThirdSiteServesDuringCut(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, nil)
+	extents := cluster.sites[1].putExtents(2, 300_000)
+	_, err := cluster.sites[2].warmExtent(t.Context(), extents[0])
+	requireError(t, err, nil)
+	cluster.cutOffSite(1)
+	requireError(t, cluster.sites[3].readExtents(extents[0]), nil)
+	requireError(t, cluster.sites[3].readExtents(extents[1]), ErrUnreachable)
+}
+
+func TestCacheEvictsLeastRecentlyUsed(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, func(config *ServiceConfig) { config.CacheBytes = 3 * block.Size })
+	site, extents := cluster.sites[2], cluster.sites[1].putExtents(4, block.Size)
+	site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{1}})
+	for step, expected := range []struct{ index, wanBytes int64 }{{0, 1}, {1, 1}, {2, 1}, {0, 0}, {3, 1}, {0, 0}, {2, 0}, {1, 1}} {
+		wanBytes, err := site.warmExtent(t.Context(), extents[expected.index])
+		requireError(t, err, nil)
+		if wanBytes != expected.wanBytes*block.Size {
+			t.Fatalf("step %d fetched %d bytes, expected %d blocks", step, wanBytes, expected.wanBytes)
+		}
+	}
+	requireEqual(t, "cache bytes", site.nodes[1].getStatus().CacheBytes, 3*block.Size)
+}
+
+func TestCorruptCacheIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	site, extent := cluster.sites[2], cluster.sites[1].putExtent(3*block.Size)
+	_, err := site.warmExtent(t.Context(), extent)
+	requireError(t, err, nil)
+	site.getCacheNode(extent).corruptBlock(extent, 1)
+	requireError(t, site.readExtents(extent), nil)
+}
