@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -77,7 +76,7 @@ func (l *link) close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, s := range l.sessions {
-		s.close(errors.New("gateway is closed"))
+		s.close(errSessionClosed)
 	}
 	l.sessions, l.remainingActiveTicks = nil, 0
 	l.updateIngresses()
@@ -159,7 +158,7 @@ func (l *link) openSession(id uint64, remote nodeAddress) (*session, error) {
 	case s != nil:
 		return nil, fmt.Errorf("session %x belongs to node %d, not to node %d", id, s.remote.node, remote.node)
 	case l.sessions == nil:
-		return nil, errors.New("gateway is closed")
+		return nil, errSessionClosed
 	case len(l.sessions) >= maxSessionCount:
 		return nil, fmt.Errorf("link to site %d has reached the limit of %d sessions", l.site, maxSessionCount)
 	}

@@ -63,6 +63,8 @@ type pacer struct {
 	// emptyTime is when the modelled queue runs empty.
 	emptyTime                 time.Duration
 	sentBytes, confirmedBytes int64
+	// bypassTime is when the bypass allowance is fully restored.
+	bypassTime time.Duration
 
 	// probes[:echoCount] have been echoed and are the candidates for the next sample.
 	probes        []probe
@@ -107,6 +109,16 @@ func (p *pacer) getSendDelay(now time.Duration) time.Duration {
 func (p *pacer) noteSent(now time.Duration, byteCount int64) {
 	p.sentBytes += byteCount
 	p.emptyTime = max(p.emptyTime, now) + p.getTransmissionTime(byteCount)
+}
+
+// reserveBypass reports whether byteCount may be sent without waiting. Such traffic gets at most half
+// the link, so that a flood of it cannot build a queue in front of control messages.
+func (p *pacer) reserveBypass(now time.Duration, byteCount int64) bool {
+	if p.bypassTime-now > 2*targetDelay {
+		return false
+	}
+	p.bypassTime = max(p.bypassTime, now) + 2*p.getTransmissionTime(byteCount)
+	return true
 }
 
 func (p *pacer) isProbeDue(now time.Duration) bool { return now-p.lastProbeTime >= probeInterval }

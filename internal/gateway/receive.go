@@ -10,10 +10,14 @@ import (
 
 // receiveFrame handles every one-way frame of transport.ServiceGateway.
 func (g *Gateway) receiveFrame(conn *transport.Conn, frame []byte) {
-	if err := g.dispatchFrame(conn, frame); err != nil {
-		g.logger.Warn("closing gateway connection", "peer", conn.Peer().Name, "error", err)
-		conn.Close()
+	err := g.dispatchFrame(conn, frame)
+	if err == nil {
+		return
 	}
+	if !errors.Is(err, errSessionClosed) {
+		g.logger.Warn("closing gateway connection", "peer", conn.Peer().Name, "error", err)
+	}
+	conn.Close()
 }
 
 func (g *Gateway) dispatchFrame(conn *transport.Conn, frame []byte) error {
@@ -37,9 +41,10 @@ func (g *Gateway) dispatchFrame(conn *transport.Conn, frame []byte) error {
 	case err != nil:
 		return err
 	case !isLocal:
-		if s := g.findSession(conn); s != nil {
-			return s.receiveData(head, data)
+		if s, found := g.sessionsByConn.Load(conn); found {
+			return s.(*session).receiveData(head, data)
 		}
+		return errSessionClosed
 	case head.kind != kindMessage || len(data) != int(head.totalLength):
 		return errors.New("forwarded frame is not a complete message")
 	default:
@@ -75,17 +80,8 @@ func (g *Gateway) receiveRemoteSignal(conn *transport.Conn, signal *pb.GatewaySi
 		}
 		return l.acceptLane(conn, hello)
 	}
-	if s := g.findSession(conn); s != nil {
-		return s.receiveSignal(signal)
-	}
-	return nil
-}
-
-// findSession closes conn and returns nil if conn belongs to no open session.
-func (g *Gateway) findSession(conn *transport.Conn) *session {
 	if s, found := g.sessionsByConn.Load(conn); found {
-		return s.(*session)
+		return s.(*session).receiveSignal(signal)
 	}
-	conn.Close()
-	return nil
+	return errSessionClosed
 }

@@ -10,9 +10,6 @@ import (
 const (
 	// maxSmallLength is the longest control or demand payload that bypasses the bulk lanes.
 	maxSmallLength = 32 << 10
-	// maxBypassDelay is the predicted queueing delay above which small demand payloads wait too, so
-	// that a flood of them cannot delay control messages.
-	maxBypassDelay = 3 * targetDelay
 	// A chunk occupies the link for chunkDuration, within the limits of its length.
 	chunkDuration  = 500 * time.Microsecond
 	minChunkLength = 4 << 10
@@ -31,7 +28,7 @@ func (s *session) submitTransfer(t *transfer) bool {
 	isQueued := false
 	s.mutex.Lock()
 	isAccepted := s.ctx.Err() == nil && s.scheduler.hasRoom(t)
-	if now := s.gateway.getTime(); isAccepted && s.canBypass(t, now) {
+	if now := s.gateway.getTime(); isAccepted && s.tryBypass(t, now) {
 		s.sendChunk(t, s.getSmallLane(t), maxSmallLength, now)
 	} else if isAccepted {
 		s.scheduler.addTransfer(t)
@@ -47,13 +44,14 @@ func (s *session) submitTransfer(t *transfer) bool {
 	return isAccepted
 }
 
-func (s *session) canBypass(t *transfer, now time.Duration) bool {
+// tryBypass reports whether t may be sent at once, and if so charges it to the bypass allowance.
+func (s *session) tryBypass(t *transfer, now time.Duration) bool {
 	if t.head.totalLength > maxSmallLength {
 		return false
 	}
 	// Until the bulk lanes are connected, nothing queued can be sent, so every class bypasses.
 	isUrgent := t.head.class == pb.Class_CLASS_DEMAND || s.lanes[firstBulkLane].conn.Load() == nil
-	return t.head.class == pb.Class_CLASS_CONTROL || (isUrgent && s.pacer.getQueueDelay(now) < maxBypassDelay)
+	return t.head.class == pb.Class_CLASS_CONTROL || (isUrgent && s.pacer.reserveBypass(now, int64(t.head.totalLength)))
 }
 
 func (s *session) getSmallLane(t *transfer) *lane {

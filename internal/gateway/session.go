@@ -37,6 +37,8 @@ const (
 	congestionControl = "bbr"
 )
 
+var errSessionClosed = errors.New("session is closed")
+
 type lane struct {
 	conn atomic.Pointer[transport.Conn]
 	// queuedBytes have been given to conn and not yet released by it.
@@ -153,7 +155,8 @@ func (s *session) attachLane(index uint32, conn *transport.Conn) error {
 		return fmt.Errorf("lane %d exceeds the limit of %d", index, laneCount-1)
 	}
 	if index != laneProbe && s.lanes[laneProbe].conn.Load() == nil {
-		return fmt.Errorf("lane %d of session %x precedes its probe lane", index, s.id)
+		s.close(errSessionClosed) // The lane is late, and its session has been forgotten.
+		return errSessionClosed
 	}
 	if _, isAttached := s.gateway.sessionsByConn.LoadOrStore(conn, s); isAttached {
 		return errors.New("connection already belongs to a session")

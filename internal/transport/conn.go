@@ -94,7 +94,6 @@ func (conn *Conn) readFrames(stream *tls.Conn) error {
 			return err
 		}
 		conn.liveness.noteReceived(head.kind)
-		conn.writer.hasReceivedFrame.Store(true)
 		switch head.kind {
 		case kindMessage:
 			err = conn.receiveMessage(stream, head)

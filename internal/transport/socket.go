@@ -20,6 +20,9 @@ type socket struct {
 
 	// hasReceived is set by every read and cleared by the monitor.
 	hasReceived atomic.Bool
+	// isTurnToWrite is set by every read and cleared by the next frame, which is probably an answer
+	// that somebody waits for and not part of a burst.
+	isTurnToWrite atomic.Bool
 
 	// These belong to the reader goroutine.
 	isReadingBulk bool
@@ -65,6 +68,7 @@ func (s *socket) readDirectly(buffer []byte) (int, error) {
 	length, err := s.Conn.Read(buffer)
 	if length > 0 {
 		s.hasReceived.Store(true)
+		s.isTurnToWrite.Store(true)
 	}
 	return length, err
 }

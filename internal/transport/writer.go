@@ -3,7 +3,6 @@ package transport
 import (
 	"crypto/tls"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -25,8 +24,6 @@ const (
 type writer struct {
 	conn   *Conn
 	wakeup chan struct{} // Passes the write role to the writer goroutine.
-	// hasReceivedFrame tells a sender that its frame is probably an answer and not part of a burst.
-	hasReceivedFrame atomic.Bool
 
 	mutex         sync.Mutex
 	queue, spare  []frame
@@ -54,7 +51,7 @@ func (w *writer) enqueue(next frame) bool {
 	}
 	wasIdle := !w.isRoleTaken
 	w.isRoleTaken = true
-	if wasIdle && next.length <= recordLength && (w.hasReceivedFrame.Swap(false) || time.Since(w.lastWriteTime) > burstInterval) {
+	if wasIdle && next.length <= recordLength && (w.conn.socket.isTurnToWrite.Swap(false) || time.Since(w.lastWriteTime) > burstInterval) {
 		w.mutex.Unlock()
 		w.writeDirectly(&next)
 		return true
