@@ -834,7 +834,7 @@ type MoveRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SourceSite uint32                 `protobuf:"varint,1,opt,name=source_site,json=sourceSite,proto3" json:"source_site,omitempty"`
 	TimeNs     int64                  `protobuf:"fixed64,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	// reversal_count is the number of recent automatic moves before this one.
+	// reversal_count is the number of recent automatic moves, this one included.
 	ReversalCount uint32 `protobuf:"varint,3,opt,name=reversal_count,json=reversalCount,proto3" json:"reversal_count,omitempty"`
 	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields

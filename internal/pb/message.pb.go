@@ -101,6 +101,8 @@ const (
 	Code_CODE_NOT_OWNER Code = 7
 	// Between shards: a transient condition, such as an intent or an undecided transaction.
 	Code_CODE_BUSY Code = 8
+	// Between shards: the receiver is still serving an earlier copy of the request.
+	Code_CODE_PENDING Code = 9
 )
 
 // Enum value maps for Code.
@@ -115,6 +117,7 @@ var (
 		6: "CODE_FENCED",
 		7: "CODE_NOT_OWNER",
 		8: "CODE_BUSY",
+		9: "CODE_PENDING",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":          0,
@@ -126,6 +129,7 @@ var (
 		"CODE_FENCED":      6,
 		"CODE_NOT_OWNER":   7,
 		"CODE_BUSY":        8,
+		"CODE_PENDING":     9,
 	}
 )
 
@@ -741,7 +745,8 @@ type Reply struct {
 	Renewal *Renewal `protobuf:"bytes,8,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	// created is the fragment that a mutation created.
 	Created uint64 `protobuf:"fixed64,9,opt,name=created,proto3" json:"created,omitempty"`
-	// fragments answers Move: those that are not yet owned at the destination.
+	// fragments answers Move: those that the sender must ask for again, because another site owns
+	// them or, with Move.wait, because they are not at the destination yet.
 	Fragments []uint64        `protobuf:"fixed64,10,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
 	Verdicts  []ExtentVerdict `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=roamfs.ExtentVerdict" json:"verdicts,omitempty"`
 	// sequence answers Prepare (the intent's stamp), Deliver (the receive cursor), and Heartbeat and
@@ -750,7 +755,9 @@ type Reply struct {
 	// moves answers PullMoves.
 	Moves []*Pointer `protobuf:"bytes,13,rep,name=moves,proto3" json:"moves,omitempty"`
 	// links answers FindChildren.
-	Links         []*ChildLink `protobuf:"bytes,14,rep,name=links,proto3" json:"links,omitempty"`
+	Links []*ChildLink `protobuf:"bytes,14,rep,name=links,proto3" json:"links,omitempty"`
+	// term answers Heartbeat.
+	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +888,13 @@ func (x *Reply) GetLinks() []*ChildLink {
 		return x.Links
 	}
 	return nil
+}
+
+func (x *Reply) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Read asks for a fragment's Inode. The first grant of the reply is for Message.fragment.
@@ -3209,7 +3223,7 @@ const file_message_proto_rawDesc = "" +
 	"\rensure_anchor\x18' \x01(\v2\x14.roamfs.EnsureAnchorH\x00R\fensureAnchor\x12;\n" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPinB\x06\n" +
-	"\x04body\"\xe6\x03\n" +
+	"\x04body\"\xfa\x03\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -3226,7 +3240,8 @@ const file_message_proto_rawDesc = "" +
 	"\bverdicts\x18\v \x03(\x0e2\x15.roamfs.ExtentVerdictR\bverdicts\x12\x1a\n" +
 	"\bsequence\x18\f \x01(\x04R\bsequence\x12%\n" +
 	"\x05moves\x18\r \x03(\v2\x0f.roamfs.PointerR\x05moves\x12'\n" +
-	"\x05links\x18\x0e \x03(\v2\x11.roamfs.ChildLinkR\x05links\"\xe1\x01\n" +
+	"\x05links\x18\x0e \x03(\v2\x11.roamfs.ChildLinkR\x05links\x12\x12\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04term\"\xe1\x01\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -3394,7 +3409,7 @@ const file_message_proto_rawDesc = "" +
 	"\rCLASS_CONTROL\x10\x00\x12\x10\n" +
 	"\fCLASS_DEMAND\x10\x01\x12\x12\n" +
 	"\x0eCLASS_PREFETCH\x10\x02\x12\x13\n" +
-	"\x0fCLASS_MIGRATION\x10\x03*\xa4\x01\n" +
+	"\x0fCLASS_MIGRATION\x10\x03*\xb6\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3405,7 +3420,8 @@ const file_message_proto_rawDesc = "" +
 	"\rCODE_CONFLICT\x10\x05\x12\x0f\n" +
 	"\vCODE_FENCED\x10\x06\x12\x12\n" +
 	"\x0eCODE_NOT_OWNER\x10\a\x12\r\n" +
-	"\tCODE_BUSY\x10\b*w\n" +
+	"\tCODE_BUSY\x10\b\x12\x10\n" +
+	"\fCODE_PENDING\x10\t*w\n" +
 	"\rExtentVerdict\x12\x1a\n" +
 	"\x16EXTENT_VERDICT_UNKNOWN\x10\x00\x12\x17\n" +
 	"\x13EXTENT_VERDICT_KEEP\x10\x01\x12\x18\n" +

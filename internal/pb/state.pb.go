@@ -831,7 +831,6 @@ type Release struct {
 	DestinationSite uint32                 `protobuf:"varint,1,opt,name=destination_site,json=destinationSite,proto3" json:"destination_site,omitempty"`
 	Candidates      []*ReleaseCandidate    `protobuf:"bytes,2,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	TimeNs          int64                  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	Reason          string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -887,13 +886,6 @@ func (x *Release) GetTimeNs() int64 {
 	return 0
 }
 
-func (x *Release) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
 type ReleaseCandidate struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
@@ -901,6 +893,7 @@ type ReleaseCandidate struct {
 	// staged lists the extents that are durable at the destination.
 	Staged        []*Extent `protobuf:"bytes,3,rep,name=staged,proto3" json:"staged,omitempty"`
 	ReversalCount uint32    `protobuf:"varint,4,opt,name=reversal_count,json=reversalCount,proto3" json:"reversal_count,omitempty"`
+	Reason        string    `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +954,13 @@ func (x *ReleaseCandidate) GetReversalCount() uint32 {
 		return x.ReversalCount
 	}
 	return 0
+}
+
+func (x *ReleaseCandidate) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type Install struct {
@@ -1306,19 +1306,19 @@ const file_state_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12 \n" +
 	"\x04code\x18\x02 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x03 \x01(\rR\x05errno\x12\x18\n" +
-	"\acreated\x18\x04 \x01(\x06R\acreated\"\x9f\x01\n" +
+	"\acreated\x18\x04 \x01(\x06R\acreated\"\x87\x01\n" +
 	"\aRelease\x12)\n" +
 	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x128\n" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x18.roamfs.ReleaseCandidateR\n" +
 	"candidates\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x93\x01\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xab\x01\n" +
 	"\x10ReleaseCandidate\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
 	"\x06staged\x18\x03 \x03(\v2\x0e.roamfs.ExtentR\x06staged\x12%\n" +
-	"\x0ereversal_count\x18\x04 \x01(\rR\rreversalCount\"U\n" +
+	"\x0ereversal_count\x18\x04 \x01(\rR\rreversalCount\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"U\n" +
 	"\aInstall\x12\x1f\n" +
 	"\vsource_site\x18\x01 \x01(\rR\n" +
 	"sourceSite\x12)\n" +

@@ -74,7 +74,7 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 		}
 	case *pb.Command_ClearAnchorRequests:
 		for _, directory := range kind.ClearAnchorRequests.Fragments {
-			store.Delete(makeKey(tableAnchorRequest, directory))
+			state.clearAnchorRequest(directory)
 		}
 	default:
 		panic(fmt.Errorf("command %d of shard %d has an unknown kind: a newer version wrote it", index, shard))
@@ -108,10 +108,8 @@ func (state *machine) createRoot(command *pb.CreateRoot) {
 	if state.IsOwned(fragment.RootID) || state.GetPointer(fragment.RootID) != nil {
 		return
 	}
-	state.store.Set(makeRowKey(fragment.RootID, rowInode), Encode(&pb.Inode{
-		Id: fragment.RootID, Epoch: 1, Version: 1, DataVersion: 1, Mode: syscall.S_IFDIR | syscall.S_ISVTX | 0o777,
-		AtimeNs: command.TimeNs, MtimeNs: command.TimeNs, CtimeNs: command.TimeNs,
-	}))
+	root := NewInode(fragment.RootID, &pb.Inode{Mode: syscall.S_IFDIR | syscall.S_ISVTX | 0o777}, command.TimeNs)
+	state.store.Set(makeRowKey(root.Id, rowInode), Encode(root))
 }
 
 // IsOrphan reports whether inode was unlinked.

@@ -32,7 +32,7 @@ func (state *machine) release(command *pb.Release) *Result {
 			continue // The file was written after its extents were staged.
 		}
 		inode.LastMove = &pb.MoveRecord{
-			SourceSite: state.site, TimeNs: command.TimeNs, ReversalCount: candidate.ReversalCount, Reason: command.Reason,
+			SourceSite: state.site, TimeNs: command.TimeNs, ReversalCount: candidate.ReversalCount, Reason: candidate.Reason,
 		}
 		for _, row := range state.releaseFragment(inode, destination) {
 			if transferBytes >= maxTransferBytes {

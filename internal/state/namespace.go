@@ -15,15 +15,21 @@ func (state *machine) allocateID(mode uint32) uint64 {
 	return fragment.NewID(state.site, state.shard, sequence, mode&syscall.S_IFMT == syscall.S_IFDIR)
 }
 
+// NewInode returns the first state of the fragment id, with the mode, owners and link of template.
+func NewInode(id uint64, template *pb.Inode, timeNs int64) *pb.Inode {
+	inode := template.CloneVT()
+	inode.Id, inode.Epoch, inode.Version, inode.DataVersion = id, 1, 1, 1
+	inode.AtimeNs, inode.MtimeNs, inode.CtimeNs = timeNs, timeNs, timeNs
+	return inode
+}
+
 func (edit *change) createInode(id uint64, create *pb.CreateInode) error {
 	if id == 0 {
 		id = edit.state.allocateID(create.Inode.Mode)
 	} else if edit.state.IsOwned(id) || edit.state.GetPointer(id) != nil {
 		return errFenced
 	}
-	inode := create.Inode.CloneVT()
-	inode.Id, inode.Epoch, inode.Version, inode.DataVersion = id, 1, 1, 1
-	inode.AtimeNs, inode.MtimeNs, inode.CtimeNs = edit.timeNs, edit.timeNs, edit.timeNs
+	inode := NewInode(id, create.Inode, edit.timeNs)
 	if len(create.InlineContent) > 0 {
 		inode.Size = uint64(len(create.InlineContent))
 		edit.setContent(inode, create.InlineContent)

@@ -32,6 +32,13 @@ func (state *machine) requestAnchors(links []*pb.ParentLink) {
 	}
 }
 
+// clearAnchorRequest keeps the request if the pin that satisfied it has been revoked since.
+func (state *machine) clearAnchorRequest(directory uint64) {
+	if pin := state.GetPin(directory); pin == nil || pin.Inode != nil {
+		state.store.Delete(makeKey(tableAnchorRequest, directory))
+	}
+}
+
 func (state *machine) storePin(directory *pb.Inode) {
 	previous := state.GetPin(directory.Id)
 	if state.IsOwned(directory.Id) || directory.PinClock <= max(previous.GetRevokedPinClock(), previous.GetInode().GetPinClock()) {

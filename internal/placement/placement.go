@@ -1,0 +1,135 @@
+// Package placement decides when ownership follows use. It is a pure function of usage reports and
+// time, so a trace can be replayed against it.
+//
+// Use is counted per directory and site. A site dominates a directory while it has nearly all of
+// the decaying score. A fragment moves once the dominant site's writes and repeated reads span the
+// fragment's dwell time, which each automatic move multiplies. First reads defend a site's share
+// but move nothing, so a scan leaves ownership alone.
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+const (
+	// BaseDwell is the dwell time of a fragment that has not moved recently.
+	BaseDwell = 5 * time.Second
+	// dwellFactor multiplies the dwell time at each automatic move, up to maxReversalCount times (5.7 h).
+	dwellFactor      = 4
+	maxReversalCount = 6
+	// reversalDecay is the least time without a move that undoes one multiplication.
+	reversalDecay = time.Hour
+
+	scoreHalfLife = 2 * time.Second
+	// dominantShare applies to scores, which are square roots of counts: it is 32 times the use of one other site.
+	dominantShare = 0.85
+	// maxDemandGap is the longest pause in a site's use that still continues its demand.
+	maxDemandGap = 30 * time.Minute
+
+	maxDirectoryCount = 1 << 15
+)
+
+// Demand states that Site has dominated Directory with sustained use for Duration.
+type Demand struct {
+	Directory uint64
+	Site      uint32
+	Duration  time.Duration
+}
+
+// Tracker holds the scores of the most recently used directories.
+type Tracker struct {
+	directories *simplelru.LRU[uint64, *directoryUse]
+}
+
+type siteScore struct {
+	site  uint32
+	score float64
+}
+
+type directoryUse struct {
+	scores    []siteScore
+	updatedAt clock.Instant
+	// dominantSite is 0 if no site dominates. Its sustained use spans [demandStart, demandEnd],
+	// which are 0 before the first.
+	dominantSite           uint32
+	demandStart, demandEnd clock.Instant
+	// reportedDuration is the least Demand.Duration that Observe returns.
+	reportedDuration time.Duration
+}
+
+// NewTracker returns a tracker without scores.
+func NewTracker() *Tracker {
+	directories, _ := simplelru.NewLRU[uint64, *directoryUse](maxDirectoryCount, nil) // Fails only for a size below 1.
+	return &Tracker{directories}
+}
+
+// Observe records what site did in one report interval. It returns a demand that is long enough to
+// move a fragment, or false.
+func (tracker *Tracker) Observe(site uint32, usage *pb.Usage, now clock.Instant) (Demand, bool) {
+	use, found := tracker.directories.Get(usage.Directory)
+	if !found {
+		use = &directoryUse{updatedAt: now}
+		tracker.directories.Add(usage.Directory, use)
+	}
+	sustainedCount := float64(usage.RepeatedReads) + float64(usage.Writes)
+	dominantSite := use.addScore(site, math.Sqrt(sustainedCount+float64(usage.FirstReads)), now)
+	if dominantSite != use.dominantSite || now.Sub(use.demandEnd) > maxDemandGap {
+		use.dominantSite, use.demandStart, use.demandEnd, use.reportedDuration = dominantSite, 0, 0, BaseDwell
+	}
+	if site != dominantSite || sustainedCount == 0 {
+		return Demand{}, false
+	}
+	if use.demandEnd = now; use.demandStart == 0 {
+		use.demandStart = now
+	}
+	duration := now.Sub(use.demandStart)
+	return Demand{usage.Directory, site, duration}, duration >= use.reportedDuration
+}
+
+// addScore returns the dominant site, or 0.
+func (use *directoryUse) addScore(site uint32, score float64, now clock.Instant) uint32 {
+	index := slices.IndexFunc(use.scores, func(entry siteScore) bool { return entry.site == site })
+	if index < 0 {
+		index, use.scores = len(use.scores), append(use.scores, siteScore{site: site})
+	}
+	decay := math.Exp2(-float64(now.Sub(use.updatedAt)) / float64(scoreHalfLife))
+	use.updatedAt = now
+	total := score
+	for other := range use.scores {
+		use.scores[other].score *= decay
+		total += use.scores[other].score
+	}
+	use.scores[index].score += score
+	for _, entry := range use.scores {
+		if entry.score > dominantShare*total {
+			return entry.site
+		}
+	}
+	return 0
+}
+
+// Postpone keeps Observe from returning the current demand for directory until it lasts duration.
+func (tracker *Tracker) Postpone(directory uint64, duration time.Duration) {
+	if use, found := tracker.directories.Peek(directory); found {
+		use.reportedDuration = duration
+	}
+}
+
+// GetDwell returns how long a demand must last to move a fragment whose previous move was lastMove,
+// which may be nil, and the reversal count to record for that move.
+func GetDwell(lastMove *pb.MoveRecord, wallTimeNs int64) (dwell time.Duration, reversalCount uint32) {
+	count := min(lastMove.GetReversalCount(), maxReversalCount)
+	dwell = BaseDwell * time.Duration(math.Pow(dwellFactor, float64(count)))
+	for quiet := time.Duration(wallTimeNs - lastMove.GetTimeNs()); count > 0 && quiet >= max(reversalDecay, dwellFactor*dwell); count-- {
+		quiet -= max(reversalDecay, dwellFactor*dwell)
+		dwell /= dwellFactor
+	}
+	return dwell, count + 1
+}

@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/state"
+)
+
+// maxGatherExtents is the number of extents that one AdoptExtents operation covers, at most 1 GiB.
+const maxGatherExtents = 64
+
+// stageExtents makes extents durable at this site.
+func (leader *Leader) stageExtents(claims []*pb.ExtentClaim, class pb.Class) (failure *pb.Reply) {
+	leader.await(func(finish func()) {
+		leader.env.StageExtents(claims, class, func(err error) {
+			if errors.Is(err, syscall.ENOSPC) {
+				failure = makeErrno(syscall.ENOSPC)
+			} else if err != nil {
+				failure = makeRefusal("copy extents to site %d: %v", leader.config.Site, err)
+			}
+			finish()
+		})
+	})
+	return failure
+}
+
+func (leader *Leader) serveStage(stage *pb.Stage) *pb.Reply {
+	if !leader.env.HasFreeSpace() {
+		return makeErrno(syscall.ENOSPC)
+	}
+	return replyOrSuccess(leader.stageExtents(stage.Claims, pb.Class_CLASS_MIGRATION))
+}
+
+// attachExtents brings a file and the extents that a remote writer commits to one site: it moves an
+// idle file without extents to the writer, and otherwise copies the extents here and rewrites the
+// commit. Call unmark after the commit.
+func (leader *Leader) attachExtents(run *execution) (unmark func(), failure *pb.Reply) {
+	operation := run.operations[len(run.operations)-1]
+	file, commit := operation.Fragment, operation.GetCommitWrite()
+	if len(commit.GetChange().GetSlices()) == 0 {
+		return func() {}, nil
+	}
+	unmark = leader.stagingCounts.mark(file)
+	if inode := leader.view.GetInode(file); inode != nil && inode.Writer.GetFence() != commit.Fence {
+		return unmark, nil // The commit fails, and its extents may be gone.
+	}
+	detached := state.ListDetachedExtents(commit.Change.Slices, leader.config.Site)
+	if len(detached) == 0 {
+		return unmark, nil
+	}
+	if leader.moveToWriter(file, run.origin.Site) {
+		return unmark, makeCode(pb.Code_CODE_NOT_OWNER)
+	}
+	claims := makeClaims(file, commit.Fence, detached)
+	if failure := leader.stageExtents(claims, pb.Class_CLASS_DEMAND); failure != nil {
+		return unmark, failure
+	}
+	commit = commit.CloneVT()
+	state.RelocateExtents(file, commit.Change.Slices, detached, leader.config.Site)
+	operation.Kind = &pb.Operation_CommitWrite{CommitWrite: commit}
+	leader.suggestAudits(claims)
+	return unmark, nil
+}
+
+// gatherExtents copies the extents that files left behind when they moved here.
+func (leader *Leader) gatherExtents() {
+	scanBatches(leader.view.ListGatherRequests, func(files []uint64) {
+		for _, file := range files {
+			if leader.gatherFile(file) == nil {
+				leader.adoptExtents(file, nil)
+			}
+		}
+	})
+}
+
+// gatherFile makes this site the owner of all extents of an owned file.
+func (leader *Leader) gatherFile(file uint64) (failure *pb.Reply) {
+	defer leader.acquireLock(lockKey{lockGatherFile, file, 0})()
+	defer leader.stagingCounts.mark(file)()
+	foreign := state.ListForeignExtents(leader.view.GetInode(file).GetSlices(), leader.config.Site)
+	for extents := range slices.Chunk(foreign, maxGatherExtents) {
+		if site := extents[0].Site; leader.isUnreachable(site) {
+			return makeRefusal("site %d has extents of %s and does not answer", site, fragment.Format(file))
+		}
+		if failure := leader.stageExtents(makeClaims(file, 0, extents), pb.Class_CLASS_MIGRATION); failure != nil {
+			return failure
+		}
+		if failure := leader.adoptExtents(file, extents); failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+// adoptExtents with no extents ends the request to gather those of file.
+func (leader *Leader) adoptExtents(file uint64, extents []*pb.Extent) (failure *pb.Reply) {
+	_, failure = leader.executeOwn(&pb.Operation{Fragment: file, Kind: &pb.Operation_AdoptExtents{AdoptExtents: &pb.AdoptExtents{Extents: extents}}})
+	return failure
+}
+
+// mayBeCreated reports whether the holder of a directory's write lease can still create file here.
+func (leader *Leader) mayBeCreated(file uint64) bool {
+	return fragment.GetHome(file) == leader.config.Site && fragment.GetShard(file) == leader.config.Shard &&
+		leader.view.GetPointer(file) == nil && leader.view.IsReserved(fragment.GetSequence(file))
+}
+
+func (leader *Leader) serveAudit(request *pb.Message) *pb.Reply {
+	audit := request.GetAuditExtents()
+	reply := &pb.Reply{Verdicts: make([]pb.ExtentVerdict, len(audit.Claims))}
+	inodes := map[uint64]*pb.Inode{}
+	for index, claim := range audit.Claims {
+		if inodes[claim.File] == nil {
+			inodes[claim.File] = leader.view.GetInode(claim.File)
+		}
+		reply.Verdicts[index] = leader.judgeExtent(inodes[claim.File], claim, audit.Site)
+	}
+	return reply
+}
+
+// judgeExtent decides what site does with an extent of inode, which is nil if it is not owned here.
+// An extent is kept if a command may still make site its owner.
+func (leader *Leader) judgeExtent(inode *pb.Inode, claim *pb.ExtentClaim, site uint32) pb.ExtentVerdict {
+	file := claim.File
+	switch {
+	case inode == nil && leader.mayBeCreated(file):
+		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+	case inode == nil && fragment.GetShard(file) == leader.config.Shard && leader.locate(file).Site == 0:
+		return pb.ExtentVerdict_EXTENT_VERDICT_FREE
+	case inode == nil:
+		return pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN
+	case leader.moves[file] != nil || leader.stagingCounts[file] > 0:
+		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+	case inode.Writer != nil && inode.Writer.Fence == claim.Fence:
+		leader.watchIdleHolders(inode)
+		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+	}
+	verdict, id := pb.ExtentVerdict_EXTENT_VERDICT_FREE, fragment.GetExtentID(claim.Extent)
+	for _, slice := range inode.Slices {
+		if fragment.GetExtentID(slice.Extent) != id {
+			continue
+		}
+		if slice.Extent.Site == site {
+			return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+		}
+		verdict = pb.ExtentVerdict_EXTENT_VERDICT_CACHE
+	}
+	return verdict
+}

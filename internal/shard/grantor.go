@@ -1,0 +1,291 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/lease"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/task"
+)
+
+const (
+	resetInterval = 100 * time.Millisecond
+	// After a recall, leases are withheld while mutations keep arriving less than mutationGap apart,
+	// for withholdFactor times as long as the recall took. Writers therefore lose at most a quarter
+	// of their time to readers, and readers get a lease as soon as the writers pause.
+	mutationGap         = 25 * time.Millisecond
+	withholdFactor      = 3
+	minWithholdDuration = 100 * time.Millisecond
+	maxWithholdDuration = 2 * time.Second
+)
+
+// grantor is the state of the leases that this leader grants, as owner or as proxy.
+type grantor struct {
+	table *lease.Table
+	// roster mirrors the replicated roster. A holder is added before its first lease.
+	roster map[lease.Holder]bool
+	// unreset has the holders that may still use leases of an earlier term.
+	unreset   map[lease.Holder]bool
+	recovered task.Signal
+	// frozen has the fragments on which no lease is granted.
+	frozen     counterMap
+	contention *simplelru.LRU[uint64, *contention]
+}
+
+type contention struct {
+	lastMutation  clock.Instant
+	withheldUntil clock.Instant
+}
+
+func newGrantor(term uint64) grantor {
+	return grantor{
+		table: lease.NewTable(term, maxLeaseCount), roster: map[lease.Holder]bool{}, unreset: map[lease.Holder]bool{},
+		frozen: counterMap{}, contention: newLRU[uint64, *contention](maxRecentCount),
+	}
+}
+
+func getHolder(address *pb.Address) lease.Holder {
+	return lease.Holder{Site: address.Site, Mount: address.Mount}
+}
+
+func (leader *Leader) getHolderAddress(holder lease.Holder) *pb.Address {
+	return &pb.Address{Site: holder.Site, Shard: leader.config.Shard, Mount: holder.Mount}
+}
+
+// recoverLeases ends the leases of earlier terms. Those were granted before this term began, so
+// they have expired one lease duration later at the latest.
+func (leader *Leader) recoverLeases() {
+	deadline := leader.env.Now().Add(lease.Duration + lease.DriftMargin)
+	for len(leader.unreset) > 0 && leader.env.Now() < deadline {
+		for _, holder := range slices.SortedFunc(maps.Keys(leader.unreset), lease.Holder.Compare) {
+			reset := &pb.Recalls{Session: lease.GetFirstSession(leader.config.Term)}
+			leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: reset}})
+		}
+		leader.scheduler.Wait(&leader.recovered, min(deadline, leader.env.Now().Add(resetInterval)))
+	}
+	clear(leader.unreset)
+	leader.recovered.Notify()
+
+	leader.scheduler.Sleep(lease.Duration) // Most holders return, and then need no roster change.
+	for _, holder := range slices.SortedFunc(maps.Keys(leader.roster), lease.Holder.Compare) {
+		leader.startRosterRemoval(holder)
+	}
+}
+
+func (leader *Leader) waitForRecovery() {
+	for len(leader.unreset) > 0 {
+		leader.scheduler.Wait(&leader.recovered, task.Never)
+	}
+}
+
+func (leader *Leader) markReset(holder lease.Holder) {
+	if leader.unreset[holder] {
+		if delete(leader.unreset, holder); len(leader.unreset) == 0 {
+			leader.recovered.Notify()
+		}
+	}
+}
+
+func (leader *Leader) changeRoster(holder lease.Holder, remove bool) {
+	change := &pb.ChangeRoster{Site: holder.Site, Mount: holder.Mount, Remove: remove}
+	leader.propose(&pb.Command{Kind: &pb.Command_ChangeRoster{ChangeRoster: change}})
+}
+
+func getRosterLock(holder lease.Holder) lockKey {
+	return lockKey{lockRoster, uint64(holder.Site), holder.Mount}
+}
+
+// enrollHolder adds holder to the roster, so that getSession succeeds.
+func (leader *Leader) enrollHolder(holder lease.Holder) {
+	if leader.roster[holder] {
+		return
+	}
+	defer leader.acquireLock(getRosterLock(holder))()
+	if !leader.roster[holder] {
+		leader.changeRoster(holder, false)
+		leader.roster[holder] = true
+		leader.getSession(holder)
+		leader.waitForLeaderLease()
+	}
+}
+
+func (leader *Leader) startRosterRemoval(holder lease.Holder) {
+	leader.startExclusive(getRosterLock(holder), func() {
+		if leader.roster[holder] && leader.table.GetSession(holder) == nil && !leader.unreset[holder] {
+			delete(leader.roster, holder)
+			leader.changeRoster(holder, true)
+		}
+	})
+}
+
+// getSession returns the session of holder, or nil if holder is not in the roster.
+func (leader *Leader) getSession(holder lease.Holder) *lease.Session {
+	if !leader.roster[holder] {
+		return nil
+	}
+	return leader.table.OpenSession(holder, leader.env.Now())
+}
+
+func (leader *Leader) closeSession(session *lease.Session) {
+	for _, id := range leader.table.CloseSession(session) {
+		leader.changed.Notify(id)
+	}
+	leader.startRosterRemoval(session.Holder)
+}
+
+func (leader *Leader) expireSessions() {
+	for _, session := range leader.table.ListExpired(leader.env.Now()) {
+		leader.closeSession(session)
+	}
+}
+
+func (leader *Leader) serveHeartbeat(request *pb.Message, heartbeat *pb.Heartbeat) {
+	if !leader.env.HasLeaderLease() {
+		return
+	}
+	holder := getHolder(request.From)
+	leader.receiveUsage(holder, heartbeat.GetUsage())
+	reply := &pb.Reply{Term: leader.config.Term}
+	if peer := leader.getPeer(holder.Site); peer != nil {
+		reply.Sequence = leader.view.GetMoveLogEnd()
+		leader.noticePeer(peer)
+	}
+	if heartbeat.GetClose() {
+		leader.markReset(holder)
+	}
+	switch session := leader.table.GetSession(holder); {
+	case session == nil:
+	case heartbeat.GetClose():
+		leader.closeSession(session)
+	default:
+		reply.Session, reply.Renewal = session.Number, leader.renewSession(session, request)
+	}
+	leader.sendReply(request, reply)
+}
+
+// renewSession needs the leader lease. A mount's leases on a remote site's fragments end no later
+// than this leader's own.
+func (leader *Leader) renewSession(session *lease.Session, request *pb.Message) *pb.Renewal {
+	now := leader.env.Now()
+	horizons := []*pb.Horizon{{OwnerSite: leader.config.Site, DurationNs: int64(lease.Duration)}}
+	for _, peer := range leader.peers {
+		if remaining := leader.cache.GetHorizon(peer.site, peer.site).Sub(now) - lease.DriftMargin; remaining > 0 && session.Holder.Mount != 0 {
+			horizons = append(horizons, &pb.Horizon{OwnerSite: peer.site, DurationNs: int64(min(remaining, lease.Duration))})
+		}
+	}
+	return session.Renew(now, request.SentAtNs, horizons)
+}
+
+// attachSession completes a reply whose grants have stamps of session, which may be nil. The renewal
+// is left to the next heartbeat if it would have to repeat recalls.
+func (leader *Leader) attachSession(reply *pb.Reply, session *lease.Session, request *pb.Message) *pb.Reply {
+	if session != nil {
+		if reply.Session = session.Number; !session.HasRecalls() {
+			reply.Renewal = leader.renewSession(session, request)
+		}
+	}
+	return reply
+}
+
+func (leader *Leader) receiveRecallAck(holder lease.Holder, ack *pb.RecallAck) {
+	if len(ack.GetRecalls()) == 0 && ack.GetSession() == lease.GetFirstSession(leader.config.Term) {
+		leader.markReset(holder)
+	}
+	for _, id := range leader.table.Acknowledge(holder, ack) {
+		leader.changed.Notify(id)
+	}
+}
+
+// isGrantable reports whether mount, or its site, may get a lease on inode now.
+func (leader *Leader) isGrantable(inode *pb.Inode, mount uint64) bool {
+	if leader.frozen[inode.Id] > 0 {
+		return false
+	}
+	if inode.Writer != nil {
+		return inode.Writer.Mount == mount
+	}
+	now := leader.env.Now()
+	recent, found := leader.contention.Peek(inode.Id)
+	return !found || now >= recent.withheldUntil || now.Sub(recent.lastMutation) >= mutationGap
+}
+
+// freeze is a set of fragments whose leases are being recalled for one command.
+type freeze struct {
+	leader *Leader
+	ids    []uint64
+	thaws  []func()
+	// recalled is the part of ids that had leases.
+	recalled  []uint64
+	startedAt clock.Instant
+	duration  time.Duration
+}
+
+// freezeFragments stops grants on ids and starts to recall their leases. getExempt returns the
+// session whose lease on a fragment is kept, or nil.
+func (leader *Leader) freezeFragments(ids []uint64, getExempt func(id uint64) *lease.Session) *freeze {
+	frozen := &freeze{leader: leader, ids: ids, startedAt: leader.env.Now()}
+	for _, id := range ids {
+		frozen.thaws = append(frozen.thaws, leader.frozen.mark(id))
+		if count := leader.table.Recall(id, getExempt(id)); count > 0 {
+			leader.status.RecallCount += uint64(count)
+			frozen.recalled = append(frozen.recalled, id)
+		}
+	}
+	return frozen
+}
+
+func exemptNobody(uint64) *lease.Session { return nil }
+
+// wait returns when no holder can use a recalled lease.
+func (frozen *freeze) wait() {
+	if len(frozen.ids) > 0 {
+		frozen.leader.waitForRecalls(frozen.ids)
+		frozen.duration = frozen.leader.env.Now().Sub(frozen.startedAt)
+	}
+}
+
+func (frozen *freeze) thaw() {
+	leader := frozen.leader
+	now := leader.env.Now()
+	for index, id := range frozen.ids {
+		frozen.thaws[index]()
+		leader.changed.Notify(id)
+		recent, found := leader.contention.Get(id)
+		switch wasRecalled := slices.Contains(frozen.recalled, id); {
+		case wasRecalled && !found:
+			leader.contention.Add(id, &contention{lastMutation: now})
+		case found:
+			if wasRecalled && now.Sub(recent.lastMutation) < maxWithholdDuration {
+				recent.withheldUntil = now.Add(min(max(withholdFactor*frozen.duration, minWithholdDuration), maxWithholdDuration))
+			}
+			recent.lastMutation = now
+		}
+	}
+}
+
+// waitForRecalls returns when the recalls that have been made on ids are effective, and the leases
+// of earlier terms have ended.
+func (leader *Leader) waitForRecalls(ids []uint64) {
+	leader.waitForRecovery()
+	for _, id := range ids {
+		for deadline := leader.table.GetRecallDeadline(id); deadline > leader.env.Now(); deadline = leader.table.GetRecallDeadline(id) {
+			leader.changed.Wait(leader.scheduler, id, deadline)
+		}
+	}
+}
+
+// getKeptSession returns the sender's session if it still has the lease on id that mutation keeps.
+func (leader *Leader) getKeptSession(request *pb.Message, id uint64) *lease.Session {
+	session := leader.table.GetSession(getHolder(request.From))
+	for _, kept := range request.GetMutation().GetKept() {
+		if session != nil && kept.Fragment == id && kept.Session == session.Number && kept.Stamp != 0 && kept.Stamp == session.GetStamp(id) {
+			return session
+		}
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+package shard
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/state"
+	"github.com/guhl-pictures/roamfs/internal/task"
+)
+
+const (
+	// One Stage request covers about this much, so that releases start while later files are copied.
+	maxStageBytes = 64 << 20
+	maxStageMoves = 512
+	// maxConcurrentStages applies per peer.
+	maxConcurrentStages = 3
+	// maxMoveCount bounds the handoffs of one leader. Further ones are requested again later.
+	maxMoveCount = 1 << 18
+	// moveRetryDelay slows down a caller that waits for fragments which cannot move yet.
+	moveRetryDelay = 200 * time.Millisecond
+)
+
+// move is one attempt to hand one fragment over. It exists only in this leader's memory: a staged
+// copy has no authority, and the destination frees it once the owner no longer claims it.
+type move struct {
+	candidate *pb.ReleaseCandidate
+	peer      *peer
+	isDone    bool
+	// failure is set if the attempt was cancelled because of the destination.
+	failure *pb.Reply
+	done    task.Signal
+}
+
+// startMoves starts to hand the owned fragments of candidates to peer, and returns the attempts that
+// are now in flight for them.
+func (leader *Leader) startMoves(peer *peer, candidates []*pb.ReleaseCandidate) []*move {
+	var all, started []*move
+	for _, candidate := range candidates {
+		attempt := leader.moves[candidate.Fragment]
+		if attempt == nil && len(leader.moves) < maxMoveCount {
+			attempt = &move{candidate: candidate, peer: peer}
+			leader.moves[candidate.Fragment] = attempt
+			started = append(started, attempt)
+		}
+		if attempt != nil {
+			all = append(all, attempt)
+		}
+	}
+	peer.moveCount += len(started)
+	peer.unstaged = append(peer.unstaged, started...)
+	for ; peer.stagerCount < min(maxConcurrentStages, len(peer.unstaged)); peer.stagerCount++ {
+		leader.scheduler.Go(func() {
+			for len(peer.unstaged) > 0 {
+				leader.stageBatch(peer)
+			}
+			peer.stagerCount--
+		})
+	}
+	return all
+}
+
+func (leader *Leader) waitForMoves(moves []*move) (failure *pb.Reply) {
+	for _, attempt := range moves {
+		if !attempt.isDone {
+			leader.scheduler.Wait(&attempt.done, task.Never)
+		}
+		if attempt.failure != nil {
+			failure = attempt.failure
+		}
+	}
+	return failure
+}
+
+func (leader *Leader) finishMove(attempt *move, failure *pb.Reply) {
+	id := attempt.candidate.Fragment
+	if leader.view.IsOwned(id) && len(attempt.candidate.Staged) > 0 {
+		leader.env.SuggestAudit(attempt.peer.site, makeClaims(id, 0, attempt.candidate.Staged))
+	}
+	delete(leader.moves, id)
+	attempt.peer.moveCount--
+	attempt.isDone, attempt.failure = true, failure
+	attempt.done.Notify()
+}
+
+func makeClaims(file, fence uint64, extents []*pb.Extent) []*pb.ExtentClaim {
+	claims := make([]*pb.ExtentClaim, len(extents))
+	for index, extent := range extents {
+		claims[index] = &pb.ExtentClaim{Extent: extent, File: file, Fence: fence}
+	}
+	return claims
+}
+
+// stageBatch copies the extents of the next moves to peer, and queues the moves for release.
+func (leader *Leader) stageBatch(peer *peer) {
+	var batch []*move
+	var claims []*pb.ExtentClaim
+	for byteCount := 0; len(peer.unstaged) > 0 && len(batch) < maxStageMoves && byteCount < maxStageBytes; {
+		attempt := peer.unstaged[0]
+		peer.unstaged = peer.unstaged[1:]
+		inode := leader.view.GetInode(attempt.candidate.Fragment)
+		if inode == nil || !leader.prepareMove(inode, peer.site) {
+			leader.finishMove(attempt, nil)
+			continue
+		}
+		attempt.candidate.Epoch, attempt.candidate.Staged = inode.Epoch, state.ListDetachedExtents(inode.Slices, peer.site)
+		for _, extent := range attempt.candidate.Staged {
+			byteCount += int(extent.Length)
+		}
+		batch, claims = append(batch, attempt), append(claims, makeClaims(inode.Id, 0, attempt.candidate.Staged)...)
+	}
+	if len(claims) > 0 {
+		if failure := getFailure(leader.callShard(leader.getPeerAddress(peer.site), &pb.Message{
+			Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Stage{Stage: &pb.Stage{Claims: claims}},
+		})); failure != nil {
+			for _, attempt := range batch {
+				leader.finishMove(attempt, failure)
+			}
+			return
+		}
+	}
+	peer.staged = append(peer.staged, batch...)
+	leader.startChannel(peer)
+}
+
+// prepareMove reports whether inode can probably be released to site once it is staged.
+func (leader *Leader) prepareMove(inode *pb.Inode, site uint32) bool {
+	if fragment.IsDirectory(inode.Id) && inode.Writer != nil {
+		leader.recallWriter(inode.Id, inode.Writer)
+		inode.Writer = nil
+	}
+	if !state.IsMovable(inode, nil, site) {
+		leader.watchIdleHolders(inode)
+		return false
+	}
+	return leader.orphans.purging[inode.Id] == 0
+}
+
+func (leader *Leader) serveMove(request *pb.Message) *pb.Reply {
+	command := request.GetMove()
+	peer := leader.getPeer(command.DestinationSite)
+	if peer == nil && command.DestinationSite != leader.config.Site {
+		return makeErrno(syscall.EINVAL)
+	}
+	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
+		return failure
+	}
+	reply := new(pb.Reply)
+	var candidates []*pb.ReleaseCandidate
+	var parents []uint64
+	for _, id := range command.Fragments {
+		inode := leader.view.GetInode(id)
+		if inode == nil || command.Wait && (peer != nil || len(state.ListForeignExtents(inode.Slices, leader.config.Site)) > 0) {
+			reply.Fragments = append(reply.Fragments, id)
+		}
+		if inode == nil {
+			continue
+		}
+		candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, Reason: "requested by a move command"})
+		for _, link := range inode.Links {
+			parents = append(parents, link.Directory)
+		}
+	}
+	var failure *pb.Reply
+	if peer == nil {
+		failure = leader.settleArrivals(command, candidates, parents)
+	} else if moves := leader.startMoves(peer, candidates); command.Wait {
+		// The caller asks again, and the destination then confirms its pins and extents.
+		if failure = leader.waitForMoves(moves); leader.view.IsOwned(request.Fragment) {
+			leader.scheduler.Sleep(moveRetryDelay)
+		}
+	}
+	if failure != nil {
+		return failure
+	}
+	return reply
+}
+
+// settleArrivals completes a move with wait at its destination: all extents are here and all paths pinned.
+func (leader *Leader) settleArrivals(command *pb.Move, owned []*pb.ReleaseCandidate, parents []uint64) (failure *pb.Reply) {
+	if !command.Wait {
+		return nil
+	}
+	for _, candidate := range owned {
+		if failure := leader.gatherFile(candidate.Fragment); failure != nil {
+			return failure
+		}
+	}
+	slices.Sort(parents)
+	_, failure = leader.ensureAnchors(slices.Compact(parents))
+	return failure
+}

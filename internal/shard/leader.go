@@ -1,0 +1,259 @@
+package shard
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/kv"
+	"github.com/guhl-pictures/roamfs/internal/lease"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/placement"
+	"github.com/guhl-pictures/roamfs/internal/state"
+	"github.com/guhl-pictures/roamfs/internal/task"
+)
+
+// Bounds of a leader's tables.
+const (
+	maxLeaseCount   = 1 << 19
+	maxCacheBytes   = 128 << 20
+	maxHintCount    = 1 << 17
+	maxRecentCount  = 1 << 14
+	maxRequestCount = 1 << 14
+)
+
+// leaderLeasePollInterval applies only while the leader lease has lapsed.
+const leaderLeasePollInterval = 5 * time.Millisecond
+
+// Environment is everything outside a Leader. Callbacks must run on the goroutine that drives the
+// Leader, after the call that registered them has returned, and be followed by RunTimers.
+type Environment interface {
+	Now() clock.Instant
+	// GetWallTime returns Unix nanoseconds. It sets file times and never decides safety.
+	GetWallTime() int64
+	// Reader returns the applied state.
+	Reader() kv.Reader
+	HasLeaderLease() bool
+	HasFreeSpace() bool
+	// Send routes message by its To field. It may lose, delay and reorder messages.
+	Send(message *pb.Message)
+	// Propose appends command to the log in this term. done gets the result of state.Apply, or an
+	// error if the term has ended.
+	Propose(command []byte, done func(result any, err error))
+	// StageExtents makes extents durable at this site. The error wraps syscall.ENOSPC if they do not fit.
+	StageExtents(claims []*pb.ExtentClaim, class pb.Class, done func(error))
+	// SuggestAudit hints that site probably no longer needs its replicas of extents.
+	SuggestAudit(site uint32, claims []*pb.ExtentClaim)
+}
+
+// Config identifies a Leader.
+type Config struct {
+	Site, Shard, ShardCount uint32
+	// Sites lists all sites, Site included.
+	Sites  []uint32
+	Term   uint64
+	Seed   uint64
+	Logger *slog.Logger
+	// MovesOnAccess hands a fragment to any site that reads or writes it. It exists to measure what
+	// the placement policy prevents, and makes shared fragments bounce between sites, so it is never
+	// right in production. See journal/placement.md.
+	MovesOnAccess bool
+}
+
+// Status holds a Leader's gauges, and its counters since the start of the term.
+type Status struct {
+	SessionCount, LeaseCount, RequestCount int
+	// MovesInFlight counts the fragments that are being staged, released or delivered.
+	MovesInFlight int
+	// MovesInTransfer is the part of MovesInFlight that is released and not yet acknowledged.
+	MovesInTransfer int
+
+	ReleasedCount, InstalledCount, RecallCount, FenceCount, RefusalCount uint64
+	// LocationMessageCount counts the messages that this leader sent to find owners or to repair
+	// pointers: forwards, redirects, requests to sites other than the expected owner, and move log pulls.
+	LocationMessageCount uint64
+	// UnreachableSites lists the peers that requests are currently refused for.
+	UnreachableSites []uint32
+}
+
+// Leader serves one shard for one Raft term. It is not safe for concurrent use.
+type Leader struct {
+	config    Config
+	env       Environment
+	view      state.View
+	scheduler *task.Scheduler
+	random    *rand.Rand
+	status    Status
+	isStopped bool
+	// isReady is false while the leader creates the root directory.
+	isReady bool
+
+	// changed is notified for a fragment when it is changed, moved, thawed, recalled or cached.
+	changed task.SignalMap[uint64]
+	locks   lockSet
+
+	requests   map[requestKey]*pb.Message
+	calls      map[uint64]*call
+	lastCallID uint64
+	// peers is sorted by site.
+	peers []*peer
+	hints *simplelru.LRU[uint64, *hint]
+
+	grantor
+	proxy
+	transactions
+	anchors
+	demand  *placement.Tracker
+	usage   usageBuffer
+	orphans orphanTracker
+	// moves has the handoffs that this leader has started and not finished.
+	moves map[uint64]*move
+	// stagingCounts has the files whose extents are being staged for a command that will name them.
+	stagingCounts counterMap
+	// watches has the mounts that are being probed.
+	watches map[watchKey]bool
+}
+
+func newLRU[Key comparable, Value any](size int) *simplelru.LRU[Key, Value] {
+	cache, _ := simplelru.NewLRU[Key, Value](size, nil) // Fails only for a size below 1.
+	return cache
+}
+
+// NewLeader starts a leader. All entries of earlier terms must have been applied. Call RunTimers next.
+func NewLeader(config Config, env Environment) *Leader {
+	leader := &Leader{
+		config: config, env: env, view: state.NewView(env.Reader()), scheduler: task.NewScheduler(env.Now),
+		random:  rand.New(rand.NewPCG(config.Seed, config.Term)),
+		changed: task.SignalMap[uint64]{}, locks: newLockSet(),
+		requests: map[requestKey]*pb.Message{}, calls: map[uint64]*call{}, lastCallID: getHeartbeatID(config.Term),
+		hints:   newLRU[uint64, *hint](maxHintCount),
+		grantor: newGrantor(config.Term), proxy: newProxy(), transactions: newTransactions(), anchors: newAnchors(),
+		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(),
+		moves: map[uint64]*move{}, stagingCounts: counterMap{}, watches: map[watchKey]bool{},
+	}
+	leader.view.ScanRoster(func(site uint32, mount uint64) {
+		holder := lease.Holder{Site: site, Mount: mount}
+		leader.roster[holder], leader.unreset[holder] = true, true
+	})
+	leader.SetSites(config.Sites)
+	leader.scheduler.Go(leader.createRoot)
+	leader.scheduler.Go(leader.recoverLeases)
+	leader.scheduler.Go(leader.runMaintenance)
+	return leader
+}
+
+func (leader *Leader) createRoot() {
+	isHome := leader.config.Site == fragment.GetHome(fragment.RootID) && leader.config.Shard == fragment.GetShard(fragment.RootID)
+	if isHome && !leader.view.IsOwned(fragment.RootID) && leader.view.GetPointer(fragment.RootID) == nil {
+		leader.propose(&pb.Command{Kind: &pb.Command_CreateRoot{CreateRoot: &pb.CreateRoot{TimeNs: leader.env.GetWallTime()}}})
+	}
+	leader.isReady = true
+}
+
+// runMaintenance starts the periodic work. None of it blocks this task.
+func (leader *Leader) runMaintenance() {
+	leader.scheduler.Sleep(leader.drawDuration(lease.RenewalInterval / 8))
+	for {
+		leader.reportUsage()
+		leader.expireSessions()
+		leader.startOnce(lockRecoverTransactions, leader.recoverTransactions)
+		leader.startOnce(lockRequestedAnchors, leader.ensureRequestedAnchors)
+		leader.startOnce(lockCollectPins, leader.collectPins)
+		leader.startOnce(lockCollectOrphans, leader.collectOrphans)
+		leader.startOnce(lockGatherExtents, leader.gatherExtents)
+		leader.scheduler.Sleep(lease.RenewalInterval)
+	}
+}
+
+// RunTimers does all work that is due and returns when to call it again.
+func (leader *Leader) RunTimers() clock.Instant {
+	if leader.isStopped {
+		return task.Never
+	}
+	leader.scheduler.Run()
+	leader.table.TakeUnsent(func(holder lease.Holder, recalls *pb.Recalls) {
+		leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: recalls}})
+	})
+	return leader.scheduler.GetNextDeadline()
+}
+
+// Stop abandons all requests. Their senders repeat them at the next leader.
+func (leader *Leader) Stop() {
+	leader.isStopped = true
+	leader.scheduler.Stop()
+}
+
+// GetStatus returns the current gauges and counters.
+func (leader *Leader) GetStatus() Status {
+	status := leader.status
+	status.SessionCount, status.LeaseCount = leader.table.GetCounts()
+	status.RequestCount, status.MovesInFlight = len(leader.requests), len(leader.moves)
+	for _, peer := range leader.peers {
+		if leader.isUnreachable(peer.site) {
+			status.UnreachableSites = append(status.UnreachableSites, peer.site)
+		}
+	}
+	return status
+}
+
+// await calls start and waits until the function that it gets is called. If the term ends first,
+// the task is unwound.
+func (leader *Leader) await(start func(finish func())) {
+	var finished task.Signal
+	start(func() {
+		if !leader.isStopped {
+			finished.Notify()
+			leader.RunTimers()
+		}
+	})
+	leader.scheduler.Wait(&finished, task.Never)
+}
+
+// propose returns the result of command once it is applied.
+func (leader *Leader) propose(command *pb.Command) *state.Result {
+	var result *state.Result
+	leader.await(func(finish func()) {
+		leader.env.Propose(state.Encode(command), func(applied any, err error) {
+			if err == nil {
+				result = applied.(*state.Result)
+				finish()
+			}
+		})
+	})
+	for _, id := range result.Fragments {
+		leader.changed.Notify(id)
+	}
+	leader.suggestAudits(result.Unreferenced)
+	return result
+}
+
+func (leader *Leader) suggestAudits(claims []*pb.ExtentClaim) {
+	for len(claims) > 0 {
+		site := claims[0].Extent.Site
+		isElsewhere := func(claim *pb.ExtentClaim) bool { return claim.Extent.Site != site }
+		leader.env.SuggestAudit(site, slices.DeleteFunc(slices.Clone(claims), isElsewhere))
+		claims = slices.DeleteFunc(slices.Clone(claims), func(claim *pb.ExtentClaim) bool { return !isElsewhere(claim) })
+	}
+}
+
+// waitForLeaderLease returns when the applied state is the shard's current state.
+func (leader *Leader) waitForLeaderLease() {
+	for !leader.isReady || !leader.env.HasLeaderLease() {
+		leader.scheduler.Sleep(leaderLeasePollInterval)
+	}
+}
+
+// waitForChange waits until id changes, or at most for timeout.
+func (leader *Leader) waitForChange(id uint64, timeout time.Duration) {
+	leader.changed.Wait(leader.scheduler, id, leader.env.Now().Add(timeout))
+}
+
+// drawDuration returns a random duration in [0, limit].
+func (leader *Leader) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(leader.random.Int64N(int64(limit) + 1))
+}

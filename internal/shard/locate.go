@@ -1,0 +1,271 @@
+package shard
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+const (
+	// maxMovesPerPull keeps a reply near 150 KB.
+	maxMovesPerPull = 8192
+	// installTimeout bounds the wait for a transfer from a reachable site.
+	installTimeout = time.Minute
+	// searchValidity is how long a failed search for an owner answers later requests.
+	searchValidity = time.Second
+)
+
+// hint is a pointer in memory.
+type hint struct {
+	pointer *pb.Pointer
+	// searchedAt is when every reachable peer last confirmed that it is not the owner.
+	searchedAt clock.Instant
+}
+
+// locate returns the newest known pointer of a fragment that this site does not own.
+func (leader *Leader) locate(id uint64) *pb.Pointer {
+	pointer, home := leader.view.GetPointer(id), fragment.GetHome(id)
+	switch {
+	case pointer == nil && home == leader.config.Site:
+		return &pb.Pointer{Fragment: id}
+	case pointer == nil:
+		pointer = &pb.Pointer{Fragment: id, Site: home, Epoch: 1}
+	}
+	if known, found := leader.hints.Get(id); found && known.pointer.Epoch > pointer.Epoch {
+		return known.pointer
+	}
+	return pointer
+}
+
+func (leader *Leader) learnPointer(pointer *pb.Pointer) {
+	if pointer.GetEpoch() <= 1 {
+		return
+	}
+	if known, found := leader.hints.Peek(pointer.Fragment); !found || known.pointer.Epoch < pointer.Epoch {
+		leader.hints.Add(pointer.Fragment, &hint{pointer: pointer})
+	}
+}
+
+// isResponsible reports whether this site answers request: it owns the fragment or is creating it.
+func (leader *Leader) isResponsible(request *pb.Message) bool {
+	id := request.Fragment
+	if leader.view.IsOwned(id) {
+		return true
+	}
+	return fragment.GetHome(id) == leader.config.Site &&
+		(len(leader.view.GetIntents(id)) > 0 || request.GetAuditExtents() != nil && leader.mayBeCreated(id))
+}
+
+type handler func(request *pb.Message) *pb.Reply
+
+// serveRouted serves a request for the owner of request.Fragment. A handler returns CODE_NOT_OWNER
+// when ownership has changed while it waited.
+func (leader *Leader) serveRouted(request *pb.Message, serveOwned, serveRemote handler) *pb.Reply {
+	if fragment.GetShard(request.Fragment) != leader.config.Shard || fragment.GetHome(request.Fragment) == 0 {
+		return makeErrno(syscall.EINVAL)
+	}
+	for {
+		leader.waitForLeaderLease()
+		var reply *pb.Reply
+		switch {
+		case leader.isResponsible(request):
+			if reply = serveOwned(request); request.From.Site != leader.config.Site {
+				leader.moveOnAccess(request)
+			}
+		case request.From.Site == leader.config.Site:
+			reply = serveRemote(request)
+		default:
+			if reply, isFinal := leader.redirect(request); isFinal {
+				return reply
+			}
+			continue
+		}
+		if reply.Code != pb.Code_CODE_NOT_OWNER {
+			return reply
+		}
+	}
+}
+
+// redirect handles a peer's request for a fragment that this site does not own. It forwards the
+// request and returns nil, answers with a pointer, or waits for a transfer and returns false.
+func (leader *Leader) redirect(request *pb.Message) (reply *pb.Reply, isFinal bool) {
+	leader.learnPointer(request.Expected)
+	pointer := leader.locate(request.Fragment)
+	switch {
+	case pointer.Site == 0:
+		return makeCode(pb.Code_CODE_GONE), true
+	case pointer.Site == leader.config.Site:
+		failure := leader.waitForInstall(pointer)
+		return failure, failure != nil
+	}
+	leader.status.LocationMessageCount++
+	if !request.MayForward || pointer.Site == request.From.Site || leader.isSuspect(pointer.Site) {
+		return &pb.Reply{Code: pb.Code_CODE_NOT_OWNER, Pointer: pointer}, true
+	}
+	leader.env.Send(&pb.Message{
+		From: request.From, To: leader.getPeerAddress(pointer.Site), RequestId: request.RequestId, SentAtNs: request.SentAtNs,
+		Class: request.Class, Fragment: request.Fragment, Expected: pointer, Body: request.Body,
+	})
+	return nil, true
+}
+
+// waitForInstall waits until the fragment that pointer sends here has arrived, or is known to have
+// left again.
+func (leader *Leader) waitForInstall(pointer *pb.Pointer) (failure *pb.Reply) {
+	id, deadline := pointer.Fragment, leader.env.Now().Add(installTimeout)
+	for !leader.view.IsOwned(id) && leader.locate(id).Site == leader.config.Site {
+		if leader.isUnreachable(pointer.SourceSite) || leader.env.Now() > deadline {
+			return makeRefusal("%s is in transfer from site %d to site %d", fragment.Format(id), pointer.SourceSite, pointer.Site)
+		}
+		leader.waitForChange(id, livenessPollInterval)
+	}
+	return nil
+}
+
+// relayToOwner passes a local request to the owner, for requests that involve no lease.
+func (leader *Leader) relayToOwner(request *pb.Message) *pb.Reply {
+	reply, _ := leader.callOwner(request)
+	return reply
+}
+
+// search is the progress of one callOwner.
+type search struct {
+	// askedEpoch is the epoch of the pointer that the last copy of the request followed.
+	askedEpoch uint64
+	// isBroadcast is set once a pointer proved stale or its site is suspect.
+	isBroadcast bool
+	// asked and declined have a bit for each site that got the request, and that is not the owner.
+	asked, declined uint32
+}
+
+// callOwner sends the body of request to the site that owns request.Fragment, and returns the reply
+// and that site. The code is CODE_NOT_OWNER only if this site has become the owner.
+//
+// The first copy follows the pointer and may be forwarded once. If that fails, a copy goes to every
+// peer. Any reachable owner therefore answers within 1.5 extra round trips.
+func (leader *Leader) callOwner(request *pb.Message) (reply *pb.Reply, ownerSite uint32) {
+	id := request.Fragment
+	open := leader.openCall(&pb.Message{Class: max(request.Class, pb.Class_CLASS_DEMAND), Fragment: id, Body: request.Body})
+	defer leader.closeCall(open)
+	var progress search
+	for !leader.view.IsOwned(id) {
+		pointer := leader.locate(id)
+		if pointer.Site == 0 {
+			leader.waitForLeaderLease()
+			return makeCode(pb.Code_CODE_GONE), 0
+		}
+		if pointer.Site == leader.config.Site {
+			if failure := leader.waitForInstall(pointer); failure != nil {
+				return failure, 0
+			}
+			continue
+		}
+		if leader.isUnreachable(pointer.Site) && leader.hasSearchFailed(pointer, &progress) {
+			return makeRefusal("site %d owns %s and has not answered for %s", pointer.Site, fragment.Format(id),
+				leader.getSilence(pointer.Site).Round(time.Millisecond)), 0
+		}
+		leader.sendCopies(open, pointer, &progress)
+		message := leader.receiveNext(open)
+		if message == nil {
+			continue
+		}
+		reply := message.GetReply()
+		leader.learnPointer(reply.Pointer)
+		if reply.Code != pb.Code_CODE_NOT_OWNER {
+			return reply, message.From.Site
+		}
+		progress.isBroadcast = true
+		progress.declined |= 1 << message.From.Site
+	}
+	return makeCode(pb.Code_CODE_NOT_OWNER), leader.config.Site
+}
+
+// sendCopies sends the copies of a request that are due.
+func (leader *Leader) sendCopies(open *call, pointer *pb.Pointer, progress *search) {
+	isFirst, isRetry := open.retryCount == 0 && progress.asked == 0, leader.env.Now() >= open.retryAt
+	progress.isBroadcast = progress.isBroadcast || leader.isSuspect(pointer.Site)
+	if isRetry {
+		progress.asked = progress.declined
+		leader.scheduleRetry(open, pointer.Site)
+	}
+	if isRetry || pointer.Epoch > progress.askedEpoch && progress.declined&(1<<pointer.Site) != 0 {
+		progress.asked &^= 1 << pointer.Site
+		progress.declined &^= 1 << pointer.Site
+	}
+	progress.askedEpoch = pointer.Epoch
+	for _, peer := range leader.peers {
+		isExpected := peer.site == pointer.Site
+		if progress.asked&(1<<peer.site) != 0 || !isExpected && !progress.isBroadcast || leader.isUnreachable(peer.site) {
+			continue
+		}
+		if !isExpected {
+			leader.status.LocationMessageCount++
+		}
+		progress.asked |= 1 << peer.site
+		message := leader.makeCopy(open)
+		message.Expected, message.MayForward = pointer, isFirst && !progress.isBroadcast
+		leader.sendOneWay(leader.getPeerAddress(peer.site), message)
+	}
+}
+
+// hasSearchFailed reports whether every reachable peer has recently declined to own the fragment.
+func (leader *Leader) hasSearchFailed(pointer *pb.Pointer, progress *search) bool {
+	now := leader.env.Now()
+	if known, found := leader.hints.Peek(pointer.Fragment); found && known.pointer.Epoch == pointer.Epoch && now.Sub(known.searchedAt) < searchValidity {
+		return true
+	}
+	if slices.ContainsFunc(leader.peers, func(peer *peer) bool {
+		return progress.declined&(1<<peer.site) == 0 && !leader.isUnreachable(peer.site)
+	}) {
+		return false
+	}
+	leader.hints.Add(pointer.Fragment, &hint{pointer, now})
+	return true
+}
+
+// pullMoves repairs pointers from the move log of peer, up to at least the sequence number end.
+func (leader *Leader) pullMoves(peer *peer, end uint64) {
+	for peer.pulledMoves < end {
+		leader.status.LocationMessageCount++
+		reply := leader.callShard(leader.getPeerAddress(peer.site), &pb.Message{
+			Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_PullMoves{PullMoves: &pb.PullMoves{AfterSequence: peer.pulledMoves}},
+		})
+		if reply.Code != pb.Code_CODE_OK || len(reply.Moves) == 0 {
+			return
+		}
+		update := &pb.UpdatePointers{PeerSite: peer.site, Sequence: reply.Sequence}
+		for _, move := range reply.Moves {
+			leader.learnPointer(move)
+			if stored := leader.view.GetPointer(move.Fragment); stored != nil && stored.Epoch < move.Epoch {
+				update.Moves = append(update.Moves, move)
+			}
+		}
+		if len(update.Moves) > 0 {
+			leader.propose(&pb.Command{Kind: &pb.Command_UpdatePointers{UpdatePointers: update}})
+		}
+		peer.pulledMoves = reply.Sequence
+	}
+}
+
+func (leader *Leader) servePullMoves(pull *pb.PullMoves) *pb.Reply {
+	leader.status.LocationMessageCount++
+	moves, last := leader.view.ListMoves(pull.AfterSequence, maxMovesPerPull)
+	return &pb.Reply{Moves: moves, Sequence: last}
+}
+
+func (leader *Leader) serveInspect(request *pb.Message) *pb.Reply {
+	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
+		return failure
+	}
+	reply := new(pb.Reply)
+	for _, id := range request.GetInspect().Fragments {
+		if inode := leader.view.GetInode(id); inode != nil {
+			reply.Grants = append(reply.Grants, &pb.Grant{Inode: inode, OwnerSite: leader.config.Site})
+		}
+	}
+	return reply
+}

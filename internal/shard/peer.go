@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/lease"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+const (
+	// suspicionTimeout is the silence after which the leader asks other sites too, answers from path
+	// pins, and starts nothing that a cut would leave in doubt.
+	suspicionTimeout = 1500 * time.Millisecond
+	// electionAllowance is the part of fragment.RefusalTimeout that a new leader counts as spent.
+	electionAllowance = time.Second
+)
+
+// peer is the shard with the same number at another site.
+type peer struct {
+	site uint32
+	// lastContact is the end of the last round trip. reachableSince is the end of the first one
+	// after a suspicion.
+	lastContact, reachableSince clock.Instant
+	roundTripTime               time.Duration
+	term                        uint64
+	lastExtraHeartbeat          clock.Instant
+	// pulledMoves is how much of the peer's move log the hints reflect.
+	pulledMoves uint64
+	channel
+}
+
+// SetSites adds the sites that the leader does not know yet.
+func (leader *Leader) SetSites(sites []uint32) {
+	now := leader.env.Now()
+	for _, site := range sites {
+		if site == leader.config.Site || leader.getPeer(site) != nil {
+			continue
+		}
+		added := &peer{site: site, lastContact: now.Add(-electionAllowance), reachableSince: now, pulledMoves: leader.view.GetPulledMoves(site)}
+		leader.peers = append(leader.peers, added)
+		leader.sendHeartbeat(added, nil)
+	}
+	slices.SortFunc(leader.peers, func(a, b *peer) int { return cmp.Compare(a.site, b.site) })
+}
+
+func (leader *Leader) getPeer(site uint32) *peer {
+	for _, candidate := range leader.peers {
+		if candidate.site == site {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// getSilence returns the time since the last round trip with site, which may be this one.
+func (leader *Leader) getSilence(site uint32) time.Duration {
+	if site == leader.config.Site {
+		return 0
+	}
+	if peer := leader.getPeer(site); peer != nil {
+		return leader.env.Now().Sub(peer.lastContact)
+	}
+	return fragment.RefusalTimeout
+}
+
+func (leader *Leader) isSuspect(site uint32) bool { return leader.getSilence(site) >= suspicionTimeout }
+
+func (leader *Leader) isUnreachable(site uint32) bool {
+	return leader.getSilence(site) >= fragment.RefusalTimeout
+}
+
+func (leader *Leader) sendHeartbeat(peer *peer, usage []*pb.Usage) {
+	leader.sendOneWay(leader.getPeerAddress(peer.site), &pb.Message{
+		RequestId: getHeartbeatID(leader.config.Term), SentAtNs: int64(leader.env.Now()),
+		Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: usage}},
+	})
+}
+
+// noticePeer is called for each heartbeat of a peer. One that was silent is asked at once, so that
+// both directions recover within one round trip.
+func (leader *Leader) noticePeer(peer *peer) {
+	if leader.isSuspect(peer.site) && leader.env.Now().Sub(peer.lastExtraHeartbeat) > lease.RenewalInterval {
+		peer.lastExtraHeartbeat = leader.env.Now()
+		leader.sendHeartbeat(peer, nil)
+	}
+}
+
+func (leader *Leader) receiveHeartbeatReply(message *pb.Message) {
+	peer, reply, now := leader.getPeer(message.From.Site), message.GetReply(), leader.env.Now()
+	if peer == nil || reply.GetCode() != pb.Code_CODE_OK {
+		return
+	}
+	wasSuspect := leader.isSuspect(peer.site)
+	if wasSuspect {
+		peer.reachableSince = now
+	}
+	if wasSuspect || reply.Term > peer.term {
+		leader.retryCalls()
+	}
+	peer.lastContact, peer.term = now, max(peer.term, reply.Term)
+	// A reply that waited for a heal says nothing about the link.
+	if sample := now.Sub(clock.Instant(message.SentAtNs)); sample < suspicionTimeout {
+		peer.roundTripTime = sample
+	}
+	leader.acceptReply(peer.site, reply)
+	leader.startChannel(peer)
+	if reply.Sequence > peer.pulledMoves {
+		leader.startExclusive(lockKey{lockPullMoves, uint64(peer.site), 0}, func() { leader.pullMoves(peer, reply.Sequence) })
+	}
+}

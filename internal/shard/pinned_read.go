@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/state"
+)
+
+// readPinned answers a read of a remote directory without its owner, or returns nil.
+//
+// The pin has the permissions. An entry is current if this site owns or pins its child: every
+// mutation of the entry prepares the child or revokes its pin before it commits.
+func (leader *Leader) readPinned(directory uint64, read *pb.Read) *pb.Reply {
+	if !fragment.IsDirectory(directory) || read.List || leader.view.GetPin(directory).GetInode() == nil {
+		return nil
+	}
+	grant := &pb.Grant{OwnerSite: leader.locate(directory).Site, IsPinned: true}
+	if len(read.Name) > 0 {
+		entry := leader.findPinnedEntry(&pb.ParentLink{Directory: directory, Name: read.Name})
+		if entry == nil {
+			return nil
+		}
+		grant.Entries = []*pb.Entry{entry}
+	}
+	leader.waitForLeaderLease()
+	if grant.Inode = leader.view.GetPin(directory).GetInode(); grant.Inode == nil {
+		return nil
+	}
+	grant.Inode.Writer = nil
+	return &pb.Reply{Grants: []*pb.Grant{grant}}
+}
+
+func (leader *Leader) findPinnedEntry(link *pb.ParentLink) *pb.Entry {
+	key := linkKey{link.Directory, string(link.Name)}
+	likelyShard, found := leader.childShards.Get(key)
+	if !found {
+		likelyShard = leader.config.Shard
+	}
+	for _, shards := range [][]uint32{{likelyShard}, leader.listShards()} {
+		if children, _ := leader.findChildren(shards, []*pb.ParentLink{link}); len(children) > 0 {
+			leader.childShards.Add(key, fragment.GetShard(children[0].Entry.Child))
+			return children[0].Entry
+		}
+	}
+	return nil
+}
+
+func (leader *Leader) listShards() []uint32 {
+	shards := make([]uint32, leader.config.ShardCount)
+	for index := range shards {
+		shards[index] = uint32(index)
+	}
+	return shards
+}
+
+// findChildren asks local shards for links. isComplete is false if one of them did not answer.
+func (leader *Leader) findChildren(shards []uint32, links []*pb.ParentLink) (children []*pb.ChildLink, isComplete bool) {
+	isComplete = true
+	request := &pb.Message{Body: &pb.Message_FindChildren{FindChildren: &pb.FindChildren{Links: links}}}
+	leader.scheduler.RunAll(len(shards), func(index int) {
+		reply := leader.callShard(&pb.Address{Site: leader.config.Site, Shard: shards[index]}, request)
+		children, isComplete = append(children, reply.Links...), isComplete && reply.Code == pb.Code_CODE_OK
+	})
+	return children, isComplete
+}
+
+func (leader *Leader) serveFindChildren(find *pb.FindChildren) *pb.Reply {
+	reply := new(pb.Reply)
+	for _, link := range find.Links {
+		entry, failure := leader.findChild(link)
+		if failure != nil {
+			return failure
+		}
+		if entry != nil {
+			reply.Links = append(reply.Links, &pb.ChildLink{Directory: link.Directory, Entry: entry})
+		}
+	}
+	return reply
+}
+
+func (leader *Leader) findChild(link *pb.ParentLink) (entry *pb.Entry, failure *pb.Reply) {
+	for {
+		leader.waitForLeaderLease()
+		entry = nil
+		leader.view.ScanChildren(link, func(first *pb.Entry) bool {
+			entry = first
+			return false
+		})
+		if entry == nil || len(link.Name) == 0 {
+			return entry, nil
+		}
+		intent := state.FindReadConflict(leader.view.GetIntents(entry.Child), new(pb.Read))
+		if intent == nil {
+			return entry, nil
+		}
+		if failure := leader.waitForIntent(entry.Child, intent); failure != nil {
+			return nil, failure
+		}
+	}
+}

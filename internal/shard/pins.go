@@ -1,0 +1,235 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/state"
+)
+
+// Unused pins are looked for often after a change, and rarely otherwise.
+const (
+	minPinCollectionInterval = time.Second
+	maxPinCollectionInterval = time.Minute
+)
+
+// anchors is the state of path pins. A directory is anchored at a site that owns or pins it. A site
+// anchors the parents of everything that it owns or pins, so it can resolve those paths on its own.
+type anchors struct {
+	// revoking has the owned directories on which no pin is granted.
+	revoking counterMap
+	// lastEnsured has the time of the last request for each anchor.
+	lastEnsured *simplelru.LRU[uint64, clock.Instant]
+	// childShards remembers which local shard answered a lookup from a pin.
+	childShards *simplelru.LRU[linkKey, uint32]
+	// pinCollectionInterval and lastPinActivity pace collectPins.
+	pinCollectionInterval time.Duration
+	lastPinActivity       uint64
+}
+
+type linkKey struct {
+	directory uint64
+	name      string
+}
+
+func newAnchors() anchors {
+	return anchors{
+		revoking: counterMap{}, lastEnsured: newLRU[uint64, clock.Instant](maxRecentCount), childShards: newLRU[linkKey, uint32](maxRecentCount),
+	}
+}
+
+// revokePins invalidates the pins that operations would outdate, and records that in them. No new
+// pin is granted until unmark is called.
+func (leader *Leader) revokePins(operations []*pb.Operation) (unmark func(), failure *pb.Reply) {
+	var unmarks []func()
+	unmark = func() {
+		for _, function := range unmarks {
+			function()
+		}
+	}
+	for _, operation := range operations {
+		if !state.RevokesPins(operation) {
+			continue
+		}
+		unmarks = append(unmarks, leader.revoking.mark(operation.Fragment))
+		if inode := leader.view.GetInode(operation.Fragment); inode.GetPinSites() != 0 {
+			if failure := leader.revokeSitePins(inode, inode.PinSites); failure != nil {
+				return unmark, failure
+			}
+			operation.RevokedPinClock = inode.PinClock
+		}
+	}
+	return unmark, nil
+}
+
+// revokeSitePins revokes the pins on directory of the sites in the bit set siteMask.
+func (leader *Leader) revokeSitePins(directory *pb.Inode, siteMask uint32) (failure *pb.Reply) {
+	var sites []uint32
+	for site := uint32(1); site <= fragment.MaxSite; site++ {
+		if siteMask&(1<<site) == 0 {
+			continue
+		}
+		if leader.isUnreachable(site) {
+			return makeRefusal("site %d owns fragments below %s and does not answer", site, fragment.Format(directory.Id))
+		}
+		sites = append(sites, site)
+	}
+	revoke := &pb.RevokePin{Directory: directory.Id, PinClock: directory.PinClock}
+	leader.scheduler.RunAll(len(sites), func(index int) {
+		if reply := leader.callShard(leader.getPeerAddress(sites[index]), &pb.Message{Body: &pb.Message_RevokePin{RevokePin: revoke}}); reply.Code != pb.Code_CODE_OK {
+			failure = reply
+		}
+	})
+	return failure
+}
+
+// serveSetPin grants or removes a peer's pin on an owned directory.
+func (leader *Leader) serveSetPin(request *pb.Message) *pb.Reply {
+	id, site := request.Fragment, request.From.Site
+	for leader.revoking[id] > 0 {
+		leader.waitForChange(id, livenessPollInterval)
+	}
+	if failure := leader.waitUntilCreated(id); failure != nil {
+		return failure
+	}
+	change := &pb.SetPin{Site: site, Remove: request.GetSetPin().Remove}
+	if change.Remove {
+		// The request may be older than the site's current pin, so that is revoked first.
+		inode := leader.view.GetInode(id)
+		if failure := leader.revokeSitePins(inode, inode.PinSites&(1<<site)); failure != nil {
+			return failure
+		}
+		change.PinClock = inode.PinClock
+	}
+	result, failure := leader.executeOwn(&pb.Operation{Fragment: id, Kind: &pb.Operation_SetPin{SetPin: change}})
+	if failure != nil {
+		return failure
+	}
+	reply := &pb.Reply{Code: result.Code, Errno: uint32(result.Errno)}
+	if inode := leader.view.GetInode(id); inode.GetPinSites()&(1<<site) != 0 && state.FindReadConflict(leader.view.GetIntents(id), new(pb.Read)) == nil {
+		reply.Grants = []*pb.Grant{{Inode: inode, OwnerSite: leader.config.Site}}
+	}
+	return reply
+}
+
+// getAnchor returns the inode of a directory that this site owns or pins, or nil.
+func (leader *Leader) getAnchor(directory uint64) *pb.Inode {
+	if inode := leader.view.GetInode(directory); inode != nil {
+		return inode
+	}
+	return leader.view.GetPin(directory).GetInode()
+}
+
+// ensureAnchor anchors directory, which is in this shard, and its ancestors. A deleted directory
+// needs no anchor.
+func (leader *Leader) ensureAnchor(directory uint64) (failure *pb.Reply) {
+	leader.lastEnsured.Add(directory, leader.env.Now())
+	release := leader.acquireLock(lockKey{lockPin, directory, 0})
+	anchor := leader.getAnchor(directory)
+	for ; anchor == nil && failure == nil; anchor = leader.getAnchor(directory) {
+		failure = leader.acquirePin(directory)
+	}
+	release()
+	if anchor == nil && (failure.Code == pb.Code_CODE_GONE || failure.Code == pb.Code_CODE_ERRNO) {
+		return nil
+	} else if anchor == nil {
+		return failure
+	}
+	if len(anchor.Links) > 0 {
+		_, failure = leader.ensureAnchors([]uint64{anchor.Links[0].Directory})
+		return failure
+	}
+	return nil
+}
+
+func (leader *Leader) acquirePin(directory uint64) (failure *pb.Reply) {
+	if failure := leader.waitUntilCreated(directory); failure.GetCode() != pb.Code_CODE_NOT_OWNER {
+		return failure
+	}
+	reply, _ := leader.callOwner(&pb.Message{Fragment: directory, Body: &pb.Message_SetPin{SetPin: new(pb.SetPin)}})
+	if reply.Code == pb.Code_CODE_OK && len(reply.Grants) > 0 {
+		leader.propose(&pb.Command{Kind: &pb.Command_StorePin{StorePin: reply.Grants[0].Inode}})
+	}
+	if reply.Code == pb.Code_CODE_NOT_OWNER {
+		return nil
+	}
+	return getFailure(reply)
+}
+
+// ensureAnchors anchors directories, which may be in any shard, and returns those that succeeded.
+func (leader *Leader) ensureAnchors(directories []uint64) (anchored []uint64, failure *pb.Reply) {
+	leader.scheduler.RunAll(len(directories), func(index int) {
+		directory := directories[index]
+		request := &pb.Message{Body: &pb.Message_EnsureAnchor{EnsureAnchor: &pb.EnsureAnchor{Directory: directory}}}
+		if reply := leader.callShard(leader.getLocalAddress(directory), request); reply.Code == pb.Code_CODE_OK {
+			anchored = append(anchored, directory)
+		} else {
+			failure = reply
+		}
+	})
+	return anchored, failure
+}
+
+func (leader *Leader) ensureRequestedAnchors() {
+	scanBatches(leader.view.ListAnchorRequests, func(directories []uint64) {
+		if anchored, _ := leader.ensureAnchors(directories); len(anchored) > 0 {
+			leader.propose(&pb.Command{Kind: &pb.Command_ClearAnchorRequests{ClearAnchorRequests: &pb.FragmentList{Fragments: anchored}}})
+		}
+	})
+}
+
+// collectPins drops the pins on directories below which this site has nothing.
+func (leader *Leader) collectPins() {
+	hasDropped := false
+	scanBatches(leader.view.ListPins, func(directories []uint64) {
+		hasDropped = leader.dropUnusedPins(directories) || hasDropped
+	})
+	if hasDropped {
+		leader.pinCollectionInterval = 0
+	}
+	leader.pinCollectionInterval = min(max(leader.pinCollectionInterval*5/4, minPinCollectionInterval), maxPinCollectionInterval)
+	for deadline := leader.env.Now().Add(leader.pinCollectionInterval); leader.env.Now() < deadline; {
+		leader.scheduler.Sleep(minPinCollectionInterval)
+		if leader.lastPinActivity != leader.status.ReleasedCount {
+			leader.lastPinActivity, leader.pinCollectionInterval = leader.status.ReleasedCount, 0
+			return
+		}
+	}
+}
+
+func (leader *Leader) dropUnusedPins(directories []uint64) bool {
+	startedAt := leader.env.Now()
+	links := make([]*pb.ParentLink, len(directories))
+	for index, directory := range directories {
+		links[index] = &pb.ParentLink{Directory: directory}
+	}
+	children, isComplete := leader.findChildren(leader.listShards(), links)
+	unused := slices.DeleteFunc(directories, func(directory uint64) bool {
+		// A child that arrived during the search has asked for its anchor since, or will ask.
+		ensuredAt, _ := leader.lastEnsured.Peek(directory)
+		return !isComplete || startedAt.Sub(ensuredAt) < fragment.RefusalTimeout || leader.isLocked(lockKey{lockPin, directory, 0}) ||
+			leader.isSuspect(leader.locate(directory).Site) && leader.locate(directory).Site != 0 ||
+			slices.ContainsFunc(children, func(child *pb.ChildLink) bool { return child.Directory == directory })
+	})
+	if len(unused) == 0 {
+		return false
+	}
+	var releases []func()
+	for _, directory := range unused {
+		releases = append(releases, leader.acquireLock(lockKey{lockPin, directory, 0}))
+	}
+	valid := slices.DeleteFunc(slices.Clone(unused), func(directory uint64) bool { return leader.view.GetPin(directory).GetInode() == nil })
+	leader.propose(&pb.Command{Kind: &pb.Command_DropPins{DropPins: &pb.FragmentList{Fragments: unused}}})
+	for _, release := range releases {
+		release()
+	}
+	leader.scheduler.RunAll(len(valid), func(index int) {
+		leader.callOwner(&pb.Message{Fragment: valid[index], Body: &pb.Message_SetPin{SetPin: &pb.SetPin{Remove: true}}})
+	})
+	return true
+}

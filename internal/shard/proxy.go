@@ -1,0 +1,262 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/lease"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// proxy is the state of the leases that this leader holds for its site's mounts.
+type proxy struct {
+	// cache is consulted only for fragments that this site does not own.
+	cache *lease.Cache
+	// fetches has the read in flight that will bring a fragment.
+	fetches map[uint64]*fetch
+}
+
+// fetch is one read of a remote owner.
+type fetch struct {
+	class pb.Class
+	// reply is nil until the read has finished.
+	reply *pb.Reply
+}
+
+func newProxy() proxy {
+	return proxy{cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}}
+}
+
+// acceptReply stores the leases in a reply of the peer at site.
+func (leader *Leader) acceptReply(site uint32, reply *pb.Reply) {
+	for _, grant := range reply.Grants {
+		// The sender released the fragment to this site, without a recall, after it made the grant.
+		if id := grant.Inode.Id; grant.Stamp != 0 && (leader.view.IsOwned(id) || leader.view.GetPointer(id).GetEpoch() > grant.Inode.Epoch) {
+			grant.Stamp = 0
+		}
+	}
+	leader.propagateRecalls(site, reply.Session, leader.cache.Accept(site, reply), false)
+}
+
+func (leader *Leader) receiveRecalls(site uint32, recalls *pb.Recalls) {
+	if site == leader.config.Site {
+		return
+	}
+	invalidation, isReset := leader.cache.Recall(site, recalls), len(recalls.GetRecalls()) == 0
+	if isReset && invalidation.IsTotal {
+		leader.retryCalls()
+	}
+	leader.propagateRecalls(site, recalls.GetSession(), invalidation, isReset)
+}
+
+// propagateRecalls recalls the mounts' leases at once, so that no later renewal extends them, and
+// acknowledges to the peer at site when they have ended.
+func (leader *Leader) propagateRecalls(site uint32, session uint64, invalidation lease.Invalidation, isReset bool) {
+	var ids []uint64
+	if invalidation.IsTotal || isReset {
+		// A repeated reset ends newer leases too, which is harmless.
+		ids = leader.table.RecallOwner(site)
+	}
+	if !isReset {
+		if len(invalidation.Recalls) == 0 {
+			return
+		}
+		ids = nil
+	}
+	for _, recall := range invalidation.Recalls {
+		// A repeated recall can arrive after the fragment has moved here.
+		leader.status.RecallCount += uint64(leader.table.Recall(recall.Fragment, nil))
+		ids = append(ids, recall.Fragment)
+	}
+	leader.scheduler.Go(func() {
+		leader.waitForRecalls(ids)
+		leader.waitForLeaderLease()
+		ack := &pb.RecallAck{Session: session, Recalls: invalidation.Recalls}
+		leader.sendOneWay(leader.getPeerAddress(site), &pb.Message{Body: &pb.Message_RecallAck{RecallAck: ack}})
+	})
+}
+
+// serveProxyRead answers a local read of a remote fragment from the site's lease, by joining a read
+// in flight, by its own read, or from a path pin.
+func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
+	id, read := request.Fragment, request.GetRead()
+	leader.enrollHolder(getHolder(request.From))
+	var joined, own *fetch
+	for hasTriedPin := false; ; leader.waitForChange(id, livenessPollInterval) {
+		leader.waitForLeaderLease()
+		if leader.view.IsOwned(id) {
+			return makeCode(pb.Code_CODE_NOT_OWNER)
+		}
+		isAnswered := own != nil && own.reply != nil
+		// A prefetch is also for its extras, and an uncached read must reach the owner.
+		if isAnswered || !read.Uncached && (request.Class < pb.Class_CLASS_PREFETCH || own == nil && len(leader.listMissing(read)) == 0) {
+			if reply := leader.readCached(request); reply != nil {
+				return reply
+			}
+		}
+		if !hasTriedPin && (leader.isSuspect(leader.locate(id).Site) || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
+			hasTriedPin = true
+			if reply := leader.readPinned(id, read); reply != nil {
+				return reply
+			}
+		}
+		if isAnswered {
+			return own.reply
+		}
+		if own == nil && joined == nil && !read.Uncached {
+			if inFlight := leader.fetches[id]; inFlight != nil && inFlight.class <= max(request.Class, pb.Class_CLASS_DEMAND) {
+				joined = inFlight
+			}
+		}
+		if own == nil && (joined == nil || joined.reply != nil) {
+			own = leader.startFetch(request)
+		}
+	}
+}
+
+// listMissing returns the extras of read that are neither here nor on their way.
+func (leader *Leader) listMissing(read *pb.Read) []uint64 {
+	now := leader.env.Now()
+	return slices.DeleteFunc(slices.Clone(read.Extras), func(id uint64) bool {
+		if inode, _, horizon := leader.cache.GetInode(id, now); horizon != 0 {
+			_, hasContent := leader.cache.GetContent(id, inode.DataVersion)
+			return hasContent || inode.InlineLength == 0
+		}
+		return leader.fetches[id] != nil || leader.view.IsOwned(id)
+	})
+}
+
+// startFetch reads from the owner for request. The reply that it stores has no lease, and answers
+// only that request.
+func (leader *Leader) startFetch(request *pb.Message) *fetch {
+	id, original := request.Fragment, request.GetRead()
+	read := &pb.Read{
+		Name: original.Name, List: original.List, Content: original.Content, Mount: getReader(request),
+		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original),
+	}
+	if leader.fetches[id] == nil && (len(original.Extras) == 0 || len(read.Extras) > 0) {
+		read.ExtraBytes = original.ExtraBytes
+	} else {
+		read.Extras = nil
+	}
+	started := &fetch{class: max(request.Class, pb.Class_CLASS_DEMAND)}
+	ids := append([]uint64{id}, read.Extras...)
+	for _, fetched := range ids {
+		leader.fetches[fetched] = started
+	}
+	leader.scheduler.Go(func() {
+		started.reply = leader.readOwner(id, read, started.class)
+		for _, fetched := range ids {
+			if leader.fetches[fetched] == started {
+				delete(leader.fetches, fetched)
+			}
+			leader.changed.Notify(fetched)
+		}
+	})
+	return started
+}
+
+func (leader *Leader) readOwner(id uint64, read *pb.Read, class pb.Class) *pb.Reply {
+	for {
+		reply, site := leader.callOwner(&pb.Message{Class: class, Fragment: id, Body: &pb.Message_Read{Read: read}})
+		if reply.Code != pb.Code_CODE_OK {
+			return &pb.Reply{Code: reply.Code, Errno: reply.Errno, Detail: reply.Detail}
+		}
+		leader.acceptReply(site, reply)
+		for _, grant := range reply.Grants {
+			leader.changed.Notify(grant.Inode.Id)
+		}
+		if grant := reply.Grants[0]; leader.cache.Complete(grant, read) {
+			grant.Stamp = 0
+			return &pb.Reply{Grants: []*pb.Grant{grant}}
+		}
+		read = read.CloneVT()
+		read.KnownDataVersion = 0
+	}
+}
+
+// readCached returns nil unless the site's lease covers the read.
+func (leader *Leader) readCached(request *pb.Message) *pb.Reply {
+	id, read, mount, now := request.Fragment, request.GetRead(), getReader(request), leader.env.Now()
+	inode, ownerSite, horizon := leader.cache.GetInode(id, now)
+	if horizon == 0 || inode.Writer != nil && inode.Writer.Mount != mount {
+		return nil
+	}
+	grant := &pb.Grant{Inode: inode, OwnerSite: ownerSite}
+	isKnown := read.KnownDataVersion == inode.DataVersion
+	if fragment.IsDirectory(id) {
+		if !isKnown && (read.List || inode.EntryCount <= maxMountListing) {
+			entries, horizon := leader.cache.ListEntries(id, now)
+			grant.Entries, grant.HasAllEntries = entries, horizon != 0
+		}
+		if read.List && !isKnown && !grant.HasAllEntries {
+			return nil
+		}
+		if len(read.Name) > 0 && !grant.HasAllEntries {
+			entry, horizon := leader.cache.GetEntry(id, string(read.Name), now)
+			if horizon == 0 {
+				return nil
+			}
+			grant.Entries = []*pb.Entry{{Name: read.Name, Child: entry.GetChild(), FileType: entry.GetFileType()}}
+		}
+	} else if read.Content && !isKnown {
+		content, found := leader.cache.GetContent(id, inode.DataVersion)
+		if !found && inode.InlineLength > 0 {
+			return nil
+		}
+		grant.InlineContent = append([]byte{}, content...)
+	}
+	session := leader.getSession(getHolder(request.From))
+	leader.stampGrant(grant, session, mount)
+	reply := &pb.Reply{Grants: []*pb.Grant{grant}}
+	if grant.HasAllEntries || len(read.Extras) > 0 {
+		leader.addExtras(reply, request, session, grant.Entries)
+	}
+	return leader.attachSession(reply, session, request)
+}
+
+// serveProxyMutation sends a local mutation to the owner. The other mounts' leases are recalled
+// first, so the site can keep its own and the owner need not spend a round trip on a recall.
+func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
+	original := request.GetMutation()
+	var affected []uint64
+	if changesLeasedState(original) {
+		affected = slices.DeleteFunc(fragment.ListAffected(original), func(id uint64) bool {
+			return fragment.GetShard(id) != leader.config.Shard || leader.view.IsOwned(id)
+		})
+	}
+	frozen := leader.freezeFragments(affected, func(id uint64) *lease.Session { return leader.getKeptSession(request, id) })
+	frozen.wait()
+	mutation := &pb.Mutation{
+		Mount: original.Mount, Site: original.Site, Sequence: original.Sequence, Floor: original.Floor,
+		Credentials: original.Credentials, Kind: original.Kind,
+	}
+	mutation.Kept = leader.cache.BeginMutation(mutation, leader.env.Now())
+	reply, site := leader.callOwner(&pb.Message{Class: request.Class, Fragment: request.Fragment, Body: &pb.Message_Mutation{Mutation: mutation}})
+	leader.waitForLeaderLease()
+	leader.cache.EndMutation(mutation, reply)
+	leader.acceptReply(site, reply)
+	frozen.thaw()
+
+	session := leader.getSession(getHolder(request.From))
+	for _, grant := range reply.Grants {
+		id, isLeased := grant.Inode.Id, grant.Stamp != 0
+		switch kept := leader.getKeptSession(request, id); {
+		case isLeased && grant.IsPatch && kept != nil:
+			grant.Stamp = kept.GetStamp(id)
+		case isLeased && !fragment.IsDirectory(id) && leader.isCached(grant.Inode):
+			grant.IsPatch = false
+			leader.stampGrant(grant, session, original.Mount)
+		default:
+			grant.IsPatch, grant.Stamp = false, 0
+		}
+	}
+	reply.Session, reply.Renewal, reply.Pointer = 0, nil, nil
+	return leader.attachSession(reply, session, request)
+}
+
+// isCached reports whether the site has a lease on exactly this version of inode.
+func (leader *Leader) isCached(inode *pb.Inode) bool {
+	cached, _, horizon := leader.cache.GetInode(inode.Id, leader.env.Now())
+	return horizon != 0 && cached.Version == inode.Version
+}

@@ -1,0 +1,167 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/lease"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/placement"
+)
+
+const (
+	// maxUsageCount bounds the directories of one report.
+	maxUsageCount = 4096
+	// demandRecheckInterval is how often a lasting demand is checked for fragments that stayed behind.
+	demandRecheckInterval = 2 * time.Second
+)
+
+// usageBuffer sums the reports of this site's mounts for one heartbeat interval.
+type usageBuffer struct {
+	// bySite has the sums by owner site and directory. The element for this site has all use: a
+	// mount still names the previous owner of a fragment that moved here under its lease.
+	bySite map[uint32]map[uint64]*pb.Usage
+	// firstReaders has the first mount that read each directory. For the site, the first reads of
+	// other mounts are repeated reads.
+	firstReaders *simplelru.LRU[uint64, uint64]
+}
+
+func newUsageBuffer() usageBuffer {
+	return usageBuffer{bySite: map[uint32]map[uint64]*pb.Usage{}, firstReaders: newLRU[uint64, uint64](maxRecentCount)}
+}
+
+func addSaturating(sum *uint32, value uint32) {
+	*sum = uint32(min(uint64(*sum)+uint64(value), math.MaxUint32))
+}
+
+func (buffer *usageBuffer) add(site uint32, usage *pb.Usage) {
+	if buffer.bySite[site] == nil {
+		buffer.bySite[site] = map[uint64]*pb.Usage{}
+	}
+	sums := buffer.bySite[site]
+	if sums[usage.Directory] == nil {
+		if len(sums) >= maxUsageCount {
+			return
+		}
+		sums[usage.Directory] = &pb.Usage{Directory: usage.Directory}
+	}
+	sum := sums[usage.Directory]
+	addSaturating(&sum.FirstReads, usage.FirstReads)
+	addSaturating(&sum.RepeatedReads, usage.RepeatedReads)
+	addSaturating(&sum.Writes, usage.Writes)
+}
+
+func (buffer *usageBuffer) take(site uint32) []*pb.Usage {
+	sums := buffer.bySite[site]
+	delete(buffer.bySite, site)
+	var report []*pb.Usage
+	for _, directory := range slices.Sorted(maps.Keys(sums)) {
+		report = append(report, sums[directory])
+	}
+	return report
+}
+
+func (leader *Leader) receiveUsage(holder lease.Holder, report []*pb.Usage) {
+	if holder.Mount == 0 {
+		leader.observeUsage(holder.Site, report)
+		return
+	}
+	for _, usage := range report {
+		if first, found := leader.usage.firstReaders.Get(usage.Directory); !found {
+			leader.usage.firstReaders.Add(usage.Directory, holder.Mount)
+		} else if first != holder.Mount {
+			addSaturating(&usage.RepeatedReads, usage.FirstReads)
+			usage.FirstReads = 0
+		}
+		leader.usage.add(leader.config.Site, usage)
+		if leader.getPeer(usage.OwnerSite) != nil {
+			leader.usage.add(usage.OwnerSite, usage)
+		}
+	}
+}
+
+// reportUsage sends the heartbeats to the peers, with this site's use of their fragments.
+func (leader *Leader) reportUsage() {
+	leader.observeUsage(leader.config.Site, leader.usage.take(leader.config.Site))
+	for _, peer := range leader.peers {
+		leader.sendHeartbeat(peer, leader.usage.take(peer.site))
+	}
+}
+
+func (leader *Leader) observeUsage(site uint32, report []*pb.Usage) {
+	for _, usage := range report {
+		if demand, isDue := leader.demand.Observe(site, usage, leader.env.Now()); isDue && site != leader.config.Site {
+			leader.followDemand(demand)
+		}
+	}
+}
+
+// followDemand moves a directory and its files, as far as this shard owns them and their dwell
+// times have passed. The root stays, because every site depends on it.
+func (leader *Leader) followDemand(demand placement.Demand) {
+	var members []uint64
+	if demand.Directory != fragment.RootID {
+		members = append(members, demand.Directory)
+	}
+	leader.view.ScanChildren(&pb.ParentLink{Directory: demand.Directory}, func(entry *pb.Entry) bool {
+		if !fragment.IsDirectory(entry.Child) {
+			members = append(members, entry.Child)
+		}
+		return true
+	})
+	var candidates []*pb.ReleaseCandidate
+	wallTime, nextCheck := leader.env.GetWallTime(), 2*demand.Duration
+	reason := fmt.Sprintf("the site dominated the use of its directory for %s", demand.Duration.Round(time.Second))
+	for _, id := range members {
+		if leader.moves[id] != nil {
+			nextCheck = min(nextCheck, demand.Duration+demandRecheckInterval)
+			continue
+		}
+		inode := leader.view.GetInode(id)
+		if inode == nil || inode.HoldSite != 0 {
+			continue
+		}
+		dwell, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
+		// Demand from before the fragment arrived does not count.
+		remaining := dwell - min(demand.Duration, time.Duration(wallTime-inode.LastMove.GetTimeNs()).Abs())
+		if remaining <= 0 {
+			candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, ReversalCount: reversalCount, Reason: reason})
+		}
+		nextCheck = min(nextCheck, demand.Duration+max(remaining, demandRecheckInterval))
+	}
+	leader.demand.Postpone(demand.Directory, nextCheck)
+	leader.startMoves(leader.getPeer(demand.Site), candidates)
+}
+
+// moveToWriter hands a file to the site that has just written its first extents, which saves
+// copying them. It reports whether the file has left.
+func (leader *Leader) moveToWriter(file uint64, site uint32) bool {
+	inode, peer := leader.view.GetInode(file), leader.getPeer(site)
+	if inode == nil || peer == nil || inode.HoldSite != 0 || len(inode.Slices) > 0 {
+		return false
+	}
+	wallTime := leader.env.GetWallTime()
+	dwell, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
+	if time.Duration(wallTime-inode.LastMove.GetTimeNs()) < dwell {
+		return false
+	}
+	attempts := leader.startMoves(peer, []*pb.ReleaseCandidate{{Fragment: file, ReversalCount: reversalCount, Reason: "the site wrote its content"}})
+	for len(attempts) > 0 && !attempts[0].isDone && leader.view.IsOwned(file) {
+		leader.waitForChange(file, livenessPollInterval)
+	}
+	return !leader.view.IsOwned(file)
+}
+
+// moveOnAccess implements Config.MovesOnAccess for a request of a peer.
+func (leader *Leader) moveOnAccess(request *pb.Message) {
+	isAccess := request.GetRead() != nil || request.GetMutation() != nil
+	if leader.config.MovesOnAccess && isAccess && request.Fragment != fragment.RootID {
+		leader.startMoves(leader.getPeer(request.From.Site), []*pb.ReleaseCandidate{{Fragment: request.Fragment, Reason: "the site accessed it"}})
+	}
+}

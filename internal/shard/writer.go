@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/lease"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/state"
+)
+
+const (
+	probeInterval = 250 * time.Millisecond
+	// idleFenceTimeout is the silence after which a mount is fenced although no caller waits for it.
+	idleFenceTimeout = 10 * time.Minute
+	// releaseTimeout fences a mount that answers probes but does not release its write lease.
+	releaseTimeout = 5 * time.Minute
+)
+
+// watchKey describes the probing of one mount for one fragment.
+type watchKey struct {
+	fragment uint64
+	holder   lease.Holder
+	// releaseFence is the write lease to release, or 0 if an answer is enough.
+	releaseFence uint64
+	timeout      time.Duration
+}
+
+// recallWriter returns when the write lease writer on id has ended, by release or by a fence.
+//
+// A fence is safe at any time: the holder buffers only under a read lease, and the fence recalls
+// that. The probes only keep a live mount from losing its buffer.
+func (leader *Leader) recallWriter(id uint64, writer *pb.Writer) {
+	key := watchKey{id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, writer.Fence, lease.Duration}
+	for leader.isWatchNeeded(key) {
+		leader.startWatch(key)
+		leader.waitForChange(id, livenessPollInterval)
+	}
+}
+
+// watchLockHolders fences the holders of locks that conflict with requested if they are dead.
+func (leader *Leader) watchLockHolders(file uint64, requested *pb.Lock, mount uint64) {
+	requested = requested.CloneVT()
+	requested.Mount = mount
+	for _, lock := range state.ListConflictingLocks(leader.view.GetInode(file).GetLocks(), requested) {
+		if lock.Mount != mount {
+			leader.startWatch(watchKey{file, lease.Holder{Site: lock.Site, Mount: lock.Mount}, 0, lease.Duration})
+		}
+	}
+}
+
+// watchIdleHolders eventually fences the dead mounts that keep inode from moving or its extents from being freed.
+func (leader *Leader) watchIdleHolders(inode *pb.Inode) {
+	if writer := inode.Writer; writer != nil {
+		leader.startWatch(watchKey{inode.Id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, 0, idleFenceTimeout})
+	}
+	for _, lock := range inode.Locks {
+		leader.startWatch(watchKey{inode.Id, lease.Holder{Site: lock.Site, Mount: lock.Mount}, 0, idleFenceTimeout})
+	}
+}
+
+func (leader *Leader) isWatchNeeded(key watchKey) bool {
+	inode := leader.view.GetInode(key.fragment)
+	isWriter := inode.GetWriter().GetMount() == key.holder.Mount
+	if key.releaseFence != 0 {
+		return isWriter && inode.Writer.Fence == key.releaseFence
+	}
+	return isWriter || slices.ContainsFunc(inode.GetLocks(), func(lock *pb.Lock) bool { return lock.Mount == key.holder.Mount })
+}
+
+func (leader *Leader) startWatch(key watchKey) {
+	if leader.watches[key] {
+		return
+	}
+	leader.watches[key] = true
+	leader.scheduler.Go(func() {
+		defer delete(leader.watches, key)
+		if leader.probeMount(key) {
+			return
+		}
+		leader.status.FenceCount++
+		leader.config.Logger.Warn("fencing a mount that does not answer or release",
+			"fragment", fragment.Format(key.fragment), "mount", key.holder.Mount, "mount_site", key.holder.Site)
+		leader.executeOwn(&pb.Operation{Fragment: key.fragment, Kind: &pb.Operation_FenceMount{FenceMount: &pb.FenceMount{Mount: key.holder.Mount}}})
+	})
+}
+
+// probeMount returns false if the mount must be fenced.
+func (leader *Leader) probeMount(key watchKey) bool {
+	open := leader.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: &pb.Probe{
+		Mount: key.holder.Mount, Fragment: key.fragment, ReleaseFence: key.releaseFence,
+	}}})
+	defer leader.closeCall(open)
+	address := leader.getPeerAddress(key.holder.Site)
+	if key.holder.Site == leader.config.Site {
+		address = leader.getHolderAddress(key.holder)
+	}
+	// Counting probes, not time, keeps a pause of this process from fencing a live mount.
+	interval := max(probeInterval, key.timeout/20)
+	for probeCount, unansweredCount := 0, 0; leader.isWatchNeeded(key); probeCount++ {
+		if time.Duration(unansweredCount)*interval >= key.timeout || key.releaseFence != 0 && time.Duration(probeCount)*interval > releaseTimeout {
+			return false
+		}
+		leader.sendOneWay(address, leader.makeCopy(open))
+		leader.scheduler.Sleep(interval)
+		if unansweredCount++; len(open.replies) > 0 {
+			if key.releaseFence == 0 {
+				return true
+			}
+			open.replies, unansweredCount = nil, 0
+		}
+	}
+	return true
+}
+
+// relayProbe passes an owner's probe to a mount of this site. It returns nil if the mount is silent.
+func (leader *Leader) relayProbe(probe *pb.Probe) *pb.Reply {
+	open := leader.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: probe}})
+	defer leader.closeCall(open)
+	leader.sendOneWay(leader.getHolderAddress(lease.Holder{Site: leader.config.Site, Mount: probe.Mount}), leader.makeCopy(open))
+	if leader.scheduler.Wait(&open.signal, leader.env.Now().Add(2*probeInterval)); len(open.replies) == 0 {
+		return nil
+	}
+	return new(pb.Reply)
+}
