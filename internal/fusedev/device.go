@@ -1,0 +1,141 @@
+package fusedev
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxTransferSize is the size of the largest READ and WRITE, and the kernel's default limit.
+	MaxTransferSize = 1 << 20
+	// maxBackgroundCount limits the read-ahead and RELEASE requests in flight.
+	maxBackgroundCount = 256
+
+	majorVersion = 7
+	// minMinorVersion is that of Linux 4.20, the first with requests of MaxTransferSize.
+	minMinorVersion = 28
+	// ownMinorVersion is that of the message layouts in use.
+	ownMinorVersion = 39
+	// epochMinorVersion is that of Linux 6.16, the first with NOTIFY_INC_EPOCH.
+	epochMinorVersion = 44
+)
+
+// Options configures Mount.
+type Options struct {
+	// Source is the first column of the mount table.
+	Source string
+	// AllowOther opens the mount to all users. See MayAllowOther.
+	AllowOther bool
+	// Flags are options of mount(8), such as "ro". The defaults include nosuid and nodev.
+	Flags []string
+	// Capabilities are the fuse.CAP_* bits to enable where the kernel offers them.
+	Capabilities uint64
+}
+
+// Device is one mount's connection to the kernel. It is safe for concurrent use.
+type Device struct {
+	// file keeps descriptor open during a notification that races with Close.
+	file       *os.File
+	descriptor int
+	mountPoint string
+	// major and minor are the device number of the mount.
+	major, minor int
+	// kernelMinorVersion and capabilities are the result of the INIT exchange.
+	kernelMinorVersion uint32
+	capabilities       uint64
+}
+
+// Mount mounts an empty FUSE file system whose permissions the kernel checks. Calls on it block until Serve.
+func Mount(mountPoint string, options Options) (*Device, error) {
+	if err := CheckAvailability(); err != nil {
+		return nil, err
+	}
+	mountPoint, err := prepareMountPoint(mountPoint)
+	if err != nil {
+		return nil, err
+	}
+	descriptor, err := attachMountPoint(mountPoint, options)
+	if err != nil {
+		return nil, err
+	}
+	// descriptor is still blocking, so NewFile keeps it out of the runtime's epoll set.
+	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint}
+	if err := device.initialize(options.Capabilities); err != nil {
+		return nil, errors.Join(err, device.Close(), detachMountPoint(mountPoint))
+	}
+	return device, nil
+}
+
+func (device *Device) initialize(capabilities uint64) error {
+	mount, err := findMount(device.mountPoint)
+	if err != nil {
+		return err
+	}
+	device.major, device.minor = mount.Major, mount.Minor
+	message := make([]byte, inputBufferSize)
+	if _, err := device.file.Read(message); err != nil {
+		return fmt.Errorf("receive FUSE_INIT: %w", err)
+	}
+	offer := (*fuse.InitIn)(unsafe.Pointer(&message[0]))
+	if offer.Opcode != opInit || offer.Major != majorVersion || offer.Minor < minMinorVersion {
+		return fmt.Errorf("the kernel has FUSE %d.%d, but %d.%d (Linux 4.20) is required", offer.Major, offer.Minor, majorVersion, minMinorVersion)
+	}
+	device.kernelMinorVersion = offer.Minor
+	device.capabilities = offer.Flags64() & (capabilities | fuse.CAP_INIT_EXT | fuse.CAP_BIG_WRITES | fuse.CAP_MAX_PAGES | fuse.CAP_HAS_EXPIRE_ONLY)
+	err = device.writeMessage(0, offer.Unique, getBytes(&fuse.InitOut{
+		Major: majorVersion, Minor: min(offer.Minor, ownMinorVersion),
+		Flags: uint32(device.capabilities), Flags2: uint32(device.capabilities >> 32),
+		MaxReadAhead: offer.MaxReadAhead, MaxWrite: MaxTransferSize, MaxPages: uint16(MaxTransferSize / os.Getpagesize()),
+		MaxBackground: maxBackgroundCount, CongestionThreshold: maxBackgroundCount, TimeGran: 1,
+	}))
+	if err != nil {
+		return fmt.Errorf("answer FUSE_INIT: %w", err)
+	}
+	return unix.SetNonblock(device.descriptor, true)
+}
+
+// GetNumber returns the device number of the mount, as in stat(2).
+func (device *Device) GetNumber() (major, minor int) { return device.major, device.minor }
+
+// HasCapability reports whether a fuse.CAP_* bit is enabled.
+func (device *Device) HasCapability(capability uint64) bool {
+	return device.capabilities&capability != 0
+}
+
+// Unmount removes the mount from its mount point, unless something else already has. Files that
+// are open stay usable until Close.
+func (device *Device) Unmount() error {
+	if mount, err := findMount(device.mountPoint); err == nil && mount.Major == device.major && mount.Minor == device.minor {
+		return detachMountPoint(device.mountPoint)
+	}
+	return nil
+}
+
+// Close ends the connection, after which the kernel fails requests with ENOTCONN. Serve must have returned.
+func (device *Device) Close() error { return device.file.Close() }
+
+// writeMessage sends a reply or, if unique is 0, a notification. It may be called after Close.
+func (device *Device) writeMessage(status int32, unique uint64, parts ...[]byte) error {
+	header := fuse.OutHeader{Status: status, Unique: unique}
+	parts = append([][]byte{getBytes(&header)}, parts...)
+	for _, part := range parts {
+		header.Length += uint32(len(part))
+	}
+	raw, err := device.file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if closedErr := raw.Control(func(descriptor uintptr) { _, err = unix.Writev(int(descriptor), parts) }); closedErr != nil {
+		return closedErr
+	}
+	return err
+}
+
+func getBytes[Message any](message *Message) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(message)), unsafe.Sizeof(*message))
+}

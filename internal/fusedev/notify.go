@@ -1,0 +1,48 @@
+package fusedev
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// A notification about an inode fails with ENOENT if the kernel does not have that inode.
+
+// InvalidateAttributes expires the attributes of an inode, and makes the kernel ignore the
+// attributes in replies to the requests that it has already sent. It does not block.
+func (device *Device) InvalidateAttributes(nodeID uint64) error {
+	return device.InvalidatePages(nodeID, -1, 0)
+}
+
+// InvalidatePages is InvalidateAttributes, and then writes back and drops the pages of length bytes
+// at offset, or of the rest of the file if length is 0. It blocks behind a READ of those pages.
+func (device *Device) InvalidatePages(nodeID uint64, offset, length int64) error {
+	return device.notify(fuse.NOTIFY_INVAL_INODE, getBytes(&fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}))
+}
+
+// StoreBytes copies data into the page cache and extends the kernel's file size to include it. It
+// blocks behind a READ of those pages.
+func (device *Device) StoreBytes(nodeID, offset uint64, data []byte) error {
+	return device.notify(fuse.NOTIFY_STORE_CACHE, getBytes(&fuse.NotifyStoreOut{Nodeid: nodeID, Offset: offset, Size: uint32(len(data))}), data)
+}
+
+// InvalidateName removes a name from the dentry cache. With expireOnly, a kernel that is able to
+// keeps the dentry and revalidates it at its next use. It blocks behind each request that holds
+// the lock of the directory.
+func (device *Device) InvalidateName(directoryNodeID uint64, name string, expireOnly bool) error {
+	message := fuse.NotifyInvalEntryOut{Parent: directoryNodeID, NameLen: uint32(len(name))}
+	if expireOnly && device.HasCapability(fuse.CAP_HAS_EXPIRE_ONLY) {
+		message.Flags = fuse.EXPIRE_ONLY
+	}
+	return device.notify(fuse.NOTIFY_INVAL_ENTRY, getBytes(&message), append([]byte(name), 0))
+}
+
+// HasEpoch reports whether the kernel supports IncrementEpoch.
+func (device *Device) HasEpoch() bool { return device.kernelMinorVersion >= epochMinorVersion }
+
+// IncrementEpoch invalidates all names of the mount, including those of LOOKUP requests in flight.
+// It does not block. The kernel then evicts the inodes that are not open, with their pages.
+func (device *Device) IncrementEpoch() error { return device.notify(fuse.NOTIFY_INC_EPOCH) }
+
+// notify takes a code of go-fuse, which negates the kernel's.
+func (device *Device) notify(code int32, parts ...[]byte) error {
+	return device.writeMessage(-code, 0, parts...)
+}

@@ -1,0 +1,122 @@
+package fusedev
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+const (
+	// inputBufferSize holds the largest WRITE with its headers.
+	inputBufferSize = MaxTransferSize + 4096
+	outHeaderSize   = int(unsafe.Sizeof(fuse.OutHeader{}))
+	// earlyInterruptCount is how many interrupts are remembered for requests not yet detached.
+	earlyInterruptCount = 256
+)
+
+// Request is one request of the kernel. It and its memory are valid until the handler returns.
+type Request struct {
+	*fuse.InHeader
+	server *server
+	// input is the whole message, with its header.
+	input []byte
+	// output is the reply so far, with room for its header.
+	output     []byte
+	isDetached bool
+	deadline   time.Time
+	onLate     func()
+}
+
+// ParseInput returns the fixed part of the request, as a struct that starts with fuse.InHeader, and
+// the bytes after it.
+func ParseInput[Input any](request *Request) (*Input, []byte) {
+	input := (*Input)(unsafe.Pointer(&request.input[0]))
+	return input, request.input[unsafe.Sizeof(*input):]
+}
+
+// CutName returns the NUL-terminated string at the start of payload, and the bytes after it.
+func CutName(payload []byte) (string, []byte) {
+	name, rest, _ := bytes.Cut(payload, []byte{0})
+	return string(name), rest
+}
+
+// NewOutput makes the reply a zeroed Output, and returns it.
+func NewOutput[Output any](request *Request) *Output {
+	var zero Output
+	output := (*Output)(unsafe.Pointer(&request.NewOutputBuffer(int(unsafe.Sizeof(zero)))[0]))
+	*output = zero
+	return output
+}
+
+// NewOutputBuffer makes the reply size bytes with undefined content, and returns them.
+func (request *Request) NewOutputBuffer(size int) []byte {
+	request.output = slices.Grow(request.output[:outHeaderSize], size)[:outHeaderSize+size]
+	return request.output[outHeaderSize:]
+}
+
+// TruncateOutput shortens the reply to size bytes.
+func (request *Request) TruncateOutput(size int) {
+	request.output = request.output[:outHeaderSize+size]
+}
+
+// SetDeadline arranges for onLate to run, right after the reply is written, if that is after deadline.
+func (request *Request) SetDeadline(deadline time.Time, onLate func()) {
+	request.deadline, request.onLate = deadline, onLate
+}
+
+// Detach replaces the handler's result with that of wait, which runs on its own goroutine and must
+// not use request. Its context ends when the caller is interrupted or Serve stops.
+func (request *Request) Detach(wait func(context.Context) syscall.Errno) {
+	request.isDetached = true
+	server, unique := request.server, request.Unique
+	ctx, cancel := context.WithCancel(server.ctx)
+	server.interrupts.register(unique, cancel)
+	server.goroutines.Go(func() {
+		defer cancel()
+		errno := wait(ctx)
+		server.interrupts.unregister(unique)
+		server.checkReply(server.device.writeMessage(-int32(errno), unique))
+	})
+}
+
+// interruptTable matches INTERRUPT requests with detached requests, which two goroutines may
+// process in either order.
+type interruptTable struct {
+	mutex   sync.Mutex
+	cancels map[uint64]context.CancelFunc
+	// unmatched is a ring of the latest interrupts of other requests.
+	unmatched      [earlyInterruptCount]uint64
+	unmatchedCount int
+}
+
+func (table *interruptTable) register(unique uint64, cancel context.CancelFunc) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.cancels[unique] = cancel
+	if slices.Contains(table.unmatched[:], unique) {
+		cancel()
+	}
+}
+
+func (table *interruptTable) unregister(unique uint64) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	delete(table.cancels, unique)
+}
+
+func (table *interruptTable) interrupt(unique uint64) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if cancel := table.cancels[unique]; cancel != nil {
+		cancel()
+		return
+	}
+	table.unmatched[table.unmatchedCount%earlyInterruptCount] = unique
+	table.unmatchedCount++
+}

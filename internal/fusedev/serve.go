@@ -1,0 +1,238 @@
+package fusedev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// A worker is a goroutine with its buffers. It is a reader while it is neither in a handler nor
+// parked. Waking a thread that sleeps on the device costs more than serving a cached request, so
+// under load a few readers poll and none sleeps. See journal/fuse-request-loop.md.
+const (
+	maxWorkerCount = 1024
+	// idleReaderCount readers sleep on the device when there is no load.
+	idleReaderCount = 2
+	// Under load there is at most one reader for each coresPerReader cores, up to maxReaderCount.
+	coresPerReader = 4
+	maxReaderCount = 6
+	// backlogThreshold consecutive requests that were already queued add a reader.
+	backlogThreshold = 8
+	// A reader polls for pollDuration before it sleeps, if its previous wait was below busyWaitLimit.
+	pollDuration  = 50 * time.Microsecond
+	busyWaitLimit = 200 * time.Microsecond
+	// parkTimeout is how long an unneeded worker keeps its buffers.
+	parkTimeout = 10 * time.Second
+	// smallReplySize bounds the replies that are written so quickly that the worker counts as a reader.
+	smallReplySize = 16 << 10
+)
+
+// Handler serves one request. Unless it returns an error number, the reply is the request's output.
+type Handler func(*Request) syscall.Errno
+
+type server struct {
+	device *Device
+	handle Handler
+	ctx    context.Context
+	stop   context.CancelCauseFunc
+	// stopEvent is an eventfd that becomes readable when ctx ends.
+	stopEvent   int
+	readerLimit int32
+	mayPoll     bool
+	goroutines  sync.WaitGroup
+	interrupts  interruptTable
+	// unpark hands a count in readerCount to a parked worker.
+	unpark                   chan struct{}
+	readerCount, workerCount atomic.Int32
+}
+
+type worker struct {
+	*server
+	request Request
+	// backlog counts the consecutive requests that needed no wait.
+	backlog  int
+	lastWait time.Duration
+}
+
+// Serve passes requests to handle, concurrently, until the file system is unmounted or ctx ends.
+// It returns once all handlers have.
+func (device *Device) Serve(ctx context.Context, handle Handler) error {
+	stopEvent, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err != nil {
+		return fmt.Errorf("eventfd: %w", err)
+	}
+	stopFile := os.NewFile(uintptr(stopEvent), "eventfd")
+	defer stopFile.Close()
+	coreShare := runtime.GOMAXPROCS(0) / coresPerReader
+	server := &server{
+		device: device, handle: handle, stopEvent: stopEvent, unpark: make(chan struct{}),
+		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), mayPoll: coreShare > 0,
+		interrupts: interruptTable{cancels: map[uint64]context.CancelFunc{}},
+	}
+	server.ctx, server.stop = context.WithCancelCause(ctx)
+	server.addReader()
+	<-server.ctx.Done()
+	if _, err := stopFile.Write(getBytes(new(uint64(1)))); err != nil {
+		return err
+	}
+	server.goroutines.Wait()
+	if cause := context.Cause(server.ctx); ctx.Err() == nil && !errors.Is(cause, unix.ENODEV) {
+		return cause
+	}
+	return nil
+}
+
+func (server *server) addReader() {
+	server.readerCount.Add(1)
+	select {
+	case server.unpark <- struct{}{}:
+		return
+	default:
+	}
+	if server.workerCount.Add(1) > maxWorkerCount {
+		server.workerCount.Add(-1)
+		server.readerCount.Add(-1)
+		return
+	}
+	server.goroutines.Go(func() {
+		defer server.workerCount.Add(-1)
+		input := make([]byte, inputBufferSize)
+		(&worker{server: server, request: Request{
+			InHeader: (*fuse.InHeader)(unsafe.Pointer(&input[0])), server: server,
+			input: input, output: make([]byte, outHeaderSize, smallReplySize),
+		}}).serveRequests()
+	})
+}
+
+// checkReply stops the server if the kernel rejected a reply. ENOENT means that the request was aborted.
+func (server *server) checkReply(err error) {
+	if err != nil && !errors.Is(err, unix.ENOENT) {
+		server.stop(fmt.Errorf("write to %s: %w", devicePath, err))
+	}
+}
+
+func (worker *worker) serveRequests() {
+	for worker.parkIfAbove(worker.readerLimit) && worker.receiveRequest() {
+		switch request := &worker.request; request.Opcode {
+		case opInterrupt:
+			input, _ := ParseInput[fuse.InterruptIn](request)
+			worker.interrupts.interrupt(input.Unique)
+		case OpForget, OpBatchForget: // These have no reply, and their handlers do not block.
+			worker.handle(request)
+		default:
+			worker.serveRequest(request)
+		}
+	}
+}
+
+func (worker *worker) serveRequest(request *Request) {
+	request.output, request.isDetached, request.onLate = request.output[:outHeaderSize], false, nil
+	worker.stopReading()
+	errno := worker.handle(request)
+	if errno != 0 {
+		request.TruncateOutput(0)
+	}
+	isSmall := len(request.output) <= smallReplySize
+	if isSmall {
+		worker.readerCount.Add(1)
+	}
+	if !request.isDetached {
+		*(*fuse.OutHeader)(unsafe.Pointer(&request.output[0])) = fuse.OutHeader{Length: uint32(len(request.output)), Status: -int32(errno), Unique: request.Unique}
+		_, err := unix.Write(worker.device.descriptor, request.output)
+		worker.checkReply(err)
+	}
+	if !isSmall {
+		worker.readerCount.Add(1)
+	}
+	if request.onLate != nil && time.Until(request.deadline) < 0 {
+		worker.stopReading()
+		request.onLate()
+		worker.readerCount.Add(1)
+	}
+}
+
+// stopReading precedes code that may block.
+func (worker *worker) stopReading() {
+	if worker.readerCount.Add(-1) == 0 {
+		worker.addReader()
+	}
+}
+
+// parkIfAbove parks the worker while there are more than limit readers. It returns false if the
+// worker must exit.
+func (worker *worker) parkIfAbove(limit int32) bool {
+	for count := worker.readerCount.Load(); count > limit; count = worker.readerCount.Load() {
+		if worker.readerCount.CompareAndSwap(count, count-1) {
+			select {
+			case <-worker.unpark:
+				return true
+			case <-worker.ctx.Done():
+			case <-time.After(parkTimeout):
+			}
+			return false
+		}
+	}
+	return true
+}
+
+// receiveRequest fills worker.request. It returns false if the worker must exit.
+func (worker *worker) receiveRequest() bool {
+	if worker.tryRead() {
+		if worker.backlog++; worker.backlog%backlogThreshold == 0 && worker.readerCount.Load() < worker.readerLimit {
+			worker.addReader()
+		}
+		return true
+	}
+	worker.backlog = 0
+	isBusy := worker.mayPoll && worker.lastWait < busyWaitLimit
+	for start := time.Now(); worker.ctx.Err() == nil; {
+		if isBusy && time.Since(start) < pollDuration {
+			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		} else if worker.readerCount.Load() > idleReaderCount {
+			if !worker.parkIfAbove(idleReaderCount) {
+				return false
+			}
+			isBusy, start = worker.mayPoll, time.Now()
+		} else {
+			worker.waitForRequest()
+		}
+		if worker.tryRead() {
+			worker.lastWait = time.Since(start)
+			return true
+		}
+	}
+	return false
+}
+
+func (worker *worker) tryRead() bool {
+	if worker.ctx.Err() != nil {
+		return false
+	}
+	buffer := worker.request.input[:inputBufferSize]
+	length, err := unix.Read(worker.device.descriptor, buffer)
+	if err == nil {
+		worker.request.input = buffer[:length]
+		return true
+	}
+	if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) {
+		worker.stop(fmt.Errorf("read from %s: %w", devicePath, err))
+	}
+	return false
+}
+
+func (worker *worker) waitForRequest() {
+	events := [...]unix.PollFd{{Fd: int32(worker.device.descriptor), Events: unix.POLLIN}, {Fd: int32(worker.stopEvent), Events: unix.POLLIN}}
+	if _, err := unix.Poll(events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
+		worker.stop(fmt.Errorf("poll %s: %w", devicePath, err))
+	}
+}

@@ -1,0 +1,32 @@
+// Package kernelcache keeps the kernel's caches of one FUSE mount coherent with its leases. It
+// records what the kernel may hold, chooses the timeouts of replies, and implements
+// volume.Invalidator. journal/kernel-cache.md has the measurements behind it.
+//
+// Invariants:
+//   - A timeout ends ReplyMargin before the lease horizon, so a paused process serves nothing stale.
+//     The kernel counts a timeout from when it processes the reply; one that was written too late
+//     for the margin is revoked at once.
+//   - A result gets no timeout if an invalidation began after its Grant did.
+//   - No invalidation depends on a notification that can block. Attributes have one that never
+//     does. Names fall back to the kernel's epoch, or to waiting for their timeouts. Pages need none
+//     for read(2), which revalidates the attributes first.
+//   - The pages of a file belong to one data version. Before the kernel receives the attributes of
+//     another version for an open file, or opens the file, they are dropped.
+//   - The kernel ignores the attributes in a reply that races with a notification or another reply,
+//     and read(2) then uses the old size. A file that has grown therefore has its size forced first.
+package kernelcache
+
+import "time"
+
+const (
+	// ReplyMargin is the time allowed between computing a timeout and the kernel's processing of
+	// it: one half for writing the reply, and one half for scheduling the calling thread.
+	ReplyMargin = 250 * time.Millisecond
+	// contentionDuration is how long after a recall or a mutation the names of a directory get no
+	// timeout, and after a recall a file is opened without the page cache.
+	contentionDuration = 2 * time.Second
+	// maxNameCount limits the names of one directory that have a timeout.
+	maxNameCount = 1 << 16
+	// retryInterval is the period of waits for a state of the kernel that it does not report.
+	retryInterval = 100 * time.Microsecond
+)

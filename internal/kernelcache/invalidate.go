@@ -1,0 +1,114 @@
+package kernelcache
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// maxWaitCount limits the directories and open files that one invalidation waits for concurrently.
+const maxWaitCount = 256
+
+var _ volume.Invalidator = (*Cache)(nil)
+
+// InvalidateFragments implements volume.Invalidator. The pages of a file that is not open are kept,
+// because the next open compares their data version.
+func (cache *Cache) InvalidateFragments(fragments []uint64) {
+	var waits errgroup.Group
+	waits.SetLimit(maxWaitCount)
+	for _, id := range fragments {
+		cache.rejectGrants(cache.getStripe(id))
+		var hasNames, hasOpenPages bool
+		cache.updateNode(id, func(node *node) {
+			node.contendedUntil = getNow().add(contentionDuration)
+			hasNames, hasOpenPages = len(node.names) > 0, node.openCount > 0 && node.pages.mayExist
+		})
+		cache.invalidateAttributes(id)
+		if hasNames {
+			waits.Go(func() error { cache.invalidateDirectory(id); return nil })
+		} else if hasOpenPages {
+			waits.Go(func() error { cache.dropMappedPages(id); return nil })
+		}
+	}
+	_ = waits.Wait()
+}
+
+// InvalidateShard implements volume.Invalidator.
+func (cache *Cache) InvalidateShard(shard uint32) {
+	cache.invalidateMatching(func(id uint64) bool { return fragment.GetShard(id) == shard })
+}
+
+// PrepareMutation implements volume.Invalidator. The kernel holds locks for the mutating request,
+// so it sends only notifications that need none. BeginWrite and the kernel handle changed bytes.
+func (cache *Cache) PrepareMutation(fragments []uint64, names []volume.Name, changedFile uint64) {
+	for _, id := range append(fragments[:len(fragments):len(fragments)], changedFile) {
+		cache.rejectGrants(cache.getStripe(id))
+		cache.invalidateAttributes(id)
+	}
+	if expiry := cache.markMutated(names); expiry > getNow() {
+		if !cache.kernel.HasEpoch() || !cache.checkNotification(cache.kernel.IncrementEpoch()) {
+			time.Sleep(expiry.getRemainingTime())
+		}
+	}
+}
+
+// Disable invalidates everything and gives no more timeouts, so that the leases can be released.
+func (cache *Cache) Disable() {
+	cache.isDisabled.Store(true)
+	cache.invalidateAll()
+}
+
+func (cache *Cache) invalidateAll() { cache.invalidateMatching(func(uint64) bool { return true }) }
+
+func (cache *Cache) invalidateMatching(matches func(id uint64) bool) {
+	var fragments []uint64
+	for index := range cache.stripes {
+		stripe := &cache.stripes[index]
+		cache.rejectGrants(stripe)
+		stripe.mutex.Lock()
+		for id := range stripe.nodes {
+			if matches(id) {
+				fragments = append(fragments, id)
+			}
+		}
+		stripe.mutex.Unlock()
+	}
+	cache.InvalidateFragments(fragments)
+}
+
+// rejectGrants keeps each Grant that has begun from giving further timeouts in stripe.
+func (cache *Cache) rejectGrants(stripe *stripe) {
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	stripe.lastInvalidation = cache.invalidationCount.Add(1)
+}
+
+// invalidateAttributes repeats the notification while the kernel lacks the inode: the reply that
+// creates it is then unprocessed, or its FORGET is queued.
+func (cache *Cache) invalidateAttributes(id uint64) {
+	for {
+		var granted validity
+		cache.updateNode(id, func(node *node) { granted = node.attributes })
+		if granted.expiry == 0 || granted.expiry <= getNow() {
+			return
+		}
+		switch err := cache.kernel.InvalidateAttributes(GetNodeID(id)); {
+		case errors.Is(err, syscall.ENOENT) && !cache.isDisabled.Load():
+			time.Sleep(retryInterval)
+			continue
+		case !cache.checkNotification(err) && !cache.isDisabled.Load():
+			time.Sleep(granted.expiry.getRemainingTime())
+		}
+		cache.updateNode(id, func(node *node) {
+			if node.attributes == granted {
+				node.attributes = validity{}
+			}
+		})
+		return
+	}
+}

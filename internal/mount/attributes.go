@@ -1,0 +1,161 @@
+package mount
+
+import (
+	"encoding/binary"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+const (
+	// sectorSize is the unit of st_blocks.
+	sectorSize = 512
+	// blockSize is the unit of statfs(2).
+	blockSize = 4096
+	// preferredTransferSize is st_blksize, from which stdio and cp choose their buffer sizes.
+	preferredTransferSize = 128 << 10
+	permissionBits        = 0o7777
+)
+
+func convertAttributes(attributes *volume.Attributes) fuse.Attr {
+	converted := fuse.Attr{
+		Ino: attributes.ID, Size: attributes.Size, Blocks: (attributes.AllocatedBytes + sectorSize - 1) / sectorSize,
+		Mode: attributes.Mode, Nlink: attributes.LinkCount, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
+		Rdev: attributes.Rdev, Blksize: preferredTransferSize,
+	}
+	converted.Atime, converted.Atimensec = splitTime(attributes.AtimeNs)
+	converted.Mtime, converted.Mtimensec = splitTime(attributes.MtimeNs)
+	converted.Ctime, converted.Ctimensec = splitTime(attributes.CtimeNs)
+	return converted
+}
+
+// splitTime returns seconds in two's complement, as the kernel reads them.
+func splitTime(timeNs int64) (seconds uint64, nanoseconds uint32) {
+	moment := time.Unix(0, timeNs)
+	return uint64(moment.Unix()), uint32(moment.Nanosecond())
+}
+
+// joinTime is the inverse of splitTime. It saturates outside the years 1678 to 2262.
+func joinTime(seconds uint64, nanoseconds uint32) int64 {
+	return int64(time.Unix(int64(seconds), int64(nanoseconds)).Sub(time.Unix(0, 0)))
+}
+
+func (fs *fileSystem) getAttributes(request request) error {
+	input, _ := fusedev.ParseInput[fuse.GetAttrIn](request.Request)
+	grant := fs.cache.BeginGrant()
+	attributes, err := fs.backend.GetAttributes(uninterruptible, request.id)
+	if err != nil {
+		return err
+	}
+	if input.Flags()&fuse.FUSE_GETATTR_FH == 0 || fragment.IsDirectory(request.id) {
+		fs.cache.RevalidatePages(&attributes)
+	} else if err := fs.cache.RevalidateSize(uninterruptible, &attributes, fs.getHandle(input.Fh()).Read); err != nil {
+		return err
+	}
+	request.replyAttributes(&grant, &attributes)
+	return nil
+}
+
+func (request request) replyAttributes(grant *kernelcache.Grant, attributes *volume.Attributes) {
+	output := fusedev.NewOutput[fuse.AttrOut](request.Request)
+	output.Attr = convertAttributes(attributes)
+	output.SetTimeout(grant.AddAttributes(attributes, false))
+	request.finishGrant(grant)
+}
+
+func (fs *fileSystem) setAttributes(request request) error {
+	input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request)
+	change := convertChange(input)
+	attributes, err := fs.backend.SetAttributes(uninterruptible, request.getCaller(), request.id, change)
+	if err != nil {
+		return err
+	}
+	if change.Size != nil {
+		fs.cache.SetSize(request.id, attributes.Size)
+	}
+	// Older kernels apply this reply even if it raced with an invalidation.
+	attributes.Horizon = 0
+	request.replyAttributes(new(fs.cache.BeginGrant()), &attributes)
+	return nil
+}
+
+func convertChange(input *fuse.SetAttrIn) *pb.SetAttributes {
+	change := &pb.SetAttributes{}
+	if mode, isSet := input.GetMode(); isSet {
+		change.Mode = &mode
+	}
+	if uid, isSet := input.GetUID(); isSet {
+		change.Uid = &uid
+	}
+	if gid, isSet := input.GetGID(); isSet {
+		change.Gid = &gid
+	}
+	if size, isSet := input.GetSize(); isSet {
+		change.Size = &size
+	}
+	// For the *_NOW flags, the kernel has put the current time in the fields.
+	if input.Valid&fuse.FATTR_ATIME != 0 {
+		change.AtimeNs = new(joinTime(input.Atime, input.Atimensec))
+	}
+	if input.Valid&fuse.FATTR_MTIME != 0 {
+		change.MtimeNs = new(joinTime(input.Mtime, input.Mtimensec))
+	}
+	return change
+}
+
+// clearPrivileges removes the set-user-ID and set-group-ID bits of a file that an unprivileged user
+// modifies. The kernel does so itself, except for direct writes and for O_TRUNC.
+func (fs *fileSystem) clearPrivileges(request request, file uint64) error {
+	const executableSetGID = syscall.S_ISGID | syscall.S_IXGRP
+	if fs.cache.GetMode(file)&(syscall.S_ISUID|syscall.S_ISGID) == 0 {
+		return nil
+	}
+	attributes, err := fs.backend.GetAttributes(uninterruptible, file)
+	if err != nil {
+		return err
+	}
+	mode := attributes.Mode &^ syscall.S_ISUID
+	if mode&executableSetGID == executableSetGID {
+		mode &^= syscall.S_ISGID
+	}
+	if mode != attributes.Mode {
+		_, err = fs.backend.SetAttributes(uninterruptible, request.getCaller(), file, &pb.SetAttributes{Mode: new(mode & permissionBits)})
+	}
+	return err
+}
+
+func (fs *fileSystem) getStatistics(request request) error {
+	statistics, err := fs.backend.GetStatistics(uninterruptible)
+	totalBlocks, freeBlocks := statistics.CapacityBytes/blockSize, statistics.AvailableBytes/blockSize
+	*fusedev.NewOutput[fuse.StatfsOut](request.Request) = fuse.StatfsOut{
+		Bsize: blockSize, Frsize: blockSize, NameLen: fragment.MaxNameLength,
+		Blocks: totalBlocks, Bfree: freeBlocks, Bavail: freeBlocks,
+		Files: totalBlocks, Ffree: freeBlocks, // Only space limits the number of files.
+	}
+	return err
+}
+
+func (fs *fileSystem) forgetInode(request request) error {
+	input, _ := fusedev.ParseInput[fuse.ForgetIn](request.Request)
+	fs.cache.Forget(request.id, input.Nlookup)
+	return nil
+}
+
+func (fs *fileSystem) forgetInodes(request request) error {
+	const elementSize = 16
+	_, elements := fusedev.ParseInput[struct {
+		fuse.InHeader
+		count, padding uint32
+	}](request.Request)
+	for ; len(elements) >= elementSize; elements = elements[elementSize:] {
+		fs.cache.Forget(kernelcache.GetFragmentID(binary.NativeEndian.Uint64(elements)), binary.NativeEndian.Uint64(elements[8:]))
+	}
+	return nil
+}

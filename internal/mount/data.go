@@ -1,0 +1,76 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
+)
+
+func (fs *fileSystem) readFile(request request) (err error) {
+	input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
+	handle, buffer := fs.getHandle(input.Fh), request.NewOutputBuffer(int(input.Size))
+	var length int
+	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only direct reads have an owner.
+		length, _, err = handle.Read(uninterruptible, buffer, input.Offset)
+	} else {
+		length, err = fs.cache.FillPages(uninterruptible, request.id, handle.Read, buffer, input.Offset)
+	}
+	request.TruncateOutput(length)
+	return err
+}
+
+func (fs *fileSystem) writeFile(request request) error {
+	input, data := fusedev.ParseInput[fuse.WriteIn](request.Request)
+	handle := fs.getHandle(input.Fh)
+	fusedev.NewOutput[fuse.WriteOut](request.Request).Size = uint32(len(data))
+	if input.WriteFlags&fuse.WRITE_CACHE != 0 { // The kernel writes back pages of a shared mapping.
+		return handle.Write(uninterruptible, data, input.Offset)
+	}
+	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		if err := fs.clearPrivileges(request, request.id); err != nil {
+			return err
+		}
+	}
+	var err error
+	offset := input.Offset
+	fs.cache.BeginWrite(request.id)
+	if input.Flags&syscall.O_APPEND != 0 { // The kernel's offset is a size that may be outdated.
+		offset, err = handle.Append(uninterruptible, data)
+	} else {
+		err = handle.Write(uninterruptible, data, offset)
+	}
+	if err != nil {
+		data = nil
+	}
+	fs.cache.FinishWrite(request.id, offset, input.Offset, len(data))
+	return err
+}
+
+// allocateRange reserves no space, because each write stores new extents. Applications fall back to
+// writing zeros when punching a hole fails with EOPNOTSUPP.
+func (fs *fileSystem) allocateRange(request request) error {
+	input, _ := fusedev.ParseInput[fuse.FallocateIn](request.Request)
+	switch input.Mode {
+	case 0:
+		return fs.getHandle(input.Fh).Extend(uninterruptible, input.Offset+input.Length)
+	case unix.FALLOC_FL_KEEP_SIZE:
+		return nil
+	default:
+		return syscall.EOPNOTSUPP
+	}
+}
+
+func (fs *fileSystem) seekFile(request request) (err error) {
+	input, _ := fusedev.ParseInput[fuse.LseekIn](request.Request)
+	output := fusedev.NewOutput[fuse.LseekOut](request.Request)
+	output.Offset, err = fs.getHandle(input.Fh).Seek(uninterruptible, input.Offset, int(input.Whence))
+	return err
+}
+
+func (fs *fileSystem) syncFile(request request) error {
+	input, _ := fusedev.ParseInput[fuse.FsyncIn](request.Request)
+	return fs.getHandle(input.Fh).Sync(uninterruptible)
+}

@@ -1,0 +1,87 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// dotEntryCount is the number of offsets that "." and ".." take.
+const dotEntryCount = 2
+
+// openDirectory has no lock, because the kernel serialises the reads of one handle.
+type openDirectory struct {
+	// listing is the snapshot taken at the latest read from offset 0, or at the first read.
+	listing    volume.Listing
+	hasListing bool
+	// grant began before listing was taken.
+	grant kernelcache.Grant
+}
+
+func (fs *fileSystem) openDirectory(request request) error {
+	fusedev.NewOutput[fuse.OpenOut](request.Request).Fh, _ = fs.directories.addHandle(request.Unique)
+	return nil
+}
+
+func (fs *fileSystem) releaseDirectory(request request) error {
+	input, _ := fusedev.ParseInput[fuse.ReleaseIn](request.Request)
+	fs.directories.removeHandle(input.Fh)
+	return nil
+}
+
+// readDirectory serves READDIR and READDIRPLUS.
+func (fs *fileSystem) readDirectory(request request) error {
+	input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
+	directory := fs.directories.getState(input.Fh)
+	if input.Offset == 0 || !directory.hasListing {
+		grant := fs.cache.BeginGrant()
+		listing, err := fs.backend.ListDirectory(uninterruptible, request.id)
+		if err != nil {
+			return err
+		}
+		*directory = openDirectory{listing: listing, hasListing: true, grant: grant}
+	}
+	grant, listing := directory.grant, &directory.listing
+	output := fuse.NewDirEntryList(request.NewOutputBuffer(int(input.Size)), input.Offset)
+	for hasRoom := true; hasRoom && output.Offset < uint64(len(listing.Entries))+dotEntryCount; {
+		entry := getListedEntry(request.id, listing, output.Offset)
+		if request.Opcode == fusedev.OpReaddir {
+			hasRoom = output.AddDirEntry(entry)
+			continue
+		}
+		lookup := output.AddDirLookupEntry(entry)
+		if hasRoom = lookup != nil; hasRoom && output.Offset > dotEntryCount {
+			fs.fillListedInode(lookup, &grant, volume.Name{Directory: request.id, Name: entry.Name}, entry.Ino, listing)
+		}
+	}
+	request.TruncateOutput(len(output.Bytes()))
+	request.finishGrant(&grant)
+	return nil
+}
+
+func getListedEntry(directory uint64, listing *volume.Listing, offset uint64) fuse.DirEntry {
+	switch offset {
+	case 0:
+		return fuse.DirEntry{Name: ".", Ino: directory, Mode: syscall.S_IFDIR}
+	case 1:
+		return fuse.DirEntry{Name: "..", Ino: listing.Parent, Mode: syscall.S_IFDIR}
+	}
+	entry := listing.Entries[offset-dotEntryCount]
+	return fuse.DirEntry{Name: string(entry.Name), Ino: entry.Child, Mode: entry.FileType}
+}
+
+// fillListedInode saves the kernel a later LOOKUP if that takes no waiting. It leaves output zero otherwise.
+func (fs *fileSystem) fillListedInode(output *fuse.EntryOut, grant *kernelcache.Grant, name volume.Name, child uint64, listing *volume.Listing) {
+	attributes, isCached := fs.backend.GetCachedAttributes(child)
+	if !isCached || fs.cache.IsOpen(child) {
+		return
+	}
+	if timeout := grant.AddName(name, child, listing.Horizon, true); timeout > 0 {
+		fillInode(output, grant, &attributes)
+		output.SetEntryTimeout(timeout)
+	}
+}

@@ -1,0 +1,108 @@
+package mount
+
+import (
+	"context"
+	"log/slog"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// fileSystem has one method per FUSE operation.
+type fileSystem struct {
+	backend Backend
+	cache   *kernelcache.Cache
+	logger  *slog.Logger
+	// mayMapDirect states that the kernel permits shared mappings of handles that bypass the page cache.
+	mayMapDirect bool
+	files        handleTable[Handle]
+	directories  handleTable[openDirectory]
+	locks        lockTracker
+	retries      retryTracker
+}
+
+// request is a FUSE request with the fragment that it addresses.
+type request struct {
+	*fusedev.Request
+	id uint64
+}
+
+// uninterruptible is the context of all backend calls but blocking locks. The backend bounds its waits.
+var uninterruptible = context.Background()
+
+// operations is indexed by opcode. The kernel stops sending an operation that fails with ENOSYS.
+var operations = [fusedev.OpcodeCount]struct {
+	serve func(*fileSystem, request) error
+	// locksDirectory states that the kernel may hold the lock of the addressed directory.
+	locksDirectory bool
+}{
+	fusedev.OpLookup:      {(*fileSystem).lookUpName, true},
+	fusedev.OpMknod:       {(*fileSystem).makeNode, true},
+	fusedev.OpMkdir:       {(*fileSystem).makeDirectory, true},
+	fusedev.OpSymlink:     {(*fileSystem).makeSymlink, true},
+	fusedev.OpLink:        {(*fileSystem).makeLink, true},
+	fusedev.OpUnlink:      {(*fileSystem).removeName, true},
+	fusedev.OpRmdir:       {(*fileSystem).removeName, true},
+	fusedev.OpRename:      {(*fileSystem).renameWithoutFlags, true},
+	fusedev.OpRename2:     {(*fileSystem).renameWithFlags, true},
+	fusedev.OpCreate:      {(*fileSystem).createFile, true},
+	fusedev.OpReaddir:     {(*fileSystem).readDirectory, true},
+	fusedev.OpReaddirplus: {(*fileSystem).readDirectory, true},
+	fusedev.OpSetattr:     {(*fileSystem).setAttributes, true},
+	fusedev.OpSetxattr:    {(*fileSystem).setXattr, true},
+	fusedev.OpRemovexattr: {(*fileSystem).removeXattr, true},
+	fusedev.OpForget:      {serve: (*fileSystem).forgetInode},
+	fusedev.OpBatchForget: {serve: (*fileSystem).forgetInodes},
+	fusedev.OpGetattr:     {serve: (*fileSystem).getAttributes},
+	fusedev.OpReadlink:    {serve: (*fileSystem).readSymlink},
+	fusedev.OpStatfs:      {serve: (*fileSystem).getStatistics},
+	fusedev.OpGetxattr:    {serve: (*fileSystem).getXattr},
+	fusedev.OpListxattr:   {serve: (*fileSystem).listXattrs},
+	fusedev.OpOpen:        {serve: (*fileSystem).openFile},
+	fusedev.OpRead:        {serve: (*fileSystem).readFile},
+	fusedev.OpWrite:       {serve: (*fileSystem).writeFile},
+	fusedev.OpFallocate:   {serve: (*fileSystem).allocateRange},
+	fusedev.OpLseek:       {serve: (*fileSystem).seekFile},
+	fusedev.OpFsync:       {serve: (*fileSystem).syncFile},
+	fusedev.OpFlush:       {serve: (*fileSystem).flushFile},
+	fusedev.OpRelease:     {serve: (*fileSystem).releaseFile},
+	fusedev.OpGetlk:       {serve: (*fileSystem).findConflictingLock},
+	fusedev.OpSetlk:       {serve: (*fileSystem).setLock},
+	fusedev.OpSetlkw:      {serve: (*fileSystem).waitForLock},
+	fusedev.OpOpendir:     {serve: (*fileSystem).openDirectory},
+	fusedev.OpReleasedir:  {serve: (*fileSystem).releaseDirectory},
+}
+
+func newFileSystem(mount *Mount, backend Backend) *fileSystem {
+	return &fileSystem{
+		backend: backend, cache: mount.cache, logger: mount.logger,
+		mayMapDirect: mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP),
+	}
+}
+
+func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
+	if message.Opcode >= fusedev.OpcodeCount || operations[message.Opcode].serve == nil {
+		return syscall.ENOSYS
+	}
+	operation, id := &operations[message.Opcode], kernelcache.GetFragmentID(message.NodeId)
+	if operation.locksDirectory {
+		fs.cache.AddLocker(id, 1)
+		defer fs.cache.AddLocker(id, -1)
+	}
+	errno := volume.GetErrno(operation.serve(fs, request{message, id}))
+	if errno == syscall.ESTALE {
+		fs.retries.recordRetry(message.Pid)
+	}
+	return errno
+}
+
+// finishGrant makes the timeouts of the reply safe against a delay in writing it.
+func (request request) finishGrant(grant *kernelcache.Grant) {
+	if deadline, hasTimeouts := grant.GetDeadline(); hasTimeouts {
+		request.SetDeadline(deadline, grant.Revoke)
+	}
+}

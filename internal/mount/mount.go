@@ -1,0 +1,85 @@
+// Package mount serves a volume through FUSE. It translates requests into volume calls, and leaves
+// every decision about what the kernel may cache to package kernelcache.
+//
+// Invariants:
+//   - The kernel checks permissions. It caches no writes, except in shared memory mappings.
+//   - Handles that are writable, or opened on a contended file, bypass the page cache.
+//   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
+//   - The process never uses its own mount.
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// capabilities are enabled where the kernel offers them. AUTO_INVAL_DATA makes each read(2)
+// revalidate expired attributes. HANDLE_KILLPRIV_V2 is left out, because direct writes send no
+// GETXATTR without it either.
+const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_ATOMIC_O_TRUNC |
+	fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_CACHE_SYMLINKS |
+	fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
+	fuse.CAP_NO_EXPORT_SUPPORT
+
+// drainTimeout is how long files that are still open stay usable after Serve has unmounted.
+const drainTimeout = time.Second
+
+// Mount is a mounted file system.
+type Mount struct {
+	device *fusedev.Device
+	cache  *kernelcache.Cache
+	logger *slog.Logger
+}
+
+// Attach mounts at mountPoint. Serve must follow: until then, calls on the mount block.
+func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*Mount, error) {
+	options.Capabilities = capabilities
+	device, err := fusedev.Mount(mountPoint, options)
+	if err != nil {
+		return nil, fmt.Errorf("mount at %q: %w", mountPoint, err)
+	}
+	return &Mount{device: device, cache: kernelcache.New(device, logger), logger: logger}, nil
+}
+
+// GetInvalidator returns the Invalidator that the backend must call.
+func (mount *Mount) GetInvalidator() volume.Invalidator { return mount.cache }
+
+// GetDeviceNumber returns the device number of the mount, as in stat(2).
+func (mount *Mount) GetDeviceNumber() (major, minor int) { return mount.device.GetNumber() }
+
+// Serve answers the kernel's requests until the file system is unmounted, or until ctx ends, when it
+// unmounts. After it returns, the kernel serves nothing from its caches but memory mappings.
+func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	var group errgroup.Group
+	group.Go(func() error {
+		defer stopServing()
+		return mount.device.Serve(serving, newFileSystem(mount, backend).serveRequest)
+	})
+	group.Go(func() error {
+		defer stopServing()
+		return mount.cache.WatchSuspend(serving)
+	})
+	select {
+	case <-ctx.Done():
+	case <-serving.Done():
+	}
+	unmountErr := mount.device.Unmount()
+	select {
+	case <-serving.Done():
+	case <-time.After(drainTimeout):
+		mount.cache.Disable()
+		stopServing()
+	}
+	return errors.Join(unmountErr, group.Wait(), mount.device.Close())
+}

@@ -1,0 +1,152 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// parseName returns the fixed part of a request and the name that follows it.
+func parseName[Input any](request request) (*Input, volume.Name, []byte) {
+	input, payload := fusedev.ParseInput[Input](request.Request)
+	name, rest := fusedev.CutName(payload)
+	return input, volume.Name{Directory: request.id, Name: name}, rest
+}
+
+func (fs *fileSystem) lookUpName(request request) error {
+	_, name, _ := parseName[fuse.InHeader](request)
+	grant := fs.cache.BeginGrant()
+	entry, err := fs.backend.Lookup(uninterruptible, name.Directory, name.Name)
+	if err != nil {
+		return err
+	}
+	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
+	if entry.Attributes.ID != 0 {
+		fs.cache.RevalidatePages(&entry.Attributes)
+		fillInode(output, &grant, &entry.Attributes)
+	}
+	output.SetEntryTimeout(grant.AddName(name, entry.Attributes.ID, entry.Horizon, false))
+	request.finishGrant(&grant)
+	return nil
+}
+
+// fillInode gives the kernel a reference to an inode.
+func fillInode(output *fuse.EntryOut, grant *kernelcache.Grant, attributes *volume.Attributes) {
+	output.NodeId, output.Attr = kernelcache.GetNodeID(attributes.ID), convertAttributes(attributes)
+	output.SetAttrTimeout(grant.AddAttributes(attributes, true))
+}
+
+// fillCreatedInode gives no timeouts: the kernel applies the reply to a creation even if it raced
+// with an invalidation.
+func (fs *fileSystem) fillCreatedInode(output *fuse.EntryOut, attributes volume.Attributes) {
+	attributes.Horizon = 0
+	fillInode(output, new(fs.cache.BeginGrant()), &attributes)
+}
+
+// beginMutation returns ESTALE if the kernel should first look up names again. The new lookups get
+// no timeouts, so no thread can see the old state of a name after another mount has seen the new.
+func (fs *fileSystem) beginMutation(request request, names ...volume.Name) error {
+	mayRetry := fs.retries.takeRetry(request.Pid)
+	if fs.cache.BeginMutation(names...) && mayRetry {
+		return syscall.ESTALE
+	}
+	return nil
+}
+
+// createName replies with the entry that create adds as name.
+func (fs *fileSystem) createName(request request, name volume.Name, create func() (volume.Entry, error)) error {
+	if err := fs.beginMutation(request, name); err != nil {
+		return err
+	}
+	entry, err := create()
+	if err == nil {
+		fs.fillCreatedInode(fusedev.NewOutput[fuse.EntryOut](request.Request), entry.Attributes)
+	}
+	return err
+}
+
+func (fs *fileSystem) makeNode(request request) error {
+	input, name, _ := parseName[fuse.MknodIn](request)
+	if input.Mode&syscall.S_IFMT == syscall.S_IFSOCK {
+		fs.retries.recordRetry(request.Pid) // bind(2) does not retry after ESTALE.
+	}
+	return fs.createName(request, name, func() (volume.Entry, error) {
+		return fs.backend.MakeNode(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode, input.Rdev)
+	})
+}
+
+func (fs *fileSystem) makeDirectory(request request) error {
+	input, name, _ := parseName[fuse.MkdirIn](request)
+	return fs.createName(request, name, func() (volume.Entry, error) {
+		return fs.backend.MakeNode(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode&permissionBits|syscall.S_IFDIR, 0)
+	})
+}
+
+func (fs *fileSystem) makeSymlink(request request) error {
+	_, name, rest := parseName[fuse.InHeader](request)
+	target, _ := fusedev.CutName(rest)
+	return fs.createName(request, name, func() (volume.Entry, error) {
+		return fs.backend.MakeSymlink(uninterruptible, request.getCaller(), name.Directory, name.Name, target)
+	})
+}
+
+func (fs *fileSystem) makeLink(request request) error {
+	input, name, _ := parseName[fuse.LinkIn](request)
+	return fs.createName(request, name, func() (volume.Entry, error) {
+		return fs.backend.Link(uninterruptible, request.getCaller(), input.Oldnodeid, name.Directory, name.Name)
+	})
+}
+
+func (fs *fileSystem) readSymlink(request request) error {
+	target, err := fs.backend.ReadSymlink(uninterruptible, request.id)
+	copy(request.NewOutputBuffer(len(target)), target)
+	return err
+}
+
+// removeName serves UNLINK and RMDIR.
+func (fs *fileSystem) removeName(request request) error {
+	_, name, _ := parseName[fuse.InHeader](request)
+	if err := fs.beginMutation(request, name); err != nil {
+		return err
+	}
+	if request.Opcode == fusedev.OpRmdir {
+		return fs.backend.RemoveDirectory(uninterruptible, request.getCaller(), name.Directory, name.Name)
+	}
+	return fs.backend.Unlink(uninterruptible, request.getCaller(), name.Directory, name.Name)
+}
+
+func (fs *fileSystem) renameWithoutFlags(request request) error {
+	input, source, rest := parseName[struct {
+		fuse.InHeader
+		targetNodeID uint64
+	}](request)
+	return fs.renameEntry(request, source, input.targetNodeID, rest, 0)
+}
+
+func (fs *fileSystem) renameWithFlags(request request) error {
+	input, source, rest := parseName[fuse.RenameIn](request)
+	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return syscall.EINVAL
+	}
+	return fs.renameEntry(request, source, input.Newdir, rest, input.Flags)
+}
+
+func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNodeID uint64, targetName []byte, flags uint32) error {
+	target := volume.Name{Directory: kernelcache.GetFragmentID(targetNodeID)}
+	target.Name, _ = fusedev.CutName(targetName)
+	fs.cache.AddLocker(target.Directory, 1)
+	defer fs.cache.AddLocker(target.Directory, -1)
+	if err := fs.beginMutation(request, source, target); err != nil {
+		return err
+	}
+	fs.cache.MoveName(source, target)
+	if flags&unix.RENAME_EXCHANGE != 0 {
+		fs.cache.MoveName(target, source)
+	}
+	return fs.backend.Rename(uninterruptible, request.getCaller(), source, target, flags)
+}

@@ -1,0 +1,134 @@
+package mount
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/permission"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// maxCreateAttempts limits how often an open(2) with O_CREAT loses to another mount that alternately
+// creates and removes the name.
+const maxCreateAttempts = 100
+
+func isReadOnly(flags uint32) bool {
+	return flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY
+}
+
+func (fs *fileSystem) openFile(request request) error {
+	input, _ := fusedev.ParseInput[fuse.OpenIn](request.Request)
+	handle, attributes, err := fs.openInode(request, request.id, input.Flags)
+	if err == nil {
+		*fusedev.NewOutput[fuse.OpenOut](request.Request) = fs.registerHandle(request, handle, &attributes, input.Flags)
+	}
+	return err
+}
+
+func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Handle, volume.Attributes, error) {
+	var caller *pb.Credentials // Reading needs none.
+	if !isReadOnly(flags) {
+		caller = request.getCaller()
+	}
+	if flags&syscall.O_TRUNC != 0 {
+		fs.cache.SetSize(file, 0)
+		if request.Uid != 0 {
+			if err := fs.clearPrivileges(request, file); err != nil {
+				return nil, volume.Attributes{}, err
+			}
+		}
+	}
+	return fs.backend.Open(uninterruptible, caller, file, int(flags))
+}
+
+// registerHandle chooses how the kernel caches a new handle. A cached read-only handle costs two
+// requests, OPEN and RELEASE.
+func (fs *fileSystem) registerHandle(request request, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
+	number, state := fs.files.addHandle(request.Unique)
+	*state = handle
+	output := fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE}
+	if isContended := fs.cache.Open(attributes); !isReadOnly(flags) || isContended && fs.mayMapDirect {
+		output.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if isReadOnly(flags) && request.Opcode == fusedev.OpOpen && !fs.locks.wasLocked(attributes.ID) {
+		output.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+	return output
+}
+
+func (fs *fileSystem) createFile(request request) error {
+	input, name, _ := parseName[fuse.CreateIn](request)
+	if err := fs.beginMutation(request, name); err != nil {
+		return err
+	}
+	handle, attributes, err := fs.createOrOpen(request, name, input)
+	if err == nil {
+		output := fusedev.NewOutput[fuse.CreateOut](request.Request)
+		fs.fillCreatedInode(&output.EntryOut, attributes)
+		output.OpenOut = fs.registerHandle(request, handle, &attributes, input.Flags)
+	}
+	return err
+}
+
+// createOrOpen opens the existing file if another mount has created name since the kernel's lookup.
+func (fs *fileSystem) createOrOpen(request request, name volume.Name, input *fuse.CreateIn) (Handle, volume.Attributes, error) {
+	for range maxCreateAttempts {
+		entry, handle, err := fs.backend.Create(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode, int(input.Flags))
+		if input.Flags&syscall.O_EXCL != 0 || !errors.Is(err, syscall.EEXIST) {
+			return handle, entry.Attributes, err
+		}
+		if entry, err = fs.backend.Lookup(uninterruptible, name.Directory, name.Name); err != nil {
+			return nil, entry.Attributes, err
+		}
+		if entry.Attributes.ID == 0 {
+			continue
+		}
+		if err := checkOpenAccess(request.getCallerWithGroups(), &entry.Attributes, input.Flags); err != nil {
+			return nil, entry.Attributes, err
+		}
+		if handle, attributes, err := fs.openInode(request, entry.Attributes.ID, input.Flags); !errors.Is(err, syscall.ESTALE) {
+			return handle, attributes, err
+		}
+	}
+	return nil, volume.Attributes{}, syscall.ESTALE
+}
+
+// checkOpenAccess makes the checks that the kernel skips for a file that it believes to be new.
+func checkOpenAccess(caller *pb.Credentials, attributes *volume.Attributes, flags uint32) error {
+	if attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return syscall.ESTALE // The kernel looks the name up again and handles its type.
+	}
+	var access permission.Access
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		access |= permission.Read
+	}
+	if !isReadOnly(flags) {
+		access |= permission.Write
+	}
+	if !permission.IsGranted(caller, access, attributes.Mode, attributes.UID, attributes.GID) {
+		return syscall.EACCES
+	}
+	return nil
+}
+
+func (fs *fileSystem) flushFile(request request) error {
+	input, _ := fusedev.ParseInput[fuse.FlushIn](request.Request)
+	return fs.getHandle(input.Fh).Flush(uninterruptible, input.LockOwner)
+}
+
+// releaseFile logs its error, because close(2) has already returned.
+func (fs *fileSystem) releaseFile(request request) error {
+	input, _ := fusedev.ParseInput[fuse.ReleaseIn](request.Request)
+	defer fs.locks.finishRelease(fs.locks.beginRelease(request.id))
+	if err := fs.getHandle(input.Fh).Release(uninterruptible); err != nil {
+		fs.logger.Warn("cannot release a closed file", "file", fragment.Format(request.id), "error", err)
+	}
+	fs.files.removeHandle(input.Fh)
+	fs.cache.Release(request.id)
+	return nil
+}
