@@ -1,0 +1,148 @@
+package prefetch
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// planInterval is the least time between two rounds of planning.
+const planInterval = 2 * time.Millisecond
+
+// Source is the mount's access to its site.
+type Source interface {
+	// GetParent returns the cached parent of directory, or 0. It must not block.
+	GetParent(directory uint64) uint64
+	// WarmMetadata sends warm to the shard of id.
+	WarmMetadata(ctx context.Context, id uint64, warm *pb.Warm) (*pb.Reply, error)
+	// WarmRange copies the extents of a range of file to the site, and returns the bytes that crossed the WAN.
+	WarmRange(ctx context.Context, file *pb.Inode, start, end uint64) (int64, error)
+}
+
+// Prefetcher runs the planner for one mount. It is safe for concurrent use, and has no goroutine
+// while the mount reads nothing remote. The Observe methods take only remote fragments.
+type Prefetcher struct {
+	source Source
+	site   uint32
+
+	mutex sync.Mutex
+	// planner is nil between bursts.
+	planner *planner
+	// cancel ends the requests of planner.
+	cancel   context.CancelFunc
+	wakeup   chan struct{}
+	isClosed bool
+	running  sync.WaitGroup
+}
+
+// New returns the prefetcher of a mount at site.
+func New(source Source, site uint32) *Prefetcher { return &Prefetcher{source: source, site: site} }
+
+// ObserveDirectory reports that a path walk has entered directory.
+func (prefetcher *Prefetcher) ObserveDirectory(directory uint64) {
+	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeDirectory(directory, now) })
+}
+
+// ObserveOpen reports that file was opened for reading.
+func (prefetcher *Prefetcher) ObserveOpen(file *pb.Inode) {
+	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeOpen(file, now) })
+}
+
+// ObserveRead reports a read of an open file.
+func (prefetcher *Prefetcher) ObserveRead(file, offset uint64, length int) {
+	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeRead(file, offset, length, now) })
+}
+
+func (prefetcher *Prefetcher) observe(record func(*planner, clock.Instant)) {
+	now := clock.Now()
+	prefetcher.mutex.Lock()
+	defer prefetcher.mutex.Unlock()
+	if prefetcher.isClosed {
+		return
+	}
+	if prefetcher.planner == nil {
+		prefetcher.startBurstLocked(now)
+	}
+	if record(prefetcher.planner, now); prefetcher.planner.lastActivity == now {
+		notify(prefetcher.wakeup)
+	}
+}
+
+func notify(wakeup chan struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (prefetcher *Prefetcher) startBurstLocked(now clock.Instant) {
+	current, wakeup := newPlanner(prefetcher.site, prefetcher.source.GetParent), make(chan struct{}, 1)
+	current.lastActivity = now
+	ctx, cancel := context.WithCancel(context.Background())
+	prefetcher.planner, prefetcher.wakeup, prefetcher.cancel = current, wakeup, cancel
+	prefetcher.running.Go(func() {
+		defer cancel()
+		for prefetcher.runRound(ctx, current, wakeup) {
+			time.Sleep(planInterval)
+			select {
+			case <-wakeup:
+			case <-ctx.Done():
+			case <-time.After(burstTimeout / 2):
+			}
+		}
+	})
+}
+
+// runRound starts the requests that are due. It returns false when the burst has ended.
+func (prefetcher *Prefetcher) runRound(ctx context.Context, current *planner, wakeup chan struct{}) bool {
+	prefetcher.mutex.Lock()
+	defer prefetcher.mutex.Unlock()
+	now := clock.Now()
+	if prefetcher.isClosed || current.isExpired(now) {
+		prefetcher.planner = nil
+		return false
+	}
+	for _, next := range current.plan(now) {
+		prefetcher.running.Go(func() {
+			grants, wanBytes := prefetcher.runRequest(ctx, next)
+			prefetcher.mutex.Lock()
+			defer prefetcher.mutex.Unlock()
+			current.finish(next, grants, wanBytes, clock.Now())
+			notify(wakeup)
+		})
+	}
+	return true
+}
+
+// runRequest ignores failures: the read that needs the data reports them.
+func (prefetcher *Prefetcher) runRequest(ctx context.Context, next *request) (grants []*pb.Grant, wanBytes int64) {
+	if next.inode != nil {
+		wanBytes, _ = prefetcher.source.WarmRange(ctx, next.inode, next.start, next.end)
+		return nil, wanBytes
+	}
+	var reply *pb.Reply
+	if next.directory != nil {
+		reply, _ = prefetcher.source.WarmMetadata(ctx, next.directory.id, &pb.Warm{MaxBytes: listingBytes, MaxContent: maxListedContent})
+	} else {
+		// The sizes of files without an inode were guesses.
+		warm := &pb.Warm{MaxBytes: 8 * maxLoadBytes, MaxContent: next.maxContent}
+		for _, loaded := range next.files[1:] {
+			warm.Files = append(warm.Files, loaded.id)
+		}
+		reply, _ = prefetcher.source.WarmMetadata(ctx, next.files[0].id, warm)
+	}
+	return reply.GetGrants(), int64(reply.GetSequence())
+}
+
+// Close cancels the requests in flight and waits for them.
+func (prefetcher *Prefetcher) Close() {
+	prefetcher.mutex.Lock()
+	if prefetcher.isClosed = true; prefetcher.cancel != nil {
+		prefetcher.cancel()
+	}
+	prefetcher.mutex.Unlock()
+	prefetcher.running.Wait()
+}

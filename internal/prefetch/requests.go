@@ -1,0 +1,213 @@
+package prefetch
+
+import (
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+const (
+	// maxListedBelow is the number of directories that entering one lists.
+	maxListedBelow = 128
+	// A listing brings up to listingBytes of inodes, with content up to maxListedContent.
+	listingBytes     = 96 << 10
+	maxListedContent = 1 << 10
+	// expectedListingBytes and expectedFileBytes stand in for sizes that are not known yet.
+	expectedListingBytes = 16 << 10
+	expectedFileBytes    = 4 << 10
+	inodeBytes           = 160
+	// One request loads at most maxLoadBytes or maxLoadCount files, or warms maxWarmBytes of one file.
+	maxLoadBytes = 512 << 10
+	maxLoadCount = 512
+	maxWarmBytes = 2 << 20
+	// headLength is the part of a large file that is fetched when files are read in parts.
+	headLength = 256 << 10
+)
+
+// request is one unit of work. It lists a directory, loads files or warms a range of one file.
+type request struct {
+	directory  *directory
+	files      []*file
+	maxContent uint32
+	inode      *pb.Inode
+	start, end uint64
+	// expectedBytes is what the request was charged.
+	expectedBytes int64
+}
+
+// round collects the requests of one call of plan.
+type round struct {
+	*planner
+	requests []*request
+	// getBudget returns what the current kind of request may still spend.
+	getBudget func() int64
+}
+
+// plan returns the requests to start now. Each must be passed to finish.
+func (planner *planner) plan(now clock.Instant) []*request {
+	if !planner.isActive(now) {
+		return nil
+	}
+	current := &round{planner: planner, getBudget: func() int64 { return planner.getBudget(nearAllowance) }}
+	planner.entered = removeDone(planner.entered, current.listBelow)
+	planner.reading = removeDone(planner.reading, func(dir *directory) bool { return current.fetchFiles(dir, bulkMode) })
+	current.getBudget = func() int64 { return planner.getBudget(farAllowance) }
+	for _, root := range slices.Backward(planner.roots) {
+		current.fetchSubtree(root, bulkMode, false)
+	}
+	current.getBudget = planner.getScatterBudget
+	for _, root := range slices.Backward(planner.roots) {
+		current.fetchSubtree(root, scatterMode, false)
+	}
+	return current.requests
+}
+
+// removeDone calls advance for the directories of recent, last first, and removes those for which it returns true.
+func removeDone(recent []*directory, advance func(*directory) bool) []*directory {
+	for index := len(recent) - 1; index >= 0; index-- {
+		if advance(recent[index]) {
+			recent = slices.Delete(recent, index, index+1)
+		}
+	}
+	return recent
+}
+
+func (current *round) canRequest() bool { return current.getBudget() > 0 && current.hasRoom() }
+
+func (current *round) add(added *request) {
+	current.spentBytes += added.expectedBytes
+	current.recordStart(added.expectedBytes)
+	current.requests = append(current.requests, added)
+}
+
+// list reports whether dir is listed, and otherwise requests that if possible.
+func (current *round) list(dir *directory) bool {
+	if dir.listing == notRequested && current.canRequest() {
+		dir.listing = requested
+		current.add(&request{directory: dir, expectedBytes: expectedListingBytes})
+	}
+	return dir.listing == finished
+}
+
+// listBelow lists the nearest directories below top and reports whether that is done.
+func (current *round) listBelow(top *directory) bool {
+	isDone := true
+	for queue, index := []*directory{top}, 0; index < len(queue); index++ {
+		isDone = current.list(queue[index]) && isDone
+		children := queue[index].children
+		queue = append(queue, children[:min(len(children), maxListedBelow-len(queue))]...)
+	}
+	return isDone
+}
+
+// fetchSubtree requests the branches of dir that the reader is expected to enter.
+func (current *round) fetchSubtree(dir *directory, fetchMode mode, parentExpects bool) {
+	if dir.isExhausted[fetchMode] || !current.canRequest() {
+		return
+	}
+	isExpected := dir.expectsNewBranch(fetchMode, parentExpects)
+	isExhausted := (isExpected || dir.isVisited[fetchMode] && fetchMode == bulkMode) && current.fetchFiles(dir, fetchMode)
+	// Branches that the reader has entered are nearer than the others.
+	for _, isVisited := range []bool{true, false} {
+		for _, child := range dir.children {
+			if (child.visitCounts[fetchMode] > 0) == isVisited && (isVisited || isExpected) {
+				current.fetchSubtree(child, fetchMode, isExpected)
+			}
+		}
+	}
+	dir.isExhausted[fetchMode] = isExhausted && !slices.ContainsFunc(dir.children, func(child *directory) bool { return !child.isExhausted[fetchMode] })
+}
+
+// fetchFiles requests the files of dir and reports whether none needs a further request.
+func (current *round) fetchFiles(dir *directory, fetchMode mode) bool {
+	if !current.list(dir) {
+		return false
+	}
+	load := &request{}
+	if fetchMode == scatterMode {
+		load.maxContent = maxSmallLength
+	}
+	cursor := &dir.cursors[fetchMode]
+	for position := *cursor; position < len(dir.files) && current.canRequest(); position++ {
+		next := dir.files[(dir.firstFile+position)%len(dir.files)]
+		isDone := next.inode != nil && fetchMode == scatterMode && next.inode.Size > maxSmallLength
+		if !isDone && next.content == notRequested {
+			load = current.addToLoad(load, next)
+		}
+		if next.inode != nil && fetchMode == bulkMode {
+			isDone = current.warmExtents(next)
+		} else {
+			isDone = isDone || fetchMode == scatterMode || next.content == finished
+		}
+		if isDone && position == *cursor {
+			*cursor++
+		}
+	}
+	if len(load.files) > 0 {
+		current.add(load)
+	}
+	return *cursor == len(dir.files)
+}
+
+// addToLoad adds next to load, or starts load and returns a new one with next.
+func (current *round) addToLoad(load *request, next *file) *request {
+	if len(load.files) > 0 && (len(load.files) == maxLoadCount || load.expectedBytes >= maxLoadBytes ||
+		fragment.GetShard(load.files[0].id) != fragment.GetShard(next.id)) {
+		current.add(load)
+		load = &request{maxContent: load.maxContent}
+	}
+	next.content, load.files = requested, append(load.files, next)
+	if next.inode == nil {
+		load.expectedBytes += expectedFileBytes
+	} else {
+		load.expectedBytes += inodeBytes + int64(next.inode.InlineLength)
+	}
+	return load
+}
+
+// warmExtents requests the extents of next and reports whether all have been requested.
+func (current *round) warmExtents(next *file) bool {
+	end := next.inode.Size
+	if end > jumpDistance && current.readsPartsOfFiles() {
+		end = headLength
+	}
+	for next.warmedEnd < end {
+		remaining := fragment.ClipSlices(next.inode.Slices, next.warmedEnd, end)
+		if len(remaining) == 0 {
+			break
+		}
+		if !current.canRequest() {
+			return false
+		}
+		start := remaining[0].FileOffset
+		next.warmedEnd = min(start+maxWarmBytes, end)
+		current.add(&request{inode: next.inode, start: start, end: next.warmedEnd, expectedBytes: int64(next.warmedEnd - start)})
+	}
+	return true
+}
+
+// finish records the result of a request. grants is the reply to a listing or a load; a failure has none.
+func (planner *planner) finish(done *request, grants []*pb.Grant, wanBytes int64, now clock.Instant) {
+	planner.recordEnd(done.expectedBytes, wanBytes, now)
+	planner.spentBytes += wanBytes - done.expectedBytes
+	for _, loaded := range done.files {
+		loaded.content = finished
+	}
+	for _, grant := range grants {
+		if dir := done.directory; dir != nil && grant.Inode.Id == dir.id {
+			planner.addEntries(dir, grant.Entries, grant.OwnerSite != planner.site || dir.openCount > 0)
+			continue
+		}
+		loaded := planner.getFile(grant.Inode.Id)
+		if loaded.inode = grant.Inode; grant.InlineContent != nil {
+			loaded.content = finished
+		} else if done.maxContent != 0 {
+			loaded.content = notRequested
+		}
+	}
+	if done.directory != nil {
+		done.directory.listing = finished
+	}
+}
