@@ -309,6 +309,7 @@ type Message struct {
 	//	*Message_RecallAck
 	//	*Message_Inspect
 	//	*Message_Move
+	//	*Message_Warm
 	//	*Message_Recalls
 	//	*Message_Probe
 	//	*Message_AuditExtents
@@ -483,6 +484,15 @@ func (x *Message) GetMove() *Move {
 	return nil
 }
 
+func (x *Message) GetWarm() *Warm {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Warm); ok {
+			return x.Warm
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRecalls() *Recalls {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Recalls); ok {
@@ -633,6 +643,10 @@ type Message_Move struct {
 	Move *Move `protobuf:"bytes,22,opt,name=move,proto3,oneof"`
 }
 
+type Message_Warm struct {
+	Warm *Warm `protobuf:"bytes,26,opt,name=warm,proto3,oneof"`
+}
+
 type Message_Recalls struct {
 	// Requests to lease holders and write lease holders.
 	Recalls *Recalls `protobuf:"bytes,23,opt,name=recalls,proto3,oneof"`
@@ -701,6 +715,8 @@ func (*Message_RecallAck) isMessage_Body() {}
 func (*Message_Inspect) isMessage_Body() {}
 
 func (*Message_Move) isMessage_Body() {}
+
+func (*Message_Warm) isMessage_Body() {}
 
 func (*Message_Recalls) isMessage_Body() {}
 
@@ -919,9 +935,11 @@ type Read struct {
 	Uncached bool `protobuf:"varint,7,opt,name=uncached,proto3" json:"uncached,omitempty"`
 	// mount is the mount on whose behalf a peer shard reads. The owner first recalls the write lease
 	// of any other mount.
-	Mount         uint64 `protobuf:"fixed64,8,opt,name=mount,proto3" json:"mount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mount uint64 `protobuf:"fixed64,8,opt,name=mount,proto3" json:"mount,omitempty"`
+	// max_extra_content, if not 0, is the longest inline content that an optional grant includes.
+	MaxExtraContent uint32 `protobuf:"varint,9,opt,name=max_extra_content,json=maxExtraContent,proto3" json:"max_extra_content,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -1010,6 +1028,79 @@ func (x *Read) GetMount() uint64 {
 	return 0
 }
 
+func (x *Read) GetMaxExtraContent() uint32 {
+	if x != nil {
+		return x.MaxExtraContent
+	}
+	return 0
+}
+
+// Warm copies metadata and inline content to the sender's site, but not to the sender. If
+// Message.fragment is a directory it covers the listing and the first files; otherwise that file and
+// files, which are in the same shard. The reply has a grant without stamp or content for each
+// fragment that is now at the site, and the number of bytes that crossed the WAN in Reply.sequence.
+// An empty Grant.inline_content states that the site has the content.
+type Warm struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []uint64               `protobuf:"fixed64,1,rep,packed,name=files,proto3" json:"files,omitempty"`
+	// max_bytes and max_content are Read.extra_bytes and Read.max_extra_content.
+	MaxBytes      uint32 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxContent    uint32 `protobuf:"varint,3,opt,name=max_content,json=maxContent,proto3" json:"max_content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warm) Reset() {
+	*x = Warm{}
+	mi := &file_message_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warm) ProtoMessage() {}
+
+func (x *Warm) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warm.ProtoReflect.Descriptor instead.
+func (*Warm) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Warm) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Warm) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Warm) GetMaxContent() uint32 {
+	if x != nil {
+		return x.MaxContent
+	}
+	return 0
+}
+
 // Grant is the state of a fragment at one instant between a request and its reply. Without a
 // stamp it may answer that request only.
 type Grant struct {
@@ -1034,7 +1125,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_message_proto_msgTypes[4]
+	mi := &file_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1137,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[4]
+	mi := &file_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1150,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{4}
+	return file_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grant) GetInode() *Inode {
@@ -1147,7 +1238,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_message_proto_msgTypes[5]
+	mi := &file_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1250,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[5]
+	mi := &file_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1263,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{5}
+	return file_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mutation) GetMount() uint64 {
@@ -1314,7 +1405,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_message_proto_msgTypes[6]
+	mi := &file_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1417,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[6]
+	mi := &file_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1430,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{6}
+	return file_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Credentials) GetUid() uint32 {
@@ -1387,7 +1478,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_message_proto_msgTypes[7]
+	mi := &file_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1490,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[7]
+	mi := &file_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1503,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{7}
+	return file_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -1496,7 +1587,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1599,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1612,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{8}
+	return file_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -1552,7 +1643,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1655,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1668,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{9}
+	return file_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Remove) GetDirectory() uint64 {
@@ -1621,7 +1712,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1724,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1737,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{10}
+	return file_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rename) GetSourceDirectory() uint64 {
@@ -1717,7 +1808,7 @@ type LeaseStamp struct {
 
 func (x *LeaseStamp) Reset() {
 	*x = LeaseStamp{}
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1820,7 @@ func (x *LeaseStamp) String() string {
 func (*LeaseStamp) ProtoMessage() {}
 
 func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1833,7 @@ func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStamp.ProtoReflect.Descriptor instead.
 func (*LeaseStamp) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{11}
+	return file_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LeaseStamp) GetFragment() uint64 {
@@ -1778,7 +1869,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1881,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1894,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{12}
+	return file_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Heartbeat) GetUsage() []*Usage {
@@ -1838,7 +1929,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1941,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1954,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{13}
+	return file_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Usage) GetDirectory() uint64 {
@@ -1916,7 +2007,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2019,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2032,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{14}
+	return file_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Renewal) GetSentAtNs() int64 {
@@ -1975,7 +2066,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2078,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2091,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{15}
+	return file_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Horizon) GetOwnerSite() uint32 {
@@ -2029,7 +2120,7 @@ type Recalls struct {
 
 func (x *Recalls) Reset() {
 	*x = Recalls{}
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2132,7 @@ func (x *Recalls) String() string {
 func (*Recalls) ProtoMessage() {}
 
 func (x *Recalls) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2145,7 @@ func (x *Recalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalls.ProtoReflect.Descriptor instead.
 func (*Recalls) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{16}
+	return file_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recalls) GetSession() uint64 {
@@ -2081,7 +2172,7 @@ type RecallAck struct {
 
 func (x *RecallAck) Reset() {
 	*x = RecallAck{}
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2184,7 @@ func (x *RecallAck) String() string {
 func (*RecallAck) ProtoMessage() {}
 
 func (x *RecallAck) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2197,7 @@ func (x *RecallAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallAck.ProtoReflect.Descriptor instead.
 func (*RecallAck) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{17}
+	return file_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecallAck) GetSession() uint64 {
@@ -2138,7 +2229,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2241,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2254,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{18}
+	return file_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Probe) GetMount() uint64 {
@@ -2198,7 +2289,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2301,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2314,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{19}
+	return file_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -2246,7 +2337,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2349,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2362,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{20}
+	return file_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -2307,7 +2398,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2410,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2423,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{21}
+	return file_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -2361,7 +2452,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2464,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2477,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{22}
+	return file_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -2423,7 +2514,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2526,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2539,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{23}
+	return file_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -2493,7 +2584,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2596,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2609,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -2569,7 +2660,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2672,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2685,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -2639,7 +2730,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2742,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2755,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -2699,7 +2790,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2802,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2815,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -2751,7 +2842,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2854,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2867,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -2798,7 +2889,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2901,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2914,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -2851,7 +2942,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2954,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2967,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -2896,7 +2987,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2999,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3012,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2947,7 +3038,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3050,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3063,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -2993,7 +3084,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3096,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3109,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -3045,7 +3136,7 @@ type EnsureAnchor struct {
 
 func (x *EnsureAnchor) Reset() {
 	*x = EnsureAnchor{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3148,7 @@ func (x *EnsureAnchor) String() string {
 func (*EnsureAnchor) ProtoMessage() {}
 
 func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3161,7 @@ func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsureAnchor.ProtoReflect.Descriptor instead.
 func (*EnsureAnchor) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EnsureAnchor) GetDirectory() uint64 {
@@ -3091,7 +3182,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3194,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3207,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -3136,7 +3227,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3239,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3252,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -3187,7 +3278,8 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xe2\t\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\x86\n" +
+	"\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -3207,7 +3299,8 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"recall_ack\x18\x14 \x01(\v2\x11.roamfs.RecallAckH\x00R\trecallAck\x12+\n" +
 	"\ainspect\x18\x15 \x01(\v2\x0f.roamfs.InspectH\x00R\ainspect\x12\"\n" +
-	"\x04move\x18\x16 \x01(\v2\f.roamfs.MoveH\x00R\x04move\x12+\n" +
+	"\x04move\x18\x16 \x01(\v2\f.roamfs.MoveH\x00R\x04move\x12\"\n" +
+	"\x04warm\x18\x1a \x01(\v2\f.roamfs.WarmH\x00R\x04warm\x12+\n" +
 	"\arecalls\x18\x17 \x01(\v2\x0f.roamfs.RecallsH\x00R\arecalls\x12%\n" +
 	"\x05probe\x18\x18 \x01(\v2\r.roamfs.ProbeH\x00R\x05probe\x12;\n" +
 	"\raudit_extents\x18\x19 \x01(\v2\x14.roamfs.AuditExtentsH\x00R\fauditExtents\x12+\n" +
@@ -3241,7 +3334,7 @@ const file_message_proto_rawDesc = "" +
 	"\bsequence\x18\f \x01(\x04R\bsequence\x12%\n" +
 	"\x05moves\x18\r \x03(\v2\x0f.roamfs.PointerR\x05moves\x12'\n" +
 	"\x05links\x18\x0e \x03(\v2\x11.roamfs.ChildLinkR\x05links\x12\x12\n" +
-	"\x04term\x18\x0f \x01(\x04R\x04term\"\xe1\x01\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04term\"\x8d\x02\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -3251,7 +3344,13 @@ const file_message_proto_rawDesc = "" +
 	"extraBytes\x12\x16\n" +
 	"\x06extras\x18\x06 \x03(\x06R\x06extras\x12\x1a\n" +
 	"\buncached\x18\a \x01(\bR\buncached\x12\x14\n" +
-	"\x05mount\x18\b \x01(\x06R\x05mount\"\xa9\x02\n" +
+	"\x05mount\x18\b \x01(\x06R\x05mount\x12*\n" +
+	"\x11max_extra_content\x18\t \x01(\rR\x0fmaxExtraContent\"Z\n" +
+	"\x04Warm\x12\x14\n" +
+	"\x05files\x18\x01 \x03(\x06R\x05files\x12\x1b\n" +
+	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12\x1f\n" +
+	"\vmax_content\x18\x03 \x01(\rR\n" +
+	"maxContent\"\xa9\x02\n" +
 	"\x05Grant\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1d\n" +
@@ -3441,7 +3540,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_message_proto_goTypes = []any{
 	(Class)(0),            // 0: roamfs.Class
 	(Code)(0),             // 1: roamfs.Code
@@ -3450,116 +3549,118 @@ var file_message_proto_goTypes = []any{
 	(*Message)(nil),       // 4: roamfs.Message
 	(*Reply)(nil),         // 5: roamfs.Reply
 	(*Read)(nil),          // 6: roamfs.Read
-	(*Grant)(nil),         // 7: roamfs.Grant
-	(*Mutation)(nil),      // 8: roamfs.Mutation
-	(*Credentials)(nil),   // 9: roamfs.Credentials
-	(*Create)(nil),        // 10: roamfs.Create
-	(*Link)(nil),          // 11: roamfs.Link
-	(*Remove)(nil),        // 12: roamfs.Remove
-	(*Rename)(nil),        // 13: roamfs.Rename
-	(*LeaseStamp)(nil),    // 14: roamfs.LeaseStamp
-	(*Heartbeat)(nil),     // 15: roamfs.Heartbeat
-	(*Usage)(nil),         // 16: roamfs.Usage
-	(*Renewal)(nil),       // 17: roamfs.Renewal
-	(*Horizon)(nil),       // 18: roamfs.Horizon
-	(*Recalls)(nil),       // 19: roamfs.Recalls
-	(*RecallAck)(nil),     // 20: roamfs.RecallAck
-	(*Probe)(nil),         // 21: roamfs.Probe
-	(*Inspect)(nil),       // 22: roamfs.Inspect
-	(*Move)(nil),          // 23: roamfs.Move
-	(*AuditExtents)(nil),  // 24: roamfs.AuditExtents
-	(*ExtentClaim)(nil),   // 25: roamfs.ExtentClaim
-	(*TransactionID)(nil), // 26: roamfs.TransactionID
-	(*Origin)(nil),        // 27: roamfs.Origin
-	(*Prepare)(nil),       // 28: roamfs.Prepare
-	(*Resolve)(nil),       // 29: roamfs.Resolve
-	(*QueryDecision)(nil), // 30: roamfs.QueryDecision
-	(*Stage)(nil),         // 31: roamfs.Stage
-	(*Deliver)(nil),       // 32: roamfs.Deliver
-	(*Transfer)(nil),      // 33: roamfs.Transfer
-	(*Row)(nil),           // 34: roamfs.Row
-	(*PullMoves)(nil),     // 35: roamfs.PullMoves
-	(*RevokePin)(nil),     // 36: roamfs.RevokePin
-	(*EnsureAnchor)(nil),  // 37: roamfs.EnsureAnchor
-	(*FindChildren)(nil),  // 38: roamfs.FindChildren
-	(*ChildLink)(nil),     // 39: roamfs.ChildLink
-	(*Pointer)(nil),       // 40: roamfs.Pointer
-	(*SetPin)(nil),        // 41: roamfs.SetPin
-	(*Inode)(nil),         // 42: roamfs.Inode
-	(*Entry)(nil),         // 43: roamfs.Entry
-	(*Operation)(nil),     // 44: roamfs.Operation
-	(*CommitWrite)(nil),   // 45: roamfs.CommitWrite
-	(*Extent)(nil),        // 46: roamfs.Extent
-	(*ParentLink)(nil),    // 47: roamfs.ParentLink
+	(*Warm)(nil),          // 7: roamfs.Warm
+	(*Grant)(nil),         // 8: roamfs.Grant
+	(*Mutation)(nil),      // 9: roamfs.Mutation
+	(*Credentials)(nil),   // 10: roamfs.Credentials
+	(*Create)(nil),        // 11: roamfs.Create
+	(*Link)(nil),          // 12: roamfs.Link
+	(*Remove)(nil),        // 13: roamfs.Remove
+	(*Rename)(nil),        // 14: roamfs.Rename
+	(*LeaseStamp)(nil),    // 15: roamfs.LeaseStamp
+	(*Heartbeat)(nil),     // 16: roamfs.Heartbeat
+	(*Usage)(nil),         // 17: roamfs.Usage
+	(*Renewal)(nil),       // 18: roamfs.Renewal
+	(*Horizon)(nil),       // 19: roamfs.Horizon
+	(*Recalls)(nil),       // 20: roamfs.Recalls
+	(*RecallAck)(nil),     // 21: roamfs.RecallAck
+	(*Probe)(nil),         // 22: roamfs.Probe
+	(*Inspect)(nil),       // 23: roamfs.Inspect
+	(*Move)(nil),          // 24: roamfs.Move
+	(*AuditExtents)(nil),  // 25: roamfs.AuditExtents
+	(*ExtentClaim)(nil),   // 26: roamfs.ExtentClaim
+	(*TransactionID)(nil), // 27: roamfs.TransactionID
+	(*Origin)(nil),        // 28: roamfs.Origin
+	(*Prepare)(nil),       // 29: roamfs.Prepare
+	(*Resolve)(nil),       // 30: roamfs.Resolve
+	(*QueryDecision)(nil), // 31: roamfs.QueryDecision
+	(*Stage)(nil),         // 32: roamfs.Stage
+	(*Deliver)(nil),       // 33: roamfs.Deliver
+	(*Transfer)(nil),      // 34: roamfs.Transfer
+	(*Row)(nil),           // 35: roamfs.Row
+	(*PullMoves)(nil),     // 36: roamfs.PullMoves
+	(*RevokePin)(nil),     // 37: roamfs.RevokePin
+	(*EnsureAnchor)(nil),  // 38: roamfs.EnsureAnchor
+	(*FindChildren)(nil),  // 39: roamfs.FindChildren
+	(*ChildLink)(nil),     // 40: roamfs.ChildLink
+	(*Pointer)(nil),       // 41: roamfs.Pointer
+	(*SetPin)(nil),        // 42: roamfs.SetPin
+	(*Inode)(nil),         // 43: roamfs.Inode
+	(*Entry)(nil),         // 44: roamfs.Entry
+	(*Operation)(nil),     // 45: roamfs.Operation
+	(*CommitWrite)(nil),   // 46: roamfs.CommitWrite
+	(*Extent)(nil),        // 47: roamfs.Extent
+	(*ParentLink)(nil),    // 48: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	40, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	41, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	6,  // 5: roamfs.Message.read:type_name -> roamfs.Read
-	8,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
-	15, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	20, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	22, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	23, // 10: roamfs.Message.move:type_name -> roamfs.Move
-	19, // 11: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	21, // 12: roamfs.Message.probe:type_name -> roamfs.Probe
-	24, // 13: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	28, // 14: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	29, // 15: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	30, // 16: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	31, // 17: roamfs.Message.stage:type_name -> roamfs.Stage
-	32, // 18: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	35, // 19: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	36, // 20: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	37, // 21: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
-	38, // 22: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	41, // 23: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	1,  // 24: roamfs.Reply.code:type_name -> roamfs.Code
-	40, // 25: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	7,  // 26: roamfs.Reply.grants:type_name -> roamfs.Grant
-	17, // 27: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,  // 28: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	40, // 29: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	39, // 30: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	42, // 31: roamfs.Grant.inode:type_name -> roamfs.Inode
-	43, // 32: roamfs.Grant.entries:type_name -> roamfs.Entry
-	9,  // 33: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	14, // 34: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	10, // 35: roamfs.Mutation.create:type_name -> roamfs.Create
-	11, // 36: roamfs.Mutation.link:type_name -> roamfs.Link
-	12, // 37: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	13, // 38: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	44, // 39: roamfs.Mutation.update:type_name -> roamfs.Operation
-	45, // 40: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	43, // 41: roamfs.Link.entry:type_name -> roamfs.Entry
-	43, // 42: roamfs.Remove.entry:type_name -> roamfs.Entry
-	43, // 43: roamfs.Rename.source:type_name -> roamfs.Entry
-	43, // 44: roamfs.Rename.target:type_name -> roamfs.Entry
-	16, // 45: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	18, // 46: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	14, // 47: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	14, // 48: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	14, // 49: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	25, // 50: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	46, // 51: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	9,  // 52: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	26, // 53: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	27, // 54: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	44, // 55: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	26, // 56: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	26, // 57: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	25, // 58: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	34, // 59: roamfs.Transfer.rows:type_name -> roamfs.Row
-	47, // 60: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	43, // 61: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	9,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
+	16, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
+	21, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	23, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	24, // 10: roamfs.Message.move:type_name -> roamfs.Move
+	7,  // 11: roamfs.Message.warm:type_name -> roamfs.Warm
+	20, // 12: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	22, // 13: roamfs.Message.probe:type_name -> roamfs.Probe
+	25, // 14: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	29, // 15: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	30, // 16: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	31, // 17: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	32, // 18: roamfs.Message.stage:type_name -> roamfs.Stage
+	33, // 19: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	36, // 20: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	37, // 21: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	38, // 22: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
+	39, // 23: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	42, // 24: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	1,  // 25: roamfs.Reply.code:type_name -> roamfs.Code
+	41, // 26: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	8,  // 27: roamfs.Reply.grants:type_name -> roamfs.Grant
+	18, // 28: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,  // 29: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	41, // 30: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	40, // 31: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	43, // 32: roamfs.Grant.inode:type_name -> roamfs.Inode
+	44, // 33: roamfs.Grant.entries:type_name -> roamfs.Entry
+	10, // 34: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	15, // 35: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	11, // 36: roamfs.Mutation.create:type_name -> roamfs.Create
+	12, // 37: roamfs.Mutation.link:type_name -> roamfs.Link
+	13, // 38: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	14, // 39: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	45, // 40: roamfs.Mutation.update:type_name -> roamfs.Operation
+	46, // 41: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	44, // 42: roamfs.Link.entry:type_name -> roamfs.Entry
+	44, // 43: roamfs.Remove.entry:type_name -> roamfs.Entry
+	44, // 44: roamfs.Rename.source:type_name -> roamfs.Entry
+	44, // 45: roamfs.Rename.target:type_name -> roamfs.Entry
+	17, // 46: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	19, // 47: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	15, // 48: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	15, // 49: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	15, // 50: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	26, // 51: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	47, // 52: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	10, // 53: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	27, // 54: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	28, // 55: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	45, // 56: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	27, // 57: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	27, // 58: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	26, // 59: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	35, // 60: roamfs.Transfer.rows:type_name -> roamfs.Row
+	48, // 61: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	44, // 62: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -3576,6 +3677,7 @@ func file_message_proto_init() {
 		(*Message_RecallAck)(nil),
 		(*Message_Inspect)(nil),
 		(*Message_Move)(nil),
+		(*Message_Warm)(nil),
 		(*Message_Recalls)(nil),
 		(*Message_Probe)(nil),
 		(*Message_AuditExtents)(nil),
@@ -3590,8 +3692,8 @@ func file_message_proto_init() {
 		(*Message_FindChildren)(nil),
 		(*Message_SetPin)(nil),
 	}
-	file_message_proto_msgTypes[4].OneofWrappers = []any{}
-	file_message_proto_msgTypes[5].OneofWrappers = []any{
+	file_message_proto_msgTypes[5].OneofWrappers = []any{}
+	file_message_proto_msgTypes[6].OneofWrappers = []any{
 		(*Mutation_Create)(nil),
 		(*Mutation_Link)(nil),
 		(*Mutation_Remove)(nil),
@@ -3604,7 +3706,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,6 +73,8 @@ func (leader *Leader) serve(request *pb.Message) *pb.Reply {
 		return leader.serveRouted(request, leader.serveOwnedRead, leader.serveProxyRead)
 	case *pb.Message_Mutation:
 		return leader.serveMutation(request, body.Mutation)
+	case *pb.Message_Warm:
+		return leader.serveWarm(request, body.Warm)
 	case *pb.Message_Inspect:
 		return leader.serveRouted(request, leader.serveInspect, leader.relayToOwner)
 	case *pb.Message_Move:

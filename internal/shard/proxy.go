@@ -18,7 +18,10 @@ type proxy struct {
 
 // fetch is one read of a remote owner.
 type fetch struct {
-	class pb.Class
+	class     pb.Class
+	hasExtras bool
+	// byteCount is the size of the owner's reply.
+	byteCount int
 	// reply is nil until the read has finished.
 	reply *pb.Reply
 }
@@ -88,8 +91,7 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 			return makeCode(pb.Code_CODE_NOT_OWNER)
 		}
 		isAnswered := own != nil && own.reply != nil
-		// A prefetch is also for its extras, and an uncached read must reach the owner.
-		if isAnswered || !read.Uncached && (request.Class < pb.Class_CLASS_PREFETCH || own == nil && len(leader.listMissing(read)) == 0) {
+		if isAnswered || !read.Uncached {
 			if reply := leader.readCached(request); reply != nil {
 				return reply
 			}
@@ -109,43 +111,38 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 			}
 		}
 		if own == nil && (joined == nil || joined.reply != nil) {
-			own = leader.startFetch(request)
+			own = leader.startFetch(id, read, getReader(request), request.Class)
 		}
 	}
 }
 
-// listMissing returns the extras of read that are neither here nor on their way.
-func (leader *Leader) listMissing(read *pb.Read) []uint64 {
-	now := leader.env.Now()
-	return slices.DeleteFunc(slices.Clone(read.Extras), func(id uint64) bool {
-		if inode, _, horizon := leader.cache.GetInode(id, now); horizon != 0 {
-			_, hasContent := leader.cache.GetContent(id, inode.DataVersion)
-			return hasContent || inode.InlineLength == 0
+// listMissing returns the files that are neither here, with their content, nor on their way.
+func (leader *Leader) listMissing(files []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(files), func(id uint64) bool {
+		if grant := leader.describeCached(id); grant.GetInlineContent() != nil {
+			return true
 		}
-		return leader.fetches[id] != nil || leader.view.IsOwned(id)
+		return leader.fetches[id] != nil || fragment.GetShard(id) != leader.config.Shard || leader.view.IsOwned(id)
 	})
 }
 
-// startFetch reads from the owner for request. The reply that it stores has no lease, and answers
-// only that request.
-func (leader *Leader) startFetch(request *pb.Message) *fetch {
-	id, original := request.Fragment, request.GetRead()
+// startFetch sends a read of mount to the owner. The reply that it stores has no lease, and answers
+// only that read.
+func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, class pb.Class) *fetch {
 	read := &pb.Read{
-		Name: original.Name, List: original.List, Content: original.Content, Mount: getReader(request),
-		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original),
+		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, MaxExtraContent: original.MaxExtraContent,
+		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original.Extras),
 	}
-	if leader.fetches[id] == nil && (len(original.Extras) == 0 || len(read.Extras) > 0) {
+	if inFlight := leader.fetches[id]; len(read.Extras) > 0 || len(original.Extras) == 0 && (inFlight == nil || !inFlight.hasExtras) {
 		read.ExtraBytes = original.ExtraBytes
-	} else {
-		read.Extras = nil
 	}
-	started := &fetch{class: max(request.Class, pb.Class_CLASS_DEMAND)}
+	started := &fetch{class: max(class, pb.Class_CLASS_DEMAND), hasExtras: read.ExtraBytes > 0}
 	ids := append([]uint64{id}, read.Extras...)
 	for _, fetched := range ids {
 		leader.fetches[fetched] = started
 	}
 	leader.scheduler.Go(func() {
-		started.reply = leader.readOwner(id, read, started.class)
+		started.reply = leader.readOwner(id, read, started)
 		for _, fetched := range ids {
 			if leader.fetches[fetched] == started {
 				delete(leader.fetches, fetched)
@@ -156,9 +153,10 @@ func (leader *Leader) startFetch(request *pb.Message) *fetch {
 	return started
 }
 
-func (leader *Leader) readOwner(id uint64, read *pb.Read, class pb.Class) *pb.Reply {
+func (leader *Leader) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Reply {
 	for {
-		reply, site := leader.callOwner(&pb.Message{Class: class, Fragment: id, Body: &pb.Message_Read{Read: read}})
+		reply, site := leader.callOwner(&pb.Message{Class: started.class, Fragment: id, Body: &pb.Message_Read{Read: read}})
+		started.byteCount += reply.SizeVT()
 		if reply.Code != pb.Code_CODE_OK {
 			return &pb.Reply{Code: reply.Code, Errno: reply.Errno, Detail: reply.Detail}
 		}

@@ -123,7 +123,7 @@ func (leader *Leader) addExtras(reply *pb.Reply, request *pb.Message, session *l
 		if fragment.IsDirectory(id) || fragment.GetShard(id) != leader.config.Shard || id == request.Fragment {
 			return
 		}
-		grant := leader.loadExtra(id, session, budget)
+		grant := leader.loadExtra(id, session.Holder, min(budget, int(cmp.Or(read.MaxExtraContent, fragment.MaxInlineLength))))
 		if grant == nil || grant.Inode.Writer != nil {
 			return
 		}
@@ -148,20 +148,20 @@ func (leader *Leader) addExtras(reply *pb.Reply, request *pb.Message, session *l
 }
 
 // loadExtra returns the current state of a file that is owned or, for a mount, cached. It includes
-// the inline content if that is at most budget bytes.
-func (leader *Leader) loadExtra(file uint64, session *lease.Session, budget int) *pb.Grant {
+// the inline content if that is at most maxContent bytes.
+func (leader *Leader) loadExtra(file uint64, holder lease.Holder, maxContent int) *pb.Grant {
 	var grant *pb.Grant
 	if inode := leader.view.GetInode(file); inode != nil {
 		if len(leader.view.GetIntents(file)) > 0 {
 			return nil
 		}
 		grant = &pb.Grant{Inode: inode, OwnerSite: leader.config.Site}
-		if int(inode.InlineLength) <= budget {
+		if int(inode.InlineLength) <= maxContent {
 			grant.InlineContent = leader.getOwnedContent(inode)
 		}
-	} else if inode, ownerSite, horizon := leader.cache.GetInode(file, leader.env.Now()); horizon != 0 && session.Holder.Mount != 0 {
+	} else if inode, ownerSite, horizon := leader.cache.GetInode(file, leader.env.Now()); horizon != 0 && holder.Mount != 0 {
 		grant = &pb.Grant{Inode: inode, OwnerSite: ownerSite}
-		if int(inode.InlineLength) <= budget {
+		if int(inode.InlineLength) <= maxContent {
 			grant.InlineContent, _ = leader.cache.GetContent(file, inode.DataVersion)
 		}
 	}

@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// serveWarm fills the site's lease cache. Its reply only guides the sender's prefetching, so it may
+// be incomplete or outdated, and failures are left to the read that needs the data.
+func (leader *Leader) serveWarm(request *pb.Message, warm *pb.Warm) *pb.Reply {
+	id := request.Fragment
+	if fragment.GetShard(id) != leader.config.Shard || fragment.GetHome(id) == 0 || request.From.Site != leader.config.Site {
+		return makeErrno(syscall.EINVAL)
+	}
+	reply := new(pb.Reply)
+	read := &pb.Read{ExtraBytes: warm.MaxBytes, MaxExtraContent: warm.MaxContent}
+	files := append([]uint64{id}, warm.Files...)
+	if fragment.IsDirectory(id) {
+		files = leader.warmDirectory(id, read, reply)
+	} else if missing := leader.listMissing(files); len(missing) > 0 {
+		read.Extras, read.Content = missing[1:], warm.MaxContent == 0
+		if len(read.Extras) == 0 {
+			read.ExtraBytes = 0
+		}
+		reply.Sequence = uint64(leader.runFetch(missing[0], read).byteCount)
+	}
+	for _, file := range files {
+		leader.waitForFetch(file)
+		if grant := leader.describeCached(file); grant != nil {
+			reply.Grants = append(reply.Grants, grant)
+		}
+	}
+	return reply
+}
+
+// warmDirectory adds the listing of directory to reply and returns its files in this shard.
+func (leader *Leader) warmDirectory(directory uint64, read *pb.Read, reply *pb.Reply) (files []uint64) {
+	if inode := leader.view.GetInode(directory); inode != nil {
+		if inode.EntryCount <= maxPeerListing {
+			reply.Grants = []*pb.Grant{{Inode: inode, OwnerSite: leader.config.Site, Entries: leader.view.ListEntries(directory)}}
+		}
+		return nil
+	}
+	leader.waitForFetch(directory)
+	if leader.describeCached(directory) == nil {
+		reply.Sequence = uint64(leader.runFetch(directory, read).byteCount)
+	}
+	grant := leader.describeCached(directory)
+	if grant == nil {
+		return nil
+	}
+	grant.Entries, _ = leader.cache.ListEntries(directory, leader.env.Now())
+	reply.Grants = []*pb.Grant{grant}
+	for _, entry := range grant.Entries {
+		files = append(files, entry.Child)
+	}
+	return slices.DeleteFunc(files, func(id uint64) bool {
+		return fragment.IsDirectory(id) || fragment.GetShard(id) != leader.config.Shard || leader.fetches[id] != nil
+	})
+}
+
+func (leader *Leader) runFetch(id uint64, read *pb.Read) *fetch {
+	started := leader.startFetch(id, read, 0, pb.Class_CLASS_PREFETCH)
+	for started.reply == nil {
+		leader.waitForChange(id, livenessPollInterval)
+	}
+	return started
+}
+
+func (leader *Leader) waitForFetch(id uint64) {
+	for inFlight := leader.fetches[id]; inFlight != nil && inFlight.reply == nil; {
+		leader.waitForChange(id, livenessPollInterval)
+	}
+}
+
+// describeCached returns the grant of a Warm reply for id, or nil if the site has no lease on it.
+func (leader *Leader) describeCached(id uint64) *pb.Grant {
+	inode, ownerSite, horizon := leader.cache.GetInode(id, leader.env.Now())
+	if horizon == 0 {
+		return nil
+	}
+	grant := &pb.Grant{Inode: inode, OwnerSite: ownerSite}
+	if _, hasContent := leader.cache.GetContent(id, inode.DataVersion); hasContent || inode.InlineLength == 0 {
+		grant.InlineContent = []byte{}
+	}
+	return grant
+}
