@@ -142,15 +142,21 @@ func (dir *directory) recordVisit(fetchMode mode) {
 	}
 }
 
-// minDiscoveryRate is the least share of visits that must have found a new branch.
-const minDiscoveryRate = 0.125
+const (
+	// minDiscoveryRate is the least share of visits that must have found a new branch.
+	minDiscoveryRate = 0.125
+	// minRefutingCount is the number of visits from which a directory overrules its parent's expectation.
+	minRefutingCount = 4
+	// maxCountedChildren bounds the work of one estimate.
+	maxCountedChildren = 256
+)
 
 // expectsNewBranch reports whether the reader will probably enter a branch of dir that it has not
 // visited. By the Good-Turing estimate, that probability is the share of visits that were the only
 // one in their branch. It is 0 for a sequence of which one shot is read, and for a show of which one
-// shot and the library are read. With fewer than two visits the parent's answer holds.
+// shot and the library are read. With too few visits the parent's answer holds.
 func (dir *directory) expectsNewBranch(fetchMode mode, parentExpects bool) bool {
-	if dir.visitCounts[fetchMode] < 2 {
+	if count := dir.visitCounts[fetchMode]; count < 2 || count < minRefutingCount && parentExpects {
 		return parentExpects
 	}
 	// A directory with few children runs out of single visits because most of them have been found.
@@ -161,5 +167,3 @@ func (dir *directory) expectsNewBranch(fetchMode mode, parentExpects bool) bool 
 	return float64(dir.singleCounts[fetchMode]) >= minDiscoveryRate*float64(dir.visitCounts[fetchMode]) ||
 		visitedCount > 2 && 2*visitedCount >= len(dir.children)
 }
-
-const maxCountedChildren = 256
