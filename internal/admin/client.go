@@ -7,34 +7,40 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/cluster"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
-	"github.com/guhl-pictures/roamfs/internal/pki"
 	"github.com/guhl-pictures/roamfs/internal/sitemap"
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
-// QueryTimeout limits a pb.AdminQuery. It leaves room for the timeouts of the nodes that it asks.
-const QueryTimeout = 4 * time.Second
+// queryTimeout limits a pb.AdminQuery. It exceeds the time in which a gateway reports a site as unreachable.
+const queryTimeout = fragment.RefusalTimeout + time.Second
 
-// Client makes admin calls. It dials on first use and is safe for concurrent use.
+// CallFunc carries one admin call.
+type CallFunc func(context.Context, *pb.AdminRequest) (*pb.AdminResponse, error)
+
+// Client makes admin calls. It is safe for concurrent use.
 type Client struct {
-	identity pki.Identity
-	pool     *transport.Pool
-	config   atomic.Pointer[cluster.Config]
-	// nodeIndex selects the entry node of a site. It advances when that node is disconnected.
-	nodeIndex atomic.Uint32
+	call   CallFunc
+	config atomic.Pointer[cluster.Config]
 }
 
-// NewClient returns a Client whose connections end when endpoint is closed.
+// NewClient returns a Client that dials on first use. Its connections end when endpoint is closed.
 func NewClient(endpoint *transport.Endpoint, config *cluster.Config) *Client {
-	client := &Client{identity: endpoint.GetIdentity(), pool: endpoint.NewPool(nil)}
+	client := NewForwardingClient(nil, config)
+	client.call = (&dialer{identity: endpoint.GetIdentity(), pool: endpoint.NewPool(nil), getConfig: client.GetConfig}).callNode
+	return client
+}
+
+// NewForwardingClient returns a Client whose calls another process makes.
+func NewForwardingClient(call CallFunc, config *cluster.Config) *Client {
+	client := &Client{call: call}
 	client.config.Store(config)
 	return client
 }
@@ -42,38 +48,13 @@ func NewClient(endpoint *transport.Endpoint, config *cluster.Config) *Client {
 // GetConfig returns the cluster file, merged with the site maps that the client has fetched.
 func (client *Client) GetConfig() *cluster.Config { return client.config.Load() }
 
-// Call sends request, and repeats it at the next node of the entry site while nodes are disconnected.
+// Call sends request and returns its response.
 func (client *Client) Call(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
-	config := client.GetConfig()
-	entrySite := config.GetSite(client.identity.Site)
-	if client.identity.Role == pki.RoleAdmin {
-		entrySite = config.GetSite(request.Site)
+	response, err := client.call(ctx, request)
+	if siteMap := response.GetMap(); len(siteMap.GetAddedNodes())+len(siteMap.GetRemovedNodes()) > 0 {
+		client.mergeMap(siteMap)
 	}
-	if entrySite == nil || len(entrySite.Nodes) == 0 {
-		return nil, fmt.Errorf("the cluster file has no nodes for a request of %v about site %d", client.identity, request.Site)
-	}
-	payload, err := request.MarshalVT()
-	if err != nil {
-		return nil, err
-	}
-	for range entrySite.Nodes {
-		index := client.nodeIndex.Load()
-		node := entrySite.Nodes[int(index)%len(entrySite.Nodes)].Number
-		peer := client.pool.GetPeer(node, config.GetDialAddress(client.identity.Site, node), transport.LaneBulk)
-		var encoded []byte
-		if encoded, err = peer.Call(ctx, transport.ServiceAdmin, payload); err == nil {
-			return DecodeResponse(encoded)
-		}
-		var remoteError *transport.RemoteError
-		if errors.As(err, &remoteError) {
-			return nil, err
-		}
-		client.nodeIndex.CompareAndSwap(index, index+1)
-		if ctx.Err() != nil {
-			break
-		}
-	}
-	return nil, fmt.Errorf("no node of site %q answers: %w", entrySite.Name, err)
+	return response, err
 }
 
 // DecodeResponse decodes the result of a transport.ServiceAdmin call. The response aliases encoded.
@@ -86,13 +67,9 @@ func DecodeResponse(encoded []byte) (*pb.AdminResponse, error) {
 }
 
 func (client *Client) query(ctx context.Context, site uint32, query pb.AdminQuery) (*pb.AdminResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, QueryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	response, err := client.Call(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_Query{Query: query}})
-	if err == nil && response.Map != nil {
-		client.mergeMap(response.Map)
-	}
-	return response, err
+	return client.Call(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_Query{Query: query}})
 }
 
 func (client *Client) mergeMap(siteMap *pb.SiteMap) {

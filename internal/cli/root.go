@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newInitCommand(),
 		newCertCommand(),
+		newNodeCommand(),
 		newSimCommand(),
 		newDemoCommand(),
 		newBenchCommand(),

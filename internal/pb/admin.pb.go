@@ -91,6 +91,9 @@ type AdminRequest struct {
 	//
 	//	*AdminRequest_Query
 	//	*AdminRequest_ChangeMembership
+	//	*AdminRequest_ReadShard
+	//	*AdminRequest_InspectExtents
+	//	*AdminRequest_DigestShard
 	Kind          isAdminRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -165,6 +168,33 @@ func (x *AdminRequest) GetChangeMembership() *MembershipChange {
 	return nil
 }
 
+func (x *AdminRequest) GetReadShard() *FsckRead {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_ReadShard); ok {
+			return x.ReadShard
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetInspectExtents() *FsckInspect {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_InspectExtents); ok {
+			return x.InspectExtents
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetDigestShard() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_DigestShard); ok {
+			return x.DigestShard
+		}
+	}
+	return 0
+}
+
 type isAdminRequest_Kind interface {
 	isAdminRequest_Kind()
 }
@@ -177,15 +207,40 @@ type AdminRequest_ChangeMembership struct {
 	ChangeMembership *MembershipChange `protobuf:"bytes,4,opt,name=change_membership,json=changeMembership,proto3,oneof"`
 }
 
+type AdminRequest_ReadShard struct {
+	ReadShard *FsckRead `protobuf:"bytes,5,opt,name=read_shard,json=readShard,proto3,oneof"`
+}
+
+type AdminRequest_InspectExtents struct {
+	InspectExtents *FsckInspect `protobuf:"bytes,6,opt,name=inspect_extents,json=inspectExtents,proto3,oneof"`
+}
+
+type AdminRequest_DigestShard struct {
+	// digest_shard asks node for the FsckDigest of its replica of this shard.
+	DigestShard uint32 `protobuf:"varint,7,opt,name=digest_shard,json=digestShard,proto3,oneof"`
+}
+
 func (*AdminRequest_Query) isAdminRequest_Kind() {}
 
 func (*AdminRequest_ChangeMembership) isAdminRequest_Kind() {}
 
+func (*AdminRequest_ReadShard) isAdminRequest_Kind() {}
+
+func (*AdminRequest_InspectExtents) isAdminRequest_Kind() {}
+
+func (*AdminRequest_DigestShard) isAdminRequest_Kind() {}
+
 type AdminResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Capacity      *Capacity              `protobuf:"bytes,1,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Map           *SiteMap               `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
-	Nodes         []*NodeStatus          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Capacity *Capacity              `protobuf:"bytes,1,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Map      *SiteMap               `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	Nodes    []*NodeStatus          `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// is_not_leader means that AdminRequest.node cannot serve the request as its group's leader now.
+	IsNotLeader bool      `protobuf:"varint,4,opt,name=is_not_leader,json=isNotLeader,proto3" json:"is_not_leader,omitempty"`
+	Page        *FsckPage `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	// replica_counts has one element per claim.
+	ReplicaCounts []*FsckReplicaCounts `protobuf:"bytes,6,rep,name=replica_counts,json=replicaCounts,proto3" json:"replica_counts,omitempty"`
+	Digest        *FsckDigest          `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,20 +296,47 @@ func (x *AdminResponse) GetNodes() []*NodeStatus {
 	return nil
 }
 
+func (x *AdminResponse) GetIsNotLeader() bool {
+	if x != nil {
+		return x.IsNotLeader
+	}
+	return false
+}
+
+func (x *AdminResponse) GetPage() *FsckPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetReplicaCounts() []*FsckReplicaCounts {
+	if x != nil {
+		return x.ReplicaCounts
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetDigest() *FsckDigest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// error, if not empty, is why the node did not answer. The other fields are then absent.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// is_verified is false until the node's peers have confirmed that its disk is current.
-	IsVerified  bool            `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	Capacity    *Capacity       `protobuf:"bytes,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	ExtentBytes uint64          `protobuf:"varint,5,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
-	CacheBytes  uint64          `protobuf:"varint,6,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
-	MountCount  uint32          `protobuf:"varint,7,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
-	Leaders     []*LeaderStatus `protobuf:"bytes,8,rep,name=leaders,proto3" json:"leaders,omitempty"`
-	// links has the WAN links for which this node is the gateway.
-	Links         []*LinkStatus `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`
+	IsVerified    bool            `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	Capacity      *Capacity       `protobuf:"bytes,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	ExtentBytes   uint64          `protobuf:"varint,5,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
+	CacheBytes    uint64          `protobuf:"varint,6,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	MountCount    uint32          `protobuf:"varint,7,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
+	Leaders       []*LeaderStatus `protobuf:"bytes,8,rep,name=leaders,proto3" json:"leaders,omitempty"`
+	Links         []*LinkStatus   `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,10 +518,11 @@ type LinkStatus struct {
 	PeerSite uint32                 `protobuf:"varint,1,opt,name=peer_site,json=peerSite,proto3" json:"peer_site,omitempty"`
 	IsUp     bool                   `protobuf:"varint,2,opt,name=is_up,json=isUp,proto3" json:"is_up,omitempty"`
 	// relay_site, if not 0, carries the traffic while the direct link is down.
-	RelaySite     uint32 `protobuf:"varint,3,opt,name=relay_site,json=relaySite,proto3" json:"relay_site,omitempty"`
-	RoundTripNs   int64  `protobuf:"varint,4,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	RelaySite   uint32 `protobuf:"varint,3,opt,name=relay_site,json=relaySite,proto3" json:"relay_site,omitempty"`
+	RoundTripNs int64  `protobuf:"varint,4,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	// sent_bytes counts what this node itself has put on the link.
 	SentBytes     uint64 `protobuf:"varint,5,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	ReceivedBytes uint64 `protobuf:"varint,6,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	GatewayNode   uint32 `protobuf:"varint,6,opt,name=gateway_node,json=gatewayNode,proto3" json:"gateway_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,9 +592,9 @@ func (x *LinkStatus) GetSentBytes() uint64 {
 	return 0
 }
 
-func (x *LinkStatus) GetReceivedBytes() uint64 {
+func (x *LinkStatus) GetGatewayNode() uint32 {
 	if x != nil {
-		return x.ReceivedBytes
+		return x.GatewayNode
 	}
 	return 0
 }
@@ -520,17 +603,26 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\x06roamfs\x1a\rsitemap.proto\"\xb3\x01\n" +
+	"\vadmin.proto\x12\x06roamfs\x1a\n" +
+	"fsck.proto\x1a\rsitemap.proto\"\xcb\x02\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
 	"\x05query\x18\x03 \x01(\x0e2\x12.roamfs.AdminQueryH\x00R\x05query\x12G\n" +
-	"\x11change_membership\x18\x04 \x01(\v2\x18.roamfs.MembershipChangeH\x00R\x10changeMembershipB\x06\n" +
-	"\x04kind\"\x8a\x01\n" +
+	"\x11change_membership\x18\x04 \x01(\v2\x18.roamfs.MembershipChangeH\x00R\x10changeMembership\x121\n" +
+	"\n" +
+	"read_shard\x18\x05 \x01(\v2\x10.roamfs.FsckReadH\x00R\treadShard\x12>\n" +
+	"\x0finspect_extents\x18\x06 \x01(\v2\x13.roamfs.FsckInspectH\x00R\x0einspectExtents\x12#\n" +
+	"\fdigest_shard\x18\a \x01(\rH\x00R\vdigestShardB\x06\n" +
+	"\x04kind\"\xc2\x02\n" +
 	"\rAdminResponse\x12,\n" +
 	"\bcapacity\x18\x01 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x12!\n" +
 	"\x03map\x18\x02 \x01(\v2\x0f.roamfs.SiteMapR\x03map\x12(\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x12.roamfs.NodeStatusR\x05nodes\"\xc4\x02\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x12.roamfs.NodeStatusR\x05nodes\x12\"\n" +
+	"\ris_not_leader\x18\x04 \x01(\bR\visNotLeader\x12$\n" +
+	"\x04page\x18\x05 \x01(\v2\x10.roamfs.FsckPageR\x04page\x12@\n" +
+	"\x0ereplica_counts\x18\x06 \x03(\v2\x19.roamfs.FsckReplicaCountsR\rreplicaCounts\x12*\n" +
+	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\"\xc4\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -550,7 +642,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
 	"\x0ehealthy_voters\x18\x03 \x03(\rR\rhealthyVoters\x12\x18\n" +
 	"\amembers\x18\x04 \x03(\rR\amembers\x12&\n" +
-	"\x0fmoves_in_flight\x18\x05 \x01(\x04R\rmovesInFlight\"\xc7\x01\n" +
+	"\x0fmoves_in_flight\x18\x05 \x01(\x04R\rmovesInFlight\"\xc3\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x1b\n" +
 	"\tpeer_site\x18\x01 \x01(\rR\bpeerSite\x12\x13\n" +
@@ -559,8 +651,8 @@ const file_admin_proto_rawDesc = "" +
 	"relay_site\x18\x03 \x01(\rR\trelaySite\x12\"\n" +
 	"\rround_trip_ns\x18\x04 \x01(\x03R\vroundTripNs\x12\x1d\n" +
 	"\n" +
-	"sent_bytes\x18\x05 \x01(\x04R\tsentBytes\x12%\n" +
-	"\x0ereceived_bytes\x18\x06 \x01(\x04R\rreceivedBytes*z\n" +
+	"sent_bytes\x18\x05 \x01(\x04R\tsentBytes\x12!\n" +
+	"\fgateway_node\x18\x06 \x01(\rR\vgatewayNode*z\n" +
 	"\n" +
 	"AdminQuery\x12\x18\n" +
 	"\x14ADMIN_QUERY_CAPACITY\x10\x00\x12\x18\n" +
@@ -583,30 +675,40 @@ func file_admin_proto_rawDescGZIP() []byte {
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_admin_proto_goTypes = []any{
-	(AdminQuery)(0),          // 0: roamfs.AdminQuery
-	(*AdminRequest)(nil),     // 1: roamfs.AdminRequest
-	(*AdminResponse)(nil),    // 2: roamfs.AdminResponse
-	(*NodeStatus)(nil),       // 3: roamfs.NodeStatus
-	(*LeaderStatus)(nil),     // 4: roamfs.LeaderStatus
-	(*LinkStatus)(nil),       // 5: roamfs.LinkStatus
-	(*MembershipChange)(nil), // 6: roamfs.MembershipChange
-	(*Capacity)(nil),         // 7: roamfs.Capacity
-	(*SiteMap)(nil),          // 8: roamfs.SiteMap
+	(AdminQuery)(0),           // 0: roamfs.AdminQuery
+	(*AdminRequest)(nil),      // 1: roamfs.AdminRequest
+	(*AdminResponse)(nil),     // 2: roamfs.AdminResponse
+	(*NodeStatus)(nil),        // 3: roamfs.NodeStatus
+	(*LeaderStatus)(nil),      // 4: roamfs.LeaderStatus
+	(*LinkStatus)(nil),        // 5: roamfs.LinkStatus
+	(*MembershipChange)(nil),  // 6: roamfs.MembershipChange
+	(*FsckRead)(nil),          // 7: roamfs.FsckRead
+	(*FsckInspect)(nil),       // 8: roamfs.FsckInspect
+	(*Capacity)(nil),          // 9: roamfs.Capacity
+	(*SiteMap)(nil),           // 10: roamfs.SiteMap
+	(*FsckPage)(nil),          // 11: roamfs.FsckPage
+	(*FsckReplicaCounts)(nil), // 12: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),        // 13: roamfs.FsckDigest
 }
 var file_admin_proto_depIdxs = []int32{
-	0, // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
-	6, // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
-	7, // 2: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
-	8, // 3: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
-	3, // 4: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
-	7, // 5: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
-	4, // 6: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	5, // 7: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
+	6,  // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
+	7,  // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
+	8,  // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
+	9,  // 4: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
+	10, // 5: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
+	3,  // 6: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
+	11, // 7: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
+	12, // 8: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
+	13, // 9: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
+	9,  // 10: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	4,  // 11: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
+	5,  // 12: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -614,10 +716,14 @@ func file_admin_proto_init() {
 	if File_admin_proto != nil {
 		return
 	}
+	file_fsck_proto_init()
 	file_sitemap_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{
 		(*AdminRequest_Query)(nil),
 		(*AdminRequest_ChangeMembership)(nil),
+		(*AdminRequest_ReadShard)(nil),
+		(*AdminRequest_InspectExtents)(nil),
+		(*AdminRequest_DigestShard)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

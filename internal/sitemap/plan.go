@@ -18,7 +18,9 @@ const (
 
 // NodeReport is what the leader of the map group has heard from one node.
 type NodeReport struct {
-	// SilentFor is the time since the node's last update, or since the leader's term began.
+	// IsUnknown means that the leader's process has had no update from the node.
+	IsUnknown bool
+	// SilentFor is the time since the node's last update, or since the leader's process started.
 	SilentFor     time.Duration
 	ReadyLearners []*pb.ReadyLearner
 }
@@ -59,7 +61,7 @@ func (plan *planner) updateNodeStates(replacementTimeout time.Duration) {
 		case node.State == pb.SiteNodeState_SITE_NODE_STATE_DRAINING:
 		case plan.reports[node.Number].SilentFor >= replacementTimeout:
 			node.State = pb.SiteNodeState_SITE_NODE_STATE_DEAD
-		case plan.reports[node.Number].SilentFor < min(LivenessTimeout, replacementTimeout/2):
+		case plan.isLive(node.Number):
 			node.State = pb.SiteNodeState_SITE_NODE_STATE_ACTIVE
 		}
 	}
@@ -190,5 +192,9 @@ func (plan *planner) isActive(node uint32) bool {
 }
 
 func (plan *planner) isEligible(node uint32) bool {
-	return plan.isActive(node) && plan.reports[node].SilentFor < LivenessTimeout
+	return plan.isActive(node) && plan.isLive(node)
+}
+
+func (plan *planner) isLive(node uint32) bool {
+	return !plan.reports[node].IsUnknown && plan.reports[node].SilentFor < LivenessTimeout
 }

@@ -113,6 +113,14 @@ func ListGroups(siteMap *pb.SiteMap) []uint32 {
 	return append(groups, MapGroup)
 }
 
+// FormatGroup names group in messages.
+func FormatGroup(group uint32) string {
+	if group == MapGroup {
+		return "the site map group"
+	}
+	return fmt.Sprintf("shard %d", group)
+}
+
 // GetReplicaSet returns the replica set of group, or nil if siteMap has no such group.
 func GetReplicaSet(siteMap *pb.SiteMap, group uint32) *pb.ReplicaSet {
 	if group == MapGroup {

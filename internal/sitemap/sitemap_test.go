@@ -187,9 +187,7 @@ func TestWatcherIgnoresDeposedLeader(t *testing.T) {
 		if step.term != 0 {
 			update.Leaderships = []*pb.Leadership{{Group: 3, Term: step.term}}
 		}
-		if err := watcher.Apply(update); err != nil {
-			t.Fatal(err)
-		}
+		watcher.SetLeaderships(update.Node, update.Leaderships)
 		if leader := watcher.GetLeader(3); leader != step.expectedLeader {
 			t.Fatalf("step %d: leader is %d, expected %d", index, leader, step.expectedLeader)
 		}

@@ -60,42 +60,47 @@ func (watcher *Watcher) GetLeader(group uint32) uint32 {
 	return watcher.leaders[index].Load()
 }
 
-// Receive applies an encoded pb.SiteUpdate.
+// Receive applies an encoded pb.SiteUpdate. The updates of one sender must arrive in order.
 func (watcher *Watcher) Receive(payload []byte) error {
 	update := &pb.SiteUpdate{}
 	if err := update.UnmarshalVT(payload); err != nil {
 		return fmt.Errorf("decode site update: %w", err)
 	}
-	return watcher.Apply(update)
-}
-
-// Apply records update. The updates of one sender must be applied in the order of sending.
-func (watcher *Watcher) Apply(update *pb.SiteUpdate) error {
 	if update.Map != nil {
 		if err := watcher.SetMap(update.Map); err != nil {
 			return err
 		}
 	}
-	for _, group := range watcher.recordLeaderships(update.Node, update.Leaderships) {
+	watcher.SetLeaderships(update.Node, update.Leaderships)
+	return nil
+}
+
+// SetLeaderships records that node leads exactly the given groups.
+func (watcher *Watcher) SetLeaderships(node uint32, leaderships []*pb.Leadership) {
+	for _, group := range watcher.recordLeaderships(node, leaderships) {
 		if watcher.hooks.OnLeader != nil {
-			watcher.hooks.OnLeader(group, update.Node)
+			watcher.hooks.OnLeader(group, node)
 		}
 	}
-	return nil
+}
+
+// CheckMap returns an error unless siteMap is a valid map of the watcher's site.
+func (watcher *Watcher) CheckMap(siteMap *pb.SiteMap) error {
+	if current := watcher.GetMap(); siteMap.Site != current.Site || len(siteMap.Shards) != len(current.Shards) {
+		return fmt.Errorf("site map has site %d and %d shards, expected site %d and %d shards",
+			siteMap.Site, len(siteMap.Shards), current.Site, len(current.Shards))
+	}
+	return Validate(siteMap)
 }
 
 // SetMap adopts siteMap if it is newer than the current map.
 func (watcher *Watcher) SetMap(siteMap *pb.SiteMap) error {
 	for {
 		current := watcher.current.Load()
-		if siteMap.Site != current.Site || len(siteMap.Shards) != len(current.Shards) {
-			return fmt.Errorf("site map has site %d and %d shards, expected site %d and %d shards",
-				siteMap.Site, len(siteMap.Shards), current.Site, len(current.Shards))
-		}
 		if siteMap.Version <= current.Version {
 			return nil
 		}
-		if err := Validate(siteMap); err != nil {
+		if err := watcher.CheckMap(siteMap); err != nil {
 			return err
 		}
 		if watcher.current.CompareAndSwap(current, siteMap) {

@@ -1,0 +1,223 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/sitemap"
+	"github.com/guhl-pictures/roamfs/internal/state"
+	"github.com/guhl-pictures/roamfs/internal/transport"
+)
+
+const (
+	// reportInterval is how often a node proves to the leader of the map group that it is alive.
+	reportInterval = 500 * time.Millisecond
+	// broadcastInterval is how old another node's record of this node's capacity may be.
+	broadcastInterval = 5 * time.Second
+)
+
+// peerRecord is the last update of another node of the site.
+type peerRecord struct {
+	update  *pb.SiteUpdate
+	heardAt clock.Instant
+}
+
+// announcer exchanges pb.SiteUpdate messages. It pushes this node's leaderships and site map to the
+// site's nodes and to subscribed mounts when they change and on each new connection, so nobody polls.
+// One goroutine sends all updates, which keeps them in order.
+type announcer struct {
+	node *Node
+	wake chan struct{}
+
+	mutex sync.Mutex
+	// terms has the groups that this node leads.
+	terms map[uint32]uint64
+	peers map[uint32]peerRecord
+	// subscribers has the map version that was last sent on each mount connection.
+	subscribers map[*transport.Conn]uint64
+	// hasChanged means that everybody needs an update; dueNodes and dueSubscribers, that these do.
+	hasChanged     bool
+	dueNodes       map[uint32]bool
+	dueSubscribers map[*transport.Conn]bool
+}
+
+func newAnnouncer(node *Node) *announcer {
+	return &announcer{
+		node: node, wake: make(chan struct{}, 1), terms: map[uint32]uint64{}, peers: map[uint32]peerRecord{},
+		subscribers: map[*transport.Conn]uint64{}, dueNodes: map[uint32]bool{}, dueSubscribers: map[*transport.Conn]bool{},
+	}
+}
+
+// modify runs change under the mutex and then wakes the sender.
+func (announcer *announcer) modify(change func()) {
+	announcer.mutex.Lock()
+	change()
+	announcer.mutex.Unlock()
+	signal(announcer.wake)
+}
+
+func (announcer *announcer) setLeadership(group uint32, term uint64, isLeader bool) {
+	announcer.modify(func() {
+		announcer.hasChanged = true
+		if isLeader {
+			announcer.terms[group] = term
+		} else {
+			delete(announcer.terms, group)
+		}
+	})
+}
+
+func (announcer *announcer) listLedGroups() []uint32 {
+	announcer.mutex.Lock()
+	defer announcer.mutex.Unlock()
+	return slices.Sorted(maps.Keys(announcer.terms))
+}
+
+func (announcer *announcer) updateAll() { announcer.modify(func() { announcer.hasChanged = true }) }
+
+func (announcer *announcer) updateNode(node uint32) {
+	announcer.modify(func() { announcer.dueNodes[node] = true })
+}
+
+func (announcer *announcer) addSubscriber(conn *transport.Conn) {
+	announcer.modify(func() {
+		if _, isSubscribed := announcer.subscribers[conn]; !isSubscribed {
+			announcer.subscribers[conn] = 0
+			context.AfterFunc(conn.Context(), func() { announcer.modify(func() { delete(announcer.subscribers, conn) }) })
+		}
+		announcer.dueSubscribers[conn] = true
+	})
+}
+
+// receiveUpdate handles the update of the node sender.
+func (announcer *announcer) receiveUpdate(sender uint32, payload []byte) error {
+	update := &pb.SiteUpdate{}
+	if err := update.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	update.Node = sender
+	if update.Map != nil {
+		announcer.node.offerMap(update.Map)
+		update.Map = nil
+	}
+	announcer.node.watcher.SetLeaderships(sender, update.Leaderships)
+	announcer.mutex.Lock()
+	announcer.peers[sender] = peerRecord{update: update, heardAt: clock.Now()}
+	announcer.mutex.Unlock()
+	if update.MapVersion < announcer.node.watcher.GetMap().Version {
+		announcer.updateNode(sender)
+	}
+	return nil
+}
+
+// getPeers returns the last update of each node that has sent one, this node included.
+func (announcer *announcer) getPeers() map[uint32]peerRecord {
+	announcer.mutex.Lock()
+	defer announcer.mutex.Unlock()
+	return maps.Clone(announcer.peers)
+}
+
+func (announcer *announcer) run(ctx context.Context) {
+	ticker := time.NewTicker(reportInterval)
+	defer ticker.Stop()
+	for tickCount := time.Duration(0); ; {
+		select {
+		case <-announcer.wake:
+		case <-ticker.C:
+			tickCount++
+			announcer.markPeriodicUpdates(tickCount%(broadcastInterval/reportInterval) == 0)
+		case <-ctx.Done():
+			return
+		}
+		announcer.sendUpdates()
+	}
+}
+
+func (announcer *announcer) markPeriodicUpdates(isBroadcast bool) {
+	announcer.mutex.Lock()
+	defer announcer.mutex.Unlock()
+	announcer.dueNodes[announcer.node.watcher.GetLeader(sitemap.MapGroup)] = true
+	if isBroadcast {
+		for node := range announcer.node.topology.Load().lanAddresses {
+			announcer.dueNodes[node] = true
+		}
+	}
+}
+
+func (announcer *announcer) sendUpdates() {
+	node, siteMap := announcer.node, announcer.node.watcher.GetMap()
+	update := &pb.SiteUpdate{Node: node.number, MapVersion: siteMap.Version}
+	nodeUpdate := &pb.SiteUpdate{
+		Node: node.number, MapVersion: siteMap.Version, ReadyLearners: node.learners.listReady(), Capacity: node.getCapacity(),
+	}
+	announcer.mutex.Lock()
+	for group, term := range announcer.terms {
+		update.Leaderships = append(update.Leaderships, &pb.Leadership{Group: group, Term: term})
+	}
+	nodeUpdate.Leaderships = update.Leaderships
+	announcer.peers[node.number] = peerRecord{update: nodeUpdate, heardAt: clock.Now()}
+	announcer.sendToNodesLocked(newUpdateEncoder(nodeUpdate, siteMap))
+	announcer.sendToSubscribersLocked(newUpdateEncoder(update, siteMap))
+	announcer.hasChanged = false
+	announcer.mutex.Unlock()
+	node.watcher.SetLeaderships(node.number, update.Leaderships)
+}
+
+// sendToNodesLocked ignores a dropped frame, because the next connection or broadcast repeats it.
+func (announcer *announcer) sendToNodesLocked(encoder *updateEncoder) {
+	node := announcer.node
+	for number := range node.topology.Load().lanAddresses {
+		if number != node.number && (announcer.hasChanged || announcer.dueNodes[number]) {
+			payload := encoder.encodeFor(announcer.peers[number].update.GetMapVersion())
+			node.lan.sendToNode(number, transport.LaneControl, transport.ServiceSiteMap, payload)
+		}
+	}
+	clear(announcer.dueNodes)
+}
+
+func (announcer *announcer) sendToSubscribersLocked(encoder *updateEncoder) {
+	if announcer.hasChanged {
+		for conn := range announcer.subscribers {
+			announcer.dueSubscribers[conn] = true
+		}
+	}
+	for conn := range announcer.dueSubscribers {
+		if sentVersion, isSubscribed := announcer.subscribers[conn]; isSubscribed {
+			if !conn.Send(transport.ServiceSiteMap, encoder.encodeFor(sentVersion)) {
+				continue
+			}
+			announcer.subscribers[conn] = encoder.version
+		}
+		delete(announcer.dueSubscribers, conn)
+	}
+}
+
+// updateEncoder encodes an update at most once with the map and once without it.
+type updateEncoder struct {
+	version                         uint64
+	encodeWithMap, encodeWithoutMap func() []byte
+}
+
+func newUpdateEncoder(update *pb.SiteUpdate, siteMap *pb.SiteMap) *updateEncoder {
+	return &updateEncoder{
+		version:          siteMap.Version,
+		encodeWithoutMap: sync.OnceValue(func() []byte { return state.Encode(update) }),
+		encodeWithMap: sync.OnceValue(func() []byte {
+			withMap := update.CloneVT()
+			withMap.Map = siteMap
+			return state.Encode(withMap)
+		}),
+	}
+}
+
+func (encoder *updateEncoder) encodeFor(receiverVersion uint64) []byte {
+	if receiverVersion < encoder.version {
+		return encoder.encodeWithMap()
+	}
+	return encoder.encodeWithoutMap()
+}

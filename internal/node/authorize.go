@@ -1,0 +1,62 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/pki"
+)
+
+// nobodyID replaces user and group 0 of a certificate with root squash.
+const nobodyID = 65534
+
+// authorizeMessage checks that the holder of a mount certificate may send message, and applies
+// root squash to it.
+func authorizeMessage(identity pki.Identity, message *pb.Message) error {
+	from, to := message.From, message.To
+	if from.GetMount() == 0 || from.Site != identity.Site || from.Node != 0 {
+		return fmt.Errorf("the sender {%v} is not a mount of the certificate's site %d", from, identity.Site)
+	}
+	switch body := message.Body.(type) {
+	case nil:
+		return nil
+	case *pb.Message_Mutation:
+		if body.Mutation.GetMount() != from.Mount || body.Mutation.Site != from.Site {
+			return fmt.Errorf("mount %x sent a mutation of mount %x at site %d", from.Mount, body.Mutation.GetMount(), body.Mutation.GetSite())
+		}
+		if identity.RootSquash {
+			body.Mutation.Credentials = squashRoot(body.Mutation.Credentials)
+		}
+	case *pb.Message_Read:
+		if mount := body.Read.GetMount(); mount != 0 && mount != from.Mount {
+			return fmt.Errorf("mount %x sent a read on behalf of mount %x", from.Mount, mount)
+		}
+	case *pb.Message_Heartbeat, *pb.Message_RecallAck, *pb.Message_Inspect, *pb.Message_Warm, *pb.Message_Move, *pb.Message_Reply:
+	default:
+		return fmt.Errorf("a mount may not send %T", body)
+	}
+	if to.GetSite() != identity.Site || to.Mount != 0 || to.Node != 0 {
+		return fmt.Errorf("the destination {%v} is not a shard of the certificate's site %d", to, identity.Site)
+	}
+	if message.Expected != nil {
+		return fmt.Errorf("a mount may not send a pointer {%v}", message.Expected)
+	}
+	return nil
+}
+
+// squashRoot treats absent credentials as those of root, as their zero values do.
+func squashRoot(credentials *pb.Credentials) *pb.Credentials {
+	squashed := &pb.Credentials{
+		Uid:    credentials.GetUid(),
+		Gid:    credentials.GetGid(),
+		Groups: slices.DeleteFunc(credentials.GetGroups(), func(group uint32) bool { return group == 0 }),
+	}
+	if squashed.Uid == 0 {
+		squashed.Uid = nobodyID
+	}
+	if squashed.Gid == 0 {
+		squashed.Gid = nobodyID
+	}
+	return squashed
+}

@@ -1,0 +1,185 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/extent"
+	"github.com/guhl-pictures/roamfs/internal/kv"
+	"github.com/guhl-pictures/roamfs/internal/multiraft"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/shard"
+	"github.com/guhl-pictures/roamfs/internal/state"
+	"github.com/guhl-pictures/roamfs/internal/task"
+)
+
+const (
+	// maxBatchLength limits the messages of one priority between two rounds of applies and timers.
+	maxBatchLength = 128
+	// congestionPollInterval is how often waiting mutations are offered to a congested log again.
+	congestionPollInterval = 5 * time.Millisecond
+)
+
+// shardReplica runs the local replica of one shard, and its leader, on one goroutine. It is the
+// shard's multiraft.Application.
+type shardReplica struct {
+	*mailbox
+	node   *Node
+	number uint32
+	group  *multiraft.Group
+	logger *slog.Logger
+	// isLeader is true exactly while leader is not nil. Any goroutine may read it.
+	isLeader atomic.Bool
+	leader   *shard.Leader
+}
+
+func (replica *shardReplica) run() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	timerDeadline := task.Never
+	var batch []*pb.Message
+	for {
+		select {
+		case <-replica.wake:
+		case <-timer.C:
+			timerDeadline = task.Never
+		case <-replica.node.applicationContext.Done():
+			replica.stopLeader()
+			return
+		}
+		replica.runFunctions()
+		end := priorityCount
+		if replica.leader != nil && replica.group.IsCongested() {
+			end = priorityMutation
+		}
+		var hasSkipped bool
+		batch, hasSkipped = replica.takeMessages(batch[:0], end, maxBatchLength)
+		deadline := replica.dispatchMessages(batch)
+		clear(batch)
+		if hasSkipped {
+			deadline = min(deadline, clock.Now().Add(congestionPollInterval))
+		}
+		// A timer that fires early costs one idle round, which is cheaper than a reset per round.
+		if deadline < timerDeadline {
+			timerDeadline = deadline
+			timer.Reset(deadline.Sub(clock.Now()))
+		}
+	}
+}
+
+// dispatchMessages returns when the leader's next timer is due.
+func (replica *shardReplica) dispatchMessages(batch []*pb.Message) clock.Instant {
+	if replica.leader == nil {
+		for _, message := range batch {
+			replica.node.router.redirectMessage(message)
+		}
+		return task.Never
+	}
+	for _, message := range batch {
+		replica.leader.Receive(message)
+	}
+	return replica.leader.RunTimers()
+}
+
+// Apply implements multiraft.Application.
+func (replica *shardReplica) Apply(store kv.Store, index uint64, command []byte) any {
+	return state.Apply(replica.node.site, replica.number, store, index, command)
+}
+
+// Reload implements multiraft.Application. A follower keeps nothing outside its rows.
+func (*shardReplica) Reload() {}
+
+// SetLeadership implements multiraft.Application.
+func (replica *shardReplica) SetLeadership(term uint64, isLeader bool) {
+	replica.stopLeader()
+	if isLeader {
+		config := replica.node.getConfig()
+		environment := &leaderEnvironment{replica: replica, term: term}
+		replica.leader = shard.NewLeader(shard.Config{
+			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(),
+			Term: term, Seed: rand.Uint64(), Logger: replica.logger,
+		}, environment)
+		environment.leader = replica.leader
+		replica.isLeader.Store(true)
+	}
+	replica.node.announcer.setLeadership(replica.number, term, isLeader)
+}
+
+// postToLeader runs function on the replica's goroutine if the replica then leads.
+func (replica *shardReplica) postToLeader(function func()) {
+	replica.Post(func() {
+		if replica.leader != nil {
+			function()
+		}
+	})
+}
+
+func (replica *shardReplica) stopLeader() {
+	if leader := replica.leader; leader != nil {
+		replica.isLeader.Store(false)
+		replica.leader = nil
+		leader.Stop()
+	}
+}
+
+// leaderEnvironment is the shard.Environment of one term. It runs no callback after that term.
+type leaderEnvironment struct {
+	replica *shardReplica
+	term    uint64
+	leader  *shard.Leader
+}
+
+func (*leaderEnvironment) Now() clock.Instant { return clock.Now() }
+
+func (*leaderEnvironment) GetWallTime() int64 { return time.Now().UnixNano() }
+
+func (environment *leaderEnvironment) Reader() kv.Reader { return environment.replica.group.Reader() }
+
+func (environment *leaderEnvironment) HasLeaderLease() bool {
+	return environment.replica.group.HasLeaderLease()
+}
+
+func (environment *leaderEnvironment) HasFreeSpace() bool {
+	return environment.replica.node.extents.HasFreeSpace()
+}
+
+func (environment *leaderEnvironment) Send(message *pb.Message) {
+	environment.replica.node.router.sendMessage(message)
+}
+
+func (environment *leaderEnvironment) Propose(command []byte, done func(result any, err error)) {
+	environment.replica.group.Propose(environment.term, command, func(result any, err error) {
+		if environment.isCurrent() {
+			done(result, err)
+		}
+	})
+}
+
+func (environment *leaderEnvironment) StageExtents(claims []*pb.ExtentClaim, class pb.Class, done func(error)) {
+	node := environment.replica.node
+	node.applications.Go(func() {
+		err := node.extents.Stage(node.applicationContext, claims, class)
+		if errors.Is(err, extent.ErrNoSpace) {
+			err = fmt.Errorf("%w: %w", err, syscall.ENOSPC)
+		}
+		environment.replica.Post(func() {
+			if environment.isCurrent() {
+				done(err)
+			}
+		})
+	})
+}
+
+func (environment *leaderEnvironment) SuggestAudit(site uint32, claims []*pb.ExtentClaim) {
+	environment.replica.node.extents.SuggestAudit(site, claims)
+}
+
+func (environment *leaderEnvironment) isCurrent() bool {
+	return environment.replica.leader == environment.leader
+}

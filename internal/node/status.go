@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/multiraft"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/sitemap"
+)
+
+const nodeStatusTimeout = 2 * time.Second
+
+func (node *Node) serveQuery(ctx context.Context, query pb.AdminQuery) (*pb.AdminResponse, error) {
+	switch query {
+	case pb.AdminQuery_ADMIN_QUERY_CAPACITY:
+		return &pb.AdminResponse{Capacity: node.getSiteCapacity()}, nil
+	case pb.AdminQuery_ADMIN_QUERY_SITE_MAP:
+		return &pb.AdminResponse{Map: node.watcher.GetMap()}, nil
+	case pb.AdminQuery_ADMIN_QUERY_NODE_STATUS:
+		return &pb.AdminResponse{Nodes: []*pb.NodeStatus{node.getStatus(ctx)}}, nil
+	case pb.AdminQuery_ADMIN_QUERY_SITE_STATUS:
+		return node.getSiteStatus(ctx), nil
+	default:
+		return nil, fmt.Errorf("this node does not know the admin query %v", query)
+	}
+}
+
+func (node *Node) getCapacity() *pb.Capacity {
+	status := node.extents.GetStatus()
+	return &pb.Capacity{TotalBytes: uint64(status.CapacityBytes), AvailableBytes: uint64(max(0, status.AvailableBytes))}
+}
+
+// getSiteCapacity divides the last reported capacity of the active nodes by the number of replicas.
+func (node *Node) getSiteCapacity() *pb.Capacity {
+	siteMap, peers, total := node.watcher.GetMap(), node.announcer.getPeers(), &pb.Capacity{}
+	replicaCount := uint64(len(siteMap.MapGroup.Voters))
+	for _, member := range siteMap.Nodes {
+		if capacity := peers[member.Number].update.GetCapacity(); member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
+			total.TotalBytes += capacity.GetTotalBytes() / replicaCount
+			total.AvailableBytes += capacity.GetAvailableBytes() / replicaCount
+		}
+	}
+	return total
+}
+
+func (node *Node) getSiteStatus(ctx context.Context) *pb.AdminResponse {
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	siteMap := node.watcher.GetMap()
+	statuses := make([]*pb.NodeStatus, len(siteMap.Nodes))
+	var group sync.WaitGroup
+	for index, member := range siteMap.Nodes {
+		group.Go(func() {
+			response, err := node.routeAdminRequest(ctx, &pb.AdminRequest{
+				Site: node.site, Node: member.Number, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_NODE_STATUS},
+			})
+			if len(response.GetNodes()) == 1 {
+				statuses[index] = response.Nodes[0]
+			} else {
+				statuses[index] = &pb.NodeStatus{Node: member.Number, Error: fmt.Sprint(err)}
+			}
+		})
+	}
+	group.Wait()
+	return &pb.AdminResponse{Capacity: node.getSiteCapacity(), Map: siteMap, Nodes: statuses}
+}
+
+func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
+	host, extents := node.host.GetStatus(), node.extents.GetStatus()
+	status := &pb.NodeStatus{
+		Node: node.number, IsVerified: host.IsVerified, Capacity: node.getCapacity(), MountCount: uint32(node.router.mounts.getCount()),
+		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes),
+	}
+	ledGroups := node.announcer.listLedGroups()
+	for _, group := range host.Groups {
+		if !group.IsLeader || !slices.Contains(ledGroups, group.Group) {
+			continue
+		}
+		leader := &pb.LeaderStatus{Group: group.Group, Term: group.Term, HealthyVoters: listHealthyVoters(group)}
+		for _, member := range group.Members {
+			leader.Members = append(leader.Members, member.Node)
+		}
+		if group.Group != sitemap.MapGroup {
+			leader.MovesInFlight = node.replicas[group.Group].Load().countMoves(ctx)
+		}
+		status.Leaders = append(status.Leaders, leader)
+	}
+	for _, link := range node.gateway.GetLinkStatuses() {
+		status.Links = append(status.Links, &pb.LinkStatus{
+			PeerSite: link.Site, GatewayNode: link.GatewayNode, IsUp: link.IsUp, RelaySite: link.RelaySite,
+			RoundTripNs: int64(link.RoundTripTime), SentBytes: uint64(sumCounts(link.SentBytes[:])),
+		})
+	}
+	return status
+}
+
+func sumCounts(counts []int64) (total int64) {
+	for _, count := range counts {
+		total += count
+	}
+	return total
+}
+
+// listHealthyVoters is meaningful only on the group's leader.
+func listHealthyVoters(group multiraft.GroupStatus) (voters []uint32) {
+	for _, member := range group.Members {
+		if !member.IsLearner && member.IsActive && member.IsCaughtUp {
+			voters = append(voters, member.Node)
+		}
+	}
+	return voters
+}
+
+// countMoves returns the handoffs that the replica's leader has in flight, or 0 if ctx ends first.
+func (replica *shardReplica) countMoves(ctx context.Context) uint64 {
+	result := make(chan uint64, 1)
+	replica.Post(func() {
+		if replica.leader != nil {
+			result <- uint64(replica.leader.GetStatus().MovesInFlight)
+		}
+		close(result)
+	})
+	select {
+	case moveCount := <-result:
+		return moveCount
+	case <-ctx.Done():
+		return 0
+	}
+}
