@@ -1,0 +1,27 @@
+# Path pins
+
+## Problem
+A site that is cut off loses its lease on `/` within 3 s, and with it every path to its own shots.
+
+## Options
+1. Pin each entry, with a set of sites per entry, and make the holders participants of every
+   transaction that changes it. When a directory with 100,000 files moves before its files, the source
+   needs 100,000 pins, and must then remove them one by one.
+2. Pin whole directories. Then nobody can create a name in `/` while any site is cut off.
+3. Pin a directory's permissions and its parent link only (chosen). An entry needs no pin of its own:
+   a rename or removal involves the child, and the site owns or pins the child. A lookup during a cut
+   searches the local shards for a child with that parent link.
+
+A pin is revoked before the change and acquired again afterwards, instead of taking part in the
+transaction. Safety then needs only "the holder's copy exists only while the owner lists it". The cost
+is a window of about two round trips after a rename in which a cut would leave the path unpinned.
+
+A release always leaves a pin behind, because the shard cannot know whether other shards own something
+below. Unused pins are found by a periodic search.
+
+# Open files that are unlinked
+The first design had recall acknowledgements report open files. A mount can have a file open without a
+lease, if the file is contended or the lease was evicted, and then nobody asks it. Instead the mount
+reads each open orphan every 4 s, and the owner deletes an orphan that nobody has read for 20 s.
+Saving by rename would keep 20 s of old versions, so a file that only its creator has ever read is
+deleted in the rename's own log entry.
