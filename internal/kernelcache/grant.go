@@ -42,7 +42,7 @@ func (grant *Grant) AddAttributes(attributes *volume.Attributes, isLookup bool) 
 		if !isLookup {
 			return 0
 		}
-		inode = &node{pages: pageState{minSize: attributes.Size}}
+		inode = &node{pages: pageState{size: sizeState{lowerBound: attributes.Size, announced: attributes.Size}}}
 		if stripe.nodes == nil {
 			stripe.nodes = map[uint64]*node{}
 		}
@@ -51,7 +51,8 @@ func (grant *Grant) AddAttributes(attributes *volume.Attributes, isLookup bool) 
 	if isLookup {
 		inode.lookupCount++
 	}
-	inode.mode, inode.pages.minSize = attributes.Mode, min(inode.pages.minSize, attributes.Size)
+	inode.mode = attributes.Mode
+	inode.pages.size.announce(attributes.Size)
 	timeout := grant.extendValidity(stripe, &inode.attributes, attributes.Horizon)
 	if timeout > 0 {
 		grant.inodes = append(grant.inodes, attributes.ID)

@@ -23,16 +23,17 @@ func (cache *Cache) InvalidateFragments(fragments []uint64) {
 	waits.SetLimit(maxWaitCount)
 	for _, id := range fragments {
 		cache.rejectGrants(cache.getStripe(id))
-		var hasNames, hasOpenPages bool
-		cache.updateNode(id, func(node *node) {
-			node.contendedUntil = getNow().add(contentionDuration)
-			hasNames, hasOpenPages = len(node.names) > 0, node.openCount > 0 && node.pages.mayExist
+		var hasNames bool
+		pages := cache.updatePages(id, func(node *node) {
+			node.contendedUntil, hasNames = getNow().add(contentionDuration), len(node.names) > 0
 		})
+		if pages != nil {
+			waits.Go(func() error { cache.invalidateOpenFile(id, pages); return nil })
+			continue
+		}
 		cache.invalidateAttributes(id)
 		if hasNames {
 			waits.Go(func() error { cache.invalidateDirectory(id); return nil })
-		} else if hasOpenPages {
-			waits.Go(func() error { cache.dropMappedPages(id); return nil })
 		}
 	}
 	_ = waits.Wait()

@@ -8,28 +8,24 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
-const (
-	// mappedPageTimeout is how long a recall waits for the pages of an open file to be dropped.
-	// Only mmap(2) and sendfile(2) can use them in the meantime.
-	mappedPageTimeout = 500 * time.Millisecond
-	// unleasedPageLifetime is how long pages that no recall will remove stay mapped.
-	unleasedPageLifetime = 20 * time.Millisecond
-)
+// unleasedPageLifetime is how long pages that no recall will remove stay mapped.
+const unleasedPageLifetime = 20 * time.Millisecond
 
-// pageState describes the page cache of a file. The stripe's lock guards all but dropMutex.
+// pageState describes the page cache of a file. The stripe's lock guards all but changeMutex.
 type pageState struct {
-	// dropMutex is held from the decision to drop the pages until they are gone. READ and WRITE
-	// never take it, because dropping waits for them.
-	dropMutex sync.Mutex
+	// changeMutex is held while the pages are dropped or the kernel's file size is changed. READ and
+	// WRITE never take it, because dropping waits for them.
+	changeMutex sync.Mutex
 	// mayExist is set before each READ into the page cache, and cleared before the pages are dropped.
 	mayExist bool
 	// version is not newer than any page.
 	version dataVersion
-	// minSize is a lower bound of the kernel's file size.
-	minSize uint64
+	// cachedHandleCount counts the open handles whose read(2) uses the pages.
+	cachedHandleCount int
 	// writeCount counts the writes in progress that bypass the page cache.
 	writeCount      int
 	isDropScheduled bool
+	size            sizeState
 }
 
 type dataVersion struct {
@@ -38,94 +34,71 @@ type dataVersion struct {
 	isBuffered bool
 }
 
-// Open records an open file, and drops pages that are older than attributes. It reports whether
-// the file is likely to change soon, so that the handle should bypass the page cache.
-func (cache *Cache) Open(attributes *volume.Attributes) (isContended bool) {
-	var pages *pageState
-	cache.updateNode(attributes.ID, func(node *node) {
-		node.openCount++
-		pages, isContended = &node.pages, node.contendedUntil != 0 && getNow() < node.contendedUntil
-	})
-	if pages != nil {
-		pages.dropMutex.Lock()
-		defer pages.dropMutex.Unlock()
-		cache.dropOutdatedPages(attributes)
-	}
-	return isContended || attributes.Horizon == 0
-}
-
-// Release is the inverse of Open.
-func (cache *Cache) Release(file uint64) {
-	cache.updateNode(file, func(node *node) { node.openCount-- })
-}
-
-// IsOpen reports whether RevalidatePages has anything to do for file.
-func (cache *Cache) IsOpen(file uint64) bool { return cache.findOpenPages(file) != nil }
-
-// RevalidatePages must precede a reply that carries attributes. If the file is open, it drops pages
-// that are older than they are.
-func (cache *Cache) RevalidatePages(attributes *volume.Attributes) {
-	if pages := cache.findOpenPages(attributes.ID); pages != nil {
-		pages.dropMutex.Lock()
-		defer pages.dropMutex.Unlock()
-		cache.dropOutdatedPages(attributes)
-	}
-}
-
 // ReadFunc is volume.Handle.Read.
 type ReadFunc func(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
 
-// RevalidateSize is RevalidatePages for a caller that goes on to use the kernel's file size: read(2)
-// and SEEK_END. It raises that size to attributes.Size by storing the last byte of the file.
-func (cache *Cache) RevalidateSize(ctx context.Context, attributes *volume.Attributes, read ReadFunc) error {
-	pages := cache.findOpenPages(attributes.ID)
+// CachePolicy says whether read(2) on a new handle uses the page cache.
+type CachePolicy int
+
+// A file is contended if it has no lease or was recalled recently.
+const (
+	CacheNever CachePolicy = iota
+	CacheUnlessContended
+	CacheAlways
+)
+
+// Open records a new handle, and drops the pages that are older than attributes.
+func (cache *Cache) Open(attributes *volume.Attributes, policy CachePolicy) (isCached bool) {
+	pages := cache.updatePages(attributes.ID, func(node *node) { node.openCount++ })
 	if pages == nil {
-		return nil
+		return false
 	}
-	pages.dropMutex.Lock()
-	defer pages.dropMutex.Unlock()
-	var hasGrown bool
-	cache.updateNode(attributes.ID, func(*node) {
-		if hasGrown = attributes.Size > pages.minSize; hasGrown {
-			pages.minSize = attributes.Size
-		}
-	})
+	pages.changeMutex.Lock()
+	defer pages.changeMutex.Unlock()
 	cache.dropOutdatedPages(attributes)
-	if !hasGrown {
-		return nil
-	}
-	cache.dropPages(attributes.ID) // This saves a dirty last page before it is overwritten.
-	lastByte := make([]byte, 1)
-	length, _, err := read(ctx, lastByte, attributes.Size-1)
-	isStored := length == 1 && cache.checkNotification(cache.kernel.StoreBytes(attributes.ID, attributes.Size-1, lastByte))
-	cache.updateNode(attributes.ID, func(*node) {
-		if pages.mayExist = true; !isStored {
-			pages.minSize = 0
+	cache.updateNode(attributes.ID, func(node *node) {
+		isContended := attributes.Horizon == 0 || node.contendedUntil != 0 && getNow() < node.contendedUntil
+		if isCached = policy == CacheAlways || policy == CacheUnlessContended && !isContended; isCached {
+			pages.cachedHandleCount++
 		}
 	})
-	return err
+	return isCached
 }
 
-// SetSize records that the kernel will set its size of file on the reply to a truncation.
-func (cache *Cache) SetSize(file, size uint64) {
-	cache.updateNode(file, func(node *node) { node.pages.minSize = size })
+// Release is the inverse of Open.
+func (cache *Cache) Release(file uint64, isCached bool) {
+	cache.updateNode(file, func(node *node) {
+		if node.openCount--; isCached {
+			node.pages.cachedHandleCount--
+		}
+	})
 }
+
+// IsOpen reports whether file has a handle. Its attributes must then come from FetchAttributes.
+func (cache *Cache) IsOpen(file uint64) bool { return cache.updatePages(file, func(*node) {}) != nil }
 
 // FillPages is read for a READ into the page cache of file.
 func (cache *Cache) FillPages(ctx context.Context, file uint64, read ReadFunc, buffer []byte, offset uint64) (int, error) {
 	cache.updateNode(file, func(node *node) { node.pages.mayExist = true })
 	length, attributes, err := read(ctx, buffer, offset)
-	if err != nil || attributes.Horizon != 0 {
-		return length, err
+	if err != nil {
+		return 0, err
 	}
 	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		if length < len(buffer) { // A short reply makes the kernel lower its file size.
+			pages.size.recordEndOfFile(attributes.Size)
+		}
 		if attributes.IsBuffered {
-			node.pages.version.isBuffered = true
-		} else if !node.pages.isDropScheduled {
-			node.pages.isDropScheduled = true
-			time.AfterFunc(unleasedPageLifetime, func() { cache.dropMappedPages(file) })
+			pages.version.isBuffered = true
+		} else if attributes.Horizon == 0 && !pages.isDropScheduled {
+			pages.isDropScheduled = true
+			time.AfterFunc(unleasedPageLifetime, func() { cache.dropUnleasedPages(file) })
 		}
 	})
+	if offset > attributes.Size {
+		cache.orderReadPastEnd(file, offset)
+	}
 	return length, nil
 }
 
@@ -137,29 +110,40 @@ func (cache *Cache) BeginWrite(file uint64) {
 // FinishWrite drops the pages of the length bytes that were written at offset. kernelOffset is the
 // offset of the request, which differs if another mount has appended since the kernel saw the size.
 func (cache *Cache) FinishWrite(file, offset, kernelOffset uint64, length int) {
-	var mayExist bool
-	cache.updateNode(file, func(node *node) { mayExist = node.pages.mayExist })
-	if mayExist && length > 0 {
+	var mustDrop, mustSettle bool
+	kernelEnd := kernelOffset + uint64(length)
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		mustDrop = pages.mayExist && length > 0
+		if mustSettle = pages.cachedHandleCount > 0 && pages.size.hasLastPage && kernelEnd > pages.size.lowerBound; mustSettle {
+			pages.size.hasLastPage = false
+		}
+	})
+	if mustDrop {
 		cache.checkNotification(cache.kernel.InvalidatePages(file, int64(offset), int64(length)))
+	}
+	if mustSettle {
+		time.Sleep(localSettleDuration)
 	}
 	cache.updateNode(file, func(node *node) {
 		if node.pages.writeCount--; length > 0 {
 			node.pages.version.isBuffered = true
-			node.pages.minSize = max(node.pages.minSize, kernelOffset+uint64(length))
+			node.pages.size.lowerBound = max(node.pages.size.lowerBound, kernelEnd)
 		}
 	})
 }
 
-func (cache *Cache) findOpenPages(file uint64) (pages *pageState) {
+// updatePages is updateNode. It returns the state of the pages if the file is then open.
+func (cache *Cache) updatePages(file uint64, update func(*node)) (pages *pageState) {
 	cache.updateNode(file, func(node *node) {
-		if node.openCount > 0 {
+		if update(node); node.openCount > 0 {
 			pages = &node.pages
 		}
 	})
 	return pages
 }
 
-// dropOutdatedPages requires dropMutex.
+// dropOutdatedPages requires changeMutex.
 func (cache *Cache) dropOutdatedPages(attributes *volume.Attributes) {
 	var isOutdated bool
 	cache.updateNode(attributes.ID, func(node *node) {
@@ -172,28 +156,26 @@ func (cache *Cache) dropOutdatedPages(attributes *volume.Attributes) {
 	}
 }
 
-// dropPages requires dropMutex.
+// dropPages requires changeMutex.
 func (cache *Cache) dropPages(file uint64) {
 	var mayExist bool
 	cache.updateNode(file, func(node *node) { mayExist, node.pages.mayExist = node.pages.mayExist, false })
-	if mayExist {
-		cache.checkNotification(cache.kernel.InvalidatePages(file, 0, 0))
-	}
-}
-
-// dropMappedPages drops the pages of a file that is open, and waits for at most mappedPageTimeout.
-func (cache *Cache) dropMappedPages(file uint64) {
-	cache.updateNode(file, func(node *node) { node.pages.isDropScheduled = false })
-	pages := cache.findOpenPages(file)
-	if pages == nil {
+	if !mayExist {
 		return
 	}
-	ctx, finish := context.WithTimeout(context.Background(), mappedPageTimeout)
-	go func() {
-		defer finish()
-		pages.dropMutex.Lock()
-		defer pages.dropMutex.Unlock()
+	cache.checkNotification(cache.kernel.InvalidatePages(file, 0, 0))
+	cache.updateNode(file, func(node *node) {
+		if node.pages.cachedHandleCount > 0 {
+			node.pages.size.droppedAt = getNow()
+		}
+	})
+}
+
+func (cache *Cache) dropUnleasedPages(file uint64) {
+	if pages := cache.updatePages(file, func(node *node) { node.pages.isDropScheduled = false }); pages != nil {
+		pages.changeMutex.Lock()
+		defer pages.changeMutex.Unlock()
+		cache.waitForSettledSize(file)
 		cache.dropPages(file)
-	}()
-	<-ctx.Done()
+	}
 }

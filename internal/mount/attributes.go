@@ -49,14 +49,16 @@ func joinTime(seconds uint64, nanoseconds uint32) int64 {
 
 func (fs *fileSystem) getAttributes(request request) error {
 	input, _ := fusedev.ParseInput[fuse.GetAttrIn](request.Request)
-	grant := fs.cache.BeginGrant()
-	attributes, err := fs.backend.GetAttributes(uninterruptible, request.id)
-	if err != nil {
-		return err
+	var read kernelcache.ReadFunc
+	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 && !fragment.IsDirectory(request.id) {
+		read = fs.getHandle(input.Fh()).Read
 	}
-	if input.Flags()&fuse.FUSE_GETATTR_FH == 0 || fragment.IsDirectory(request.id) {
-		fs.cache.RevalidatePages(&attributes)
-	} else if err := fs.cache.RevalidateSize(uninterruptible, &attributes, fs.getHandle(input.Fh()).Read); err != nil {
+	var attributes volume.Attributes
+	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
+		attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
+		return attributes, err
+	}, read)
+	if err != nil {
 		return err
 	}
 	request.replyAttributes(&grant, &attributes)

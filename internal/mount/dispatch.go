@@ -19,7 +19,7 @@ type fileSystem struct {
 	logger  *slog.Logger
 	// mayMapDirect states that the kernel permits shared mappings of handles that bypass the page cache.
 	mayMapDirect bool
-	files        handleTable[Handle]
+	files        handleTable[openFile]
 	directories  handleTable[openDirectory]
 	locks        lockTracker
 	retries      retryTracker

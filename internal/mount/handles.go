@@ -43,5 +43,3 @@ func (table *handleTable[State]) removeHandle(handle uint64) {
 	*stripe.states[index] = zero
 	stripe.freeIndexes = append(stripe.freeIndexes, index)
 }
-
-func (fs *fileSystem) getHandle(number uint64) Handle { return *fs.files.getState(number) }

@@ -20,14 +20,16 @@ func parseName[Input any](request request) (*Input, volume.Name, []byte) {
 
 func (fs *fileSystem) lookUpName(request request) error {
 	_, name, _ := parseName[fuse.InHeader](request)
-	grant := fs.cache.BeginGrant()
-	entry, err := fs.backend.Lookup(uninterruptible, name.Directory, name.Name)
+	var entry volume.Entry
+	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
+		entry, err = fs.backend.Lookup(uninterruptible, name.Directory, name.Name)
+		return entry.Attributes, err
+	}, nil)
 	if err != nil {
 		return err
 	}
 	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 	if entry.Attributes.ID != 0 {
-		fs.cache.RevalidatePages(&entry.Attributes)
 		fillInode(output, &grant, &entry.Attributes)
 	}
 	output.SetEntryTimeout(grant.AddName(name, entry.Attributes.ID, entry.Horizon, false))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/permission"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -16,6 +17,13 @@ import (
 // maxCreateAttempts limits how often an open(2) with O_CREAT loses to another mount that alternately
 // creates and removes the name.
 const maxCreateAttempts = 100
+
+type openFile struct {
+	handle   Handle
+	isCached bool
+}
+
+func (fs *fileSystem) getHandle(number uint64) Handle { return fs.files.getState(number).handle }
 
 func isReadOnly(flags uint32) bool {
 	return flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY
@@ -49,10 +57,16 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 // registerHandle chooses how the kernel caches a new handle. A cached read-only handle costs two
 // requests, OPEN and RELEASE.
 func (fs *fileSystem) registerHandle(request request, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
-	number, state := fs.files.addHandle(request.Unique)
-	*state = handle
+	policy := kernelcache.CacheUnlessContended
+	if !isReadOnly(flags) {
+		policy = kernelcache.CacheNever
+	} else if !fs.mayMapDirect {
+		policy = kernelcache.CacheAlways
+	}
+	number, file := fs.files.addHandle(request.Unique)
+	*file = openFile{handle: handle, isCached: fs.cache.Open(attributes, policy)}
 	output := fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE}
-	if isContended := fs.cache.Open(attributes); !isReadOnly(flags) || isContended && fs.mayMapDirect {
+	if !file.isCached {
 		output.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	if isReadOnly(flags) && request.Opcode == fusedev.OpOpen && !fs.locks.wasLocked(attributes.ID) {
@@ -125,10 +139,11 @@ func (fs *fileSystem) flushFile(request request) error {
 func (fs *fileSystem) releaseFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ReleaseIn](request.Request)
 	defer fs.locks.finishRelease(fs.locks.beginRelease(request.id))
-	if err := fs.getHandle(input.Fh).Release(uninterruptible); err != nil {
+	file := fs.files.getState(input.Fh)
+	if err := file.handle.Release(uninterruptible); err != nil {
 		fs.logger.Warn("cannot release a closed file", "file", fragment.Format(request.id), "error", err)
 	}
+	fs.cache.Release(request.id, file.isCached)
 	fs.files.removeHandle(input.Fh)
-	fs.cache.Release(request.id)
 	return nil
 }

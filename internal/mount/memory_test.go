@@ -1,0 +1,166 @@
+package mount
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// memoryLeaseDuration is short, so that tests of expiry are.
+const memoryLeaseDuration = time.Second
+
+// memoryBackend is a root directory with files, which another mount changes through changeRemotely.
+// Modification times never change, so the kernel cannot detect a change by itself.
+type memoryBackend struct {
+	Backend
+	invalidator volume.Invalidator
+
+	mutex sync.Mutex
+	names map[string]uint64
+	files map[uint64]*memoryFile
+	// recalled is the fragment that is answered without a lease, between its recall and its change.
+	recalled uint64
+	// leased holds the fragments that a change must recall.
+	leased map[uint64]bool
+}
+
+type memoryFile struct {
+	Handle
+	backend *memoryBackend
+	id      uint64
+	version uint64
+	data    []byte
+}
+
+func (backend *memoryBackend) getHorizonLocked(id uint64) clock.Instant {
+	if id == backend.recalled {
+		return 0
+	}
+	backend.leased[id] = true
+	return clock.Now().Add(memoryLeaseDuration)
+}
+
+func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
+	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, LinkCount: 1, Horizon: backend.getHorizonLocked(id)}
+	if file := backend.files[id]; file != nil {
+		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|0o666, uint64(len(file.data)), file.version
+	}
+	return attributes
+}
+
+func (backend *memoryBackend) createLocked(name string) *memoryFile {
+	file := &memoryFile{backend: backend, id: fragment.NewID(1, 0, uint64(len(backend.files)+1), false)}
+	backend.names[name], backend.files[file.id] = file.id, file
+	return file
+}
+
+// changeRemotely recalls id, unless its lease is assumed to have expired, and then calls change.
+func (backend *memoryBackend) changeRemotely(id uint64, isExpired bool, change func()) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	if backend.leased[id] && !isExpired {
+		backend.recalled = id
+		backend.mutex.Unlock()
+		backend.invalidator.InvalidateFragments([]uint64{id})
+		backend.mutex.Lock()
+		backend.recalled, backend.leased[id] = 0, false
+	}
+	change()
+}
+
+func (backend *memoryBackend) Lookup(_ context.Context, directory uint64, name string) (volume.Entry, error) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	entry := volume.Entry{Horizon: backend.getHorizonLocked(directory)}
+	if id := backend.names[name]; id != 0 {
+		entry.Attributes = backend.getAttributesLocked(id)
+	}
+	return entry, nil
+}
+
+func (backend *memoryBackend) GetAttributes(_ context.Context, id uint64) (volume.Attributes, error) {
+	attributes, _ := backend.GetCachedAttributes(id)
+	return attributes, nil
+}
+
+func (backend *memoryBackend) GetCachedAttributes(id uint64) (volume.Attributes, bool) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	return backend.getAttributesLocked(id), true
+}
+
+func (backend *memoryBackend) ListDirectory(_ context.Context, directory uint64) (volume.Listing, error) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	listing := volume.Listing{Parent: directory, Horizon: backend.getHorizonLocked(directory)}
+	for name, id := range backend.names {
+		listing.Entries = append(listing.Entries, &pb.Entry{Name: []byte(name), Child: id, FileType: syscall.S_IFREG})
+	}
+	return listing, nil
+}
+
+func (backend *memoryBackend) Open(_ context.Context, _ *pb.Credentials, id uint64, _ int) (Handle, volume.Attributes, error) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	return backend.files[id], backend.getAttributesLocked(id), nil
+}
+
+func (backend *memoryBackend) Create(_ context.Context, _ *pb.Credentials, directory uint64, name string, _ uint32, _ int) (volume.Entry, Handle, error) {
+	backend.invalidator.PrepareMutation([]uint64{directory}, []volume.Name{{Directory: directory, Name: name}}, 0)
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	if backend.names[name] != 0 {
+		return volume.Entry{}, nil, syscall.EEXIST
+	}
+	file := backend.createLocked(name)
+	return volume.Entry{Attributes: backend.getAttributesLocked(file.id)}, file, nil
+}
+
+func (backend *memoryBackend) Rename(_ context.Context, _ *pb.Credentials, source, target volume.Name, _ uint32) error {
+	backend.invalidator.PrepareMutation([]uint64{source.Directory}, []volume.Name{source, target}, 0)
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	backend.names[target.Name] = backend.names[source.Name]
+	delete(backend.names, source.Name)
+	return nil
+}
+
+func (file *memoryFile) Read(_ context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error) {
+	file.backend.mutex.Lock()
+	defer file.backend.mutex.Unlock()
+	return copy(buffer, file.data[min(int(offset), len(file.data)):]), file.backend.getAttributesLocked(file.id), nil
+}
+
+func (file *memoryFile) Write(_ context.Context, data []byte, offset uint64) error {
+	file.backend.invalidator.PrepareMutation(nil, nil, file.id)
+	file.backend.mutex.Lock()
+	defer file.backend.mutex.Unlock()
+	file.writeLocked(data, int(offset), max(len(file.data), int(offset)+len(data)))
+	return nil
+}
+
+func (file *memoryFile) writeLocked(data []byte, offset, size int) {
+	file.data = slices.Grow(file.data, max(size-len(file.data), 0))[:size]
+	copy(file.data[offset:], data)
+	file.version++
+}
+
+func (*memoryFile) Sync(context.Context) error          { return nil }
+func (*memoryFile) Flush(context.Context, uint64) error { return nil }
+func (*memoryFile) Release(context.Context) error       { return nil }
+
+// SetLock behaves as if another mount held the lock.
+func (*memoryFile) SetLock(ctx context.Context, _ *pb.Lock, wait bool) error {
+	if !wait {
+		return syscall.EAGAIN
+	}
+	<-ctx.Done()
+	return syscall.EINTR
+}

@@ -1,0 +1,155 @@
+package mount
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+var stressDuration = flag.Duration("stress-duration", time.Second, "duration of each stress case")
+
+const (
+	readerCount = 4
+	// recordSize does not divide the page size, so that most changes end inside a page.
+	recordSize = 24
+	// shrinkStartCount is the number of records of a shrinking file. It limits the versions of each case.
+	shrinkStartCount = 1 << 20
+)
+
+// stressCase changes one file through consecutive versions, from 0.
+type stressCase struct {
+	getWrite func(version int) RemoteWrite
+	// checkRead returns an error unless file shows oldestVersion or a later one.
+	checkRead func(file *os.File, oldestVersion int) error
+}
+
+func encodeVersion(version, count int) []byte {
+	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, uint64(version)+1), count)
+}
+
+// readOnce makes one system call, unlike os.File.ReadAt.
+func readOnce(file *os.File, length, offset int) ([]byte, error) {
+	for buffer := make([]byte, length); ; {
+		if length, err := unix.Pread(int(file.Fd()), buffer, int64(offset)); !errors.Is(err, unix.EINTR) {
+			return buffer[:max(length, 0)], err
+		}
+	}
+}
+
+var stressCases = map[string]stressCase{
+	"overwrite": {
+		func(version int) RemoteWrite { return RemoteWrite{Data: encodeVersion(version, 512), Size: 4096} },
+		func(file *os.File, oldestVersion int) error {
+			data, err := readOnce(file, 8, 0)
+			if err == nil && bytes.Compare(data, encodeVersion(oldestVersion, 1)) < 0 {
+				return errors.New("stale bytes")
+			}
+			return err
+		},
+	},
+	"grow": {
+		func(version int) RemoteWrite {
+			return RemoteWrite{Data: bytes.Repeat([]byte{1}, recordSize), Offset: version * recordSize, Size: (version + 1) * recordSize}
+		},
+		func(file *os.File, oldestVersion int) error {
+			data, err := readOnce(file, 4*recordSize, oldestVersion*recordSize)
+			size, seekErr := file.Seek(0, io.SeekEnd)
+			switch {
+			case err != nil || seekErr != nil:
+				return errors.Join(err, seekErr)
+			case len(data) < recordSize:
+				return errors.New("false end of file")
+			case int(size) <= oldestVersion*recordSize:
+				return errors.New("stale SEEK_END")
+			case bytes.IndexByte(data, 0) >= 0:
+				return errors.New("zero-filled")
+			}
+			return nil
+		},
+	},
+	"shrink": {
+		func(version int) RemoteWrite {
+			if version == 0 {
+				return RemoteWrite{Data: bytes.Repeat([]byte{1}, shrinkStartCount*recordSize), Size: shrinkStartCount * recordSize}
+			}
+			return RemoteWrite{Size: (shrinkStartCount - version) * recordSize}
+		},
+		func(file *os.File, oldestVersion int) error {
+			data, err := readOnce(file, 8*recordSize, (shrinkStartCount-oldestVersion-4)*recordSize)
+			switch {
+			case len(data) > 4*recordSize:
+				return errors.New("bytes past the end")
+			case bytes.IndexByte(data, 0) >= 0:
+				return errors.New("zero-filled")
+			}
+			return err
+		},
+	},
+}
+
+// runStress checks reads through descriptors that were opened before the first change.
+func runStress(t *testing.T, mount *testMount, test stressCase, applyWrite func(RemoteWrite)) {
+	initial := test.getWrite(0)
+	initial.Name, initial.IsExpired = "file", true
+	mount.callDaemon("WriteFile", initial)
+	var acknowledgedVersion, readCount atomic.Int64
+	var readers sync.WaitGroup
+	var failureMutex sync.Mutex
+	failureCounts := map[string]int{}
+	deadline := time.Now().Add(*stressDuration)
+	for range readerCount {
+		file := mount.openFile("file", os.O_RDONLY)
+		readers.Go(func() {
+			for ; time.Now().Before(deadline); readCount.Add(1) {
+				if err := test.checkRead(file, int(acknowledgedVersion.Load())); err != nil {
+					failureMutex.Lock()
+					failureCounts[err.Error()]++
+					failureMutex.Unlock()
+				}
+			}
+		})
+	}
+	for version := 1; time.Now().Before(deadline); version++ {
+		write := test.getWrite(version)
+		write.Name = "file"
+		applyWrite(write)
+		acknowledgedVersion.Store(int64(version))
+	}
+	readers.Wait()
+	summary := fmt.Sprintf("%d reads of %d versions", readCount.Load(), acknowledgedVersion.Load())
+	if t.Log(summary); len(failureCounts) > 0 {
+		t.Errorf("incorrect reads: %v", failureCounts)
+	}
+}
+
+func TestOpenDescriptorsSeeRemoteChanges(t *testing.T) {
+	for name, test := range stressCases {
+		t.Run(name, func(t *testing.T) {
+			mount := startMount(t)
+			runStress(t, mount, test, func(write RemoteWrite) { mount.callDaemon("WriteFile", write) })
+		})
+	}
+}
+
+func TestOpenDescriptorsSeeLocalWrites(t *testing.T) {
+	for _, name := range []string{"overwrite", "grow"} {
+		t.Run(name, func(t *testing.T) {
+			mount := startMount(t)
+			getWriter := sync.OnceValue(func() *os.File { return mount.openFile("file", os.O_WRONLY) })
+			runStress(t, mount, stressCases[name], func(write RemoteWrite) {
+				_, err := getWriter().WriteAt(write.Data, int64(write.Offset))
+				checkError(t, err)
+			})
+		})
+	}
+}
