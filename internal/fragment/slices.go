@@ -51,7 +51,9 @@ func OverlaySlices(lower, upper []*pb.Slice) []*pb.Slice {
 type ExtentID struct{ Mount, Sequence uint64 }
 
 // GetExtentID returns the ID of extent.
-func GetExtentID(extent *pb.Extent) ExtentID { return ExtentID{extent.GetMount(), extent.GetSequence()} }
+func GetExtentID(extent *pb.Extent) ExtentID {
+	return ExtentID{extent.GetMount(), extent.GetSequence()}
+}
 
 // ListExtents returns the distinct extents of slices in order of first use.
 func ListExtents(slices []*pb.Slice) []*pb.Extent {

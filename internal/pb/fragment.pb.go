@@ -1997,8 +1997,10 @@ func (x *SetPin) GetPinClock() uint64 {
 
 // AdoptExtents makes the file's owner the owner of extents, which are already durable at its site.
 type AdoptExtents struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Extents       []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Extents []*Extent              `protobuf:"bytes,1,rep,name=extents,proto3" json:"extents,omitempty"`
+	// epoch is the file's epoch when the extents were staged. Another owner may have had them freed.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2038,6 +2040,13 @@ func (x *AdoptExtents) GetExtents() []*Extent {
 		return x.Extents
 	}
 	return nil
+}
+
+func (x *AdoptExtents) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Purge deletes an orphan.
@@ -2238,9 +2247,10 @@ const file_fragment_proto_rawDesc = "" +
 	"\x06SetPin\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x1b\n" +
-	"\tpin_clock\x18\x03 \x01(\x04R\bpinClock\"8\n" +
+	"\tpin_clock\x18\x03 \x01(\x04R\bpinClock\"N\n" +
 	"\fAdoptExtents\x12(\n" +
-	"\aextents\x18\x01 \x03(\v2\x0e.roamfs.ExtentR\aextents\"\a\n" +
+	"\aextents\x18\x01 \x03(\v2\x0e.roamfs.ExtentR\aextents\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\a\n" +
 	"\x05Purge*O\n" +
 	"\bLockType\x12\x14\n" +
 	"\x10LOCK_TYPE_UNLOCK\x10\x00\x12\x14\n" +

@@ -70,8 +70,8 @@ func (leader *Leader) attachExtents(run *execution) (unmark func(), failure *pb.
 func (leader *Leader) gatherExtents() {
 	scanBatches(leader.view.ListGatherRequests, func(files []uint64) {
 		for _, file := range files {
-			if leader.gatherFile(file) == nil {
-				leader.adoptExtents(file, nil)
+			if epoch := leader.view.GetInode(file).GetEpoch(); leader.gatherFile(file) == nil {
+				leader.adoptExtents(file, &pb.AdoptExtents{Epoch: epoch})
 			}
 		}
 	})
@@ -81,7 +81,8 @@ func (leader *Leader) gatherExtents() {
 func (leader *Leader) gatherFile(file uint64) (failure *pb.Reply) {
 	defer leader.acquireLock(lockKey{lockGatherFile, file, 0})()
 	defer leader.stagingCounts.mark(file)()
-	foreign := state.ListForeignExtents(leader.view.GetInode(file).GetSlices(), leader.config.Site)
+	inode := leader.view.GetInode(file)
+	foreign := state.ListForeignExtents(inode.GetSlices(), leader.config.Site)
 	for extents := range slices.Chunk(foreign, maxGatherExtents) {
 		if site := extents[0].Site; leader.isUnreachable(site) {
 			return makeRefusal("site %d has extents of %s and does not answer", site, fragment.Format(file))
@@ -89,7 +90,7 @@ func (leader *Leader) gatherFile(file uint64) (failure *pb.Reply) {
 		if failure := leader.stageExtents(makeClaims(file, 0, extents), pb.Class_CLASS_MIGRATION); failure != nil {
 			return failure
 		}
-		if failure := leader.adoptExtents(file, extents); failure != nil {
+		if failure := leader.adoptExtents(file, &pb.AdoptExtents{Extents: extents, Epoch: inode.Epoch}); failure != nil {
 			return failure
 		}
 	}
@@ -97,8 +98,8 @@ func (leader *Leader) gatherFile(file uint64) (failure *pb.Reply) {
 }
 
 // adoptExtents with no extents ends the request to gather those of file.
-func (leader *Leader) adoptExtents(file uint64, extents []*pb.Extent) (failure *pb.Reply) {
-	_, failure = leader.executeOwn(&pb.Operation{Fragment: file, Kind: &pb.Operation_AdoptExtents{AdoptExtents: &pb.AdoptExtents{Extents: extents}}})
+func (leader *Leader) adoptExtents(file uint64, adopt *pb.AdoptExtents) (failure *pb.Reply) {
+	_, failure = leader.executeOwn(&pb.Operation{Fragment: file, Kind: &pb.Operation_AdoptExtents{AdoptExtents: adopt}})
 	return failure
 }
 

@@ -95,10 +95,10 @@ func (leader *Leader) serveRouted(request *pb.Message, serveOwned, serveRemote h
 func (leader *Leader) redirect(request *pb.Message) (reply *pb.Reply, isFinal bool) {
 	leader.learnPointer(request.Expected)
 	pointer := leader.locate(request.Fragment)
-	switch {
-	case pointer.Site == 0:
+	switch pointer.Site {
+	case 0:
 		return makeCode(pb.Code_CODE_GONE), true
-	case pointer.Site == leader.config.Site:
+	case leader.config.Site:
 		failure := leader.waitForInstall(pointer)
 		return failure, failure != nil
 	}

@@ -42,14 +42,15 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	}
 	isKnown := read.KnownDataVersion == inode.DataVersion
 	var entries []*pb.Entry
-	if !fragment.IsDirectory(id) {
+	switch {
+	case !fragment.IsDirectory(id):
 		if read.Content && !isKnown {
 			grant.InlineContent = leader.getOwnedContent(inode)
 		}
-	} else if !isKnown && (read.List || grant.Stamp != 0 && inode.EntryCount <= getMaxListing(holder)) {
+	case !isKnown && (read.List || grant.Stamp != 0 && inode.EntryCount <= getMaxListing(holder)):
 		entries = leader.view.ListEntries(id)
 		grant.Entries, grant.HasAllEntries = entries, true
-	} else if len(read.Name) > 0 {
+	case len(read.Name) > 0:
 		grant.Entries = []*pb.Entry{leader.view.GetEntry(id, read.Name)}
 	}
 	reply := &pb.Reply{Grants: []*pb.Grant{grant}}
@@ -96,7 +97,7 @@ func (leader *Leader) waitUntilReadable(request *pb.Message) (inode *pb.Inode, i
 		case intent != nil:
 			if read.List && !isDraining && leader.env.Now().Sub(startedAt) > listingStarvationDelay {
 				isDraining = true
-				defer leader.draining.mark(id)() //nolint:gocritic // It runs once.
+				defer leader.draining.mark(id)()
 			}
 			if failure := leader.waitForIntent(id, intent); failure != nil {
 				return nil, nil, failure

@@ -122,7 +122,7 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 	case *pb.Operation_SetPin:
 		return setPin(inode.Inode, kind.SetPin)
 	case *pb.Operation_AdoptExtents:
-		edit.adoptExtents(inode.Inode, kind.AdoptExtents.Extents)
+		return edit.adoptExtents(inode.Inode, kind.AdoptExtents)
 	case *pb.Operation_Purge:
 		edit.purge(inode)
 	default:

@@ -103,11 +103,16 @@ func RelocateExtents(file uint64, fileSlices []*pb.Slice, extents []*pb.Extent, 
 	return listClaims(file, previous)
 }
 
-func (edit *change) adoptExtents(inode *pb.Inode, extents []*pb.Extent) {
+func (edit *change) adoptExtents(inode *pb.Inode, operation *pb.AdoptExtents) error {
+	if inode.Epoch != operation.Epoch {
+		return errConflict
+	}
+	extents := operation.Extents
 	edit.unreferenced = append(edit.unreferenced, RelocateExtents(inode.Id, inode.Slices, extents, edit.state.site)...)
 	if len(extents) == 0 || len(ListForeignExtents(inode.Slices, edit.state.site)) == 0 {
 		edit.addWrite(func() { edit.state.store.Delete(makeKey(tableGatherRequest, inode.Id)) })
 	}
+	return nil
 }
 
 func (edit *change) setContent(inode *pb.Inode, content []byte) {

@@ -99,7 +99,7 @@ func (scheduler *Scheduler) Run() {
 	for now := scheduler.now(); len(scheduler.timers) > 0 && scheduler.timers[0].deadline <= now; {
 		scheduler.wake(scheduler.timers[0], false)
 	}
-	for index := 0; index < len(scheduler.runnable); index++ {
+	for index := 0; index < len(scheduler.runnable); index++ { //nolint:intrange // Tasks append to runnable.
 		scheduler.current = scheduler.runnable[index]
 		scheduler.current.resume()
 	}
