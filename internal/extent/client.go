@@ -42,11 +42,16 @@ type Client struct {
 	health healthTable
 	// stragglerBytes bounds the data of puts that have returned while a replica is still receiving it.
 	stragglerBytes *semaphore.Weighted
+	slowDiskHedges *semaphore.Weighted
 }
 
 // NewClient returns a Client. It needs no closing: its goroutines end when the LAN's connections close.
 func NewClient(config ClientConfig) *Client {
-	return &Client{config: config, stragglerBytes: semaphore.NewWeighted(maxStragglerBytes)}
+	return &Client{
+		config:         config,
+		stragglerBytes: semaphore.NewWeighted(maxStragglerBytes),
+		slowDiskHedges: semaphore.NewWeighted(maxSlowDiskHedgeCount),
+	}
 }
 
 // Put makes data durable on a majority of the extent's replicas at the client's site.

@@ -12,9 +12,13 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
-// slowDiskTimeout is how long a demand read of stored bytes waits for a node that answers pings
-// before it also asks the next one.
-const slowDiskTimeout = 500 * time.Millisecond
+const (
+	// slowDiskTickCount is the number of probe intervals that a demand read of stored bytes waits
+	// for a node that answers pings, before it also asks a second one.
+	slowDiskTickCount = 10
+	// maxSlowDiskHedgeCount limits those second requests, which add load when all nodes are slow.
+	maxSlowDiskHedgeCount = 8
+)
 
 // failoverCall is a request that any one voter can answer.
 type failoverCall struct {
@@ -65,15 +69,18 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 	defer cancel()
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
+	if !mayHedge {
+		ticker.Stop()
+	}
 	parts, results, failures := encodeMessage(call.request, nil), make(chan nodeResult, len(nodes)), map[uint32]error{}
-	var lastStart time.Time
+	tickCount := 0
 	for startedCount, shouldStart := 0, true; len(failures) < len(nodes); {
 		if shouldStart && startedCount < len(nodes) {
 			go func(node uint32) {
 				received, err := client.callNode(ctx, node, call.lane, call.request, parts)
 				results <- nodeResult{node, received, err}
 			}(nodes[startedCount])
-			startedCount, lastStart = startedCount+1, time.Now()
+			startedCount++
 		}
 		select {
 		case result := <-results:
@@ -82,9 +89,12 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 			}
 			failures[result.node], shouldStart = result.err, result.node == nodes[startedCount-1]
 		case <-ticker.C:
-			if shouldStart = false; mayHedge {
-				client.probeNode(nodes[startedCount-1])
-				shouldStart = client.health.isSuspect(nodes[startedCount-1], true) || !call.mayCrossWAN && time.Since(lastStart) > slowDiskTimeout
+			client.probeNode(nodes[startedCount-1])
+			shouldStart = client.health.isSuspect(nodes[startedCount-1], true)
+			tickCount++
+			if tickCount >= slowDiskTickCount && startedCount == 1 && len(nodes) > 1 && !call.mayCrossWAN && client.slowDiskHedges.TryAcquire(1) {
+				defer client.slowDiskHedges.Release(1)
+				shouldStart = true
 			}
 		case <-ctx.Done():
 			return response{}, ctx.Err()

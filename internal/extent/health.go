@@ -10,8 +10,10 @@ import (
 const (
 	// probeInterval is how long a call waits before its node is pinged, and the time between pings.
 	probeInterval = 50 * time.Millisecond
-	// suspicionTimeout is how long a ping stays unanswered before demand reads avoid the node.
-	suspicionTimeout = 150 * time.Millisecond
+	// Demand reads avoid a node once it has left a ping unanswered for 150 ms. That time is counted in
+	// ticks, which a ticker drops while this process is stalled, so its own stall blames no peer.
+	suspicionTick      = 10 * time.Millisecond
+	suspicionTickCount = 15
 	// maxDetectionDelay is the longest silence that a failed call is taken to prove. The transport
 	// closes a silent connection after about this long.
 	maxDetectionDelay = 1500 * time.Millisecond
@@ -30,6 +32,8 @@ type peerHealth struct {
 	// lastProbe is the start of the last ping, which isProbing is true during.
 	lastProbe time.Time
 	isProbing bool
+	// silentTickCount counts the ticks during that ping since the last success.
+	silentTickCount int
 }
 
 // lockPeer returns with the mutex held.
@@ -47,7 +51,7 @@ func (table *healthTable) lockPeer(peer uint32) *peerHealth {
 func (table *healthTable) recordSuccess(peer uint32) {
 	health := table.lockPeer(peer)
 	defer table.mutex.Unlock()
-	health.lastSuccess, health.silentSince = time.Now(), time.Time{}
+	health.lastSuccess, health.silentSince, health.silentTickCount = time.Now(), time.Time{}, 0
 }
 
 // recordFailure returns the unavailableError of a call that began at start.
@@ -67,8 +71,7 @@ func (table *healthTable) recordFailure(peer uint32, start time.Time, cause erro
 func (table *healthTable) isSuspect(peer uint32, includeSlow bool) bool {
 	health := table.lockPeer(peer)
 	defer table.mutex.Unlock()
-	return !health.silentSince.IsZero() ||
-		includeSlow && health.isProbing && min(time.Since(health.lastProbe), time.Since(health.lastSuccess)) > suspicionTimeout
+	return !health.silentSince.IsZero() || includeSlow && health.silentTickCount >= suspicionTickCount
 }
 
 // startProbe runs ping on a new goroutine, unless there is a recent round trip or ping.
@@ -79,10 +82,26 @@ func (table *healthTable) startProbe(peer uint32, ping func()) {
 		return
 	}
 	health.isProbing, health.lastProbe = true, time.Now()
+	done := make(chan struct{})
 	go func() {
+		defer close(done)
 		ping()
-		table.mutex.Lock()
-		defer table.mutex.Unlock()
-		health.isProbing = false
 	}()
+	go table.countSilentTicks(health, done)
+}
+
+func (table *healthTable) countSilentTicks(health *peerHealth, done <-chan struct{}) {
+	ticker := time.NewTicker(suspicionTick)
+	defer ticker.Stop()
+	for isProbing := true; isProbing; {
+		select {
+		case <-ticker.C:
+			table.mutex.Lock()
+			health.silentTickCount++
+		case <-done:
+			table.mutex.Lock()
+			isProbing, health.isProbing, health.silentTickCount = false, false, 0
+		}
+		table.mutex.Unlock()
+	}
 }

@@ -32,7 +32,9 @@ type spaceManager struct {
 	pendingBytes atomic.Int64
 	// availableBytes is the space for replicas, including evictable bytes, at the last enforceLimits.
 	availableBytes atomic.Int64
-	evictionMutex  sync.Mutex
+	// writeMutex is held for reading by each admitted write. It is locked before evictionMutex.
+	writeMutex    sync.RWMutex
+	evictionMutex sync.Mutex
 }
 
 func newSpaceManager(config ServiceConfig, replicas *store.Store, blocks *cache.Cache) (*spaceManager, error) {
@@ -68,16 +70,36 @@ func (space *spaceManager) getUnusedBytes() (int64, error) {
 
 // reserveReplica admits a write of byteCount bytes. The caller must call release after it.
 func (space *spaceManager) reserveReplica(byteCount int64) (release func(), err error) {
-	space.pendingBytes.Add(byteCount)
-	release = func() { space.pendingBytes.Add(-byteCount) }
-	if err := space.evictWhile(func() (int64, error) {
-		unusedBytes, err := space.getUnusedBytes()
-		return -unusedBytes, err
-	}); err != nil {
-		release()
-		return nil, err
+	release = func() {
+		space.pendingBytes.Add(-byteCount)
+		space.writeMutex.RUnlock()
 	}
-	return release, nil
+	for err == nil {
+		space.writeMutex.RLock()
+		space.pendingBytes.Add(byteCount)
+		unusedBytes, statErr := space.getUnusedBytes()
+		if statErr == nil && unusedBytes >= 0 {
+			return release, nil
+		}
+		release()
+		err = cmp.Or(statErr, space.makeSpace(byteCount))
+	}
+	return nil, err
+}
+
+// makeSpace evicts until byteCount bytes are unused. A write in progress may be counted both as
+// pending and as used, so ErrNoSpace is returned only if it also holds without any.
+func (space *spaceManager) makeSpace(byteCount int64) error {
+	getExcessBytes := func() (int64, error) {
+		unusedBytes, err := space.getUnusedBytes()
+		return byteCount - unusedBytes, err
+	}
+	if err := space.evictWhile(getExcessBytes); !errors.Is(err, ErrNoSpace) {
+		return err
+	}
+	space.writeMutex.Lock()
+	defer space.writeMutex.Unlock()
+	return space.evictWhile(getExcessBytes)
 }
 
 // reserveCache is reserveReplica for evictable bytes.
