@@ -149,7 +149,10 @@ type RaftReplicaState struct {
 	AppliedIndex uint64                 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	AppliedTerm  uint64                 `protobuf:"varint,5,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	// membership is absent in the tombstone of a deleted replica.
-	Membership    *RaftMembership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *RaftMembership `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
+	// last_change is the newest membership change that the replica knows to be committed. A tombstone
+	// keeps it.
+	LastChange    *RaftCommittedEntry `protobuf:"bytes,7,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +229,74 @@ func (x *RaftReplicaState) GetMembership() *RaftMembership {
 	return nil
 }
 
+func (x *RaftReplicaState) GetLastChange() *RaftCommittedEntry {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
+}
+
+// RaftCommittedEntry identifies an entry that was committed in commit_term or earlier.
+type RaftCommittedEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	CommitTerm    uint64                 `protobuf:"varint,3,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftCommittedEntry) Reset() {
+	*x = RaftCommittedEntry{}
+	mi := &file_multiraft_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftCommittedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftCommittedEntry) ProtoMessage() {}
+
+func (x *RaftCommittedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraft_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftCommittedEntry.ProtoReflect.Descriptor instead.
+func (*RaftCommittedEntry) Descriptor() ([]byte, []int) {
+	return file_multiraft_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RaftCommittedEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RaftCommittedEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RaftCommittedEntry) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
 // RaftEntry is a log entry. Its index follows from its position.
 type RaftEntry struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -238,7 +309,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_multiraft_proto_msgTypes[3]
+	mi := &file_multiraft_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +321,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[3]
+	mi := &file_multiraft_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +334,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{3}
+	return file_multiraft_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -307,7 +378,7 @@ type RaftLogRecord struct {
 
 func (x *RaftLogRecord) Reset() {
 	*x = RaftLogRecord{}
-	mi := &file_multiraft_proto_msgTypes[4]
+	mi := &file_multiraft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +390,7 @@ func (x *RaftLogRecord) String() string {
 func (*RaftLogRecord) ProtoMessage() {}
 
 func (x *RaftLogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[4]
+	mi := &file_multiraft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +403,7 @@ func (x *RaftLogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftLogRecord.ProtoReflect.Descriptor instead.
 func (*RaftLogRecord) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{4}
+	return file_multiraft_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftLogRecord) GetGroup() uint32 {
@@ -411,7 +482,7 @@ type RaftPeerRecord struct {
 
 func (x *RaftPeerRecord) Reset() {
 	*x = RaftPeerRecord{}
-	mi := &file_multiraft_proto_msgTypes[5]
+	mi := &file_multiraft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +494,7 @@ func (x *RaftPeerRecord) String() string {
 func (*RaftPeerRecord) ProtoMessage() {}
 
 func (x *RaftPeerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[5]
+	mi := &file_multiraft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +507,7 @@ func (x *RaftPeerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftPeerRecord.ProtoReflect.Descriptor instead.
 func (*RaftPeerRecord) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{5}
+	return file_multiraft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftPeerRecord) GetNode() uint32 {
@@ -484,7 +555,7 @@ type RaftNodeRecord struct {
 
 func (x *RaftNodeRecord) Reset() {
 	*x = RaftNodeRecord{}
-	mi := &file_multiraft_proto_msgTypes[6]
+	mi := &file_multiraft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +567,7 @@ func (x *RaftNodeRecord) String() string {
 func (*RaftNodeRecord) ProtoMessage() {}
 
 func (x *RaftNodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[6]
+	mi := &file_multiraft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +580,7 @@ func (x *RaftNodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftNodeRecord.ProtoReflect.Descriptor instead.
 func (*RaftNodeRecord) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{6}
+	return file_multiraft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftNodeRecord) GetIncarnation() uint64 {
@@ -562,7 +633,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_multiraft_proto_msgTypes[7]
+	mi := &file_multiraft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +645,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[7]
+	mi := &file_multiraft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +658,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{7}
+	return file_multiraft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -693,7 +764,7 @@ type RaftHeartbeat struct {
 
 func (x *RaftHeartbeat) Reset() {
 	*x = RaftHeartbeat{}
-	mi := &file_multiraft_proto_msgTypes[8]
+	mi := &file_multiraft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +776,7 @@ func (x *RaftHeartbeat) String() string {
 func (*RaftHeartbeat) ProtoMessage() {}
 
 func (x *RaftHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[8]
+	mi := &file_multiraft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +789,7 @@ func (x *RaftHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftHeartbeat.ProtoReflect.Descriptor instead.
 func (*RaftHeartbeat) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{8}
+	return file_multiraft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftHeartbeat) GetGroup() uint32 {
@@ -788,7 +859,7 @@ type RaftHeartbeatReply struct {
 
 func (x *RaftHeartbeatReply) Reset() {
 	*x = RaftHeartbeatReply{}
-	mi := &file_multiraft_proto_msgTypes[9]
+	mi := &file_multiraft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +871,7 @@ func (x *RaftHeartbeatReply) String() string {
 func (*RaftHeartbeatReply) ProtoMessage() {}
 
 func (x *RaftHeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[9]
+	mi := &file_multiraft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +884,7 @@ func (x *RaftHeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftHeartbeatReply.ProtoReflect.Descriptor instead.
 func (*RaftHeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{9}
+	return file_multiraft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftHeartbeatReply) GetGroup() uint32 {
@@ -865,30 +936,31 @@ func (x *RaftHeartbeatReply) GetIsReady() bool {
 	return false
 }
 
-// RaftReplicaName identifies a replica within a site.
-type RaftReplicaName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+// RaftMembershipQuery asks about membership changes that a replica without a leader has missed.
+type RaftMembershipQuery struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Group           uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaId       uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	LastChangeIndex uint64                 `protobuf:"varint,3,opt,name=last_change_index,json=lastChangeIndex,proto3" json:"last_change_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
-func (x *RaftReplicaName) Reset() {
-	*x = RaftReplicaName{}
-	mi := &file_multiraft_proto_msgTypes[10]
+func (x *RaftMembershipQuery) Reset() {
+	*x = RaftMembershipQuery{}
+	mi := &file_multiraft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RaftReplicaName) String() string {
+func (x *RaftMembershipQuery) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RaftReplicaName) ProtoMessage() {}
+func (*RaftMembershipQuery) ProtoMessage() {}
 
-func (x *RaftReplicaName) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[10]
+func (x *RaftMembershipQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,23 +971,99 @@ func (x *RaftReplicaName) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RaftReplicaName.ProtoReflect.Descriptor instead.
-func (*RaftReplicaName) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{10}
+// Deprecated: Use RaftMembershipQuery.ProtoReflect.Descriptor instead.
+func (*RaftMembershipQuery) Descriptor() ([]byte, []int) {
+	return file_multiraft_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *RaftReplicaName) GetGroup() uint32 {
+func (x *RaftMembershipQuery) GetGroup() uint32 {
 	if x != nil {
 		return x.Group
 	}
 	return 0
 }
 
-func (x *RaftReplicaName) GetReplicaId() uint64 {
+func (x *RaftMembershipQuery) GetReplicaId() uint64 {
 	if x != nil {
 		return x.ReplicaId
 	}
 	return 0
+}
+
+func (x *RaftMembershipQuery) GetLastChangeIndex() uint64 {
+	if x != nil {
+		return x.LastChangeIndex
+	}
+	return 0
+}
+
+// RaftMembershipNotice answers a RaftMembershipQuery.
+type RaftMembershipNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	LastChange    *RaftCommittedEntry    `protobuf:"bytes,3,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
+	IsRemoved     bool                   `protobuf:"varint,4,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftMembershipNotice) Reset() {
+	*x = RaftMembershipNotice{}
+	mi := &file_multiraft_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftMembershipNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftMembershipNotice) ProtoMessage() {}
+
+func (x *RaftMembershipNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraft_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftMembershipNotice.ProtoReflect.Descriptor instead.
+func (*RaftMembershipNotice) Descriptor() ([]byte, []int) {
+	return file_multiraft_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RaftMembershipNotice) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RaftMembershipNotice) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *RaftMembershipNotice) GetLastChange() *RaftCommittedEntry {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
+}
+
+func (x *RaftMembershipNotice) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
 }
 
 // RaftEnvelope is everything that one node has to send to another on one lane at one time.
@@ -930,22 +1078,20 @@ type RaftEnvelope struct {
 	Generation      uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	SiteFingerprint uint64 `protobuf:"fixed64,6,opt,name=site_fingerprint,json=siteFingerprint,proto3" json:"site_fingerprint,omitempty"`
 	// needs_verdict asks for a verdict on the identity of the sender.
-	NeedsVerdict     bool                  `protobuf:"varint,7,opt,name=needs_verdict,json=needsVerdict,proto3" json:"needs_verdict,omitempty"`
-	Verdict          *RaftVerdict          `protobuf:"bytes,8,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Messages         []*RaftMessage        `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
-	Heartbeats       []*RaftHeartbeat      `protobuf:"bytes,10,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
-	HeartbeatReplies []*RaftHeartbeatReply `protobuf:"bytes,11,rep,name=heartbeat_replies,json=heartbeatReplies,proto3" json:"heartbeat_replies,omitempty"`
-	// leaderless lists replicas of the sender that may have been removed from their groups.
-	Leaderless []*RaftReplicaName `protobuf:"bytes,12,rep,name=leaderless,proto3" json:"leaderless,omitempty"`
-	// removed lists replicas of the receiver that have been removed from their groups.
-	Removed       []*RaftReplicaName `protobuf:"bytes,13,rep,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsVerdict      bool                    `protobuf:"varint,7,opt,name=needs_verdict,json=needsVerdict,proto3" json:"needs_verdict,omitempty"`
+	Verdict           *RaftVerdict            `protobuf:"bytes,8,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Messages          []*RaftMessage          `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
+	Heartbeats        []*RaftHeartbeat        `protobuf:"bytes,10,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	HeartbeatReplies  []*RaftHeartbeatReply   `protobuf:"bytes,11,rep,name=heartbeat_replies,json=heartbeatReplies,proto3" json:"heartbeat_replies,omitempty"`
+	MembershipQueries []*RaftMembershipQuery  `protobuf:"bytes,12,rep,name=membership_queries,json=membershipQueries,proto3" json:"membership_queries,omitempty"`
+	MembershipNotices []*RaftMembershipNotice `protobuf:"bytes,13,rep,name=membership_notices,json=membershipNotices,proto3" json:"membership_notices,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftEnvelope) Reset() {
 	*x = RaftEnvelope{}
-	mi := &file_multiraft_proto_msgTypes[11]
+	mi := &file_multiraft_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1103,7 @@ func (x *RaftEnvelope) String() string {
 func (*RaftEnvelope) ProtoMessage() {}
 
 func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[11]
+	mi := &file_multiraft_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1116,7 @@ func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEnvelope.ProtoReflect.Descriptor instead.
 func (*RaftEnvelope) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{11}
+	return file_multiraft_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftEnvelope) GetVersion() uint32 {
@@ -1050,16 +1196,16 @@ func (x *RaftEnvelope) GetHeartbeatReplies() []*RaftHeartbeatReply {
 	return nil
 }
 
-func (x *RaftEnvelope) GetLeaderless() []*RaftReplicaName {
+func (x *RaftEnvelope) GetMembershipQueries() []*RaftMembershipQuery {
 	if x != nil {
-		return x.Leaderless
+		return x.MembershipQueries
 	}
 	return nil
 }
 
-func (x *RaftEnvelope) GetRemoved() []*RaftReplicaName {
+func (x *RaftEnvelope) GetMembershipNotices() []*RaftMembershipNotice {
 	if x != nil {
-		return x.Removed
+		return x.MembershipNotices
 	}
 	return nil
 }
@@ -1077,7 +1223,7 @@ type RaftVerdict struct {
 
 func (x *RaftVerdict) Reset() {
 	*x = RaftVerdict{}
-	mi := &file_multiraft_proto_msgTypes[12]
+	mi := &file_multiraft_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1235,7 @@ func (x *RaftVerdict) String() string {
 func (*RaftVerdict) ProtoMessage() {}
 
 func (x *RaftVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[12]
+	mi := &file_multiraft_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1248,7 @@ func (x *RaftVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftVerdict.ProtoReflect.Descriptor instead.
 func (*RaftVerdict) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{12}
+	return file_multiraft_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaftVerdict) GetRunId() uint64 {
@@ -1142,7 +1288,7 @@ type RaftSnapshotRequest struct {
 
 func (x *RaftSnapshotRequest) Reset() {
 	*x = RaftSnapshotRequest{}
-	mi := &file_multiraft_proto_msgTypes[13]
+	mi := &file_multiraft_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1300,7 @@ func (x *RaftSnapshotRequest) String() string {
 func (*RaftSnapshotRequest) ProtoMessage() {}
 
 func (x *RaftSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[13]
+	mi := &file_multiraft_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1313,7 @@ func (x *RaftSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{13}
+	return file_multiraft_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaftSnapshotRequest) GetTransferId() uint64 {
@@ -1209,7 +1355,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_multiraft_proto_msgTypes[14]
+	mi := &file_multiraft_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1367,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[14]
+	mi := &file_multiraft_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1380,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{14}
+	return file_multiraft_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftSnapshotChunk) GetKeys() [][]byte {
@@ -1266,7 +1412,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x0eRaftMembership\x12,\n" +
 	"\amembers\x18\x01 \x03(\v2\x12.roamfs.RaftMemberR\amembers\x12\x1f\n" +
 	"\vnext_serial\x18\x02 \x01(\rR\n" +
-	"nextSerial\"\xe9\x01\n" +
+	"nextSerial\"\xa6\x02\n" +
 	"\x10RaftReplicaState\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -1276,7 +1422,14 @@ const file_multiraft_proto_rawDesc = "" +
 	"\fapplied_term\x18\x05 \x01(\x04R\vappliedTerm\x126\n" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\x16.roamfs.RaftMembershipR\n" +
-	"membership\"e\n" +
+	"membership\x12;\n" +
+	"\vlast_change\x18\a \x01(\v2\x1a.roamfs.RaftCommittedEntryR\n" +
+	"lastChange\"_\n" +
+	"\x12RaftCommittedEntry\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vcommit_term\x18\x03 \x01(\x04R\n" +
+	"commitTerm\"e\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x120\n" +
 	"\x14is_membership_change\x18\x02 \x01(\bR\x12isMembershipChange\x12\x12\n" +
@@ -1337,11 +1490,20 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tsend_time\x18\x05 \x01(\x03R\bsendTime\x12\x1b\n" +
 	"\tis_absent\x18\x06 \x01(\bR\bisAbsent\x12\x19\n" +
-	"\bis_ready\x18\a \x01(\bR\aisReady\"F\n" +
-	"\x0fRaftReplicaName\x12\x14\n" +
+	"\bis_ready\x18\a \x01(\bR\aisReady\"v\n" +
+	"\x13RaftMembershipQuery\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"\xc8\x04\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12*\n" +
+	"\x11last_change_index\x18\x03 \x01(\x04R\x0flastChangeIndex\"\xa7\x01\n" +
+	"\x14RaftMembershipNotice\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12;\n" +
+	"\vlast_change\x18\x03 \x01(\v2\x1a.roamfs.RaftCommittedEntryR\n" +
+	"lastChange\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xf5\x04\n" +
 	"\fRaftEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
@@ -1358,11 +1520,9 @@ const file_multiraft_proto_rawDesc = "" +
 	"heartbeats\x18\n" +
 	" \x03(\v2\x15.roamfs.RaftHeartbeatR\n" +
 	"heartbeats\x12G\n" +
-	"\x11heartbeat_replies\x18\v \x03(\v2\x1a.roamfs.RaftHeartbeatReplyR\x10heartbeatReplies\x127\n" +
-	"\n" +
-	"leaderless\x18\f \x03(\v2\x17.roamfs.RaftReplicaNameR\n" +
-	"leaderless\x121\n" +
-	"\aremoved\x18\r \x03(\v2\x17.roamfs.RaftReplicaNameR\aremoved\"g\n" +
+	"\x11heartbeat_replies\x18\v \x03(\v2\x1a.roamfs.RaftHeartbeatReplyR\x10heartbeatReplies\x12J\n" +
+	"\x12membership_queries\x18\f \x03(\v2\x1b.roamfs.RaftMembershipQueryR\x11membershipQueries\x12K\n" +
+	"\x12membership_notices\x18\r \x03(\v2\x1c.roamfs.RaftMembershipNoticeR\x11membershipNotices\"g\n" +
 	"\vRaftVerdict\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1f\n" +
 	"\vis_outdated\x18\x02 \x01(\bR\n" +
@@ -1390,42 +1550,46 @@ func file_multiraft_proto_rawDescGZIP() []byte {
 	return file_multiraft_proto_rawDescData
 }
 
-var file_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_multiraft_proto_goTypes = []any{
-	(*RaftMember)(nil),          // 0: roamfs.RaftMember
-	(*RaftMembership)(nil),      // 1: roamfs.RaftMembership
-	(*RaftReplicaState)(nil),    // 2: roamfs.RaftReplicaState
-	(*RaftEntry)(nil),           // 3: roamfs.RaftEntry
-	(*RaftLogRecord)(nil),       // 4: roamfs.RaftLogRecord
-	(*RaftPeerRecord)(nil),      // 5: roamfs.RaftPeerRecord
-	(*RaftNodeRecord)(nil),      // 6: roamfs.RaftNodeRecord
-	(*RaftMessage)(nil),         // 7: roamfs.RaftMessage
-	(*RaftHeartbeat)(nil),       // 8: roamfs.RaftHeartbeat
-	(*RaftHeartbeatReply)(nil),  // 9: roamfs.RaftHeartbeatReply
-	(*RaftReplicaName)(nil),     // 10: roamfs.RaftReplicaName
-	(*RaftEnvelope)(nil),        // 11: roamfs.RaftEnvelope
-	(*RaftVerdict)(nil),         // 12: roamfs.RaftVerdict
-	(*RaftSnapshotRequest)(nil), // 13: roamfs.RaftSnapshotRequest
-	(*RaftSnapshotChunk)(nil),   // 14: roamfs.RaftSnapshotChunk
+	(*RaftMember)(nil),           // 0: roamfs.RaftMember
+	(*RaftMembership)(nil),       // 1: roamfs.RaftMembership
+	(*RaftReplicaState)(nil),     // 2: roamfs.RaftReplicaState
+	(*RaftCommittedEntry)(nil),   // 3: roamfs.RaftCommittedEntry
+	(*RaftEntry)(nil),            // 4: roamfs.RaftEntry
+	(*RaftLogRecord)(nil),        // 5: roamfs.RaftLogRecord
+	(*RaftPeerRecord)(nil),       // 6: roamfs.RaftPeerRecord
+	(*RaftNodeRecord)(nil),       // 7: roamfs.RaftNodeRecord
+	(*RaftMessage)(nil),          // 8: roamfs.RaftMessage
+	(*RaftHeartbeat)(nil),        // 9: roamfs.RaftHeartbeat
+	(*RaftHeartbeatReply)(nil),   // 10: roamfs.RaftHeartbeatReply
+	(*RaftMembershipQuery)(nil),  // 11: roamfs.RaftMembershipQuery
+	(*RaftMembershipNotice)(nil), // 12: roamfs.RaftMembershipNotice
+	(*RaftEnvelope)(nil),         // 13: roamfs.RaftEnvelope
+	(*RaftVerdict)(nil),          // 14: roamfs.RaftVerdict
+	(*RaftSnapshotRequest)(nil),  // 15: roamfs.RaftSnapshotRequest
+	(*RaftSnapshotChunk)(nil),    // 16: roamfs.RaftSnapshotChunk
 }
 var file_multiraft_proto_depIdxs = []int32{
 	0,  // 0: roamfs.RaftMembership.members:type_name -> roamfs.RaftMember
 	1,  // 1: roamfs.RaftReplicaState.membership:type_name -> roamfs.RaftMembership
-	3,  // 2: roamfs.RaftLogRecord.entries:type_name -> roamfs.RaftEntry
-	5,  // 3: roamfs.RaftNodeRecord.peers:type_name -> roamfs.RaftPeerRecord
-	3,  // 4: roamfs.RaftMessage.entries:type_name -> roamfs.RaftEntry
-	12, // 5: roamfs.RaftEnvelope.verdict:type_name -> roamfs.RaftVerdict
-	7,  // 6: roamfs.RaftEnvelope.messages:type_name -> roamfs.RaftMessage
-	8,  // 7: roamfs.RaftEnvelope.heartbeats:type_name -> roamfs.RaftHeartbeat
-	9,  // 8: roamfs.RaftEnvelope.heartbeat_replies:type_name -> roamfs.RaftHeartbeatReply
-	10, // 9: roamfs.RaftEnvelope.leaderless:type_name -> roamfs.RaftReplicaName
-	10, // 10: roamfs.RaftEnvelope.removed:type_name -> roamfs.RaftReplicaName
-	2,  // 11: roamfs.RaftSnapshotRequest.offer:type_name -> roamfs.RaftReplicaState
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 2: roamfs.RaftReplicaState.last_change:type_name -> roamfs.RaftCommittedEntry
+	4,  // 3: roamfs.RaftLogRecord.entries:type_name -> roamfs.RaftEntry
+	6,  // 4: roamfs.RaftNodeRecord.peers:type_name -> roamfs.RaftPeerRecord
+	4,  // 5: roamfs.RaftMessage.entries:type_name -> roamfs.RaftEntry
+	3,  // 6: roamfs.RaftMembershipNotice.last_change:type_name -> roamfs.RaftCommittedEntry
+	14, // 7: roamfs.RaftEnvelope.verdict:type_name -> roamfs.RaftVerdict
+	8,  // 8: roamfs.RaftEnvelope.messages:type_name -> roamfs.RaftMessage
+	9,  // 9: roamfs.RaftEnvelope.heartbeats:type_name -> roamfs.RaftHeartbeat
+	10, // 10: roamfs.RaftEnvelope.heartbeat_replies:type_name -> roamfs.RaftHeartbeatReply
+	11, // 11: roamfs.RaftEnvelope.membership_queries:type_name -> roamfs.RaftMembershipQuery
+	12, // 12: roamfs.RaftEnvelope.membership_notices:type_name -> roamfs.RaftMembershipNotice
+	2,  // 13: roamfs.RaftSnapshotRequest.offer:type_name -> roamfs.RaftReplicaState
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_multiraft_proto_init() }
@@ -1439,7 +1603,7 @@ func file_multiraft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_multiraft_proto_rawDesc), len(file_multiraft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,12 +95,12 @@ func (group *Group) getLeader() *leader {
 
 // startReplica runs the replica in state, unless it belongs to an earlier incarnation.
 func (group *Group) startReplica() {
-	self := &group.node.identity
-	if self.phase != phaseVerified || group.isReplacing || group.state.GetMembership() == nil || group.state.Incarnation != self.incarnation {
+	own := &group.node.identity
+	if own.phase != phaseVerified || group.isReplacing || group.state.GetMembership() == nil || group.state.Incarnation != own.incarnation {
 		return
 	}
 	if hasRemovedReplica(group.state.Membership, group.state.ReplicaId) {
-		group.destroyReplica()
+		group.destroyReplica(group.state.LastChange)
 		return
 	}
 	group.application.Post(group.application.Reload)
@@ -108,13 +108,13 @@ func (group *Group) startReplica() {
 	group.recovered = nil
 }
 
-// destroyReplica deletes a replica that its group has removed.
-func (group *Group) destroyReplica() {
+// destroyReplica deletes a replica that its group has removed in lastChange or earlier.
+func (group *Group) destroyReplica(lastChange *pb.RaftCommittedEntry) {
 	if group.isReplacing || group.state.Membership == nil {
 		return
 	}
 	group.node.config.Logger.Info("deleting a removed replica", "group", group.number)
-	tombstone := &pb.RaftReplicaState{Group: group.number, ReplicaId: group.state.ReplicaId}
+	tombstone := &pb.RaftReplicaState{Group: group.number, ReplicaId: group.state.ReplicaId, LastChange: lastChange}
 	group.replaceRows(tombstone, group.store.Destroy, group.application.Reload)
 }
 
@@ -137,16 +137,4 @@ func (group *Group) replaceRows(state *pb.RaftReplicaState, replace func(*pb.Raf
 		})
 		done()
 	})
-}
-
-// listLeaderlessReplicas returns the stored replicas that no leader contacts. A replica that missed
-// its own removal is among them.
-func (node *Node) listLeaderlessReplicas() []*pb.RaftReplicaName {
-	var names []*pb.RaftReplicaName
-	for _, group := range node.groups {
-		if group.state.GetMembership() != nil && group.GetLeader() == 0 {
-			names = append(names, &pb.RaftReplicaName{Group: group.number, ReplicaId: group.state.ReplicaId})
-		}
-	}
-	return names
 }

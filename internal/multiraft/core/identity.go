@@ -46,12 +46,12 @@ type identity struct {
 	hasReportedMissingVerdicts bool
 }
 
-func (self *identity) stampEnvelope(envelope *pb.RaftEnvelope) {
-	envelope.Incarnation = self.incarnation
-	envelope.RunId = self.runID
-	envelope.StartGeneration = self.startGeneration
-	envelope.Generation = self.generation
-	envelope.SiteFingerprint = self.siteFingerprint
+func (own *identity) stampEnvelope(envelope *pb.RaftEnvelope) {
+	envelope.Incarnation = own.incarnation
+	envelope.RunId = own.runID
+	envelope.StartGeneration = own.startGeneration
+	envelope.Generation = own.generation
+	envelope.SiteFingerprint = own.siteFingerprint
 }
 
 func computeSiteFingerprint(groups []InitialGroup) uint64 {
@@ -109,20 +109,20 @@ func (node *Node) requestVerdicts() {
 }
 
 func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope) {
-	self := &node.identity
-	if self.incarnation == emptyIncarnation && envelope.SiteFingerprint != self.siteFingerprint {
+	own := &node.identity
+	if own.incarnation == emptyIncarnation && envelope.SiteFingerprint != own.siteFingerprint {
 		if envelope.Incarnation == emptyIncarnation {
 			return // Neither node can know whose initial groups are right.
 		}
-		self.siteFingerprint, self.hasSeenDifferentSite = envelope.SiteFingerprint, true
+		own.siteFingerprint, own.hasSeenDifferentSite = envelope.SiteFingerprint, true
 	}
 	if envelope.Verdict.IsOutdated {
-		node.config.Logger.Warn("a peer has seen a newer state of this node's disk", "peer", remote.node, "generation", self.generation)
+		node.config.Logger.Warn("a peer has seen a newer state of this node's disk", "peer", remote.node, "generation", own.generation)
 		node.renewIdentity(envelope.Verdict.Incarnation)
 		return
 	}
 	remote.hasConfirmed = true
-	if self.phase == phaseUnverified {
+	if own.phase == phaseUnverified {
 		node.checkVerdicts()
 	}
 }
@@ -132,22 +132,22 @@ func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope) {
 // Founding needs every peer: an empty node cannot tell a new site from one whose only witnesses of
 // its earlier votes are down.
 func (node *Node) checkVerdicts() {
-	self := &node.identity
+	own := &node.identity
 	missing, nodeCount := node.listMissingVerdicts()
-	hasTimedOut := node.now >= self.verificationTime
-	isFounder := self.incarnation == emptyIncarnation && !self.hasSeenDifferentSite && !self.isInconsistent &&
+	hasTimedOut := node.now >= own.verificationTime
+	isFounder := own.incarnation == emptyIncarnation && !own.hasSeenDifferentSite && !own.isInconsistent &&
 		len(node.buildInitialStates()) > 0
 	switch {
 	case len(missing) > 0 && (isFounder || !hasTimedOut || 2*len(missing) >= nodeCount):
-		if hasTimedOut && !self.hasReportedMissingVerdicts {
-			self.hasReportedMissingVerdicts = true
+		if hasTimedOut && !own.hasReportedMissingVerdicts {
+			own.hasReportedMissingVerdicts = true
 			node.config.Logger.Warn("waiting for peers to confirm this node's disk; the first start of a site needs all its nodes, with equal cluster files",
-				"missing_peers", missing, "is_disk_empty", self.incarnation == emptyIncarnation)
+				"missing_peers", missing, "is_disk_empty", own.incarnation == emptyIncarnation)
 		}
 	case isFounder:
 		node.foundSite()
-	case self.incarnation == emptyIncarnation || self.isInconsistent:
-		node.renewIdentity(self.incarnation)
+	case own.incarnation == emptyIncarnation || own.isInconsistent:
+		node.renewIdentity(own.incarnation)
 	default:
 		node.startReplicas()
 	}
@@ -204,22 +204,22 @@ func (node *Node) renewIdentity(seenIncarnation uint64) {
 	for _, group := range node.groups {
 		group.recovered = nil
 	}
-	self := &node.identity
-	counter := max(seenIncarnation, self.incarnation)>>incarnationCounterShift + 1
-	self.phase, self.nextIncarnation = phaseRenewing, counter<<incarnationCounterShift|uint64(node.random.Uint32())
-	node.config.Logger.Info("joining the site under a new incarnation", "incarnation", self.nextIncarnation)
+	own := &node.identity
+	counter := max(seenIncarnation, own.incarnation)>>incarnationCounterShift + 1
+	own.phase, own.nextIncarnation = phaseRenewing, counter<<incarnationCounterShift|uint64(node.random.Uint32())
+	node.config.Logger.Info("joining the site under a new incarnation", "incarnation", own.nextIncarnation)
 }
 
 // advanceIdentity publishes the record of a batch that has become durable.
 func (node *Node) advanceIdentity(record *pb.RaftNodeRecord) {
-	self := &node.identity
-	self.generation = record.Generation
-	if record.Incarnation == self.incarnation {
+	own := &node.identity
+	own.generation = record.Generation
+	if record.Incarnation == own.incarnation {
 		return
 	}
-	self.incarnation = record.Incarnation
+	own.incarnation = record.Incarnation
 	if record.Incarnation != founderIncarnation {
-		self.runID, self.startGeneration = node.random.Uint64(), record.Generation
+		own.runID, own.startGeneration = node.random.Uint64(), record.Generation
 	}
 	node.startReplicas()
 }

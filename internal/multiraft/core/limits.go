@@ -56,6 +56,9 @@ const (
 	trimSegmentCount = 8
 	// retainedSegmentCount limits the log segments that a node keeps for lagging followers.
 	retainedSegmentCount = 48
+	// catchUpSegmentCount replaces it while a follower is catching up. Under heavy writes, a large
+	// snapshot would otherwise be out of date each time it arrives.
+	catchUpSegmentCount = 256
 )
 
 // wireVersion is the version of pb.RaftEnvelope.

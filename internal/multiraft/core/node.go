@@ -80,13 +80,11 @@ func (node *Node) runStep(step func()) bool {
 	}
 	node.now = node.environment.Now()
 	step()
-	for index := 0; index < len(node.changedReplicas); index++ {
-		changed := node.changedReplicas[index]
+	for len(node.changedReplicas) > 0 {
+		changed := takeFirst(&node.changedReplicas)
 		changed.isChanged = false
 		changed.processOutput()
 	}
-	clear(node.changedReplicas)
-	node.changedReplicas = node.changedReplicas[:0]
 	node.sendEnvelopes()
 	node.startWrite()
 	return true

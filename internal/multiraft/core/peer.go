@@ -93,10 +93,10 @@ func (node *Node) sendEnvelope(remote *peer, lane Lane) {
 
 // sendStatus tells the peers the disk generation and asks them about replicas without a leader.
 func (node *Node) sendStatus() {
-	leaderless := node.listLeaderlessReplicas()
+	queries := node.buildMembershipQueries()
 	for _, remote := range node.peers {
-		if remote.isListed && (len(leaderless) > 0 || node.now.Sub(remote.lastSend) >= statusInterval/2) {
-			node.getEnvelope(remote, LaneControl).Leaderless = leaderless
+		if remote.isListed && (len(queries) > 0 || node.now.Sub(remote.lastSend) >= statusInterval/2) {
+			node.getEnvelope(remote, LaneControl).MembershipQueries = queries
 		}
 	}
 }
@@ -129,15 +129,10 @@ func (node *Node) dispatchEnvelope(remote *peer, envelope *pb.RaftEnvelope) {
 			local.receiveMessage(message)
 		}
 	}
-	for _, name := range envelope.Leaderless {
-		if group := node.findGroup(name.Group); group != nil && hasRemovedReplica(group.state.GetMembership(), name.ReplicaId) {
-			answer := node.getEnvelope(remote, LaneControl)
-			answer.Removed = append(answer.Removed, name)
-		}
+	for _, query := range envelope.MembershipQueries {
+		node.answerMembershipQuery(remote, query)
 	}
-	for _, name := range envelope.Removed {
-		if group := node.findGroup(name.Group); group != nil && group.state.GetReplicaId() == name.ReplicaId {
-			group.destroyReplica()
-		}
+	for _, notice := range envelope.MembershipNotices {
+		node.receiveMembershipNotice(notice)
 	}
 }

@@ -43,8 +43,8 @@ type replica struct {
 	// replicatedIndex is an index that all members have stored. It only guides log retention.
 	replicatedIndex uint64
 
-	// postedMembership is the membership after the entries that are posted to the application.
-	postedMembership *pb.RaftMembership
+	// postedState is the state after the entries that are posted to the application.
+	postedState *pb.RaftReplicaState
 
 	write replicaWrite
 }
@@ -56,7 +56,7 @@ func newReplica(group *Group, recovered *recoveredReplica) *replica {
 	}
 	local := &replica{
 		node: group.node, group: group, id: state.ReplicaId, log: recovered.log,
-		term: recovered.term, vote: recovered.vote, postedMembership: state.Membership,
+		term: recovered.term, vote: recovered.vote, postedState: state,
 		commitIndex: max(recovered.commitIndex, state.AppliedIndex), lastIndex: recovered.log.getLastIndex(),
 	}
 	if local.term < state.AppliedTerm {

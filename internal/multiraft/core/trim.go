@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 // logTrimmer frees old log segments in rounds of three steps:
 //  1. Flush the store.
 //  2. Truncate the flushed entries, and write a checkpoint: a record of every peer and replica.
@@ -58,11 +60,21 @@ func (node *Node) writeCheckpoint(flushedIndexes map[*replica]uint64) {
 // truncateLog discards flushed entries, except recent ones that a member may still need.
 func (local *replica) truncateLog(flushedIndex uint64) {
 	log := local.log
+	segmentCount := uint64(retainedSegmentCount)
+	if local.leader != nil && local.leader.hasFollowerCatchingUp() {
+		segmentCount = catchUpSegmentCount
+	}
 	index := max(min(flushedIndex, max(local.replicatedIndex, log.unreadableIndex)), log.truncatedIndex)
-	for index < flushedIndex && log.getSlot(index+1).location.Segment+retainedSegmentCount < local.node.trimmer.currentSegment {
+	for index < flushedIndex && log.getSlot(index+1).location.Segment+segmentCount < local.node.trimmer.currentSegment {
 		index++
 	}
 	log.truncateEntries(index)
+}
+
+func (current *leader) hasFollowerCatchingUp() bool {
+	return slices.ContainsFunc(current.followers, func(remote *follower) bool {
+		return remote.isSendingSnapshot || current.isActive(remote) && !remote.isCaughtUp
+	})
 }
 
 // releaseSegments ends the round if the checkpoint is durable. A group whose rows are being replaced

@@ -70,8 +70,8 @@ func (node *Node) isLogStalled() bool {
 }
 
 func (node *Node) startWrite() {
-	writer, self := &node.writer, &node.identity
-	isNeeded := self.nextIncarnation != self.incarnation || self.phase == phaseVerified && (writer.needsBatch || len(writer.queue) > 0)
+	writer, own := &node.writer, &node.identity
+	isNeeded := own.nextIncarnation != own.incarnation || own.phase == phaseVerified && (writer.needsBatch || len(writer.queue) > 0)
 	if writer.isWriting || !isNeeded || node.isClosed {
 		return
 	}
@@ -91,8 +91,8 @@ func (node *Node) startWrite() {
 }
 
 func (node *Node) takeNodeRecord() *pb.RaftNodeRecord {
-	self := &node.identity
-	record := &pb.RaftNodeRecord{Incarnation: self.nextIncarnation, Generation: self.generation + 1, SiteFingerprint: self.siteFingerprint}
+	own := &node.identity
+	record := &pb.RaftNodeRecord{Incarnation: own.nextIncarnation, Generation: own.generation + 1, SiteFingerprint: own.siteFingerprint}
 	for _, remote := range node.peers {
 		if remote.isRecordChanged {
 			remote.isRecordChanged = false

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,8 +33,8 @@ type Ingestion struct {
 
 // StartIngestion returns an empty Ingestion, which the caller must close.
 func (store *Store) StartIngestion(group uint32) (*Ingestion, error) {
-	directory, err := os.MkdirTemp(store.incomingDirectory, "")
-	if err != nil {
+	directory := filepath.Join(store.incomingDirectory, fmt.Sprint(store.ingestionCount.Add(1)))
+	if err := store.options.FS.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
 	return &Ingestion{store: store, group: group, directory: directory}, nil
@@ -63,7 +62,7 @@ func (ingestion *Ingestion) addPair(key, value []byte) error {
 
 func (ingestion *Ingestion) startTable() error {
 	path := filepath.Join(ingestion.directory, fmt.Sprintf("%d.sst", len(ingestion.paths)))
-	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := ingestion.store.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -96,5 +95,5 @@ func (ingestion *Ingestion) Commit(state *pb.RaftReplicaState) {
 
 // Close deletes the files that Commit has not moved into the database.
 func (ingestion *Ingestion) Close() error {
-	return errors.Join(ingestion.Sync(), os.RemoveAll(ingestion.directory))
+	return errors.Join(ingestion.Sync(), ingestion.store.options.FS.RemoveAll(ingestion.directory))
 }

@@ -13,12 +13,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/guhl-pictures/roamfs/internal/kv"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
@@ -43,6 +45,8 @@ const (
 	memtableSize = 64 << 20
 	// cacheSize includes the memtables.
 	cacheSize = 320 << 20
+	// minSeparatedValueSize is the size from which a value is stored outside the LSM tree.
+	minSeparatedValueSize = 4 << 10
 )
 
 // Store implements core.Store.
@@ -51,25 +55,31 @@ type Store struct {
 	options  *pebble.Options
 	// incomingDirectory holds the tables of snapshots that are not ingested yet.
 	incomingDirectory string
+	ingestionCount    atomic.Uint64
 	tasks             sync.WaitGroup
 }
 
 // Open opens or creates the database in directory, and locks it against other processes.
 func Open(directory string, logger *slog.Logger) (*Store, error) {
-	store := &Store{options: buildOptions(logger), incomingDirectory: filepath.Join(directory, "incoming")}
+	return openDatabase(directory, buildOptions(vfs.Default, logger))
+}
+
+func openDatabase(directory string, options *pebble.Options) (*Store, error) {
+	store := &Store{options: options, incomingDirectory: filepath.Join(directory, "incoming")}
 	var err error
 	if store.database, err = pebble.Open(directory, store.options); err != nil {
 		return nil, fmt.Errorf("open state database %q: %w", directory, err)
 	}
-	if err := errors.Join(os.RemoveAll(store.incomingDirectory), os.Mkdir(store.incomingDirectory, 0o700)); err != nil {
+	if err := errors.Join(options.FS.RemoveAll(store.incomingDirectory), options.FS.MkdirAll(store.incomingDirectory, 0o700)); err != nil {
 		return nil, errors.Join(err, store.database.Close())
 	}
 	return store, nil
 }
 
-func buildOptions(logger *slog.Logger) *pebble.Options {
+func buildOptions(files vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FormatMajorVersion:          pebble.FormatValueSeparation,
+		FS:                          files,
 		DisableWAL:                  true,
 		CacheSize:                   cacheSize,
 		MemTableSize:                memtableSize,
@@ -81,6 +91,13 @@ func buildOptions(logger *slog.Logger) *pebble.Options {
 	}
 	// Without the write-ahead log, an ingestion that is queued as a memtable would not be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Compactions move references to large values, not the values. See journal/raft-log.md.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: minSeparatedValueSize, MaxBlobReferenceDepth: 10,
+			RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.2,
+		}
+	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
 	options.TargetFileSizes[0] = 16 << 20
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })

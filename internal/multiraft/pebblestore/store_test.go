@@ -1,12 +1,16 @@
 package pebblestore
 
 import (
+	"bytes"
+	"flag"
 	"fmt"
 	"log/slog"
-	"path/filepath"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"github.com/guhl-pictures/roamfs/internal/kv"
@@ -20,23 +24,18 @@ func requireNoError(test testing.TB, err error) {
 	}
 }
 
-func openStore(t *testing.T, directory string) *Store {
-	store, err := Open(directory, slog.New(slog.DiscardHandler))
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, store.Close()) })
-	return store
-}
-
 func listRows(reader kv.Reader, prefix, start []byte) (rows []string) {
 	reader.Scan(prefix, start, func(key, value []byte) bool {
-		rows = append(rows, fmt.Sprintf("%q=%q", key, value))
+		rows = append(rows, fmt.Sprintf("%q=%s", key, value))
 		return true
 	})
 	return rows
 }
 
 func TestGroupsBehaveLikeSeparateMemoryStores(t *testing.T) {
-	store := openStore(t, t.TempDir())
+	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler))
+	requireNoError(t, err)
+	defer store.Close()
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 3)
 	actualStores := []*groupStore{store.OpenGroup(0xff).(*groupStore), store.OpenGroup(0x100).(*groupStore)}
 	expectedStores := []*kv.Memory{kv.NewMemory(), kv.NewMemory()}
@@ -65,44 +64,111 @@ func TestGroupsBehaveLikeSeparateMemoryStores(t *testing.T) {
 	})
 }
 
-// TestReplacementIsDurableOnReturn opens a checkpoint of the store, which lacks the memtables.
-func TestReplacementIsDurableOnReturn(t *testing.T) {
-	for name, replacement := range map[string]struct {
-		replace      func(*testing.T, *Store, *pb.RaftReplicaState)
-		expectedRows []string
-	}{
-		"destroy": {func(_ *testing.T, store *Store, state *pb.RaftReplicaState) { store.OpenGroup(1).Destroy(state) }, nil},
-		"ingest": {func(t *testing.T, store *Store, state *pb.RaftReplicaState) {
-			ingestion, err := store.StartIngestion(1)
-			requireNoError(t, err)
-			requireNoError(t, ingestion.AddRow([]byte("new"), []byte("2")))
-			requireNoError(t, ingestion.Sync())
-			ingestion.Commit(state)
-			requireNoError(t, ingestion.Close())
-		}, []string{`"new"="2"`}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			directory, copyDirectory := t.TempDir(), filepath.Join(t.TempDir(), "copy")
-			store := openStore(t, directory)
-			for group := range uint32(3) {
-				rows := store.OpenGroup(group)
-				rows.Set([]byte("old"), []byte("1"))
-				rows.Commit(&pb.RaftReplicaState{Group: group, AppliedIndex: 1})
-			}
-			replacement.replace(t, store, &pb.RaftReplicaState{Group: 1, AppliedIndex: 2})
-			requireNoError(t, store.database.Checkpoint(copyDirectory))
+// crashModel writes random rows, some of which are large enough to be stored outside the LSM tree.
+// The rows of a group are a function of its applied index.
+type crashModel struct {
+	test           *testing.T
+	random         *rand.Rand
+	files          *vfs.MemFS
+	store          *Store
+	histories      [3][]*kv.Memory // per group, the rows at each applied index
+	durableIndexes [3]uint64
+}
 
-			recovered := openStore(t, copyDirectory)
-			states, err := recovered.LoadStates()
-			requireNoError(t, err)
-			if len(states) != 3 || states[1].AppliedIndex != 2 {
-				t.Errorf("states are %v, expected 3 with applied index 2 in group 1", states)
+func (model *crashModel) openStore() {
+	options := buildOptions(model.files, slog.New(slog.DiscardHandler))
+	options.MemTableSize, options.LBaseMaxBytes, options.L0CompactionThreshold = 256<<10, 1<<20, 2
+	policy := options.Experimental.ValueSeparationPolicy()
+	policy.RewriteMinimumAge = 0
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
+	var err error
+	model.store, err = openDatabase("state", options)
+	requireNoError(model.test, err)
+}
+
+func (model *crashModel) changeGroup(group uint32) {
+	history := model.histories[group]
+	rows, store := history[len(history)-1].Clone(), model.store.OpenGroup(group)
+	state := &pb.RaftReplicaState{Group: group, AppliedIndex: uint64(len(history))}
+	key, value := fmt.Append(nil, model.random.IntN(100)), bytes.Repeat(fmt.Append(nil, model.random.Int32()), model.random.IntN(2000))
+	switch choice := model.random.IntN(500); {
+	case choice == 0:
+		rows, model.durableIndexes[group] = kv.NewMemory(), state.AppliedIndex
+		store.Destroy(state)
+	case choice < 4:
+		rows, model.durableIndexes[group] = history[model.random.IntN(len(history))], state.AppliedIndex
+		model.ingestRows(state, rows)
+	case choice < 100:
+		rows.Delete(key)
+		store.Delete(key)
+		store.Commit(state)
+	default:
+		rows.Set(key, value)
+		store.Set(key, value)
+		store.Commit(state)
+	}
+	model.histories[group] = append(history, rows)
+}
+
+func (model *crashModel) ingestRows(state *pb.RaftReplicaState, rows kv.Reader) {
+	ingestion, err := model.store.StartIngestion(state.Group)
+	requireNoError(model.test, err)
+	rows.Scan(nil, nil, func(key, value []byte) bool {
+		requireNoError(model.test, ingestion.AddRow(key, value))
+		return true
+	})
+	requireNoError(model.test, ingestion.Sync())
+	ingestion.Commit(state)
+	requireNoError(model.test, ingestion.Close())
+}
+
+func (model *crashModel) flushStore() {
+	done := make(chan struct{})
+	model.store.Flush(func() { close(done) })
+	<-done
+	for group, history := range model.histories {
+		model.durableIndexes[group] = uint64(len(history) - 1)
+	}
+}
+
+func (model *crashModel) crashAndCheck() {
+	model.files = model.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * model.random.IntN(2), RNG: model.random})
+	requireNoError(model.test, model.store.Close())
+	model.openStore()
+	_, err := model.store.LoadStates()
+	requireNoError(model.test, err)
+	for group, history := range model.histories {
+		model.store.ViewGroup(uint32(group), func(state *pb.RaftReplicaState, rows kv.Reader) {
+			index := state.GetAppliedIndex()
+			if index < model.durableIndexes[group] || !slices.Equal(listRows(rows, nil, nil), listRows(history[index], nil, nil)) {
+				model.test.Fatalf("group %d is at index %d after a crash, expected at least %d and the rows of that index", group, index, model.durableIndexes[group])
 			}
-			for group, expectedRows := range [][]string{{`"old"="1"`}, replacement.expectedRows, {`"old"="1"`}} {
-				if rows := listRows(recovered.OpenGroup(uint32(group)), nil, nil); !slices.Equal(rows, expectedRows) {
-					t.Errorf("group %d has rows %v, expected %v", group, rows, expectedRows)
+			model.histories[group] = history[:index+1]
+		})
+	}
+}
+
+var seedCount = flag.Uint64("seeds", 2, "number of seeds of TestCrashKeepsDurablePrefix")
+
+func TestCrashKeepsDurablePrefix(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			model := &crashModel{test: t, random: rand.New(rand.NewPCG(seed, 0)), files: vfs.NewCrashableMem()}
+			for group := range model.histories {
+				model.histories[group] = []*kv.Memory{kv.NewMemory()}
+			}
+			model.openStore()
+			for range 10 {
+				for range model.random.IntN(1000) {
+					model.changeGroup(model.random.Uint32N(uint32(len(model.histories))))
 				}
+				if model.random.IntN(3) == 0 {
+					model.flushStore()
+				}
+				model.crashAndCheck()
 			}
+			requireNoError(t, model.store.Close())
 		})
 	}
 }

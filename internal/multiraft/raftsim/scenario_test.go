@@ -244,3 +244,22 @@ func TestBacklogWaitsInsteadOfFailing(t *testing.T) {
 		t.Error("IsCongested is true without proposals")
 	}
 }
+
+func TestSurvivorsLearnOfRemovalFromRemovedNode(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := newCheckedSite(t, seed, 4, 1)
+		site.startNodes(1, 2, 3, 4)
+		site.moveGroup(0, 1, 2, 4)
+		site.waitUntil("node 1 has removed node 3", 5*time.Second, func() bool {
+			groups := site.getStatus(1).Groups
+			return len(groups) == 1 && len(groups[0].Members) == 3 && groups[0].Members[2].Node == 4
+		})
+		// Nodes 2 and 4 stop before they hear that the removal is committed, so they count four voters.
+		site.GetMachine(2).Crash()
+		site.GetMachine(4).Crash()
+		site.waitUntil("node 3 has deleted its replica", 5*time.Second, func() bool { return len(site.getStatus(3).Groups) == 0 })
+		site.GetMachine(1).Crash()
+		site.startNodes(2, 4)
+		site.waitUntil("group 0 has a leader", 5*time.Second, func() bool { return site.findLeaseHolder(0) != nil })
+	})
+}
