@@ -19,6 +19,11 @@ const (
 	busyDelay     = 3 * time.Millisecond
 	overloadDelay = 3 * targetDelay
 
+	// A chunk occupies the link for chunkDuration, within the limits of its length.
+	chunkDuration  = 500 * time.Microsecond
+	minChunkLength = 4 << 10
+	maxChunkLength = 256 << 10
+
 	probeInterval = 4 * time.Millisecond
 	// sampleInterval is the span of arrival times whose fastest probe becomes one sample. The probes
 	// that a stalled process delays arrive together, so they count as one, with the delay of the last.
@@ -77,11 +82,16 @@ type pacer struct {
 	lastSampleTime time.Duration
 	growth         float64
 
-	// overloadDuration is for how long samples have shown an overload that holding back did not reduce.
-	overloadDuration   time.Duration
+	plateau            plateau
 	rateBeforeOverload float64
 	// isRecalibrating stops sending until quiet samples have confirmed or replaced the baseline.
 	isRecalibrating bool
+}
+
+// plateau is the start of a run of samples with nearly the same delay and no higher rate.
+type plateau struct {
+	startTime, queueDelay time.Duration
+	rate                  float64
 }
 
 func newPacer(rate float64) pacer {
@@ -90,6 +100,10 @@ func newPacer(rate float64) pacer {
 
 func (p *pacer) getTransmissionTime(byteCount int64) time.Duration {
 	return time.Duration(float64(byteCount) / p.rate * float64(time.Second))
+}
+
+func (p *pacer) getChunkLength() int {
+	return min(max(int(p.rate*chunkDuration.Seconds()), minChunkLength), maxChunkLength)
 }
 
 // getQueueDelay returns the modelled queueing delay.
@@ -179,23 +193,28 @@ func (p *pacer) applySample(sample probe) time.Duration {
 	}
 	queueDelay := sample.getDelay() - p.baseline.getDelay()
 	if sample.isQuiet {
-		p.busySamples, p.growth, p.overloadDuration = p.busySamples[:0], minGrowth, 0
+		p.busySamples, p.growth, p.plateau = p.busySamples[:0], minGrowth, plateau{}
 		p.isRecalibrating = p.isRecalibrating && !p.baseline.isConfirmed()
 		return 0
 	}
 	switch {
 	case queueDelay >= overloadDelay || (queueDelay >= busyDelay && sample.isPaced):
-		p.estimateRate(sample, queueDelay >= overloadDelay)
+		p.estimateRate(sample, queueDelay)
 	case sample.isPaced:
 		p.growRate(elapsed)
 	default:
 		p.busySamples = p.busySamples[:0]
 	}
 	p.rate = min(max(p.rate, minRate), maxRate)
-	return p.trackOverload(sample, queueDelay, elapsed)
+	p.detectLongerPath(sample.sendTime, queueDelay)
+	if queueDelay >= overloadDelay {
+		// A full bottleneck queue overflows into the sockets, where probes do not see it.
+		return max(queueDelay, p.getTransmissionTime(sample.sentBytes-sample.receivedBytes))
+	}
+	return queueDelay
 }
 
-func (p *pacer) estimateRate(sample probe, isOverloaded bool) {
+func (p *pacer) estimateRate(sample probe, queueDelay time.Duration) {
 	p.growth = minGrowth
 	p.busySamples = append(p.busySamples, sample)
 	for sample.arrivalTime-p.busySamples[0].arrivalTime > max(p.roundTripTime, 2*minEstimateSpan) {
@@ -209,10 +228,14 @@ func (p *pacer) estimateRate(sample probe, isOverloaded bool) {
 	// Sent bytes are exact for a FIFO queue. Received bytes lag while TCP repairs a loss, but only they
 	// are right when the queue overflows.
 	byteCount := sample.sentBytes - first.sentBytes
-	if isOverloaded {
+	if queueDelay >= overloadDelay {
 		byteCount = sample.receivedBytes - first.receivedBytes
 	}
-	p.rate += (float64(byteCount)/span.Seconds() - p.rate) * min(span.Seconds()/minEstimateSpan.Seconds(), 1)
+	// A short delay may be noise on an idle link, which would make every reduction cause the next. A
+	// rate that really is too high raises the delay above the target.
+	if change := float64(byteCount)/span.Seconds() - p.rate; change > 0 || queueDelay >= targetDelay {
+		p.rate += change * min(span.Seconds()/minEstimateSpan.Seconds(), 1)
+	}
 }
 
 func (p *pacer) growRate(elapsed time.Duration) {
@@ -222,19 +245,16 @@ func (p *pacer) growRate(elapsed time.Duration) {
 	p.growth = min(p.growth*math.Exp2(roundTrips), maxGrowth)
 }
 
-// trackOverload returns the delay of the whole backlog, which exceeds queueDelay if the bottleneck's
-// queue has overflowed into the sockets.
-func (p *pacer) trackOverload(sample probe, queueDelay, elapsed time.Duration) time.Duration {
-	if queueDelay < 2*targetDelay {
-		p.overloadDuration, p.rateBeforeOverload = 0, p.rate
-		return queueDelay
+// detectLongerPath starts a recalibration if the delay stays constant while the rate falls. Such a
+// delay is not our queue, because sending less would have reduced it.
+func (p *pacer) detectLongerPath(sendTime, queueDelay time.Duration) {
+	if queueDelay < targetDelay {
+		p.rateBeforeOverload = p.rate
 	}
-	backlogDelay := p.getTransmissionTime(sample.sentBytes - sample.receivedBytes)
-	if queueDelay >= overloadDelay && backlogDelay > targetDelay {
-		return max(queueDelay, backlogDelay)
-	}
-	if p.overloadDuration += elapsed; p.overloadDuration > 2*p.roundTripTime+4*minEstimateSpan {
+	isConstant := queueDelay >= busyDelay && (queueDelay-p.plateau.queueDelay).Abs() < busyDelay
+	if !isConstant || p.rate > p.plateau.rate {
+		p.plateau = plateau{sendTime, queueDelay, p.rate}
+	} else if sendTime-p.plateau.startTime > p.roundTripTime+2*minEstimateSpan && p.rate < 0.9*p.plateau.rate {
 		p.isRecalibrating = true
 	}
-	return queueDelay
 }

@@ -10,10 +10,6 @@ import (
 const (
 	// maxSmallLength is the longest control or demand payload that bypasses the bulk lanes.
 	maxSmallLength = 32 << 10
-	// A chunk occupies the link for chunkDuration, within the limits of its length.
-	chunkDuration  = 500 * time.Microsecond
-	minChunkLength = 4 << 10
-	maxChunkLength = 256 << 10
 	// maxLaneBacklog is what a bulk connection may hold before the next chunk goes to another.
 	maxLaneBacklog = 64 << 10
 )
@@ -144,7 +140,7 @@ func (s *session) sendQueuedChunk() (delay time.Duration, isSent bool) {
 		return probeInterval, false
 	}
 	t := s.scheduler.selectNext()
-	s.sendChunk(t, target, min(max(int(s.pacer.rate*chunkDuration.Seconds()), minChunkLength), maxChunkLength), now)
+	s.sendChunk(t, target, s.pacer.getChunkLength(), now)
 	if t.isSent() {
 		s.scheduler.removeTransfer(t)
 		t.release()

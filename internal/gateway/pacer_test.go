@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+const simulationStep = 500 * time.Microsecond
+
+// linkModel is a FIFO bottleneck with an unlimited buffer and a sender that always has data.
+type linkModel struct {
+	mbit float64
+	rtt  time.Duration
+	// jitter is the greatest random extra delay of a probe.
+	jitter time.Duration
+	// The receiving process is stalled for stallDuration in every second.
+	stallDuration time.Duration
+	// hasLoss makes a probe or an echo wait one more round trip, with those behind it, with probability
+	// 0.1% each, and half of the data wait up to one, as TCP's retransmissions do.
+	hasLoss bool
+	// clockDrift is the relative speed error of the receiver's clock.
+	clockDrift float64
+}
+
+type simulatedEcho struct {
+	returnTime, arrivalTime time.Duration
+	receivedBytes           int64
+}
+
+type simulation struct {
+	linkModel
+	random         *rand.Rand
+	pacer          pacer
+	now, emptyTime time.Duration
+	echoes         []simulatedEcho
+	lastEcho       simulatedEcho
+	lastArrival    time.Duration
+}
+
+func newSimulation(model linkModel) *simulation {
+	s := &simulation{linkModel: model, random: rand.New(rand.NewPCG(1, 1)), pacer: newPacer(initialRate)}
+	s.run(time.Second, false)
+	return s
+}
+
+func (s *simulation) drawLossDelay() time.Duration {
+	if s.hasLoss && s.random.IntN(1000) == 0 {
+		return s.rtt
+	}
+	return 0
+}
+
+func (s *simulation) sendProbe() {
+	s.pacer.noteProbe(s.now)
+	arrival := max(s.now, s.emptyTime) + s.rtt/2 + time.Duration(s.random.Int64N(int64(s.jitter)+1)) + s.drawLossDelay()
+	if phase := arrival % time.Second; phase < s.stallDuration {
+		arrival += s.stallDuration - phase
+	}
+	s.lastArrival = max(arrival, s.lastArrival)
+	receivedBytes := s.pacer.sentBytes
+	if s.hasLoss {
+		inFlightBytes := min(s.mbit*1e6/8*s.rtt.Seconds(), float64(s.pacer.sentBytes-s.pacer.confirmedBytes))
+		receivedBytes -= int64(inFlightBytes * (0.15 + 0.2*s.random.Float64()))
+	}
+	s.lastEcho = simulatedEcho{
+		returnTime:    max(s.lastArrival+s.rtt/2+s.drawLossDelay(), s.lastEcho.returnTime),
+		arrivalTime:   time.Hour + time.Duration(float64(s.lastArrival)*(1+s.clockDrift)),
+		receivedBytes: max(receivedBytes, s.lastEcho.receivedBytes),
+	}
+	s.echoes = append(s.echoes, s.lastEcho)
+}
+
+// run returns the link's utilisation and the 95th percentile of its queueing delay.
+func (s *simulation) run(duration time.Duration, hasData bool) (utilisation float64, queueDelay time.Duration) {
+	var delays []time.Duration
+	var busyDuration time.Duration
+	for endTime := s.now + duration; s.now < endTime; s.now += simulationStep {
+		for ; len(s.echoes) > 0 && s.echoes[0].returnTime <= s.now; s.echoes = s.echoes[1:] {
+			s.pacer.noteEcho(s.now, s.echoes[0].arrivalTime, s.echoes[0].receivedBytes)
+		}
+		if (hasData && s.pacer.isProbeDue(s.now)) || s.now%(idleProbeTicks*tickInterval) == 0 {
+			s.sendProbe()
+		}
+		for hasData && s.pacer.getSendDelay(s.now) <= 0 {
+			length := s.pacer.getChunkLength()
+			s.pacer.noteSent(s.now, int64(length))
+			s.emptyTime = max(s.emptyTime, s.now) + time.Duration(float64(length)*8e3/s.mbit)
+		}
+		delays = append(delays, max(s.emptyTime-s.now, 0))
+		busyDuration += min(delays[len(delays)-1], simulationStep)
+	}
+	slices.Sort(delays)
+	return busyDuration.Seconds() / duration.Seconds(), delays[len(delays)*95/100]
+}
+
+func (s *simulation) expectFullLinkAndShortQueue(t *testing.T, duration time.Duration) {
+	t.Helper()
+	utilisation, queueDelay := s.run(duration, true)
+	t.Logf("%+v: utilisation %.3f, p95 queueing delay %s", s.linkModel, utilisation, queueDelay)
+	if utilisation < 0.95 || queueDelay > 15*time.Millisecond {
+		t.Error("expected a utilisation of at least 0.95 and a delay of at most 15 ms")
+	}
+}
+
+func TestPacerConvergesOnEveryLink(t *testing.T) {
+	for _, mbit := range []float64{100, 400, 1000, 10_000} {
+		for _, rtt := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond} {
+			t.Run(fmt.Sprintf("%gMbit/%s", mbit, rtt), func(t *testing.T) {
+				s := newSimulation(linkModel{mbit: mbit, rtt: rtt})
+				s.run(time.Second+15*rtt, true)
+				s.expectFullLinkAndShortQueue(t, 15*time.Second)
+				// The estimate outlasts a pause, so the next transfer fills the link from its start.
+				s.run(20*time.Second, false)
+				s.expectFullLinkAndShortQueue(t, time.Second)
+			})
+		}
+	}
+}
+
+func TestPacerToleratesImperfectFeedback(t *testing.T) {
+	for name, model := range map[string]linkModel{
+		"jitter":      {jitter: 5 * time.Millisecond},
+		"stalls":      {stallDuration: 100 * time.Millisecond},
+		"loss":        {hasLoss: true},
+		"fast-clock":  {clockDrift: 200e-6},
+		"slow-clock":  {clockDrift: -200e-6},
+		"all-at-once": {jitter: 2 * time.Millisecond, stallDuration: 30 * time.Millisecond, hasLoss: true, clockDrift: 100e-6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			model.mbit, model.rtt = 1000, 150*time.Millisecond
+			s := newSimulation(model)
+			s.expectFullLinkAndShortQueue(t, 5*time.Second)
+			s.expectFullLinkAndShortQueue(t, 2*time.Minute)
+		})
+	}
+}
+
+func TestPacerFollowsChangesOfTheLink(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		s := newSimulation(linkModel{mbit: 1000, rtt: 40 * time.Millisecond})
+		for _, next := range []linkModel{
+			{mbit: 1000, rtt: 150 * time.Millisecond}, {mbit: 100, rtt: 150 * time.Millisecond},
+			{mbit: 1000, rtt: 150 * time.Millisecond}, {mbit: 1000, rtt: 170 * time.Millisecond},
+			{mbit: 700, rtt: 170 * time.Millisecond}, {mbit: 700, rtt: 40 * time.Millisecond},
+		} {
+			s.run(2*time.Second, isBusy)
+			s.linkModel = next
+			s.run(2*time.Second, isBusy)
+			s.run(3*time.Second, true)
+			s.expectFullLinkAndShortQueue(t, 5*time.Second)
+		}
+	}
+}
+
+func TestPacerDoesNotMistakeALongerPathForItsOwnQueue(t *testing.T) {
+	for increase := time.Millisecond; increase < 80*time.Millisecond; increase += time.Millisecond {
+		s := newSimulation(linkModel{mbit: 1000, rtt: 150 * time.Millisecond})
+		s.run(2*time.Second, true)
+		s.rtt += increase
+		s.run(3*time.Second, true)
+		if utilisation, _ := s.run(10*time.Second, true); utilisation < 0.9 {
+			t.Errorf("utilisation is %.3f after the round-trip time rose by %s", utilisation, increase)
+		}
+	}
+}
