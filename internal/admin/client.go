@@ -41,7 +41,7 @@ func NewClient(endpoint *transport.Endpoint, config *cluster.Config) *Client {
 // NewForwardingClient returns a Client whose calls another process makes.
 func NewForwardingClient(call CallFunc, config *cluster.Config) *Client {
 	client := &Client{call: call}
-	client.config.Store(config)
+	client.config.Store(sitemap.MergeConfig(config, &pb.SiteMap{}))
 	return client
 }
 

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -73,19 +71,10 @@ the default port is ` + defaultNodePort + `. "roamfs cert issue" makes the certi
 }
 
 func addSites(config *cluster.Config, siteArguments []string) error {
-	var nodeNumber uint32
-	for siteIndex, argument := range siteArguments {
-		name, addresses, ok := strings.Cut(argument, "=")
-		if !ok {
-			return fmt.Errorf("--site %q must have the form NAME=HOST[:PORT][,HOST[:PORT]...]", argument)
-		}
-		site := cluster.Site{Number: uint32(siteIndex + 1), Name: name}
-		for index, address := range strings.Split(addresses, ",") {
-			if _, _, err := net.SplitHostPort(address); err != nil {
-				address = net.JoinHostPort(strings.Trim(address, "[]"), defaultNodePort)
-			}
-			nodeNumber++
-			site.Nodes = append(site.Nodes, cluster.Node{Number: nodeNumber, Name: fmt.Sprintf("%s-%d", name, index+1), Address: address})
+	for _, argument := range siteArguments {
+		site, err := parseSite(config, argument)
+		if err != nil {
+			return err
 		}
 		config.Sites = append(config.Sites, site)
 	}

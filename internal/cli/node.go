@@ -47,6 +47,7 @@ all of its nodes once. On SIGTERM the node hands its leaderships to other nodes 
 	for _, name := range []string{"name", "data", "cert"} {
 		command.MarkFlagsOneRequired(name)
 	}
+	command.AddCommand(newNodeAddCommand(), newNodeDrainCommand(), newNodeRemoveCommand())
 	return command
 }
 

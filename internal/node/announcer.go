@@ -94,8 +94,14 @@ func (announcer *announcer) addSubscriber(conn *transport.Conn) {
 	})
 }
 
-// receiveUpdate handles the update of the node sender.
-func (announcer *announcer) receiveUpdate(sender uint32, payload []byte) error {
+// receiveUpdate handles the update of another node.
+func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) error {
+	sender, siteMap := conn.Peer().Node, announcer.node.watcher.GetMap()
+	if slices.Contains(siteMap.RemovedNodes, sender) {
+		// Nobody dials a removed node, so only this reply tells it to exit.
+		conn.Send(transport.ServiceSiteMap, state.Encode(&pb.SiteUpdate{MapVersion: siteMap.Version, Map: siteMap}))
+		return nil
+	}
 	update := &pb.SiteUpdate{}
 	if err := update.UnmarshalVT(payload); err != nil {
 		return err
@@ -109,7 +115,7 @@ func (announcer *announcer) receiveUpdate(sender uint32, payload []byte) error {
 	announcer.mutex.Lock()
 	announcer.peers[sender] = peerRecord{update: update, heardAt: clock.Now()}
 	announcer.mutex.Unlock()
-	if update.MapVersion < announcer.node.watcher.GetMap().Version {
+	if update.MapVersion < siteMap.Version {
 		announcer.updateNode(sender)
 	}
 	return nil

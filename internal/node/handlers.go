@@ -28,7 +28,7 @@ func (node *Node) registerHandlers() {
 			node.announcer.addSubscriber(conn)
 			return nil
 		}
-		return node.announcer.receiveUpdate(conn.Peer().Node, payload)
+		return node.announcer.receiveUpdate(conn, payload)
 	})
 	node.endpoint.HandleCalls(transport.ServiceSnapshot, pki.RoleNode, node.serveSnapshot)
 	node.endpoint.HandleCalls(transport.ServiceExtent, pki.RoleNode|pki.RoleMount, node.extents.HandleCall)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/extent"
 	"github.com/guhl-pictures/roamfs/internal/kv"
 	"github.com/guhl-pictures/roamfs/internal/multiraft"
@@ -103,7 +104,7 @@ func (replica *shardReplica) SetLeadership(term uint64, isLeader bool) {
 		environment := &leaderEnvironment{replica: replica, term: term}
 		replica.leader = shard.NewLeader(shard.Config{
 			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(),
-			Term: term, Seed: rand.Uint64(), Logger: replica.logger,
+			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
 		}, environment)
 		environment.leader = replica.leader
 		replica.isLeader.Store(true)

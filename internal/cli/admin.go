@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/guhl-pictures/roamfs/internal/admin"
+	"github.com/guhl-pictures/roamfs/internal/cluster"
+	"github.com/guhl-pictures/roamfs/internal/control"
+	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/transport"
+)
+
+// adminOptions are the flags of the commands that can contact the nodes with their own certificate.
+type adminOptions struct {
+	clusterPath, certificatePath string
+}
+
+func (o *adminOptions) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&o.clusterPath, "cluster", clusterFileName, "cluster `file`, used with --cert")
+	command.Flags().StringVar(&o.certificatePath, "cert", "", "`file` with an admin certificate")
+}
+
+// runWithCertificate calls run with a client that contacts each site directly.
+func (o *adminOptions) runWithCertificate(run func(*admin.Client) error) error {
+	config, err := cluster.Load(o.clusterPath)
+	if err != nil {
+		return err
+	}
+	credentials, err := pki.LoadCredentials(o.certificatePath)
+	if err != nil {
+		return err
+	}
+	if err := credentials.SetRevokedSerials(config.RevokedSerials); err != nil {
+		return err
+	}
+	// The errors of calls name the connection failures that matter.
+	endpoint := transport.NewEndpoint(credentials, slog.New(slog.DiscardHandler))
+	defer endpoint.Close()
+	return run(admin.NewClient(endpoint, config))
+}
+
+// runWithClient calls run with a client of the mount at the PATH argument, or of the certificate.
+func (o *adminOptions) runWithClient(command *cobra.Command, arguments []string, run func(*admin.Client) error) error {
+	if (len(arguments) == 0) == (o.certificatePath == "") {
+		return errors.New("give either a PATH inside a mount or --cert")
+	}
+	if len(arguments) == 0 {
+		return o.runWithCertificate(run)
+	}
+	client, err := control.NewAdminClient(command.Context(), arguments[0])
+	if err != nil {
+		return err
+	}
+	return run(client)
+}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/guhl-pictures/roamfs/internal/admin"
+	"github.com/guhl-pictures/roamfs/internal/fsck"
+)
+
+const fsckProgressInterval = 2 * time.Second
+
+func newFsckCommand() *cobra.Command {
+	var options adminOptions
+	var auditOptions fsck.Options
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "fsck PATH",
+		Short: "Audit ownership, names, replicas and checksums from the stored state",
+		Long: `Audit the whole cluster of the mount that contains PATH, while it runs. With --cert instead of
+PATH, ask each site directly, which also works while the sites are cut off from each other.
+
+The command fails if it finds damage or cannot reach a site or shard. Fragments in transfer and
+missing replicas are reported, but are not damage: the cluster resolves both by itself.`,
+		Example: `  roamfs fsck /mnt/show
+  roamfs fsck --cluster cluster.toml --cert admin.pem --skip-data --json`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			lastReport := time.Now()
+			auditOptions.ReportProgress = func(finishedShardCount, shardCount, fragmentCount int) {
+				if time.Since(lastReport) >= fsckProgressInterval {
+					lastReport = time.Now()
+					fmt.Fprintf(command.ErrOrStderr(), "Scanned %d of %d shards, %d fragments\n", finishedShardCount, shardCount, fragmentCount)
+				}
+			}
+			return options.runWithClient(command, arguments, func(client *admin.Client) error {
+				report, err := fsck.Run(command.Context(), client, auditOptions)
+				if err != nil {
+					return err
+				}
+				if asJSON {
+					return errors.Join(printJSON(command.OutOrStdout(), report), report.GetError())
+				}
+				return errors.Join(printFsckReport(command.OutOrStdout(), report), report.GetError())
+			})
+		},
+	}
+	options.addFlags(command)
+	command.Flags().BoolVar(&auditOptions.SkipData, "skip-data", false, "check that the replicas of file data exist, without reading them")
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return command
+}
+
+func printFsckReport(output io.Writer, report *fsck.Report) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "fragments\t%d\nextents\t%d\nin transfer\t%d\nunder-replicated\t%d\n",
+		report.Fragments, report.Extents, report.InTransfer, report.UnderReplicated)
+	fmt.Fprintf(table, "multiple owners\t%d\nno owner\t%d\ndangling entries\t%d\ncorrupt\t%d\n",
+		report.MultipleOwners, report.NoOwner, report.DanglingEntries, report.Corrupt)
+	for _, detail := range report.Details {
+		fmt.Fprintln(table, detail)
+	}
+	for _, description := range report.Unreachable {
+		fmt.Fprintln(table, "not audited:", description)
+	}
+	return table.Flush()
+}

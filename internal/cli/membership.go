@@ -1,0 +1,215 @@
+package cli
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/guhl-pictures/roamfs/internal/admin"
+	"github.com/guhl-pictures/roamfs/internal/cluster"
+)
+
+const membershipHelp = `
+
+The command rewrites the cluster file, with the standard comments. Running nodes and mounts learn of
+the change from the cluster; a new node needs the new file. After a failure, repeat the command.`
+
+// newMembershipCommand completes command, which takes one argument and needs an admin certificate.
+func newMembershipCommand(command *cobra.Command, run func(*membershipChange, string) error) *cobra.Command {
+	var options adminOptions
+	options.addFlags(command)
+	command.MarkFlagsOneRequired("cert")
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return options.runWithCertificate(func(client *admin.Client) error {
+			// The client's Config is read-only, so the change gets a copy of its own.
+			config, err := cluster.Load(options.clusterPath)
+			if err != nil {
+				return err
+			}
+			return run(&membershipChange{command: command, path: options.clusterPath, config: config, client: client}, arguments[0])
+		})
+	}
+	return command
+}
+
+// membershipChange is one run of a command that changes the nodes of a running cluster.
+type membershipChange struct {
+	command *cobra.Command
+	path    string
+	config  *cluster.Config
+	client  *admin.Client
+}
+
+func (change *membershipChange) writeClusterFile() error {
+	if err := change.config.Validate(); err != nil {
+		return err
+	}
+	return os.WriteFile(change.path, change.config.Format(), 0o644)
+}
+
+func (change *membershipChange) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(change.command.ErrOrStderr(), format+"\n", arguments...)
+}
+
+func (change *membershipChange) findNode(name string) (*cluster.Node, *cluster.Site, error) {
+	node, site := change.config.GetNodeByName(name)
+	if node == nil {
+		return nil, nil, fmt.Errorf("%q has no node %q", change.path, name)
+	}
+	return node, site, nil
+}
+
+func newNodeAddCommand() *cobra.Command {
+	var siteName, address, wanAddress string
+	command := newMembershipCommand(&cobra.Command{
+		Use:     "add NODE --site SITE --address HOST[:PORT] --cert FILE",
+		Short:   "Add a node to a running site",
+		Long:    "Add a node. Once it runs, the site moves a share of its replicas and leaders to it." + membershipHelp,
+		Example: "  roamfs node add tokyo-4 --site tokyo --address 10.2.0.4 --cert admin.pem",
+	}, func(change *membershipChange, name string) error {
+		site := change.config.GetSiteByName(siteName)
+		if site == nil {
+			return fmt.Errorf("--site must name a site of %q, not %q", change.path, siteName)
+		}
+		node := cluster.Node{Number: getNextNodeNumber(change.config), Name: name, Address: addDefaultPort(address), IsAdded: true}
+		if wanAddress != "" {
+			node.WANAddress = addDefaultPort(wanAddress)
+		}
+		if existing, _ := change.config.GetNodeByName(name); existing == nil {
+			site.Nodes = append(site.Nodes, node)
+		} else if node.Number = existing.Number; !slices.Contains(site.Nodes, node) {
+			return fmt.Errorf("%q already has a different node %q", change.path, name)
+		}
+		// The file comes first, so that a repeated command uses the same node number.
+		if err := change.writeClusterFile(); err != nil {
+			return err
+		}
+		if err := change.client.AddNode(change.command.Context(), site, node); err != nil {
+			return err
+		}
+		change.printProgress("Added %s. Run \"roamfs cert issue --role node --name %[1]s\" and start it with %s.", name, change.path)
+		return nil
+	})
+	command.Flags().StringVar(&siteName, "site", "", "the node's site")
+	command.Flags().StringVar(&address, "address", "", "the `address` that the node listens on")
+	command.Flags().StringVar(&wanAddress, "wan-address", "", "the `address` that other sites dial, if it differs")
+	command.MarkFlagsOneRequired("site")
+	command.MarkFlagsOneRequired("address")
+	return command
+}
+
+func newNodeDrainCommand() *cobra.Command {
+	var isCancelled bool
+	command := newMembershipCommand(&cobra.Command{
+		Use:   "drain NODE --cert FILE",
+		Short: "Move all replicas off a node",
+		Long: `Copy a node's replicas to the other nodes of its site, and return when it has none. The node may
+be down. The site continues if the command is interrupted.`,
+		Example: "  roamfs node drain tokyo-2 --cert admin.pem",
+	}, func(change *membershipChange, name string) error {
+		node, site, err := change.findNode(name)
+		if err != nil {
+			return err
+		}
+		if isCancelled {
+			return change.client.CancelDrain(change.command.Context(), site.Number, node.Number)
+		}
+		return change.client.DrainNode(change.command.Context(), site.Number, node.Number, func(replicaCount int) {
+			change.printProgress("%s has %d replicas", name, replicaCount)
+		})
+	})
+	command.Flags().BoolVar(&isCancelled, "cancel", false, "let the node hold replicas again")
+	return command
+}
+
+func newNodeRemoveCommand() *cobra.Command {
+	return newMembershipCommand(&cobra.Command{
+		Use:     "remove NODE --cert FILE",
+		Short:   "Remove a drained node from the cluster",
+		Long:    "Remove a node that has no replicas. If it is running, it exits." + membershipHelp,
+		Example: "  roamfs node remove tokyo-2 --cert admin.pem",
+	}, func(change *membershipChange, name string) error {
+		node, site, err := change.findNode(name)
+		if err != nil {
+			return err
+		}
+		if err := change.client.RemoveNode(change.command.Context(), site.Number, node.Number); err != nil {
+			return err
+		}
+		node.IsRemoved = true
+		if err := change.writeClusterFile(); err != nil {
+			return err
+		}
+		change.printProgress("Removed %s. Add its certificate to revoked_serials in %s.", name, change.path)
+		return nil
+	})
+}
+
+func newSiteCommand() *cobra.Command {
+	const example = "  roamfs site add seoul=10.6.0.1,10.6.0.2,10.6.0.3 --cert admin.pem"
+	return newGroupCommand("site", "Change the sites of a running cluster", example, newMembershipCommand(&cobra.Command{
+		Use:     "add NAME=HOST[:PORT],... --cert FILE",
+		Short:   "Add a site to a running cluster",
+		Long:    "Add a site that owns nothing yet. Its nodes are named NAME-1, NAME-2 and so on." + membershipHelp,
+		Example: example,
+	}, addSite))
+}
+
+func addSite(change *membershipChange, argument string) error {
+	site, err := parseSite(change.config, argument)
+	if err != nil {
+		return err
+	}
+	if existing := change.config.GetSiteByName(site.Name); existing == nil {
+		change.config.Sites = append(change.config.Sites, site)
+	} else if slices.EqualFunc(existing.Nodes, site.Nodes, func(left, right cluster.Node) bool { return left.Address == right.Address }) {
+		site = *existing
+	} else {
+		return fmt.Errorf("%q already has a different site %q", change.path, site.Name)
+	}
+	if err := change.writeClusterFile(); err != nil {
+		return err
+	}
+	if err := change.client.AddSite(change.command.Context(), &site); err != nil {
+		return err
+	}
+	change.printProgress("Added %s. Run \"roamfs cert issue --role node\" for each of its nodes and start them with %s.", site.Name, change.path)
+	return nil
+}
+
+// parseSite returns the site NAME=HOST[:PORT],... with the next unused numbers of config.
+func parseSite(config *cluster.Config, argument string) (cluster.Site, error) {
+	name, addresses, ok := strings.Cut(argument, "=")
+	if !ok {
+		return cluster.Site{}, fmt.Errorf("site %q must have the form NAME=HOST[:PORT][,HOST[:PORT]...]", argument)
+	}
+	site := cluster.Site{Number: slices.Max(append(config.GetSiteNumbers(), 0)) + 1, Name: name}
+	for index, address := range strings.Split(addresses, ",") {
+		site.Nodes = append(site.Nodes, cluster.Node{
+			Number: getNextNodeNumber(config) + uint32(index), Name: fmt.Sprintf("%s-%d", name, index+1), Address: addDefaultPort(address),
+		})
+	}
+	return site, nil
+}
+
+func getNextNodeNumber(config *cluster.Config) uint32 {
+	var highest uint32
+	for _, site := range config.Sites {
+		for _, node := range site.Nodes {
+			highest = max(highest, node.Number)
+		}
+	}
+	return highest + 1
+}
+
+func addDefaultPort(address string) string {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return net.JoinHostPort(strings.Trim(address, "[]"), defaultNodePort)
+	}
+	return address
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/guhl-pictures/roamfs/internal/admin"
+)
+
+func newStatusCommand() *cobra.Command {
+	var options adminOptions
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "status PATH",
+		Short: "Show sites, nodes, links, capacity, moves in flight and under-replicated shards",
+		Long: `Show the cluster as the mount that contains PATH sees it. With --cert instead of PATH, ask each
+site directly. The command fails only if no site answers.`,
+		Example: `  roamfs status /mnt/show
+  roamfs status --cluster cluster.toml --cert admin.pem --json`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.runWithClient(command, arguments, func(client *admin.Client) (err error) {
+				status := client.GetStatus(command.Context())
+				if !slices.ContainsFunc(status.Sites, func(site admin.SiteStatus) bool { return site.IsReachable }) {
+					err = errors.New("no site answers")
+				}
+				if asJSON {
+					return errors.Join(err, printJSON(command.OutOrStdout(), status))
+				}
+				return errors.Join(err, printStatus(command.OutOrStdout(), status))
+			})
+		},
+	}
+	options.addFlags(command)
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return command
+}
+
+func printStatus(output io.Writer, status *admin.Status) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SITE\tCAPACITY\tAVAILABLE\tMOVES IN FLIGHT\tSHARDS")
+	for _, site := range status.Sites {
+		if site.IsReachable {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\n", site.Name,
+				humanize.IBytes(site.CapacityBytes), humanize.IBytes(site.AvailableBytes), site.MovesInFlight, formatShardHealth(site))
+		} else {
+			fmt.Fprintf(table, "%s\t-\t-\t-\tunreachable: %s\n", site.Name, site.Error)
+		}
+	}
+	fmt.Fprintln(table, "\nNODE\tREPLICAS\tLEADERS\tMOUNTS\tDATA\tCACHE\tAVAILABLE\tSTATE")
+	for _, site := range status.Sites {
+		for _, node := range site.Nodes {
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", node.Name, node.ReplicaCount, node.LeaderCount, node.MountCount,
+				humanize.IBytes(node.ExtentBytes), humanize.IBytes(node.CacheBytes), humanize.IBytes(node.AvailableBytes), formatNodeState(node))
+		}
+	}
+	if len(status.Links) > 0 {
+		fmt.Fprintln(table, "\nFROM\tTO\tGATEWAY\tSENT\tSTATE")
+	}
+	for _, link := range status.Links {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", link.From, link.To, link.Gateway, humanize.IBytes(link.SentBytes), formatLinkState(link))
+	}
+	return table.Flush()
+}
+
+func formatShardHealth(site admin.SiteStatus) string {
+	health := "healthy"
+	if count := len(site.UnderReplicatedShards); count > 0 {
+		health = fmt.Sprintf("%d under-replicated", count)
+	}
+	if len(site.LeaderlessShards) > 0 {
+		health += fmt.Sprintf(", no leader for %v", site.LeaderlessShards)
+	}
+	if site.RebalancingShardCount > 0 {
+		health += fmt.Sprintf(", %d copying to another node", site.RebalancingShardCount)
+	}
+	return health
+}
+
+func formatNodeState(node admin.NodeStatus) string {
+	state := node.State
+	if node.Membership != "active" {
+		state += ", " + node.Membership
+	}
+	if node.Error != "" {
+		state += ": " + node.Error
+	}
+	return state
+}
+
+func formatLinkState(link admin.LinkStatus) string {
+	switch {
+	case link.IsUp:
+		return fmt.Sprintf("up, round trip %.1f ms", link.RoundTripMillis)
+	case link.Relay != "":
+		return "down, relayed by " + link.Relay
+	default:
+		return "down"
+	}
+}
