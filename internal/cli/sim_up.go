@@ -15,7 +15,7 @@ import (
 
 type simUpOptions struct {
 	siteCount, nodeCount, mountCount, shardCount uint32
-	topologyPath                                 string
+	topologyPath, placement                      string
 	replacementTimeout                           time.Duration
 	hasLANFaults, isDetached                     bool
 }
@@ -61,6 +61,8 @@ A topology file is TOML. Only the site names are required; flags override it:
 	flags.StringVar(&options.topologyPath, "topology", "", "TOML `file` that lists the sites and links")
 	flags.DurationVar(&options.replacementTimeout, "replacement-timeout", cluster.DefaultReplacementTimeout,
 		"how long a node is silent before its replicas are rebuilt on other nodes")
+	flags.StringVar(&options.placement, "placement", cluster.PlacementByDemand,
+		`when fragments move: "demand", or "on-access" to measure the bouncing that "demand" prevents`)
 	flags.BoolVar(&options.hasLANFaults, "lan-faults", false,
 		`send LAN traffic through the emulator too: allows "sim node isolate", but adds latency`)
 	flags.BoolVar(&options.isDetached, "detach", false, "return once the mounts work, and leave the cluster running")
@@ -122,6 +124,9 @@ func (o *simUpOptions) applyFlags(flags *pflag.FlagSet, topology *sim.Topology) 
 	}
 	if flags.Changed("replacement-timeout") {
 		topology.ReplacementTimeout.Duration = o.replacementTimeout
+	}
+	if flags.Changed("placement") {
+		topology.Placement = o.placement
 	}
 	if flags.Changed("lan-faults") {
 		topology.HasLANFaults = o.hasLANFaults

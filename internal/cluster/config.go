@@ -24,12 +24,22 @@ const RootSite = 1
 // DefaultReplacementTimeout is long enough for a machine to reboot without a rebuild of its replicas.
 const DefaultReplacementTimeout = 10 * time.Minute
 
+// The values of Config.Placement.
+const (
+	PlacementByDemand = "demand"
+	// PlacementOnAccess moves a fragment to any site that touches it. Shared fragments then bounce
+	// between sites, so choose it only to measure what the default prevents. See journal/placement.md.
+	PlacementOnAccess = "on-access"
+)
+
 // Config is the content of a cluster file. It is read-only once validated.
 type Config struct {
 	Name       string `toml:"name"`
 	ShardCount uint32 `toml:"shard_count"`
 	// ReplacementTimeout is zero for the default. Read it with GetReplacementTimeout.
 	ReplacementTimeout tomlfile.Duration `toml:"replacement_timeout"`
+	// Placement is PlacementOnAccess, or PlacementByDemand or empty for the default.
+	Placement string `toml:"placement"`
 	// RevokedSerials are the hexadecimal serial numbers of the certificates that are refused.
 	RevokedSerials []string `toml:"revoked_serials"`
 	Sites          []Site   `toml:"sites"`

@@ -80,6 +80,9 @@ func (c *Config) Format() []byte {
 		serials[index] = strconv.Quote(serial)
 	}
 	fmt.Fprintf(&content, headerFormat, FormatVersion, c.Name, c.ShardCount, c.GetReplacementTimeout(), strings.Join(serials, ", "))
+	if c.Placement != "" {
+		fmt.Fprintf(&content, "\n# When fragments move: %q, or %q for measurements only.\nplacement = %q\n", PlacementByDemand, PlacementOnAccess, c.Placement)
+	}
 	for _, site := range c.Sites {
 		fmt.Fprintf(&content, "\n[[sites]]\nnumber = %d\nname = %q\n", site.Number, site.Name)
 		for _, node := range site.Nodes {

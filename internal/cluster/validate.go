@@ -26,6 +26,7 @@ func (c *Config) Validate() error {
 		CheckName("name", c.Name),
 		CheckRange("shard_count", c.ShardCount, fragment.MaxShardCount),
 		CheckReplacementTimeout(c.ReplacementTimeout),
+		CheckPlacement(c.Placement),
 	)
 	if err != nil {
 		return err
@@ -51,6 +52,14 @@ func (c *Config) Validate() error {
 func CheckName(field, name string) error {
 	if !namePattern.MatchString(name) {
 		return tomlfile.NewFieldError(field, "%q must be 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// CheckPlacement returns a *tomlfile.FieldError unless placement is a value of Config.Placement.
+func CheckPlacement(placement string) error {
+	if placement != "" && placement != PlacementByDemand && placement != PlacementOnAccess {
+		return tomlfile.NewFieldError("placement", "must be %q or %q, not %q", PlacementByDemand, PlacementOnAccess, placement)
 	}
 	return nil
 }

@@ -75,7 +75,9 @@ func (s *supervisor) loadOrCreateAuthority() (*pki.Authority, error) {
 
 // buildClusterFile adds the routes from source and returns a cluster file with their addresses.
 func (s *supervisor) buildClusterFile(source *process) ([]byte, error) {
-	config := cluster.Config{Name: clusterName, ShardCount: s.topology.ShardCount, ReplacementTimeout: s.topology.ReplacementTimeout}
+	config := cluster.Config{
+		Name: clusterName, ShardCount: s.topology.ShardCount, ReplacementTimeout: s.topology.ReplacementTimeout, Placement: s.topology.Placement,
+	}
 	for index, site := range s.topology.Sites {
 		config.Sites = append(config.Sites, cluster.Site{Number: uint32(index + 1), Name: site.Name})
 	}

@@ -54,8 +54,9 @@ type Topology struct {
 	ShardCount uint32 `toml:"shards"`
 	// HasLANFaults sends LAN traffic through the emulator too, so that a process can be isolated.
 	HasLANFaults bool `toml:"lan_faults"`
-	// ReplacementTimeout is copied to the cluster file.
+	// ReplacementTimeout and Placement are copied to the cluster file.
 	ReplacementTimeout tomlfile.Duration `toml:"replacement_timeout"`
+	Placement          string            `toml:"placement,omitempty"`
 	// Sites are numbered from 1 in this order.
 	Sites []SiteTopology `toml:"sites"`
 	// Links lists the links that differ from the default. Every pair of sites has a link.
@@ -161,6 +162,7 @@ func (t *Topology) Validate() error {
 		cluster.CheckRange("shards", t.ShardCount, fragment.MaxShardCount),
 		cluster.CheckRange("sites", uint32(len(t.Sites)), fragment.MaxSite),
 		cluster.CheckReplacementTimeout(t.ReplacementTimeout),
+		cluster.CheckPlacement(t.Placement),
 	)
 	for index := range t.Sites {
 		err = cmp.Or(err, t.checkSite(index))
