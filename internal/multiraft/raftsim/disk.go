@@ -21,8 +21,9 @@ type Disk struct {
 }
 
 type groupContents struct {
-	state *pb.RaftReplicaState
-	rows  *kv.Memory
+	state   *pb.RaftReplicaState
+	rows    *kv.Memory
+	version uint64 // the number of commits
 }
 
 // NewDisk returns an empty disk.
@@ -111,7 +112,7 @@ func (store *store) getGroup(number uint32) *groupStore {
 	if store.groups[number] == nil {
 		group := &groupStore{Memory: kv.NewMemory(), disk: store.process.Machine.Disk}
 		if contents, found := group.disk.groups[number]; found {
-			group.state, group.Memory = contents.state, contents.rows.Clone()
+			group.state, group.Memory, group.version = contents.state, contents.rows.Clone(), contents.version
 		}
 		store.groups[number] = group
 	}
@@ -122,15 +123,20 @@ func (store *store) OpenGroup(number uint32) core.GroupStore { return store.getG
 
 func (store *store) Create(states []*pb.RaftReplicaState, done func()) {
 	for _, state := range states {
-		store.getGroup(state.Group).state = state
+		store.getGroup(state.Group).Commit(state)
 	}
 	store.Flush(done)
 }
 
+// Flush persists no more than it must: the commits before the call.
 func (store *store) Flush(done func()) {
+	copies := make(map[*groupStore]groupContents)
+	for _, group := range store.groups {
+		copies[group] = group.copyContents()
+	}
 	store.process.scheduleAfter(store.process.Machine.DiskLatency, func() {
-		for _, group := range store.groups {
-			group.flushContents()
+		for group, contents := range copies {
+			group.persistContents(contents)
 		}
 		store.process.scheduleAfter(store.process.Machine.DiskLatency, done)
 	})
@@ -139,26 +145,30 @@ func (store *store) Flush(done func()) {
 // groupStore implements core.GroupStore. Writes need no batch, as each event is atomic.
 type groupStore struct {
 	*kv.Memory
-	state *pb.RaftReplicaState
-	disk  *Disk
+	state   *pb.RaftReplicaState
+	version uint64
+	disk    *Disk
 }
 
 func (group *groupStore) copyContents() groupContents {
-	return groupContents{group.state, group.Clone()}
+	return groupContents{group.state, group.Clone(), group.version}
 }
 
-func (group *groupStore) flushContents() {
-	if group.state != nil {
-		group.disk.groups[group.state.Group] = group.copyContents()
+func (group *groupStore) persistContents(contents groupContents) {
+	if contents.state != nil && contents.version > group.disk.groups[contents.state.Group].version {
+		group.disk.groups[contents.state.Group] = contents
 	}
 }
 
 func (group *groupStore) ingestRows(state *pb.RaftReplicaState, rows *kv.Memory) {
-	group.state, group.Memory = state, rows
-	group.flushContents()
+	group.Memory = rows
+	group.Commit(state)
+	group.persistContents(group.copyContents())
 }
 
-func (group *groupStore) Commit(state *pb.RaftReplicaState) { group.state = state }
+func (group *groupStore) Commit(state *pb.RaftReplicaState) {
+	group.state, group.version = state, group.version+1
+}
 
 func (group *groupStore) Destroy(tombstone *pb.RaftReplicaState) {
 	group.ingestRows(tombstone, kv.NewMemory())

@@ -14,6 +14,23 @@ var seedCount = flag.Uint64("seeds", 12, "number of seeds of TestRandomFaults")
 type faultInjector struct {
 	*checkedSite
 	backups map[uint32]*Disk
+	// incarnations holds the last checked incarnation of each node that has kept its disk since.
+	incarnations map[uint32]uint64
+}
+
+// checkRecovery ends all faults. A node that discards an intact disk would recover too, but is wrong.
+func (injector *faultInjector) checkRecovery() {
+	injector.endFaults()
+	injector.loop.RunFor(3 * time.Second) // Delayed messages and writes end.
+	injector.waitForConvergence()
+	injector.waitForProgress(5 * time.Second)
+	for _, node := range injector.config.Nodes {
+		incarnation := injector.getStatus(node).Incarnation
+		if previous, found := injector.incarnations[node]; found && previous != incarnation {
+			injector.failTest("node %d took a new incarnation although it kept its disk", node)
+		}
+		injector.incarnations[node] = incarnation
+	}
 }
 
 func (injector *faultInjector) drawMachine() *Machine {
@@ -75,6 +92,7 @@ func (injector *faultInjector) endFaults() {
 // restart, as nothing else distinguishes an old disk from a current one.
 func (injector *faultInjector) loseDisk() {
 	machine, random := injector.drawMachine(), injector.loop.Random
+	delete(injector.incarnations, machine.Node)
 	if random.IntN(2) == 0 {
 		machine.Crash()
 		machine.Disk = NewDisk()
@@ -93,22 +111,17 @@ func (injector *faultInjector) loseDisk() {
 
 // runRandomFaults returns a summary of everything that was applied.
 func runRandomFaults(test *testing.T, seed uint64) string {
-	injector := &faultInjector{startCheckedSite(test, seed, 3+uint32(seed%3), 3), make(map[uint32]*Disk)}
+	injector := &faultInjector{startCheckedSite(test, seed, 3+uint32(seed%3), 3), make(map[uint32]*Disk), make(map[uint32]uint64)}
+	injector.checkRecovery()
 	for range 3 {
 		for range 40 {
 			injector.injectFault()
 			injector.loop.RunFor(injector.loop.DrawDelay(Latency{Usual: 400 * time.Millisecond, Tail: 2 * time.Second, TailRate: 0.2}))
 		}
-		injector.endFaults()
-		injector.loop.RunFor(3 * time.Second) // Delayed messages and writes end.
-		injector.waitForConvergence()
-		injector.waitForProgress(5 * time.Second)
+		injector.checkRecovery()
 		injector.loseDisk()
 	}
-	injector.endFaults()
-	injector.loop.RunFor(time.Second)
-	injector.waitForConvergence()
-	injector.waitForProgress(5 * time.Second)
+	injector.checkRecovery()
 	summary := injector.loop.GetElapsedTime().String()
 	for _, group := range injector.groups {
 		summary += fmt.Sprintf(" %d:%x", len(group.hashes), group.hashes[len(group.hashes)-1])

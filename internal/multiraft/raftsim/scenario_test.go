@@ -95,12 +95,32 @@ func TestLeadershipSurvivesLoadAndMinorityFaults(t *testing.T) {
 	})
 }
 
-func TestRestartedFollowerWithholdsVote(t *testing.T) {
+// startIdleSite returns a site without a workload, in which every log is long enough to win a vote.
+func startIdleSite(t *testing.T, seed uint64) *checkedSite {
+	site := newCheckedSite(t, seed, 3, 1)
+	site.startNodes(1, 2, 3)
+	site.loop.RunFor(time.Second)
+	return site
+}
+
+func TestLeaseEndsBeforeTransfer(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		site := newCheckedSite(t, seed, 3, 1) // Without a workload, all logs stay equal.
-		site.startNodes(1, 2, 3)
-		site.loop.RunFor(time.Second)
+		site := startIdleSite(t, seed)
+		site.CutLink(2, 1)
+		site.CutLink(3, 1)
+		site.findLeaseHolder(0).group.TransferLeadership(3)
+		site.loop.RunFor(100 * time.Millisecond)
+		if holder := site.findLeaseHolder(0); holder == nil || holder.process.Machine.Node != 3 {
+			site.failTest("node 3 does not hold the lease")
+		}
+	})
+}
+
+func TestFollowerWithholdsVoteAlsoAfterRestart(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startIdleSite(t, seed)
 		site.CutLink(1, 3)
+		site.CutLink(3, 1)
 		site.loop.RunFor(time.Second + site.loop.DrawDelay(Latency{Usual: time.Second}))
 		site.GetMachine(2).Crash()
 		site.startNodes(2)
