@@ -19,6 +19,8 @@ type FileSystem interface {
 	vfs.FS
 	// PunchHoles durably deallocates ranges of the file at path, which then read as zeros.
 	PunchHoles(path string, ranges []ByteRange) error
+	// StartWriteback starts to write dirty bytes of file to the disk. It makes nothing durable.
+	StartWriteback(file vfs.File, dirty ByteRange) error
 }
 
 // LocalFileSystem is the operating system's FileSystem. It needs FALLOC_FL_PUNCH_HOLE, which ext4,
@@ -40,6 +42,12 @@ func (localFileSystem) PunchHoles(path string, ranges []ByteRange) error {
 		}
 	}
 	return file.Sync()
+}
+
+// StartWriteback does not wait for the writes, because that would consume the error that the next
+// fsync must report.
+func (localFileSystem) StartWriteback(file vfs.File, dirty ByteRange) error {
+	return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(file.Fd()), dirty.Offset, dirty.Length, unix.SYNC_FILE_RANGE_WRITE))
 }
 
 func syncDirectory(fileSystem FileSystem, path string) error {

@@ -16,11 +16,14 @@ import (
 // An fsync waits for all bytes of its file, so small, large and background puts use separate lanes.
 // The kernel serialises buffered writes to one file, so large puts use several.
 const (
-	maxSmallLength      = 1 << 20
+	maxSmallLength      = 512 << 10
 	smallLaneCount      = 1
-	largeLaneCount      = 4
+	largeLaneCount      = 8
 	backgroundLaneCount = 1
 )
+
+// writebackChunkLength is the unit in which the disk starts on a record while the rest is being copied.
+const writebackChunkLength = 2 << 20
 
 type laneSet struct {
 	small, large, background []*lane
@@ -127,10 +130,7 @@ func (lane *lane) appendRecord(replica *pb.ExtentReplica, header, data []byte) (
 			return nil, err
 		}
 	}
-	if _, err = lane.file.WriteAt(header, lane.length); err == nil {
-		_, err = lane.file.WriteAt(data, lane.length+int64(len(header)))
-	}
-	if err != nil {
+	if err := lane.writeRecordLocked(header, data); err != nil {
 		// A shorter record over the partial one would leave user data where replay expects a header.
 		return nil, errors.Join(err, lane.sealLocked())
 	}
@@ -144,6 +144,27 @@ func (lane *lane) appendRecord(replica *pb.ExtentReplica, header, data []byte) (
 	}
 	lane.nextGroup.replicas = append(lane.nextGroup.replicas, replica)
 	return lane.nextGroup, nil
+}
+
+// writeRecordLocked writes at the end of the segment. It requires appendMutex.
+func (lane *lane) writeRecordLocked(header, data []byte) error {
+	if _, err := lane.file.WriteAt(header, lane.length); err != nil {
+		return err
+	}
+	offset := lane.length + int64(len(header))
+	for int64(len(data)) > writebackChunkLength {
+		// Chunks end at page boundaries, so no page is written back twice.
+		chunk := ByteRange{offset, writebackChunkLength - offset%writebackChunkLength}
+		if _, err := lane.file.WriteAt(data[:chunk.Length], offset); err != nil {
+			return err
+		}
+		if err := lane.store.config.FileSystem.StartWriteback(lane.file, chunk); err != nil {
+			return err
+		}
+		data, offset = data[chunk.Length:], offset+chunk.Length
+	}
+	_, err := lane.file.WriteAt(data, offset)
+	return err
 }
 
 // flushNextGroup requires flushToken.

@@ -23,7 +23,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
-// memoryFileSystem adds PunchHoles to an in-memory vfs.FS.
+// memoryFileSystem is a FileSystem on an in-memory vfs.FS.
 type memoryFileSystem struct{ vfs.FS }
 
 func (fileSystem memoryFileSystem) PunchHoles(path string, ranges []ByteRange) error {
@@ -38,6 +38,8 @@ func (fileSystem memoryFileSystem) PunchHoles(path string, ranges []ByteRange) e
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
+
+func (memoryFileSystem) StartWriteback(vfs.File, ByteRange) error { return nil }
 
 func requireError(test testing.TB, actual, expected error) {
 	test.Helper()
