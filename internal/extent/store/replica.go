@@ -40,7 +40,7 @@ func (store *Store) Put(claim *pb.ExtentClaim, run block.Run, isBackground bool)
 	if previous != nil && (previous.Claim.Extent.Length != claim.Extent.Length || !slices.Equal(previous.Checksums, run.Checksums)) {
 		return fmt.Errorf("%w: %v", ErrConflict, id)
 	}
-	return store.putFile(claim, run)
+	return store.lanes.selectLane(len(run.Data), isBackground).putRecord(claim, run)
 }
 
 // Touch has the effect of Put on each claim that has an undamaged replica, demoted or not, and
