@@ -270,13 +270,7 @@ func (cache *Cache) updateUsage(cached *object) {
 	size := objectOverheadBytes + len(cached.content) + cached.entryBytes + sliceOverheadBytes*len(cached.inode.Slices)
 	cache.usedBytes += size - cached.usedBytes
 	cached.usedBytes = size
-	for element := cache.recency.Back(); element != nil && cache.usedBytes > cache.maxBytes; {
-		victim := element.Value.(*object)
-		element = element.Prev()
-		if victim != cached {
-			cache.Forget(victim.inode.Id)
-		}
-	}
+	cache.evictObjects(cache.maxBytes, cached)
 }
 
 // Forget discards the lease and the data of id.

@@ -1,0 +1,166 @@
+// Package blockcache is a mount's bounded cache of extent bytes, with sequential read-ahead.
+//
+// Extents are immutable, so the cache needs no invalidation. Its unit is a run: consecutive blocks
+// of one extent that one request fetched into one pooled buffer.
+//
+// Invariants:
+//   - A block is in at most one run, from the start of its fetch, so concurrent misses are coalesced.
+//   - A run's buffer is recycled only when the cache, its fetch and all its readers have dropped it.
+//   - A hit takes only a read lock.
+//
+// journal/client-reads.md explains the design.
+package blockcache
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/transport"
+)
+
+const (
+	// blockLength is the unit in which extents are checksummed and transferred.
+	blockLength = 64 << 10
+	// A run does not cross a multiple of maxRunBlocks.
+	maxRunBlocks = 16
+	// runOverheadBytes estimates the heap usage of a run besides its bytes.
+	runOverheadBytes = 512
+	// readAheadDivisor limits the bytes that are being read ahead to this fraction of the cache.
+	readAheadDivisor = 4
+	// maxWarmCount limits the concurrent copies into the site cache.
+	maxWarmCount = 256
+)
+
+// Source reads extents. *extent.Client implements it.
+type Source interface {
+	ReadAt(ctx context.Context, claim *pb.ExtentClaim, buffer []byte, offset uint32, class pb.Class) error
+	Warm(ctx context.Context, claim *pb.ExtentClaim, offset, length uint32, class pb.Class) (wanBytes int64, err error)
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	source Source
+	site   uint32
+	// background is the context of read-ahead.
+	background     context.Context
+	maxBytes       int
+	readAheadBytes *semaphore.Weighted
+	warmSlots      *semaphore.Weighted
+
+	mutex sync.RWMutex
+	runs  map[blockKey]*run
+	// queue has each run of runs once, oldest first.
+	queue     list.List
+	usedBytes int
+}
+
+type blockKey struct {
+	extent fragment.ExtentID
+	block  uint32
+}
+
+type run struct {
+	extent *pb.Extent
+	// offset is the extent offset of data, a multiple of blockLength.
+	offset uint32
+	// data and err are valid once done is closed.
+	data []byte
+	err  error
+	done chan struct{}
+
+	referenceCount atomic.Int32
+	// hitCount is the number of reads since the run entered the queue. More than one spares it once.
+	hitCount atomic.Int32
+	// element is nil once the run has left the cache.
+	element *list.Element
+}
+
+// New returns a cache of maxBytes for a mount at site. Read-ahead stops when background ends.
+func New(background context.Context, source Source, site uint32, maxBytes int) *Cache {
+	return &Cache{
+		source: source, site: site, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{},
+		readAheadBytes: semaphore.NewWeighted(int64(maxBytes / readAheadDivisor)), warmSlots: semaphore.NewWeighted(maxWarmCount),
+	}
+}
+
+func (cached *run) getEnd() uint32 { return cached.offset + uint32(len(cached.data)) }
+
+func (cached *run) release() {
+	if cached.referenceCount.Add(-1) == 0 {
+		transport.PutBuffer(cached.data)
+	}
+}
+
+// acquireRun returns a reference to the run that has the byte at offset. If isNew is set, the run
+// reaches toward end, and the caller must pass it to fetchRun.
+func (cache *Cache) acquireRun(extent *pb.Extent, offset, end uint32) (cached *run, isNew bool) {
+	key := blockKey{fragment.GetExtentID(extent), offset / blockLength}
+	cache.mutex.RLock()
+	if cached = cache.runs[key]; cached != nil {
+		cached.referenceCount.Add(1)
+	}
+	cache.mutex.RUnlock()
+	if cached != nil {
+		return cached, false
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cached = cache.runs[key]; cached != nil {
+		cached.referenceCount.Add(1)
+		return cached, false
+	}
+	return cache.insertRunLocked(extent, key, end), true
+}
+
+func (cache *Cache) insertRunLocked(extent *pb.Extent, key blockKey, end uint32) *run {
+	added := &run{extent: extent, offset: key.block * blockLength, done: make(chan struct{})}
+	added.referenceCount.Store(3) // The cache, the fetch and the caller.
+	for {
+		cache.runs[key] = added
+		if key.block++; key.block*blockLength >= end || key.block%maxRunBlocks == 0 || cache.runs[key] != nil {
+			break
+		}
+	}
+	added.data = transport.GetBuffer(int(min(key.block*blockLength, extent.Length) - added.offset))
+	added.element = cache.queue.PushBack(added)
+	cache.usedBytes += cap(added.data) + runOverheadBytes
+	for cache.usedBytes > cache.maxBytes {
+		oldest := cache.queue.Front().Value.(*run)
+		if oldest.hitCount.Swap(0) > 1 {
+			cache.queue.MoveToBack(oldest.element)
+		} else {
+			cache.removeRunLocked(oldest)
+		}
+	}
+	return added
+}
+
+func (cache *Cache) removeRunLocked(cached *run) {
+	if cached.element == nil {
+		return
+	}
+	for offset := cached.offset; offset < cached.getEnd(); offset += blockLength {
+		delete(cache.runs, blockKey{fragment.GetExtentID(cached.extent), offset / blockLength})
+	}
+	cache.queue.Remove(cached.element)
+	cached.element = nil
+	cache.usedBytes -= cap(cached.data) + runOverheadBytes
+	cached.release()
+}
+
+func (cache *Cache) fetchRun(ctx context.Context, added *run) {
+	added.err = cache.source.ReadAt(ctx, &pb.ExtentClaim{Extent: added.extent}, added.data, added.offset, pb.Class_CLASS_DEMAND)
+	if added.err != nil {
+		cache.mutex.Lock()
+		cache.removeRunLocked(added)
+		cache.mutex.Unlock()
+	}
+	close(added.done)
+	added.release()
+}

@@ -1,0 +1,92 @@
+package blockcache
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/guhl-pictures/roamfs/internal/extent"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// maxBatchRuns bounds the runs that one read keeps in memory at a time.
+const maxBatchRuns = 32
+
+// piece is the part of a read that one run serves.
+type piece struct {
+	source *run
+	isNew  bool
+	// offset is the extent offset of output.
+	offset uint32
+	output []byte
+}
+
+// Read copies slices into output, whose first byte has the file offset outputOffset. isMiss reports
+// that it waited for a fetch. Errors are those of the Source.
+func (cache *Cache) Read(ctx context.Context, slices []*pb.Slice, output []byte, outputOffset uint64) (isMiss bool, err error) {
+	var storage [4]piece
+	pieces := storage[:0]
+	for _, slice := range slices {
+		if uint64(slice.ExtentOffset)+uint64(slice.Length) > uint64(min(slice.Extent.GetLength(), fragment.MaxExtentLength)) {
+			err = fmt.Errorf("%w: slice at file offset %d exceeds its extent", extent.ErrInvalid, slice.FileOffset)
+		}
+		remaining := output[slice.FileOffset-outputOffset:][:slice.Length]
+		for offset, end := slice.ExtentOffset, slice.ExtentOffset+slice.Length; offset < end && err == nil; {
+			source, isNew := cache.acquireRun(slice.Extent, offset, end)
+			length := min(source.getEnd(), end) - offset
+			pieces = append(pieces, piece{source, isNew, offset, remaining[:length]})
+			offset, remaining = offset+length, remaining[length:]
+			if len(pieces) == maxBatchRuns {
+				err, pieces = cache.copyPieces(ctx, pieces, &isMiss), pieces[:0]
+			}
+		}
+	}
+	err = cmp.Or(err, cache.copyPieces(ctx, pieces, &isMiss))
+	return isMiss, err
+}
+
+// copyPieces fetches the new runs concurrently, copies all pieces and releases their runs.
+func (cache *Cache) copyPieces(ctx context.Context, pieces []piece, isMiss *bool) (err error) {
+	for index, current := range pieces {
+		switch {
+		case !current.isNew:
+		case index == len(pieces)-1 && ctx.Done() == nil:
+			*isMiss = true
+			cache.fetchRun(cache.background, current.source)
+		default:
+			// Other readers may join the fetch, so it must outlive ctx.
+			go cache.fetchRun(cache.background, current.source)
+		}
+	}
+	for _, current := range pieces {
+		if err == nil {
+			err = current.copyBytes(ctx, isMiss)
+		}
+		current.source.release()
+	}
+	return err
+}
+
+func (current piece) copyBytes(ctx context.Context, isMiss *bool) error {
+	source := current.source
+	select {
+	case <-source.done:
+	default:
+		*isMiss = true
+		select {
+		case <-source.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if source.err != nil {
+		return source.err
+	}
+	// A sequential reader takes a run in many pieces, which must not count as reuse.
+	if current.offset == source.offset && source.hitCount.Load() < 2 {
+		source.hitCount.Add(1)
+	}
+	copy(current.output, source.data[current.offset-source.offset:])
+	return nil
+}

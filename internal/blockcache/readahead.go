@@ -1,0 +1,97 @@
+package blockcache
+
+import (
+	"sync"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+const (
+	// windowFactor is the read-ahead per byte that was read sequentially. It bounds the waste.
+	windowFactor = 2
+	// maxMemoryWindow is read into this cache. It covers the latency of a LAN.
+	maxMemoryWindow = 8 << 20
+	// maxSiteWindow is copied from another site into the site cache. It is more than twice the
+	// bandwidth-delay product of 1 Gbit/s at 150 ms.
+	maxSiteWindow = 64 << 20
+	// maxStep is the read-ahead that is always worth a request.
+	maxStep = maxRunBlocks * blockLength
+	// maxReordering is how far a read may be from the end of the previous ones and still be
+	// sequential. The kernel sends its own read-ahead concurrently.
+	maxReordering = 4 << 20
+)
+
+// Stream detects sequential reading through one open file. The zero Stream is at offset 0.
+type Stream struct {
+	mutex sync.Mutex
+	// end is the highest end of the reads of the current sequence, and length their total length.
+	end, length uint64
+	// memoryEnd and siteEnd are the file offsets up to which read-ahead has been started.
+	memoryEnd, siteEnd uint64
+}
+
+type byteRange struct{ start, end uint64 }
+
+// recordRead returns the ranges to read into memory and to copy into the site cache.
+func (stream *Stream) recordRead(offset, length, memoryWindowLimit uint64) (memory, site byteRange) {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	if distance := max(offset, stream.end) - min(offset, stream.end); distance > min(stream.length, maxReordering) {
+		stream.end, stream.length, stream.memoryEnd, stream.siteEnd = offset+length, length, 0, 0
+		return memory, site
+	}
+	stream.end, stream.length = max(stream.end, offset+length), stream.length+length
+	window := windowFactor * stream.length
+	memory = advanceWindow(&stream.memoryEnd, stream.end, min(window, memoryWindowLimit))
+	site = advanceWindow(&stream.siteEnd, stream.end, min(window, maxSiteWindow))
+	site.start = max(site.start, stream.memoryEnd)
+	return memory, site
+}
+
+func advanceWindow(started *uint64, position, window uint64) byteRange {
+	next := byteRange{max(*started, position), position + window}
+	if next.end < next.start+min(window/2, maxStep) {
+		return byteRange{}
+	}
+	*started = next.end
+	return next
+}
+
+// ReadAhead records a read of length bytes at offset, and starts to fetch what follows if the
+// stream is sequential. slices are those of the whole file. It never blocks.
+func (cache *Cache) ReadAhead(stream *Stream, slices []*pb.Slice, offset uint64, length int) {
+	if len(slices) == 0 || length == 0 {
+		return
+	}
+	memory, site := stream.recordRead(offset, uint64(length), min(maxMemoryWindow, uint64(cache.maxBytes/readAheadDivisor)))
+	for _, slice := range fragment.ClipSlices(slices, memory.start, memory.end) {
+		cache.startFetches(slice)
+	}
+	for _, slice := range fragment.ClipSlices(slices, site.start, site.end) {
+		if slice.Extent.Site != cache.site && cache.warmSlots.TryAcquire(1) {
+			go func() {
+				defer cache.warmSlots.Release(1)
+				// The read that needs these bytes reports a failure.
+				_, _ = cache.source.Warm(cache.background, &pb.ExtentClaim{Extent: slice.Extent}, slice.ExtentOffset, slice.Length, pb.Class_CLASS_PREFETCH)
+			}()
+		}
+	}
+}
+
+func (cache *Cache) startFetches(slice *pb.Slice) {
+	end := min(slice.ExtentOffset+slice.Length, slice.Extent.Length)
+	for offset := slice.ExtentOffset; offset < end && cache.readAheadBytes.TryAcquire(maxStep); {
+		source, isNew := cache.acquireRun(slice.Extent, offset, end)
+		offset = source.getEnd()
+		source.release()
+		if !isNew {
+			cache.readAheadBytes.Release(maxStep)
+			continue
+		}
+		go func() {
+			defer cache.readAheadBytes.Release(maxStep)
+			cache.fetchRun(cache.background, source)
+		}()
+	}
+}

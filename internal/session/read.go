@@ -1,0 +1,161 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+// fetchTable coalesces the concurrent misses of one shard.
+type fetchTable struct {
+	// running has each fetch under its own key and under the key of each extra file that it asks for.
+	running map[fetchKey]*fetch
+	// lastNumber is the number of the latest fetch. Numbers increase.
+	lastNumber uint64
+	misses     missStreak
+}
+
+type fetchKey struct {
+	id   uint64
+	name string
+	list bool
+}
+
+// fetch is one Read request.
+type fetch struct {
+	number uint64
+	read   *pb.Read
+	keys   []fetchKey
+	// grant is set before done is closed. It is nil after a failure.
+	grant *pb.Grant
+	done  chan struct{}
+}
+
+// Read answers query from a lease or else from the shard.
+func (session *Session) Read(ctx context.Context, id uint64, query Query) (View, error) {
+	if !query.Uncached {
+		if view, isCached := session.Peek(id, query); isCached {
+			return view, nil
+		}
+		if view, isCached := session.peekAfterMutations(ctx, id, query); isCached {
+			return view, nil
+		}
+	}
+	view, err := session.getShard(id).fetchView(ctx, id, query)
+	view.IsMiss = true
+	return view, err
+}
+
+// peekAfterMutations answers a read of a directory that missed only because of this session's own
+// mutations. A request would replace the lease that they keep, and have the listing sent again.
+// A read of a file must not wait like this: the mutation's recalls may be waiting for that read.
+func (session *Session) peekAfterMutations(ctx context.Context, id uint64, query Query) (View, bool) {
+	if !fragment.IsDirectory(id) {
+		return View{}, false
+	}
+	if _, isKept := session.PeekKept(id, false); !isKept || session.mutations.waitForMutations(ctx, id) != nil {
+		return View{}, false
+	}
+	if view, isCached := session.Peek(id, query); isCached || query.Name != "" || query.List {
+		return view, isCached
+	}
+	// The mutations that are still unresolved began during this call, so it may precede them.
+	view, isKept := session.PeekKept(id, false)
+	view.Horizon = 0
+	return view, isKept
+}
+
+func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View, error) {
+	shard.mutex.Lock()
+	lastEarlierNumber := shard.fetches.lastNumber
+	shard.mutex.Unlock()
+	for {
+		view, current, isSender := shard.joinFetch(id, query)
+		var err error
+		switch {
+		case current == nil:
+			return view, nil
+		case isSender:
+			err = shard.runFetch(ctx, id, query, current)
+		default:
+			err = WaitForChannel(ctx, current.done)
+		}
+		if err != nil {
+			return View{}, err
+		}
+		if view, isCached := shard.session.Peek(id, query); isCached && !query.Uncached {
+			return view, nil
+		}
+		if current.number > lastEarlierNumber && current.grant.GetInode().GetId() == id {
+			if view, isAnswered := buildView(current.grant, query); isAnswered {
+				return view, nil
+			}
+		}
+		if isSender && current.read.KnownDataVersion == 0 {
+			return View{}, fmt.Errorf("the reply for %s lacks the requested entries or content: %w", fragment.Format(id), syscall.EIO)
+		}
+	}
+}
+
+// joinFetch returns a cached view and no fetch, a running fetch, or a new one that the caller must run.
+func (shard *shard) joinFetch(id uint64, query Query) (view View, current *fetch, isSender bool) {
+	now := clock.Now()
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	table := &shard.fetches
+	key := fetchKey{id, query.Name, query.List}
+	if retained, _ := shard.cache.GetRetained(id); retained == nil {
+		key = fetchKey{id: id} // The first reply is likely to answer every query.
+	}
+	if !query.Uncached {
+		if view, isCached := shard.peekLocked(id, query, now); isCached {
+			return view, nil, false
+		}
+		if running := table.running[key]; running != nil {
+			return View{}, running, false
+		}
+	}
+	table.lastNumber++
+	current = &fetch{number: table.lastNumber, read: shard.buildReadLocked(id, query, now), done: make(chan struct{})}
+	// A demand read must not wait for a prefetch, whose reply has a lower priority.
+	if !query.Uncached && !query.IsPrefetch {
+		current.keys = []fetchKey{key}
+		for _, extra := range current.read.Extras {
+			current.keys = append(current.keys, fetchKey{id: extra})
+		}
+	}
+	if table.running == nil {
+		table.running = map[fetchKey]*fetch{}
+	}
+	for _, key := range current.keys {
+		table.running[key] = current
+	}
+	return View{}, current, true
+}
+
+func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, current *fetch) error {
+	message := &pb.Message{Fragment: id, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Read{Read: current.read}}
+	if query.IsPrefetch {
+		message.Class = pb.Class_CLASS_PREFETCH
+	}
+	reply, err := shard.session.Call(ctx, message)
+
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if current.grant = FindGrant(reply, id); current.grant != nil {
+		if _, isAnswered := buildView(current.grant, query); !isAnswered {
+			shard.cache.Complete(current.grant, &pb.Read{List: fragment.IsDirectory(id), Content: query.Content})
+		}
+	} else if err == nil {
+		err = fmt.Errorf("the reply for %s lacks its grant: %w", fragment.Format(id), syscall.EIO)
+	}
+	for _, key := range current.keys {
+		delete(shard.fetches.running, key)
+	}
+	close(current.done)
+	return err
+}
