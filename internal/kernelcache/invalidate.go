@@ -46,8 +46,8 @@ func (cache *Cache) InvalidateShard(shard uint32) {
 
 // PrepareMutation implements volume.Invalidator. The kernel holds locks for the mutating request,
 // so it sends only notifications that need none. BeginWrite and the kernel handle changed bytes.
-func (cache *Cache) PrepareMutation(fragments []uint64, names []volume.Name, changedFile uint64) {
-	for _, id := range append(fragments[:len(fragments):len(fragments)], changedFile) {
+func (cache *Cache) PrepareMutation(fragments []uint64, names []volume.Name) {
+	for _, id := range fragments {
 		cache.rejectGrants(cache.getStripe(id))
 		cache.invalidateAttributes(id)
 	}

@@ -113,7 +113,7 @@ func (backend *memoryBackend) Open(_ context.Context, _ *pb.Credentials, id uint
 }
 
 func (backend *memoryBackend) Create(_ context.Context, _ *pb.Credentials, directory uint64, name string, _ uint32, _ int) (volume.Entry, Handle, error) {
-	backend.invalidator.PrepareMutation([]uint64{directory}, []volume.Name{{Directory: directory, Name: name}}, 0)
+	backend.invalidator.PrepareMutation([]uint64{directory}, []volume.Name{{Directory: directory, Name: name}})
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	if backend.names[name] != 0 {
@@ -124,7 +124,7 @@ func (backend *memoryBackend) Create(_ context.Context, _ *pb.Credentials, direc
 }
 
 func (backend *memoryBackend) Rename(_ context.Context, _ *pb.Credentials, source, target volume.Name, _ uint32) error {
-	backend.invalidator.PrepareMutation([]uint64{source.Directory}, []volume.Name{source, target}, 0)
+	backend.invalidator.PrepareMutation([]uint64{source.Directory}, []volume.Name{source, target})
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	backend.names[target.Name] = backend.names[source.Name]
@@ -139,7 +139,7 @@ func (file *memoryFile) Read(_ context.Context, buffer []byte, offset uint64) (i
 }
 
 func (file *memoryFile) Write(_ context.Context, data []byte, offset uint64) error {
-	file.backend.invalidator.PrepareMutation(nil, nil, file.id)
+	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()
 	file.writeLocked(data, int(offset), max(len(file.data), int(offset)+len(data)))

@@ -121,8 +121,7 @@ func (shard *shard) joinFetch(id uint64, query Query) (view View, current *fetch
 	}
 	table.lastNumber++
 	current = &fetch{number: table.lastNumber, read: shard.buildReadLocked(id, query, now), done: make(chan struct{})}
-	// A demand read must not wait for a prefetch, whose reply has a lower priority.
-	if !query.Uncached && !query.IsPrefetch {
+	if !query.Uncached {
 		current.keys = []fetchKey{key}
 		for _, extra := range current.read.Extras {
 			current.keys = append(current.keys, fetchKey{id: extra})
@@ -138,11 +137,7 @@ func (shard *shard) joinFetch(id uint64, query Query) (view View, current *fetch
 }
 
 func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, current *fetch) error {
-	message := &pb.Message{Fragment: id, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Read{Read: current.read}}
-	if query.IsPrefetch {
-		message.Class = pb.Class_CLASS_PREFETCH
-	}
-	reply, err := shard.session.Call(ctx, message)
+	reply, err := shard.session.Call(ctx, &pb.Message{Fragment: id, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Read{Read: current.read}})
 
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()

@@ -183,6 +183,11 @@ func (session *Session) FormatPath(id uint64) string {
 	return strings.Join(names, "/")
 }
 
+// FormatChildPath is FormatPath for a name in directory.
+func (session *Session) FormatChildPath(directory uint64, name string) string {
+	return strings.TrimSuffix(session.FormatPath(directory), "/") + "/" + name
+}
+
 // validateMessage rejects what would make the receiver index or dereference out of bounds.
 func (connection *Connection) validateMessage(message *pb.Message) error {
 	if shard := message.From.GetShard(); shard >= connection.shardCount {

@@ -18,8 +18,6 @@ type Query struct {
 	Uncached bool
 	// IsExact keeps a miss from bringing other fragments, and inline content that was not asked for.
 	IsExact bool
-	// IsPrefetch gives the request the WAN priority of a prefetch.
-	IsPrefetch bool
 	// Link is the name that led to a file, if the caller knows it. It selects the siblings that a miss brings.
 	Link Link
 }

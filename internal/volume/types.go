@@ -72,7 +72,6 @@ type Invalidator interface {
 	InvalidateShard(shard uint32)
 	// PrepareMutation runs on the goroutine of the call that mutates, or on a background goroutine
 	// for a commit, before the mutation is sent. It removes the attributes and listings of
-	// fragments, and names. changedFile, if not 0, is the file whose bytes will change: one whose
-	// write lease is acquired or whose size is set. Its cached bytes must be removed too.
-	PrepareMutation(fragments []uint64, names []Name, changedFile uint64)
+	// fragments, and names. The caller of a write or truncation removes the cached bytes itself.
+	PrepareMutation(fragments []uint64, names []Name)
 }

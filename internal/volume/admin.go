@@ -1,0 +1,227 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/session"
+)
+
+// A move that waits fails after this many rounds in a row without progress, if they also took moveStallTimeout.
+const (
+	maxStalledRounds = 10
+	moveStallTimeout = time.Minute
+)
+
+// A Warm of warmBatchSize files has room for all their inline content.
+const (
+	maxWarmBytes  = 8 << 20
+	warmBatchSize = maxWarmBytes / (2 * fragment.MaxInlineLength)
+)
+
+// Location is where one fragment is owned.
+type Location struct {
+	// Inode has the epoch, the hold and the last move.
+	Inode     *pb.Inode
+	OwnerSite uint32
+	// Replicas names the nodes that store the fragment's shard at OwnerSite.
+	Replicas []string
+	// BytesBySite sums the inline content and the slices by the site that stores them.
+	BytesBySite map[uint32]uint64
+}
+
+// Distribution is where a subtree is owned.
+type Distribution struct {
+	FragmentsBySite, BytesBySite map[uint32]uint64
+}
+
+func addStoredBytes(bytesBySite map[uint32]uint64, grant *pb.Grant) {
+	bytesBySite[grant.OwnerSite] += uint64(grant.Inode.InlineLength)
+	for _, slice := range grant.Inode.Slices {
+		bytesBySite[slice.Extent.GetSite()] += uint64(slice.Length)
+	}
+}
+
+// Locate returns the location of id. It does not count as use.
+func (volume *Volume) Locate(ctx context.Context, id uint64) (Location, error) {
+	grant, err := volume.inspectFragment(ctx, id)
+	if err != nil {
+		return Location{}, err
+	}
+	location := Location{Inode: grant.Inode, OwnerSite: grant.OwnerSite, BytesBySite: map[uint32]uint64{}}
+	addStoredBytes(location.BytesBySite, grant)
+	if location.Replicas, err = volume.config.Connection.GetAdminClient().ListReplicaNames(ctx, grant.OwnerSite, fragment.GetShard(id)); err != nil {
+		return Location{}, fmt.Errorf("list the replicas at site %d: %w: %w", grant.OwnerSite, syscall.EHOSTUNREACH, err)
+	}
+	return location, nil
+}
+
+// LocateTree returns the distribution of subtree. It does not count as use.
+func (volume *Volume) LocateTree(ctx context.Context, subtree Subtree) (Distribution, error) {
+	distribution := Distribution{FragmentsBySite: map[uint32]uint64{}, BytesBySite: map[uint32]uint64{}}
+	var mutex sync.Mutex
+	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}}
+	walk.visit = func(_ context.Context, grants []*pb.Grant) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, grant := range grants {
+			distribution.FragmentsBySite[grant.OwnerSite]++
+			addStoredBytes(distribution.BytesBySite, grant)
+			walk.markDone(1, grant.Inode.Size)
+		}
+		return nil
+	}
+	return distribution, walk.run(ctx)
+}
+
+func (volume *Volume) validateSite(site uint32) error {
+	if volume.config.Connection.GetConfig().GetSite(site) == nil {
+		return fmt.Errorf("the cluster has no site %d: %w", site, syscall.EINVAL)
+	}
+	return nil
+}
+
+// MoveTree hands subtree to site. With wait, it returns once site owns it and has pinned its paths.
+func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {
+	if err := volume.validateSite(site); err != nil {
+		return err
+	}
+	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}}
+	walk.visit = func(ctx context.Context, grants []*pb.Grant) error { return walk.moveBatch(ctx, grants, site, wait) }
+	return walk.run(ctx)
+}
+
+// moveBatch repeats a Move for the fragments that its reply lists.
+func (walk *walk) moveBatch(ctx context.Context, remaining []*pb.Grant, site uint32, wait bool) error {
+	lastProgress := clock.Now()
+	for stalledCount := 0; len(remaining) > 0; {
+		unfinished, err := walk.volume.sendMove(ctx, remaining, site, wait)
+		if err != nil {
+			return err
+		}
+		// The first fragment selects the owner, so it must not always be the same one.
+		previousCount := len(remaining)
+		remaining = slices.DeleteFunc(slices.Concat(remaining[1:], remaining[:1]), func(grant *pb.Grant) bool {
+			if !unfinished[grant.Inode.Id] {
+				walk.markDone(1, grant.Inode.Size)
+			}
+			return !unfinished[grant.Inode.Id]
+		})
+		if len(remaining) < previousCount {
+			stalledCount, lastProgress = 0, clock.Now()
+			continue
+		}
+		if stalledCount++; stalledCount >= maxStalledRounds && clock.Now().Sub(lastProgress) > moveStallTimeout {
+			return fmt.Errorf("%q and %d more did not move, which a lock or a writer at another site prevents: %w",
+				walk.volume.formatInodePath(remaining[0].Inode), len(remaining)-1, syscall.EBUSY)
+		}
+		if err := waitBeforeRetry(ctx, stalledCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (volume *Volume) sendMove(ctx context.Context, grants []*pb.Grant, site uint32, wait bool) (unfinished map[uint64]bool, err error) {
+	move := &pb.Move{DestinationSite: site, Wait: wait}
+	for _, grant := range grants {
+		move.Fragments = append(move.Fragments, grant.Inode.Id)
+	}
+	reply, err := volume.session.Call(ctx, &pb.Message{Fragment: move.Fragments[0], Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Move{Move: move}})
+	listed := reply.GetFragments()
+	if errors.Is(err, syscall.ESTALE) {
+		listed, err = move.Fragments[1:], nil
+	}
+	unfinished = map[uint64]bool{}
+	for _, id := range listed {
+		unfinished[id] = true
+	}
+	return unfinished, err
+}
+
+// HoldTree excludes subtree from automatic placement, and moves it to site. Site 0 clears the hold.
+func (volume *Volume) HoldTree(ctx context.Context, caller *pb.Credentials, subtree Subtree, site uint32) error {
+	if site != 0 {
+		if err := volume.validateSite(site); err != nil {
+			return err
+		}
+	}
+	setHold := func(ctx context.Context, grant *pb.Grant) error {
+		if grant.Inode.HoldSite == site {
+			return nil
+		}
+		_, err := volume.mutate(ctx, newUpdate(caller, &pb.Operation{Fragment: grant.Inode.Id, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: site}}}))
+		return err
+	}
+	// A directory is held before it is listed, so that a child is either listed or inherits the hold.
+	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}, prepareDirectory: setHold}
+	walk.visit = func(ctx context.Context, grants []*pb.Grant) error {
+		for _, grant := range grants {
+			if !fragment.IsDirectory(grant.Inode.Id) {
+				if err := walk.startTask(func() error { return setHold(ctx, grant) }); err != nil {
+					return err
+				}
+			}
+			if site == 0 {
+				walk.markDone(1, grant.Inode.Size)
+			}
+		}
+		return nil
+	}
+	if err := walk.run(ctx); err != nil || site == 0 {
+		return err
+	}
+	return volume.MoveTree(ctx, subtree, site, true)
+}
+
+// PrefetchTree copies subtree into the caches of the mount's site. It skips files that are being written.
+func (volume *Volume) PrefetchTree(ctx context.Context, subtree Subtree) error {
+	walk := &walk{volume: volume, subtree: subtree}
+	walk.visit = func(ctx context.Context, grants []*pb.Grant) error {
+		var remoteFiles []uint64
+		for _, grant := range grants {
+			if !fragment.IsDirectory(grant.Inode.Id) && grant.OwnerSite != volume.GetSite() && grant.Inode.Writer == nil {
+				remoteFiles = append(remoteFiles, grant.Inode.Id)
+			}
+			if err := walk.prefetchExtents(ctx, grant.Inode); err != nil {
+				return err
+			}
+		}
+		for files := range slices.Chunk(remoteFiles, warmBatchSize) {
+			err := walk.startTask(func() error {
+				_, err := prefetchSource{volume}.WarmMetadata(ctx, files[0], &pb.Warm{Files: files[1:], MaxBytes: maxWarmBytes})
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return walk.run(ctx)
+}
+
+func (walk *walk) prefetchExtents(ctx context.Context, inode *pb.Inode) error {
+	unslicedBytes := inode.Size
+	for _, slice := range inode.Slices {
+		unslicedBytes -= uint64(slice.Length)
+		err := walk.startTask(func() error {
+			defer walk.markDone(0, uint64(slice.Length))
+			_, err := prefetchSource{walk.volume}.WarmRange(ctx, inode, slice.FileOffset, fragment.GetSliceEnd(slice))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	walk.markDone(1, unslicedBytes)
+	return nil
+}

@@ -1,0 +1,193 @@
+package volume
+
+import (
+	"cmp"
+	"errors"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/session"
+)
+
+// commitMode selects what a commit sends. Each mode includes the one before it.
+type commitMode int
+
+const (
+	// commitCreateOnly commits a buffered create, without the file's bytes.
+	commitCreateOnly commitMode = iota
+	// commitAndKeep commits the bytes too.
+	commitAndKeep
+	// commitAndRelease also releases the write lease. It gives up bytes that the owner rejects.
+	commitAndRelease
+)
+
+// runCommit is commit for a caller that does not hold operation.
+func (writer *fileWriter) runCommit(mode commitMode) error {
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	return writer.commit(mode)
+}
+
+// hasUnsavedState reports whether a close must wait for a commit. The caller holds operation.
+func (writer *fileWriter) hasUnsavedState() bool {
+	return writer.pending != nil || writer.buffer.IsDirty()
+}
+
+// commitInBackground is the timer's action.
+func (writer *fileWriter) commitInBackground() {
+	mode := commitAndRelease
+	if writer.pending != nil && !writer.isUncertain {
+		mode = commitCreateOnly
+	} else if writer.hasUnsavedState() {
+		mode = commitAndKeep
+	}
+	// Handles learn of lost bytes from their failure field, and of a refusal from their own commit.
+	if err := writer.commit(mode); writer.fence != 0 && !session.IsOutcomeUnknown(err) {
+		writer.setTimer(commitInterval)
+	}
+}
+
+// commit sends what mode selects, as one mutation. The caller holds operation.
+func (writer *fileWriter) commit(mode commitMode) error {
+	if writer.fence == 0 || writer.pending == nil && (mode == commitCreateOnly || mode == commitAndKeep && !writer.buffer.IsDirty()) {
+		return nil
+	}
+	var change *pb.ContentChange
+	var base *pb.Inode
+	var err error
+	if mode != commitCreateOnly && writer.buffer.IsDirty() {
+		change, base, err = writer.buildChange()
+	}
+	if err != nil {
+		return writer.handleFailure(mode, err, false)
+	}
+	commit := &pb.CommitWrite{Fence: writer.fence, Change: change, Release: mode == commitAndRelease}
+	isCreate := writer.pending != nil
+	if isCreate {
+		err = writer.pending.sendCreate(writer.volume, commit)
+	} else {
+		_, err = writer.volume.sendCommit(writer.state.id, commit)
+	}
+	if err != nil {
+		writer.isUncertain = writer.isUncertain || session.IsOutcomeUnknown(err)
+		return writer.handleFailure(mode, err, isCreate)
+	}
+	if change.GetInlineContent() != nil && !writer.isUncertain {
+		writer.volume.session.SetContent(writer.state.id, base.DataVersion+1, change.InlineContent)
+	}
+	writer.isUncertain = false
+	writer.clearPending()
+	if change != nil {
+		writer.resetBuffer()
+	}
+	if commit.Release {
+		writer.endLease()
+	}
+	return nil
+}
+
+// handleFailure decides what survives a failed commit. isCreate states that the owner was asked to
+// create the file.
+func (writer *fileWriter) handleFailure(mode commitMode, cause error, isCreate bool) error {
+	hasEnded := isCreate || errors.Is(cause, session.ErrFenced) || errors.Is(cause, syscall.ESTALE)
+	switch {
+	case session.IsOutcomeUnknown(cause):
+		writer.setTimer(commitRetryDelay)
+		return cause
+	case hasEnded && writer.isUncertain:
+		return writer.resolveUncertainty(mode, cause)
+	case hasEnded:
+		return writer.abandonLease(cause)
+	case mode == commitAndRelease && writer.buffer.IsDirty():
+		// Other mounts may be waiting for the lease, and a retry would fail again.
+		writer.discardBuffer(cause)
+		return cmp.Or(cause, writer.commit(commitAndRelease))
+	}
+	return cause
+}
+
+// resolveUncertainty finds out whether cause is only the effect of an earlier attempt that succeeded
+// without a reply. No write has been accepted since that attempt.
+func (writer *fileWriter) resolveUncertainty(mode commitMode, cause error) error {
+	view, err := writer.volume.session.Read(writer.volume.background, writer.state.id, session.Query{Uncached: true})
+	if session.IsOutcomeUnknown(err) {
+		return writer.handleFailure(mode, err, false)
+	}
+	if err != nil {
+		return writer.abandonLease(cause)
+	}
+	wasPending, inode := writer.pending != nil, view.Inode
+	writer.clearPending()
+	if wasPending && writer.volume.isWriterOf(inode, writer.fence) {
+		return writer.commit(mode)
+	}
+	if inode.MtimeNs == writer.buffer.GetModificationTime() && inode.Size == writer.buffer.GetSize(inode) {
+		writer.resetBuffer()
+	}
+	return writer.abandonLease(cause)
+}
+
+// abandonLease forgets a lease that has ended. It returns cause only if that loses something.
+func (writer *fileWriter) abandonLease(cause error) error {
+	if !writer.hasUnsavedState() {
+		cause = nil
+	}
+	writer.discardBuffer(cause)
+	if pending := writer.pending; pending != nil {
+		writer.clearPending()
+		directory := pending.create.Directory
+		writer.volume.config.Invalidator.PrepareMutation([]uint64{directory}, []Name{{directory, string(pending.create.Name)}})
+	}
+	writer.endLease()
+	return cause
+}
+
+// buildChange returns the change that commits the buffer, and the inode that it applies to.
+func (writer *fileWriter) buildChange() (change *pb.ContentChange, base *pb.Inode, err error) {
+	var size uint64
+	var fragmented []filebuffer.Range
+	isHeld, err := writer.viewBuffer(writer.volume.background, session.Query{}, func(view session.View, buffer *filebuffer.Buffer) {
+		base, size, fragmented = view.Inode, buffer.GetSize(view.Inode), buffer.ListFragmentedRanges(view.Inode)
+	})
+	if !isHeld {
+		return nil, nil, cmp.Or(err, session.ErrFenced)
+	}
+	if size <= fragment.MaxInlineLength {
+		content, err := writer.readRange(filebuffer.Range{End: size})
+		return &pb.ContentChange{
+			TruncateSize: new(uint64), InlineContent: content, Size: size, MtimeNs: writer.buffer.GetModificationTime(),
+		}, base, err
+	}
+	for _, region := range fragmented {
+		// Compaction is optional: the commit must not depend on old extents being readable.
+		if writer.rewriteRange(region) != nil {
+			break
+		}
+	}
+	change, err = writer.uploadAll(base)
+	return change, base, err
+}
+
+func (writer *fileWriter) readRange(region filebuffer.Range) ([]byte, error) {
+	content := make([]byte, region.End-region.Start)
+	result, err := writer.volume.readFile(writer.volume.background, writer.state.id, content, region.Start, nil)
+	if err == nil && !result.attributes.IsBuffered {
+		err = session.ErrFenced
+	}
+	return content, err
+}
+
+func (writer *fileWriter) rewriteRange(region filebuffer.Range) error {
+	content, err := writer.readRange(region)
+	if err == nil {
+		err = writer.waitForSpace()
+	}
+	if err == nil {
+		writer.mutex.Lock()
+		defer writer.mutex.Unlock()
+		writer.writeLocked(content, region.Start, writer.buffer.GetModificationTime())
+	}
+	return err
+}

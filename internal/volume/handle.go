@@ -1,0 +1,201 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/blockcache"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/session"
+)
+
+// Handle is an open file. It is safe for concurrent use, and must not be used after Release.
+type Handle struct {
+	volume *Volume
+	state  *inodeState
+	caller *pb.Credentials
+	flags  int
+	stream blockcache.Stream
+	// isObserved states that the prefetcher knows of this open. It is not told of reuse, which must stay cheap.
+	isObserved bool
+	// failure is set for good once bytes that were written through this handle are lost.
+	failure    atomic.Pointer[error]
+	isReleased atomic.Bool
+}
+
+func isWritable(flags int) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
+
+func (volume *Volume) newHandle(ctx context.Context, caller *pb.Credentials, file uint64, flags int) (*Handle, error) {
+	state, err := volume.states.openState(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	return &Handle{volume: volume, state: state, caller: caller, flags: flags}, nil
+}
+
+// Open opens a regular file with the open(2) flags, of which it uses the access mode, O_TRUNC and
+// O_DSYNC. It returns the attributes after any truncation. caller is used only for writing.
+func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uint64, flags int) (*Handle, Attributes, error) {
+	if fragment.IsDirectory(file) {
+		return nil, Attributes{}, syscall.EISDIR
+	}
+	handle, err := volume.newHandle(ctx, caller, file, flags)
+	if err != nil {
+		return nil, Attributes{}, err
+	}
+	if flags&syscall.O_TRUNC != 0 {
+		err = handle.truncateAtOpen(ctx)
+	}
+	var view session.View
+	var attributes Attributes
+	if err == nil {
+		view, attributes, err = volume.readAttributes(ctx, file, session.Query{})
+	}
+	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		err = syscall.EINVAL
+	}
+	if err != nil {
+		volume.states.closeState(handle.state)
+		return nil, Attributes{}, err
+	}
+	isRecent := volume.countOpen(view, isWritable(flags))
+	if handle.isObserved = !isWritable(flags) && volume.isRemote(view) && (!isRecent || view.IsMiss); handle.isObserved {
+		volume.prefetcher.ObserveOpen(view.Inode)
+	}
+	return handle, attributes, nil
+}
+
+// truncateAtOpen truncates the file and acquires its write lease with one mutation.
+func (handle *Handle) truncateAtOpen(ctx context.Context) error {
+	writer := handle.volume.getFileWriter(handle.state)
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	if writer.fence != 0 && (writer.hasUnsavedState() || writer.isUncertain) {
+		if err := writer.commit(commitAndRelease); writer.fence != 0 {
+			return err
+		}
+	} else if writer.fence != 0 {
+		writer.endLease() // The new lease replaces it.
+	}
+	return writer.acquire(ctx, handle.caller, true)
+}
+
+// GetFile returns the ID of the open file.
+func (handle *Handle) GetFile() uint64 { return handle.state.id }
+
+func (handle *Handle) getFailure() error {
+	if failure := handle.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// changeFile is fileWriter.changeBuffer with the locking and the O_DSYNC of the handle.
+func (handle *Handle) changeFile(ctx context.Context, change func(writer *fileWriter, base *pb.Inode) error) error {
+	if !isWritable(handle.flags) {
+		return syscall.EBADF
+	}
+	writer := handle.volume.getFileWriter(handle.state)
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	err := writer.changeBuffer(ctx, handle, func(base *pb.Inode) error { return change(writer, base) })
+	if err == nil && handle.flags&syscall.O_DSYNC != 0 {
+		err = writer.commit(commitAndKeep)
+	}
+	return err
+}
+
+func checkFileRange(offset, length uint64) error {
+	if offset > fragment.MaxFileSize || length > fragment.MaxFileSize-offset {
+		return syscall.EFBIG
+	}
+	return nil
+}
+
+// Write writes all of data at offset, or nothing. It does not retain data.
+func (handle *Handle) Write(ctx context.Context, data []byte, offset uint64) error {
+	if err := checkFileRange(offset, uint64(len(data))); err != nil || len(data) == 0 {
+		return err
+	}
+	return handle.changeFile(ctx, func(writer *fileWriter, _ *pb.Inode) error {
+		writer.writeLocked(data, offset, time.Now().UnixNano())
+		return nil
+	})
+}
+
+// Append writes all of data at the end of the file, atomically, and returns the offset it chose.
+func (handle *Handle) Append(ctx context.Context, data []byte) (offset uint64, err error) {
+	err = handle.changeFile(ctx, func(writer *fileWriter, base *pb.Inode) error {
+		offset = writer.buffer.GetSize(base)
+		if err := checkFileRange(offset, uint64(len(data))); err != nil || len(data) == 0 {
+			return err
+		}
+		writer.writeLocked(data, offset, time.Now().UnixNano())
+		return nil
+	})
+	return offset, err
+}
+
+// Extend makes the file at least size bytes long, atomically. It reserves no space.
+func (handle *Handle) Extend(ctx context.Context, size uint64) error {
+	if err := checkFileRange(0, size); err != nil {
+		return err
+	}
+	return handle.changeFile(ctx, func(writer *fileWriter, base *pb.Inode) error {
+		if size > writer.buffer.GetSize(base) {
+			writer.buffer.Extend(size, time.Now().UnixNano())
+		}
+		return nil
+	})
+}
+
+// Sync is fsync. A commit cannot be abandoned, so it ignores the context, like Flush and Release.
+func (handle *Handle) Sync(context.Context) error {
+	var err error
+	if writer := handle.state.fileWriter.Load(); writer != nil {
+		err = writer.runCommit(commitAndKeep)
+	}
+	return cmp.Or(handle.getFailure(), err)
+}
+
+// saveWrites commits the file's buffer and gives up its write lease.
+func (handle *Handle) saveWrites() error {
+	writer := handle.state.fileWriter.Load()
+	if writer == nil || !isWritable(handle.flags) {
+		return nil
+	}
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	var err error
+	if writer.hasUnsavedState() {
+		err = writer.commit(commitAndRelease)
+	} else if writer.fence != 0 {
+		writer.setTimer(releaseDelay)
+	}
+	return cmp.Or(handle.getFailure(), err)
+}
+
+// Flush is close(2) of one descriptor: it commits the buffered writes, and then releases the
+// fcntl(2) locks of owner on the file. The handle stays usable.
+func (handle *Handle) Flush(_ context.Context, owner uint64) error {
+	err := handle.saveWrites()
+	// A failed unlock is repeated in the background, and says nothing about the writes.
+	_ = handle.volume.releaseLocks(handle.state, func(held lockOwner, _ *Handle) bool { return held == lockOwner{id: owner} })
+	return err
+}
+
+// Release ends the handle: it commits what was written since Flush, and releases the locks whose
+// owner last locked through this handle.
+func (handle *Handle) Release(context.Context) error {
+	if handle.isReleased.Swap(true) {
+		return syscall.EBADF
+	}
+	err := handle.saveWrites()
+	_ = handle.volume.releaseLocks(handle.state, func(_ lockOwner, holder *Handle) bool { return holder == handle })
+	handle.volume.states.closeState(handle.state)
+	return err
+}

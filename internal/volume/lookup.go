@@ -1,0 +1,72 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/session"
+)
+
+// Lookup resolves name in directory. A missing name is no error: Entry.Attributes.ID is then 0.
+func (volume *Volume) Lookup(ctx context.Context, directory uint64, name string) (Entry, error) {
+	if err := validateName(Name{directory, name}); err != nil {
+		return Entry{}, err
+	}
+	var goneChild uint64
+	for {
+		found, err := volume.findEntry(ctx, Name{directory, name}, goneChild != 0)
+		child := found.Entry.GetChild()
+		if err != nil || child == 0 {
+			return Entry{Horizon: found.Horizon}, err
+		}
+		view, attributes, err := volume.readAttributes(ctx, child, session.Query{Link: session.Link{Directory: directory, Name: name}})
+		if errors.Is(err, syscall.ESTALE) && child != goneChild {
+			goneChild = child // It was removed or replaced after its entry was read.
+			continue
+		}
+		if err == nil && fragment.IsDirectory(child) && volume.isRemote(view) {
+			volume.prefetcher.ObserveDirectory(child)
+		}
+		return Entry{Attributes: attributes, Horizon: found.Horizon}, err
+	}
+}
+
+// findEntry returns the entry of name, which may be a buffered create.
+func (volume *Volume) findEntry(ctx context.Context, name Name, isUncached bool) (session.View, error) {
+	// A committed create enters the session's cache before it leaves the writer, so this order cannot miss it.
+	if writer := volume.states.findState(name.Directory).directoryWriter.Load(); writer != nil {
+		if view, isBuffered := writer.peekEntry(name.Name); isBuffered {
+			return view, nil
+		}
+		if err := writer.commitCreate(name.Name); err != nil {
+			return session.View{}, err
+		}
+	}
+	return volume.session.Read(ctx, name.Directory, session.Query{Name: name.Name, Uncached: isUncached})
+}
+
+// ListDirectory returns a snapshot of directory.
+func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (Listing, error) {
+	view, err := volume.readListing(ctx, directory, session.Query{})
+	if err != nil {
+		return Listing{}, err
+	}
+	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon}
+	if links := view.Inode.Links; len(links) > 0 {
+		listing.Parent = links[0].Directory
+	}
+	return listing, nil
+}
+
+func (volume *Volume) readListing(ctx context.Context, directory uint64, query session.Query) (session.View, error) {
+	if !fragment.IsDirectory(directory) {
+		return session.View{}, syscall.ENOTDIR
+	}
+	if err := volume.commitCreates(directory); err != nil {
+		return session.View{}, err
+	}
+	query.List = true
+	return volume.session.Read(ctx, directory, query)
+}

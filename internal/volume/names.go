@@ -1,0 +1,71 @@
+package volume
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/session"
+)
+
+// nameLocks serialises this mount's mutations of each name.
+type nameLocks struct {
+	mutex sync.Mutex
+	// held maps each locked name to a channel that is closed when it is unlocked.
+	held map[Name]chan struct{}
+}
+
+func validateName(name Name) error {
+	switch {
+	case !fragment.IsDirectory(name.Directory):
+		return syscall.ENOTDIR
+	case len(name.Name) > fragment.MaxNameLength:
+		return syscall.ENAMETOOLONG
+	case name.Name == "" || name.Name == "." || name.Name == ".." || strings.ContainsAny(name.Name, "/\x00"):
+		return syscall.EINVAL
+	}
+	return nil
+}
+
+// lockNames validates names and locks all of them at once.
+func (locks *nameLocks) lockNames(ctx context.Context, names ...Name) (unlock func(), err error) {
+	for _, name := range names {
+		if err := validateName(name); err != nil {
+			return nil, err
+		}
+	}
+	unlocked := make(chan struct{})
+	for conflict := locks.tryLock(names, unlocked); conflict != nil; conflict = locks.tryLock(names, unlocked) {
+		if err := session.WaitForChannel(ctx, conflict); err != nil {
+			return nil, err
+		}
+	}
+	return func() {
+		locks.mutex.Lock()
+		defer locks.mutex.Unlock()
+		for _, name := range names {
+			delete(locks.held, name)
+		}
+		close(unlocked)
+	}, nil
+}
+
+// tryLock returns nil, or the channel of a name that is locked already.
+func (locks *nameLocks) tryLock(names []Name, unlocked chan struct{}) chan struct{} {
+	locks.mutex.Lock()
+	defer locks.mutex.Unlock()
+	for _, name := range names {
+		if conflict := locks.held[name]; conflict != nil {
+			return conflict
+		}
+	}
+	if locks.held == nil {
+		locks.held = map[Name]chan struct{}{}
+	}
+	for _, name := range names {
+		locks.held[name] = unlocked
+	}
+	return nil
+}

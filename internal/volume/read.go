@@ -1,0 +1,92 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/blockcache"
+	"github.com/guhl-pictures/roamfs/internal/extent"
+	"github.com/guhl-pictures/roamfs/internal/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/session"
+)
+
+// maxReadAttempts bounds how often a read that finds an extent missing reads the inode again.
+const maxReadAttempts = 10
+
+type readResult struct {
+	length     int
+	view       session.View
+	attributes Attributes
+}
+
+// readFile reads the bytes that file has at one instant. stream may be nil.
+func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, offset uint64, stream *blockcache.Stream) (result readResult, err error) {
+	for attempt := 0; ; attempt++ {
+		var stored []*pb.Slice
+		err := volume.viewInode(ctx, file, session.Query{Content: true, Uncached: attempt > 0}, func(view session.View, buffer *filebuffer.Buffer) {
+			result.view, result.attributes = view, buildAttributes(view, buffer)
+			result.length, stored = buffer.Read(view.Inode, view.Content, output, offset)
+		})
+		if err != nil {
+			return readResult{}, err
+		}
+		if stream != nil {
+			volume.blocks.ReadAhead(stream, result.view.Inode.Slices, offset, result.length)
+		}
+		isMiss, err := volume.blocks.Read(ctx, stored, output, offset)
+		if err == nil {
+			result.view.IsMiss = result.view.IsMiss || isMiss
+			return result, nil
+		}
+		// The extent was overwritten and freed, or has moved, since the inode was read.
+		if !errors.Is(err, extent.ErrNotFound) || attempt == maxReadAttempts || waitBeforeRetry(ctx, attempt) != nil {
+			return readResult{}, volume.convertExtentError(ctx, file, err)
+		}
+	}
+}
+
+// Read is pread: it returns fewer than len(buffer) bytes only at the end of the file. The
+// attributes belong to the same instant as the bytes. It does not check the access mode.
+func (handle *Handle) Read(ctx context.Context, buffer []byte, offset uint64) (int, Attributes, error) {
+	result, err := handle.volume.readFile(ctx, handle.state.id, buffer, offset, &handle.stream)
+	if result.length > 0 && (handle.isObserved || result.view.IsMiss && handle.volume.isRemote(result.view)) {
+		handle.volume.prefetcher.ObserveRead(handle.state.id, offset, result.length)
+	}
+	return result.length, result.attributes, err
+}
+
+// Seek is lseek with unix.SEEK_DATA or unix.SEEK_HOLE.
+func (handle *Handle) Seek(ctx context.Context, offset uint64, whence int) (uint64, error) {
+	if whence != unix.SEEK_DATA && whence != unix.SEEK_HOLE {
+		return 0, syscall.EINVAL
+	}
+	var size, inlineEnd uint64
+	var following []*pb.Slice
+	err := handle.volume.viewInode(ctx, handle.state.id, session.Query{}, func(view session.View, buffer *filebuffer.Buffer) {
+		size, inlineEnd = buffer.GetSize(view.Inode), uint64(view.Inode.InlineLength)
+		following = buffer.ListSlices(view.Inode, offset, size)
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case offset >= size, whence == unix.SEEK_DATA && offset >= inlineEnd && len(following) == 0:
+		return 0, syscall.ENXIO
+	case whence == unix.SEEK_DATA && offset < inlineEnd:
+		return offset, nil
+	case whence == unix.SEEK_DATA:
+		return following[0].FileOffset, nil
+	}
+	hole := max(offset, inlineEnd)
+	for _, slice := range following {
+		if slice.FileOffset > hole {
+			break
+		}
+		hole = max(hole, fragment.GetSliceEnd(slice))
+	}
+	return hole, nil
+}

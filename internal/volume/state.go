@@ -1,0 +1,169 @@
+package volume
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/guhl-pictures/roamfs/internal/session"
+)
+
+const (
+	stripeBits  = 6
+	stripeCount = 1 << stripeBits
+	// hashMultiplier is 2^64 divided by the golden ratio. The high bits of a product with it are well mixed.
+	hashMultiplier = 0x9e3779b97f4a7c15
+	cacheLineBytes = 64
+)
+
+func getStripeIndex(id uint64) uint64 { return id * hashMultiplier >> (64 - stripeBits) }
+
+// inodeState is what this mount does with one inode. It is in the stateTable while it has a handle,
+// a write lease, a lock or a call in progress. A state that has left the table has none of these.
+type inodeState struct {
+	id uint64
+	// The stripe's mutex guards referenceCount, openCount and removal.
+	referenceCount, openCount int
+	// removal is not nil during a mutation that told the owner that the file is not open.
+	removal chan struct{}
+
+	// Each of these is set at most once.
+	fileWriter      atomic.Pointer[fileWriter]
+	directoryWriter atomic.Pointer[directoryWriter]
+	locks           atomic.Pointer[lockTable]
+}
+
+// loadOrCreate returns the value of slot, which it first sets to the result of create if it is nil.
+func loadOrCreate[T any](slot *atomic.Pointer[T], create func() *T) *T {
+	if slot.Load() == nil {
+		slot.CompareAndSwap(nil, create())
+	}
+	return slot.Load()
+}
+
+type stateTable struct{ stripes [stripeCount]stateStripe }
+
+type stateStripe struct {
+	mutex  sync.Mutex
+	states map[uint64]*inodeState
+	// size is len(states). A lookup in an empty stripe takes no lock.
+	size atomic.Int64
+	_    [cacheLineBytes - 24]byte
+}
+
+func (table *stateTable) lockStripe(id uint64) *stateStripe {
+	stripe := &table.stripes[getStripeIndex(id)]
+	stripe.mutex.Lock()
+	return stripe
+}
+
+func (stripe *stateStripe) retainLocked(id uint64) *inodeState {
+	state := stripe.states[id]
+	if state == nil {
+		if stripe.states == nil {
+			stripe.states = map[uint64]*inodeState{}
+		}
+		state = &inodeState{id: id}
+		stripe.states[id] = state
+		stripe.size.Add(1)
+	}
+	state.referenceCount++
+	return state
+}
+
+func (stripe *stateStripe) releaseLocked(state *inodeState) {
+	if state.referenceCount--; state.referenceCount == 0 {
+		delete(stripe.states, state.id)
+		stripe.size.Add(-1)
+	}
+}
+
+// retainState returns the state of id, which stays in the table until releaseState.
+func (table *stateTable) retainState(id uint64) *inodeState {
+	stripe := table.lockStripe(id)
+	defer stripe.mutex.Unlock()
+	return stripe.retainLocked(id)
+}
+
+func (table *stateTable) releaseState(state *inodeState) {
+	stripe := table.lockStripe(state.id)
+	defer stripe.mutex.Unlock()
+	stripe.releaseLocked(state)
+}
+
+// emptyState is the state of every inode that is not in the table. It is never modified.
+var emptyState inodeState
+
+// findState returns the state of id for reading, without a reference.
+func (table *stateTable) findState(id uint64) *inodeState {
+	if table.stripes[getStripeIndex(id)].size.Load() == 0 {
+		return &emptyState
+	}
+	stripe := table.lockStripe(id)
+	defer stripe.mutex.Unlock()
+	if state := stripe.states[id]; state != nil {
+		return state
+	}
+	return &emptyState
+}
+
+// openState is retainState for a handle. It waits for a removal that may free the file at once, so
+// that the open fails instead of a later read.
+func (table *stateTable) openState(ctx context.Context, file uint64) (*inodeState, error) {
+	stripe := table.lockStripe(file)
+	state := stripe.retainLocked(file)
+	state.openCount++
+	removal := state.removal
+	stripe.mutex.Unlock()
+	if removal != nil {
+		if err := session.WaitForChannel(ctx, removal); err != nil {
+			table.closeState(state)
+			return nil, err
+		}
+	}
+	return state, nil
+}
+
+func (table *stateTable) closeState(state *inodeState) {
+	stripe := table.lockStripe(state.id)
+	defer stripe.mutex.Unlock()
+	state.openCount--
+	stripe.releaseLocked(state)
+}
+
+// beginRemoval reports whether file has no handle. If so, it delays opens until endRemoval is called.
+func (table *stateTable) beginRemoval(file uint64) (isClosed bool, endRemoval func()) {
+	stripe := table.lockStripe(file)
+	defer stripe.mutex.Unlock()
+	if state := stripe.states[file]; state != nil && (state.openCount > 0 || state.removal != nil) {
+		return false, func() {}
+	}
+	state := stripe.retainLocked(file)
+	state.removal = make(chan struct{})
+	return true, func() {
+		stripe.mutex.Lock()
+		defer stripe.mutex.Unlock()
+		close(state.removal)
+		state.removal = nil
+		stripe.releaseLocked(state)
+	}
+}
+
+func (table *stateTable) listStates() []*inodeState {
+	var states []*inodeState
+	for index := range table.stripes {
+		stripe := &table.stripes[index]
+		stripe.mutex.Lock()
+		for _, state := range stripe.states {
+			states = append(states, state)
+		}
+		stripe.mutex.Unlock()
+	}
+	return states
+}
+
+func (table *stateTable) isOpen(state *inodeState) bool {
+	stripe := table.lockStripe(state.id)
+	defer stripe.mutex.Unlock()
+	return state.openCount > 0
+}

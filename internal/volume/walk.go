@@ -1,0 +1,202 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/session"
+)
+
+const (
+	// maxWalkConcurrency bounds the concurrent tasks of a walk. At 150 ms it allows 1,700 requests a second.
+	maxWalkConcurrency = 256
+	// maxBatchSize bounds the fragments of one Inspect or Move.
+	maxBatchSize = 1024
+)
+
+// Subtree selects the fragments of an administrative operation: Root and everything below it.
+type Subtree struct {
+	Root uint64
+	// Permit, if not nil, is called for each inode, concurrently. An error ends the operation.
+	Permit func(mode, uid, gid uint32) error
+	// Report, if not nil, is called serially when the progress changes. It must not block.
+	Report func(Progress)
+}
+
+// Progress is the state of a subtree operation. The totals grow while the subtree is walked.
+type Progress struct {
+	DoneFragments, TotalFragments, DoneBytes, TotalBytes uint64
+}
+
+// walk visits the fragments of a subtree concurrently. It is not atomic: it skips what is removed
+// meanwhile, and may miss what is added or renamed.
+type walk struct {
+	volume  *Volume
+	subtree Subtree
+	// listingQuery reads each directory.
+	listingQuery session.Query
+	// prepareDirectory, if not nil, is called before a directory is listed.
+	prepareDirectory func(ctx context.Context, grant *pb.Grant) error
+	// visit gets batches of fragments of one shard and one owner. It must call markDone for each fragment.
+	visit func(ctx context.Context, grants []*pb.Grant) error
+
+	group *errgroup.Group
+	// mutex guards progress, linkedFiles and the calls of Subtree.Report.
+	mutex    sync.Mutex
+	progress Progress
+	// linkedFiles has the visited files with several links.
+	linkedFiles map[uint64]bool
+}
+
+func (walk *walk) run(ctx context.Context) error {
+	root, err := walk.volume.inspectFragment(ctx, walk.subtree.Root)
+	if err != nil {
+		return err
+	}
+	walk.linkedFiles = map[uint64]bool{}
+	walk.group, ctx = errgroup.WithContext(ctx)
+	walk.group.SetLimit(maxWalkConcurrency)
+	walk.group.Go(func() error { return walk.processBatch(ctx, []*pb.Grant{root}) })
+	return walk.group.Wait()
+}
+
+// startTask runs task on a new goroutine or, at the limit, on the caller's. A removed fragment is no error.
+func (walk *walk) startTask(task func() error) error {
+	run := func() error {
+		if err := task(); !errors.Is(err, syscall.ESTALE) {
+			return err
+		}
+		return nil
+	}
+	if walk.group.TryGo(run) {
+		return nil
+	}
+	return run()
+}
+
+func (walk *walk) processBatch(ctx context.Context, grants []*pb.Grant) error {
+	grants = walk.addToTotals(grants)
+	for _, grant := range grants {
+		if permit := walk.subtree.Permit; permit != nil {
+			if err := permit(grant.Inode.Mode, grant.Inode.Uid, grant.Inode.Gid); err != nil {
+				return fmt.Errorf("%q: %w", walk.volume.formatInodePath(grant.Inode), err)
+			}
+		}
+	}
+	for _, grant := range grants {
+		if fragment.IsDirectory(grant.Inode.Id) {
+			if err := walk.startTask(func() error { return walk.processDirectory(ctx, grant) }); err != nil {
+				return err
+			}
+		}
+	}
+	return walk.visit(ctx, grants)
+}
+
+func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) error {
+	if walk.prepareDirectory != nil {
+		if err := walk.prepareDirectory(ctx, directory); err != nil {
+			return err
+		}
+	}
+	listing, err := walk.volume.readListing(ctx, directory.Inode.Id, walk.listingQuery)
+	if err != nil {
+		return err
+	}
+	byShard := map[uint32][]uint64{}
+	for _, entry := range listing.Entries {
+		shard := fragment.GetShard(entry.Child)
+		byShard[shard] = append(byShard[shard], entry.Child)
+	}
+	for _, children := range byShard {
+		for batch := range slices.Chunk(children, maxBatchSize) {
+			if err := walk.startTask(func() error { return walk.processChildren(ctx, batch) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// processChildren inspects fragments of one shard, with one request per owner.
+func (walk *walk) processChildren(ctx context.Context, remaining []uint64) error {
+	for len(remaining) > 0 {
+		grants, err := walk.volume.inspectBatch(ctx, remaining)
+		if err != nil && !errors.Is(err, syscall.ESTALE) {
+			return err
+		}
+		isCovered := map[uint64]bool{remaining[0]: true}
+		for _, grant := range grants {
+			isCovered[grant.Inode.Id] = true
+		}
+		remaining = slices.DeleteFunc(slices.Clone(remaining), func(id uint64) bool { return isCovered[id] })
+		if err := walk.processBatch(ctx, grants); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addToTotals counts grants, and returns them without the files that were visited by another link.
+func (walk *walk) addToTotals(grants []*pb.Grant) []*pb.Grant {
+	walk.mutex.Lock()
+	defer walk.mutex.Unlock()
+	return slices.DeleteFunc(grants, func(grant *pb.Grant) bool {
+		if walk.linkedFiles[grant.Inode.Id] {
+			return true
+		}
+		if len(grant.Inode.Links) > 1 {
+			walk.linkedFiles[grant.Inode.Id] = true
+		}
+		walk.progress.TotalFragments++
+		walk.progress.TotalBytes += grant.Inode.Size
+		return false
+	})
+}
+
+func (walk *walk) markDone(fragmentCount, byteCount uint64) {
+	walk.mutex.Lock()
+	defer walk.mutex.Unlock()
+	walk.progress.DoneFragments += fragmentCount
+	walk.progress.DoneBytes += byteCount
+	if walk.subtree.Report != nil {
+		walk.subtree.Report(walk.progress)
+	}
+}
+
+func (volume *Volume) formatInodePath(inode *pb.Inode) string {
+	if len(inode.Links) == 0 {
+		return volume.session.FormatPath(inode.Id)
+	}
+	return volume.session.FormatChildPath(inode.Links[0].Directory, string(inode.Links[0].Name))
+}
+
+// inspectBatch returns the stored state of those ids that the owner of the first one owns.
+func (volume *Volume) inspectBatch(ctx context.Context, ids []uint64) ([]*pb.Grant, error) {
+	reply, err := volume.session.Call(ctx, &pb.Message{
+		Fragment: ids[0], Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Inspect{Inspect: &pb.Inspect{Fragments: ids}},
+	})
+	return reply.GetGrants(), err
+}
+
+func (volume *Volume) inspectFragment(ctx context.Context, id uint64) (*pb.Grant, error) {
+	if err := volume.commitCreates(id); err != nil {
+		return nil, err
+	}
+	grants, err := volume.inspectBatch(ctx, []uint64{id})
+	if err == nil && len(grants) == 0 {
+		err = syscall.ESTALE
+	}
+	if err != nil {
+		return nil, err
+	}
+	return grants[0], nil
+}
