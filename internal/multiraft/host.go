@@ -40,8 +40,6 @@ type (
 	Lane = core.Lane
 	// Status describes a node.
 	Status = core.Status
-	// PeerStatus describes another node of the site.
-	PeerStatus = core.PeerStatus
 	// GroupStatus describes the local replica of a group.
 	GroupStatus = core.GroupStatus
 	// Member is one replica of a group.

@@ -89,7 +89,6 @@ func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool 
 }
 
 func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
-	remote.lastContact = node.now
 	if envelope.Incarnation > remote.incarnation {
 		remote.incarnation, remote.generation = envelope.Incarnation, 0
 		node.writer.needsBatch = true

@@ -22,7 +22,7 @@ const (
 	rebalanceDelay = 5 * time.Second
 	// logStallTimeout is how long a log write may take before the node avoids leadership.
 	logStallTimeout = 2 * time.Second
-	// statusInterval is the longest time between disk generations, and between envelopes to a peer.
+	// statusInterval is the longest time between disk generations, and between reports of them.
 	statusInterval = time.Second
 	// verificationTimeout is how long a starting node waits for the verdicts of all peers before it
 	// accepts those of a majority.

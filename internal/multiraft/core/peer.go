@@ -20,7 +20,6 @@ type peer struct {
 	isRecordChanged                bool // the log has an older copy
 
 	hasConfirmed bool // found the disk of this node's current run up to date
-	lastContact  clock.Instant
 	lastSend     clock.Instant
 
 	envelopes    [laneCount]*pb.RaftEnvelope // being filled
@@ -91,12 +90,25 @@ func (node *Node) sendEnvelope(remote *peer, lane Lane) {
 	node.environment.Network.Send(remote.node, lane, envelope)
 }
 
-// sendStatus tells the peers the disk generation and asks them about replicas without a leader.
+// sendStatus reports the disk generation to the nodes that share a group with this one, which are
+// the witnesses that matter. Other peers are contacted only if there is something to ask.
 func (node *Node) sendStatus() {
+	for local := range node.iterateReplicas {
+		for _, member := range local.group.state.Membership.Members {
+			if member.ReplicaId == local.id {
+				continue
+			}
+			if remote := node.getPeer(getNode(member.ReplicaId)); node.now.Sub(remote.lastSend) >= statusInterval/2 {
+				node.getEnvelope(remote, LaneControl)
+			}
+		}
+	}
 	queries := node.buildMembershipQueries()
 	for _, remote := range node.peers {
-		if remote.isListed && (len(queries) > 0 || node.now.Sub(remote.lastSend) >= statusInterval/2) {
-			node.getEnvelope(remote, LaneControl).MembershipQueries = queries
+		// A learner can be added only on a node whose incarnation is known. The verdict carries it.
+		if isUnknown := remote.incarnation == emptyIncarnation; remote.isListed && (isUnknown || len(queries) > 0) {
+			envelope := node.getEnvelope(remote, LaneControl)
+			envelope.MembershipQueries, envelope.NeedsVerdict = queries, isUnknown
 		}
 	}
 }

@@ -3,7 +3,6 @@ package core
 import (
 	"fmt"
 
-	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -14,15 +13,7 @@ type Status struct {
 	IsVerified bool
 	// Incarnation rises whenever the node returns with an empty or outdated disk.
 	Incarnation uint64
-	Peers       []PeerStatus
 	Groups      []GroupStatus // the groups with a running local replica
-}
-
-// PeerStatus describes another node of the site. A running peer makes contact every 1.5 s or sooner.
-type PeerStatus struct {
-	Node        uint32
-	LastContact clock.Instant // 0 if there was none since this node started
-	Incarnation uint64
 }
 
 // GroupStatus describes the local replica of a group.
@@ -54,11 +45,6 @@ func (node *Node) GetStatus() Status {
 	var status Status
 	node.runStep(func() {
 		status.IsVerified, status.Incarnation = node.identity.phase == phaseVerified, node.identity.incarnation
-		for _, remote := range node.peers {
-			if remote.isListed {
-				status.Peers = append(status.Peers, PeerStatus{remote.node, remote.lastContact, remote.incarnation})
-			}
-		}
 		for local := range node.iterateReplicas {
 			status.Groups = append(status.Groups, local.getStatus())
 		}
