@@ -24,7 +24,7 @@ func Run(arguments []string) int {
 	context.AfterFunc(ctx, stop)
 
 	root := newRootCommand()
-	root.SetArgs(arguments)
+	root.SetArgs(translateMountHelperCall(arguments))
 	if command, err := root.ExecuteContextC(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
 		return 1
@@ -48,6 +48,11 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newCertCommand(),
 		newNodeCommand(),
+		newMountCommand(),
+		newWhereCommand(),
+		newMoveCommand(),
+		newHoldCommand(),
+		newPrefetchCommand(),
 		newSiteCommand(),
 		newStatusCommand(),
 		newFsckCommand(),

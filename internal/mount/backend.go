@@ -42,3 +42,16 @@ type Handle interface {
 	SetLock(ctx context.Context, lock *pb.Lock, wait bool) error
 	FindConflictingLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error)
 }
+
+// VolumeBackend makes a volume.Volume a Backend.
+type VolumeBackend struct{ *volume.Volume }
+
+// Create implements Backend.
+func (backend VolumeBackend) Create(ctx context.Context, caller *pb.Credentials, directory uint64, name string, mode uint32, flags int) (volume.Entry, Handle, error) {
+	return backend.Volume.Create(ctx, caller, directory, name, mode, flags)
+}
+
+// Open implements Backend.
+func (backend VolumeBackend) Open(ctx context.Context, caller *pb.Credentials, file uint64, flags int) (Handle, volume.Attributes, error) {
+	return backend.Volume.Open(ctx, caller, file, flags)
+}

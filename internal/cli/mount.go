@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/guhl-pictures/roamfs/internal/cluster"
+	"github.com/guhl-pictures/roamfs/internal/control"
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount"
+	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/session"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// volumeCloseTimeout limits the time to save the buffered writes after unmounting.
+const volumeCloseTimeout = 7 * time.Second
+
+type mountOptions struct {
+	clusterPath, certificatePath, logPath string
+	logLevel                              slog.Level
+	cacheMiB                              uint32
+	isBackground                          bool
+	// optionList holds the values of -o.
+	optionList []string
+	fuse       fusedev.Options
+}
+
+func newMountCommand() *cobra.Command {
+	var options mountOptions
+	command := &cobra.Command{
+		Use:   "mount --cluster FILE --cert FILE MOUNTPOINT",
+		Short: "Mount the file system",
+		Long: `Mount the file system at the site that the certificate names, and serve it until it is unmounted.
+On SIGTERM, unmount, save the buffered writes and exit.
+
+-o takes ro, suid, dev and noexec, and any flag below with _ for -. A line for /etc/fstab:
+
+  /etc/roamfs/cluster.toml  /studio  fuse.roamfs  cert=/etc/roamfs/mount.pem,nosuid,nodev,_netdev  0 0`,
+		Example: "  roamfs mount --cluster cluster.toml --cert certs/workstation.pem /studio",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := options.applyOptionList(command.Flags()); err != nil {
+				return err
+			}
+			if options.certificatePath == "" {
+				return errors.New("--cert (in /etc/fstab, the option cert=FILE) is required")
+			}
+			if options.isBackground && !isBackgroundProcess() {
+				return startBackgroundProcess(command.Context(), options.logPath)
+			}
+			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: options.logLevel}))
+			err := options.runMount(command.Context(), arguments[0], logger.With("mount_point", arguments[0]))
+			reportStartup(err)
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.clusterPath, "cluster", clusterFileName, "cluster `file`")
+	flags.StringVar(&options.certificatePath, "cert", "", "`file` with the mount's key and certificate")
+	flags.BoolVar(&options.fuse.AllowOther, "allow-other", fusedev.MayAllowOther(), "let all users use the mount; needs root, or user_allow_other in /etc/fuse.conf")
+	flags.Uint32Var(&options.cacheMiB, "cache-mib", 0, "limit of the memory cache, half for metadata and small files (default: built-in sizes)")
+	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
+	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
+	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	flags.StringSliceVarP(&options.optionList, "options", "o", nil, "comma-separated mount `options`")
+	return command
+}
+
+func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *slog.Logger) error {
+	connection, err := o.connectToSite(logger)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if o.fuse.Source, err = filepath.Abs(o.clusterPath); err != nil {
+		return err
+	}
+	attached, err := mount.Attach(mountPoint, o.fuse, logger)
+	if err != nil {
+		return err
+	}
+	mounted := volume.New(volume.Config{
+		Connection: connection, Invalidator: attached.GetInvalidator(),
+		MetadataCacheBytes: int(o.cacheMiB) << 20 / 2, BlockCacheBytes: int(o.cacheMiB) << 20 / 2,
+	})
+
+	ctx, stop := context.WithCancel(ctx)
+	var controlServer sync.WaitGroup
+	listener, listenErr := control.Listen(attached.GetDeviceNumber())
+	if listenErr != nil {
+		stop() // Serve then unmounts.
+	} else {
+		controlServer.Go(func() {
+			server := control.NewServer(mounted, logger)
+			control.RegisterAdmin(server, connection.GetAdminClient())
+			defer control.RegisterPlacement(ctx, server, mounted)()
+			server.Serve(ctx, listener, o.fuse.AllowOther)
+		})
+		logger.Info("mounted", "site", connection.GetAdminClient().GetSiteName(connection.GetIdentity().Site))
+		reportStartup(nil)
+	}
+	serveErr := attached.Serve(ctx, mount.VolumeBackend{Volume: mounted})
+	stop()
+	controlServer.Wait()
+
+	closing, cancel := context.WithTimeout(context.Background(), volumeCloseTimeout)
+	defer cancel()
+	if err = mounted.Close(closing); err != nil {
+		err = fmt.Errorf("save the buffered writes: %w", err)
+	}
+	logger.Info("unmounted")
+	return errors.Join(listenErr, serveErr, err)
+}
+
+func (o *mountOptions) connectToSite(logger *slog.Logger) (*session.Connection, error) {
+	config, err := cluster.Load(o.clusterPath)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := pki.LoadCredentials(o.certificatePath)
+	if err != nil {
+		return nil, err
+	}
+	if err := credentials.SetRevokedSerials(config.RevokedSerials); err != nil {
+		return nil, err
+	}
+	return session.Connect(config, credentials, logger)
+}

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/guhl-pictures/roamfs/internal/control"
+)
+
+func newMoveCommand() *cobra.Command {
+	var parameters control.MoveParameters
+	command := &cobra.Command{
+		Use:   "move PATH --to SITE",
+		Short: "Move the ownership of a subtree to a site",
+		Long: `Hand PATH and everything below it to a site. The files stay usable everywhere during the move,
+and may later follow their use again; "roamfs hold" prevents that. You must own each file and
+directory, or be able to write it.`,
+		Example: "  roamfs move /studio/shots/s010 --to tokyo --wait",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			outcome := "is moving to "
+			if parameters.Wait {
+				outcome = "is owned by "
+			}
+			return invokeWithProgress(command, control.Move, arguments[0], parameters, outcome+parameters.Site)
+		},
+	}
+	command.Flags().StringVar(&parameters.Site, "to", "", "destination `site`")
+	command.Flags().BoolVar(&parameters.Wait, "wait", false, "return only when the site owns the subtree")
+	command.MarkFlagsOneRequired("to")
+	return command
+}

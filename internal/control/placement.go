@@ -1,0 +1,208 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/admin"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/permission"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// maxBackgroundCount limits the prefetches that outlive their commands.
+const maxBackgroundCount = 16
+
+// The methods that inspect and change placement. All name sites as the cluster file does.
+const (
+	Locate     Method[struct{}, Location]           = "locate"
+	LocateTree Method[struct{}, Distribution]       = "locate_tree"
+	Move       Method[MoveParameters, struct{}]     = "move"
+	Hold       Method[HoldParameters, struct{}]     = "hold"
+	Prefetch   Method[PrefetchParameters, struct{}] = "prefetch"
+)
+
+// Location is where one file or directory is owned, and why.
+type Location struct {
+	Owner       string            `json:"owner"`
+	Epoch       uint64            `json:"epoch"`
+	Replicas    []string          `json:"replicas"`
+	BytesBySite map[string]uint64 `json:"bytes_by_site"`
+	// HeldAt is the site of a hold, if there is one.
+	HeldAt string `json:"held_at,omitempty"`
+	// LastMove is absent if the fragment has never moved.
+	LastMove *LastMove `json:"last_move,omitempty"`
+}
+
+// LastMove is the handoff to the current owner.
+type LastMove struct {
+	From   string    `json:"from"`
+	Time   time.Time `json:"time"`
+	Reason string    `json:"reason"`
+	// ReversalCount is the number of recent automatic moves before it. Each delays the next move.
+	ReversalCount uint32 `json:"reversal_count"`
+}
+
+// Distribution is where a subtree is owned.
+type Distribution struct {
+	FragmentsBySite map[string]uint64 `json:"fragments_by_site"`
+	BytesBySite     map[string]uint64 `json:"bytes_by_site"`
+}
+
+// MoveParameters are those of Move.
+type MoveParameters struct {
+	Site string `json:"site"`
+	Wait bool   `json:"wait"`
+}
+
+// HoldParameters are those of Hold. An empty Site clears the hold.
+type HoldParameters struct {
+	Site string `json:"site"`
+}
+
+// PrefetchParameters are those of Prefetch. Without Wait, it continues after the call.
+type PrefetchParameters struct {
+	Wait bool `json:"wait"`
+}
+
+type placement struct {
+	server *Server
+	volume *volume.Volume
+	names  *admin.Client
+	// lifetime ends the tasks in background.
+	lifetime   context.Context
+	background errgroup.Group
+}
+
+// RegisterPlacement adds Locate, LocateTree, Move, Hold and Prefetch to server. The result waits for
+// the background work, which stops when ctx ends.
+func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volume) (wait func()) {
+	methods := &placement{server: server, volume: mounted, names: mounted.GetConnection().GetAdminClient(), lifetime: ctx}
+	methods.background.SetLimit(maxBackgroundCount)
+	Register(server, Locate, methods.locateInode)
+	Register(server, LocateTree, methods.locateTree)
+	Register(server, Move, methods.moveTree)
+	Register(server, Hold, methods.holdTree)
+	Register(server, Prefetch, methods.prefetchTree)
+	return func() { _ = methods.background.Wait() }
+}
+
+// resolveTree returns the subtree at the command's path. The caller needs access to each inode and
+// must be able to list each directory, except for those that it owns and could change the mode of.
+func (call *Call) resolveTree(ctx context.Context, access permission.Access) (volume.Subtree, error) {
+	permit := func(mode, uid, gid uint32) error {
+		required := access
+		if mode&syscall.S_IFMT == syscall.S_IFDIR {
+			required |= permission.Read | permission.Search
+		}
+		if uid != call.Caller.Uid && !permission.IsGranted(call.Caller, required, mode, uid, gid) {
+			return syscall.EACCES
+		}
+		return nil
+	}
+	root, err := call.ResolvePath(ctx)
+	if err != nil {
+		return volume.Subtree{}, err
+	}
+	return volume.Subtree{Root: root.ID, Permit: permit, Report: call.ReportProgress}, permit(root.Mode, root.UID, root.GID)
+}
+
+func (methods *placement) locateInode(ctx context.Context, call *Call, _ struct{}) (Location, error) {
+	inode, err := call.ResolvePath(ctx)
+	if err != nil {
+		return Location{}, err
+	}
+	found, err := methods.volume.Locate(ctx, inode.ID)
+	if err != nil {
+		return Location{}, err
+	}
+	names := methods.names
+	location := Location{Owner: names.GetSiteName(found.OwnerSite), Epoch: found.Inode.Epoch, Replicas: found.Replicas, BytesBySite: methods.nameSites(found.BytesBySite)}
+	if site := found.Inode.HoldSite; site != 0 {
+		location.HeldAt = names.GetSiteName(site)
+	}
+	if move := found.Inode.LastMove; move != nil {
+		location.LastMove = &LastMove{From: names.GetSiteName(move.SourceSite), Time: time.Unix(0, move.TimeNs).UTC(), Reason: move.Reason, ReversalCount: move.ReversalCount}
+	}
+	return location, nil
+}
+
+func (methods *placement) locateTree(ctx context.Context, call *Call, _ struct{}) (Distribution, error) {
+	subtree, err := call.resolveTree(ctx, 0)
+	if err != nil {
+		return Distribution{}, err
+	}
+	found, err := methods.volume.LocateTree(ctx, subtree)
+	return Distribution{FragmentsBySite: methods.nameSites(found.FragmentsBySite), BytesBySite: methods.nameSites(found.BytesBySite)}, err
+}
+
+func (methods *placement) moveTree(ctx context.Context, call *Call, parameters MoveParameters) (none struct{}, err error) {
+	site, err := methods.findSite(parameters.Site)
+	if err != nil {
+		return none, err
+	}
+	subtree, err := call.resolveTree(ctx, permission.Write)
+	if err != nil {
+		return none, err
+	}
+	return none, methods.volume.MoveTree(ctx, subtree, site, parameters.Wait)
+}
+
+func (methods *placement) holdTree(ctx context.Context, call *Call, parameters HoldParameters) (none struct{}, err error) {
+	var site uint32
+	if parameters.Site != "" {
+		if site, err = methods.findSite(parameters.Site); err != nil {
+			return none, err
+		}
+	}
+	subtree, err := call.resolveTree(ctx, permission.Write)
+	if err != nil {
+		return none, err
+	}
+	return none, methods.volume.HoldTree(ctx, call.Caller, subtree, site)
+}
+
+func (methods *placement) prefetchTree(ctx context.Context, call *Call, parameters PrefetchParameters) (none struct{}, err error) {
+	subtree, err := call.resolveTree(ctx, permission.Read)
+	if err != nil {
+		return none, err
+	}
+	if parameters.Wait {
+		return none, methods.volume.PrefetchTree(ctx, subtree)
+	}
+	isStarted := methods.background.TryGo(func() error {
+		if err := methods.volume.PrefetchTree(methods.lifetime, subtree); err != nil && methods.lifetime.Err() == nil {
+			methods.server.logger.Warn("prefetch failed", "path", call.path, "root", fragment.Format(subtree.Root), "error", err)
+		}
+		return nil
+	})
+	if !isStarted {
+		return none, fmt.Errorf("the mount already runs %d prefetches in the background: use --wait", maxBackgroundCount)
+	}
+	return none, nil
+}
+
+func (methods *placement) findSite(name string) (uint32, error) {
+	config := methods.volume.GetConnection().GetConfig()
+	if site := config.GetSiteByName(name); site != nil {
+		return site.Number, nil
+	}
+	var names []string
+	for _, site := range config.Sites {
+		names = append(names, site.Name)
+	}
+	return 0, fmt.Errorf("unknown site %q: the sites are %s", name, strings.Join(names, ", "))
+}
+
+func (methods *placement) nameSites(counts map[uint32]uint64) map[string]uint64 {
+	named := make(map[string]uint64, len(counts))
+	for site, count := range counts {
+		named[methods.names.GetSiteName(site)] = count
+	}
+	return named
+}
