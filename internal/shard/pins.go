@@ -134,8 +134,12 @@ func (leader *Leader) ensureAnchor(directory uint64) (failure *pb.Reply) {
 	for ; anchor == nil && failure == nil; anchor = leader.getAnchor(directory) {
 		failure = leader.acquirePin(directory)
 	}
+	isDeleted := anchor == nil && (failure.Code == pb.Code_CODE_GONE || failure.Code == pb.Code_CODE_ERRNO)
+	if isDeleted && leader.view.GetPin(directory) != nil {
+		leader.dropPins([]uint64{directory}) // The record of a revocation would keep the anchor request.
+	}
 	release()
-	if anchor == nil && (failure.Code == pb.Code_CODE_GONE || failure.Code == pb.Code_CODE_ERRNO) {
+	if isDeleted {
 		return nil
 	} else if anchor == nil {
 		return failure
@@ -224,7 +228,7 @@ func (leader *Leader) dropUnusedPins(directories []uint64) bool {
 		releases = append(releases, leader.acquireLock(lockKey{lockPin, directory, 0}))
 	}
 	valid := slices.DeleteFunc(slices.Clone(unused), func(directory uint64) bool { return leader.view.GetPin(directory).GetInode() == nil })
-	leader.propose(&pb.Command{Kind: &pb.Command_DropPins{DropPins: &pb.FragmentList{Fragments: unused}}})
+	leader.dropPins(unused)
 	for _, release := range releases {
 		release()
 	}
@@ -232,4 +236,9 @@ func (leader *Leader) dropUnusedPins(directories []uint64) bool {
 		leader.callOwner(&pb.Message{Fragment: valid[index], Body: &pb.Message_SetPin{SetPin: &pb.SetPin{Remove: true}}})
 	})
 	return true
+}
+
+// dropPins needs the lockPin locks of directories, so that no grant which a revocation overtook is in flight.
+func (leader *Leader) dropPins(directories []uint64) {
+	leader.propose(&pb.Command{Kind: &pb.Command_DropPins{DropPins: &pb.FragmentList{Fragments: directories}}})
 }
