@@ -34,7 +34,7 @@ func requireNothingRemains(t *testing.T, cluster *harness.Cluster, status *sim.S
 	}
 	// A process releases the simulation's lock an instant before the kernel marks it as exited.
 	harness.WaitUntil(t, "all processes have exited", func() error {
-		for _, pid := range append(harness.ListPIDs(status), status.PID) {
+		for _, pid := range append(status.ListPIDs(), status.PID) {
 			if state := readProcessState(pid); state != "" {
 				return fmt.Errorf("process %d has state %s", pid, state)
 			}

@@ -14,6 +14,7 @@ import (
 func newBenchCommand() *cobra.Command {
 	return newGroupCommand("bench", "Measure a scenario on a new simulated cluster", "  roamfs bench handover --json",
 		newBenchHandoverCommand(),
+		newBenchPromisesCommand(),
 	)
 }
 

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"os"
+	"slices"
+	"syscall"
 	"time"
 )
 
@@ -55,6 +57,25 @@ type LinkStatus struct {
 	IsUpBToA  bool  `json:"up_b_to_a"`
 	BytesAToB int64 `json:"bytes_a_to_b"`
 	BytesBToA int64 `json:"bytes_b_to_a"`
+}
+
+// ListPIDs returns the nodes and mounts that are up or paused.
+func (s *Status) ListPIDs() (pids []int) {
+	for _, site := range s.Sites {
+		for _, process := range slices.Concat(site.Nodes, site.Mounts) {
+			if process.PID != 0 {
+				pids = append(pids, process.PID)
+			}
+		}
+	}
+	return pids
+}
+
+// SignalProcesses sends signal to the nodes and mounts that are up or paused.
+func (s *Status) SignalProcesses(signal syscall.Signal) {
+	for _, pid := range s.ListPIDs() {
+		_ = syscall.Kill(pid, signal) // The process may have exited.
+	}
 }
 
 func (s *supervisor) buildStatus() Status {

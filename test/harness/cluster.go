@@ -69,9 +69,7 @@ func (c *Cluster) abortProcesses() {
 		c.t.Error(err)
 		return
 	}
-	for _, pid := range ListPIDs(status) {
-		_ = syscall.Kill(pid, syscall.SIGQUIT) // The process may have exited.
-	}
+	status.SignalProcesses(syscall.SIGQUIT)
 }
 
 func (c *Cluster) cleanUpDirectory() {
@@ -96,18 +94,6 @@ func (c *Cluster) cleanUpDirectory() {
 		}
 	}
 	RequireNoError(c.t, os.RemoveAll(removedPath))
-}
-
-// ListPIDs returns the nodes and mounts that are up or paused.
-func ListPIDs(status *sim.Status) (pids []int) {
-	for _, site := range status.Sites {
-		for _, process := range slices.Concat(site.Nodes, site.Mounts) {
-			if process.PID != 0 {
-				pids = append(pids, process.PID)
-			}
-		}
-	}
-	return pids
 }
 
 // GetPath returns a path within the mount with the given ID, such as "tokyo-1".

@@ -1,0 +1,144 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/history"
+)
+
+const (
+	// RefusalLimit is the longest that a refused call may take.
+	RefusalLimit = 5 * time.Second
+	// RecoveryLimit is how long after the end of a fault a new call may still be refused.
+	RecoveryLimit = 4 * time.Second
+	// StallLimit is the longest that any call may take: enough to wait for the lease of a lost peer
+	// and for a failover, and shorter than the longest partitions.
+	StallLimit = 10 * time.Second
+	// progressWindow is the shortest partition within which every site must complete a mutation.
+	progressWindow = 8 * time.Second
+)
+
+// isDuringFault reports whether an interval overlaps the fault or its recovery. An endNs of 0 is
+// the end of the history.
+func isDuringFault(fault *history.Fault, startNs, endNs int64) bool {
+	return startNs < fault.EndNs+int64(RecoveryLimit) && (endNs == 0 || fault.StartNs < endNs)
+}
+
+// canSeparateFromOwner reports whether the fault can keep the operation's client from the owner.
+func canSeparateFromOwner(fault *history.Fault, operation *history.Operation) bool {
+	hasClient, hasOwner := slices.Contains(fault.Targets, operation.Site), slices.Contains(fault.Targets, operation.HeldAt)
+	switch fault.Kind {
+	case history.FaultPartition:
+		return operation.HeldAt == "" || hasClient != hasOwner
+	case history.FaultSiteDown:
+		return operation.HeldAt == "" || hasClient || hasOwner
+	case history.FaultMountKill, history.FaultMountPause, history.FaultMountIsolate:
+		return slices.Contains(fault.Targets, operation.Mount)
+	}
+	return false
+}
+
+// checkAvailability checks every error and duration.
+func (c *checker) checkAvailability() {
+	hasUnsavedWrites := map[history.ID]bool{}
+	for _, operation := range c.Operations {
+		if operation.Kind == history.KindMove {
+			continue
+		}
+		if !operation.IsPending() && !operation.HasResult() {
+			c.checkError(operation, hasUnsavedWrites[operation.Handle])
+		}
+		c.checkDuration(operation)
+		if operation.Handle != 0 && operation.Kind.IsMutation() {
+			hasUnsavedWrites[operation.Handle] = true
+		} else if operation.Kind == history.KindSync && operation.IsSuccessful() {
+			delete(hasUnsavedWrites, operation.Handle)
+		}
+	}
+	for _, fault := range c.Faults {
+		c.verdict.FaultCounts[fault.Name]++
+		if fault.Kind == history.FaultPartition && time.Duration(fault.EndNs-fault.StartNs) >= progressWindow {
+			c.checkOwnerProgress(fault)
+		}
+	}
+}
+
+func (c *checker) checkError(operation *history.Operation, hasUnsavedWrites bool) {
+	openNs := operation.CallNs
+	if open := c.operationsByID[operation.Handle]; open != nil {
+		openNs = open.CallNs
+	}
+	// These operations write to a file of their own, and close it.
+	hasUnsavedWrites = hasUnsavedWrites || operation.Kind == history.KindReplace || operation.Kind == history.KindCreate
+	canBeRefused := false
+	for _, fault := range c.Faults {
+		if !canSeparateFromOwner(fault, operation) || !isDuringFault(fault, openNs, operation.ReturnNs) {
+			continue
+		}
+		switch {
+		case fault.Kind == history.FaultMountKill:
+			if operation.Errno == syscall.ENOTCONN || operation.Errno == syscall.ECONNABORTED {
+				return
+			}
+		case operation.Errno == syscall.EIO && hasUnsavedWrites:
+			return // The descriptor reports that its writes are lost.
+		case fault.Kind != history.FaultMountPause && isDuringFault(fault, operation.CallNs, operation.ReturnNs):
+			canBeRefused = true
+		}
+	}
+	switch {
+	case operation.Errno == syscall.ENOENT:
+		c.addViolation(RuleFalseENOENT, operation.Path, "a path that exists is reported missing", operation)
+	case !canBeRefused:
+		c.addViolation(RuleAvailable, operation.Path, "a call fails although no fault separates it from the owner", operation)
+	case operation.Errno != syscall.EHOSTUNREACH:
+		c.addViolation(RuleRefusal, operation.Path, "a refusal has an error other than EHOSTUNREACH", operation)
+	default:
+		c.verdict.LongestRefusal = max(c.verdict.LongestRefusal, operation.LongestCall.Seconds())
+		if operation.LongestCall > RefusalLimit {
+			c.addViolation(RuleRefusal, operation.Path, fmt.Sprintf("a refusal takes %s, more than %s", operation.LongestCall, RefusalLimit), operation)
+		}
+	}
+}
+
+func (c *checker) checkDuration(operation *history.Operation) {
+	faultName := "none"
+	for _, fault := range c.Faults {
+		if !isDuringFault(fault, operation.CallNs, operation.ReturnNs) {
+			continue
+		}
+		if canSeparateFromOwner(fault, operation) &&
+			(fault.Kind == history.FaultMountPause && !operation.IsPending() || fault.Kind == history.FaultMountKill && operation.IsPending()) {
+			return
+		}
+		faultName = fault.Name
+	}
+	c.verdict.LongestCalls[faultName] = max(c.verdict.LongestCalls[faultName], operation.LongestCall.Seconds())
+	if operation.IsPending() {
+		c.addViolation(RuleProgress, operation.Path, "a call never returns", operation)
+	} else if operation.LongestCall > StallLimit {
+		c.addViolation(RuleProgress, operation.Path, fmt.Sprintf("a call takes %s, more than %s", operation.LongestCall, StallLimit), operation)
+	}
+}
+
+// checkOwnerProgress checks that each site saves something that it owns in the second half of a
+// partition, when the leases from before it have expired.
+func (c *checker) checkOwnerProgress(fault *history.Fault) {
+	hasProgress := map[string]bool{}
+	for _, operation := range c.Operations {
+		if operation.HeldAt != operation.Site || operation.CallNs > fault.EndNs {
+			continue
+		}
+		isSave := operation.Kind == history.KindSync || operation.Kind == history.KindReplace
+		hasProgress[operation.Site] = hasProgress[operation.Site] ||
+			isSave && operation.IsSuccessful() && operation.ReturnNs > (fault.StartNs+fault.EndNs)/2 && operation.ReturnNs < fault.EndNs
+	}
+	for site, isProgressing := range hasProgress {
+		if !isProgressing {
+			c.addViolation(RuleProgress, "", fmt.Sprintf("site %s saves nothing that it owns in the second half of %s", site, fault))
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package history
+
+import "fmt"
+
+// FaultKind groups faults by the errors that they may cause.
+type FaultKind string
+
+// The kinds of fault.
+const (
+	// FaultTolerated may cause no error: at most one node per site is lost, or a link is cut
+	// while a third site can relay.
+	FaultTolerated FaultKind = "tolerated"
+	// FaultPartition separates the sites in Targets from all others, in one direction or both.
+	FaultPartition FaultKind = "partition"
+	// FaultSiteDown stops a majority of the nodes of the sites in Targets.
+	FaultSiteDown FaultKind = "site_down"
+	// FaultMountKill, FaultMountPause and FaultMountIsolate act on the mounts in Targets.
+	FaultMountKill    FaultKind = "mount_kill"
+	FaultMountPause   FaultKind = "mount_pause"
+	FaultMountIsolate FaultKind = "mount_isolate"
+)
+
+// Fault is one injected fault. It begins after StartNs, and is undone before EndNs.
+type Fault struct {
+	Kind FaultKind `json:"kind"`
+	// Name says what was done, such as "node-wipe".
+	Name    string   `json:"name"`
+	Targets []string `json:"targets"`
+	StartNs int64    `json:"start_ns"`
+	EndNs   int64    `json:"end_ns"`
+}
+
+func (f *Fault) String() string {
+	return fmt.Sprintf("[%s, %s] fault %s %v", FormatTime(f.StartNs), FormatTime(f.EndNs), f.Name, f.Targets)
+}

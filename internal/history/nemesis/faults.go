@@ -1,0 +1,164 @@
+package nemesis
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/history"
+	"github.com/guhl-pictures/roamfs/internal/history/check"
+	"github.com/guhl-pictures/roamfs/internal/sim"
+)
+
+const (
+	// An outage lasts from less than an election to more than a lease and a refusal.
+	shortestOutage = 300 * time.Millisecond
+	longestOutage  = 7 * time.Second
+	// partitionLength exceeds check.StallLimit, so a call that waits for the heal is a violation.
+	partitionLength = check.StallLimit + time.Second
+	flapCount       = 4
+)
+
+var definitions = []definition{
+	{"node-kill", history.FaultTolerated, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionKill)},
+	{"node-pause", history.FaultTolerated, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionPause)},
+	{"node-isolate", history.FaultTolerated, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionIsolate)},
+	{"node-wipe", history.FaultTolerated, (*Nemesis).chooseNodes, (*Nemesis).wipeNodes},
+	{"node-rollback", history.FaultTolerated, (*Nemesis).chooseNodes, (*Nemesis).rollBackNodes},
+	{"link-cut", history.FaultTolerated, (*Nemesis).chooseLink, (*Nemesis).cutLink},
+	{"link-flap", history.FaultTolerated, (*Nemesis).chooseLink, buildFlapping((*Nemesis).cutLinkFor)},
+	{"partition", history.FaultPartition, (*Nemesis).chooseSite, (*Nemesis).partitionSite},
+	{"partition-one-way", history.FaultPartition, (*Nemesis).chooseSite, (*Nemesis).partitionSiteOneWay},
+	{"partition-flap", history.FaultPartition, (*Nemesis).chooseSite, buildFlapping((*Nemesis).partitionSiteFor)},
+	{"site-restart", history.FaultSiteDown, (*Nemesis).chooseSite, (*Nemesis).restartSite},
+	{"mount-kill", history.FaultMountKill, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionKill)},
+	{"mount-pause", history.FaultMountPause, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionPause)},
+	{"mount-isolate", history.FaultMountIsolate, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionIsolate)},
+}
+
+// drawOutage favours long outages, which pass through the states of the short ones.
+func (n *Nemesis) drawOutage() time.Duration {
+	return max(n.drawDuration(shortestOutage, longestOutage), n.drawDuration(shortestOutage, longestOutage))
+}
+
+func buildOutage(kind sim.ProcessKind, action sim.Action) func(*Nemesis, []string) error {
+	return func(n *Nemesis, ids []string) error { return n.interruptProcesses(kind, ids, action, n.drawOutage()) }
+}
+
+func buildFlapping(cut func(*Nemesis, []string, time.Duration) error) func(*Nemesis, []string) error {
+	return func(n *Nemesis, sites []string) error {
+		for range flapCount {
+			if err := cut(n, sites, n.drawDuration(100*time.Millisecond, 2500*time.Millisecond)); err != nil {
+				return err
+			}
+			time.Sleep(n.drawDuration(100*time.Millisecond, time.Second))
+		}
+		return nil
+	}
+}
+
+func (n *Nemesis) controlProcesses(kind sim.ProcessKind, ids []string, action sim.Action) error {
+	var group errgroup.Group
+	for _, id := range ids {
+		group.Go(func() error { return n.Simulation.ControlProcess(kind, id, action) })
+	}
+	return group.Wait()
+}
+
+// interruptProcesses applies action, and undoes it after length.
+func (n *Nemesis) interruptProcesses(kind sim.ProcessKind, ids []string, action sim.Action, length time.Duration) error {
+	if err := n.controlProcesses(kind, ids, action); err != nil {
+		return err
+	}
+	time.Sleep(length)
+	switch action {
+	case sim.ActionKill:
+		return n.controlProcesses(kind, ids, sim.ActionStart)
+	case sim.ActionPause:
+		return n.controlProcesses(kind, ids, sim.ActionResume)
+	default:
+		return n.Simulation.HealNetwork()
+	}
+}
+
+func (n *Nemesis) restartSite(sites []string) error {
+	return n.interruptProcesses(sim.KindNode, n.listNodes(sites), sim.ActionKill, n.drawOutage())
+}
+
+// changeDisks kills the nodes, calls change with each one's data directory, and starts them.
+func (n *Nemesis) changeDisks(ids []string, change func(directory string) error) error {
+	err := n.controlProcesses(sim.KindNode, ids, sim.ActionKill)
+	for _, id := range ids {
+		if err == nil {
+			err = change(n.Simulation.Directory.GetDataDirectory(id))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return n.controlProcesses(sim.KindNode, ids, sim.ActionStart)
+}
+
+func (n *Nemesis) wipeNodes(ids []string) error { return n.changeDisks(ids, os.RemoveAll) }
+
+// rollBackNodes restarts the nodes from copies of their disks that are a few seconds old.
+func (n *Nemesis) rollBackNodes(ids []string) error {
+	const suffix = ".backup"
+	err := n.changeDisks(ids, func(directory string) error { return os.CopyFS(directory+suffix, os.DirFS(directory)) })
+	if err != nil {
+		return err
+	}
+	time.Sleep(n.drawDuration(2*time.Second, 5*time.Second))
+	return n.changeDisks(ids, func(directory string) error {
+		return errors.Join(os.RemoveAll(directory), os.Rename(directory+suffix, directory))
+	})
+}
+
+// cutLinks cuts each link, from its first site to its second if isOneWay is set, for length.
+func (n *Nemesis) cutLinks(links [][]string, isOneWay bool, length time.Duration) error {
+	for _, link := range links {
+		change := sim.LinkChange{LinkTopology: sim.LinkTopology{A: link[0], B: link[1]}, IsDown: new(true), IsOneWay: isOneWay}
+		if err := n.Simulation.ChangeLink(change); err != nil {
+			return err
+		}
+	}
+	time.Sleep(length)
+	return n.Simulation.HealNetwork()
+}
+
+func (n *Nemesis) cutLink(link []string) error { return n.cutLinkFor(link, n.drawOutage()) }
+
+func (n *Nemesis) cutLinkFor(link []string, length time.Duration) error {
+	return n.cutLinks([][]string{link}, n.random.IntN(2) == 0, length)
+}
+
+func (n *Nemesis) listLinks(site string) (links [][]string) {
+	for _, other := range n.listSiteNames() {
+		if other != site {
+			links = append(links, []string{site, other})
+		}
+	}
+	return links
+}
+
+func (n *Nemesis) partitionSite(sites []string) error {
+	return n.partitionSiteFor(sites, partitionLength)
+}
+
+func (n *Nemesis) partitionSiteFor(sites []string, length time.Duration) error {
+	return n.cutLinks(n.listLinks(sites[0]), false, length)
+}
+
+// partitionSiteOneWay drops either all that the site sends or all that it receives.
+func (n *Nemesis) partitionSiteOneWay(sites []string) error {
+	links := n.listLinks(sites[0])
+	if n.random.IntN(2) == 0 {
+		for _, link := range links {
+			slices.Reverse(link)
+		}
+	}
+	return n.cutLinks(links, true, partitionLength)
+}

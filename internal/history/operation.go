@@ -1,0 +1,186 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Class is how the workload uses an object, and selects its checker.
+type Class string
+
+// The classes of object.
+const (
+	// ClassFile is a file that is read, written, appended to and truncated in place.
+	ClassFile Class = "file"
+	// ClassLog is a file that is only appended to.
+	ClassLog Class = "log"
+	// ClassSave is a path that always exists, and is replaced by a temporary file and a rename.
+	ClassSave Class = "save"
+	// ClassName is a file or directory that has at most one of several paths, its position.
+	ClassName Class = "name"
+	// ClassLock is a file that is only locked.
+	ClassLock Class = "lock"
+)
+
+// Kind is the type of an operation.
+type Kind string
+
+// The kinds of operation. Offset, Count and Size are in blocks.
+const (
+	KindOpen  Kind = "open"
+	KindSync  Kind = "sync"
+	KindClose Kind = "close"
+	// KindRead requests Count blocks at Offset, and returns Runs.
+	KindRead Kind = "read"
+	// KindSize is stat or fstat, and returns Size.
+	KindSize Kind = "size"
+	// KindWrite writes Count blocks at Offset.
+	KindWrite Kind = "write"
+	// KindAppend writes Count blocks with O_APPEND.
+	KindAppend Kind = "append"
+	// KindTruncate sets the size to Size.
+	KindTruncate Kind = "truncate"
+	// KindReplace writes Count blocks to a new file, closes it and renames it over the object.
+	KindReplace Kind = "replace"
+
+	// KindLookUp is stat of Position.
+	KindLookUp Kind = "lookup"
+	// KindList lists the directory that contains the positions Candidates, and returns Found.
+	KindList Kind = "list"
+	// KindCreate creates Position with O_EXCL and closes it.
+	KindCreate Kind = "create"
+	// KindUnlink removes Position.
+	KindUnlink Kind = "unlink"
+	// KindRename renames Position to Target with RENAME_NOREPLACE.
+	KindRename Kind = "rename"
+
+	// KindLock and KindLockShared try to lock Handle, until it is closed.
+	KindLock       Kind = "lock"
+	KindLockShared Kind = "lock_shared"
+	// KindMove requests a migration. Only its count is reported.
+	KindMove Kind = "move"
+)
+
+// IsMutation reports whether operations of this kind change content or names.
+func (k Kind) IsMutation() bool {
+	switch k {
+	case KindWrite, KindAppend, KindTruncate, KindReplace, KindCreate, KindUnlink, KindRename:
+		return true
+	}
+	return false
+}
+
+// Object is what an operation acts on. Operations on different objects are independent.
+type Object struct {
+	// Path is relative to the root of the file system.
+	Path  string `json:"path"`
+	Class Class  `json:"class"`
+	// HeldAt is the site that owns the object throughout, or "" if it migrates.
+	HeldAt string `json:"held_at,omitempty"`
+}
+
+// Operation is one call, or a few calls that form one step, with its arguments and its result.
+type Operation struct {
+	// ID is unique in a history and not 0. It is also the stamp of the blocks that the operation writes.
+	ID ID `json:"id"`
+	// Mount names the cache that the client uses: a FUSE mount or an instance of the Go client.
+	Mount string `json:"mount"`
+	Site  string `json:"site"`
+	Object
+	Kind Kind `json:"kind"`
+	// Handle is the ID of the KindOpen operation of the descriptor, or 0 for a call by path.
+	Handle ID `json:"handle,omitempty"`
+	// IsFinal marks the operations that run after all faults and all mutations have ended.
+	IsFinal bool `json:"final,omitempty"`
+
+	Offset     int64 `json:"offset,omitempty"`
+	Count      int64 `json:"count,omitempty"`
+	Size       int64 `json:"size,omitempty"`
+	Runs       Runs  `json:"runs,omitempty"`
+	Position   int   `json:"position,omitempty"`
+	Target     int   `json:"target,omitempty"`
+	Candidates []int `json:"candidates,omitempty"`
+	Found      []int `json:"found,omitempty"`
+
+	CallNs int64 `json:"call_ns"`
+	// ReturnNs is 0 while the operation is pending.
+	ReturnNs int64 `json:"return_ns,omitempty"`
+	// LongestCall is the duration of the call that failed, or else of the slowest call.
+	LongestCall time.Duration `json:"longest_call_ns,omitempty"`
+	Errno       syscall.Errno `json:"errno,omitempty"`
+	// Error is the text of the error with Errno.
+	Error string `json:"error,omitempty"`
+}
+
+// ID is a client's number in the upper 32 bits, and its count of operations in the lower.
+type ID uint64
+
+// NewID returns the ID of a client's operation. Sequence numbers start at 1.
+func NewID(client, sequence uint32) ID { return ID(client)<<32 | ID(sequence) }
+
+func (id ID) String() string { return fmt.Sprintf("%d.%d", id>>32, uint32(id)) }
+
+// IsPending reports whether the operation never returned.
+func (o *Operation) IsPending() bool { return o.ReturnNs == 0 }
+
+// IsSuccessful reports whether the operation returned without an error.
+func (o *Operation) IsSuccessful() bool { return !o.IsPending() && o.Errno == 0 }
+
+// HasResult reports whether the operation succeeded, or failed with an error that describes the
+// object's state and may be correct without any fault.
+func (o *Operation) HasResult() bool {
+	switch o.Errno {
+	case 0:
+		return !o.IsPending()
+	case syscall.ENOENT:
+		return o.Kind == KindLookUp || o.Kind == KindUnlink || o.Kind == KindRename
+	case syscall.EEXIST:
+		return o.Kind == KindCreate || o.Kind == KindRename
+	case syscall.EAGAIN:
+		return o.Kind == KindLock || o.Kind == KindLockShared
+	}
+	return false
+}
+
+// Precedes reports whether the operation returned before other was called.
+func (o *Operation) Precedes(other *Operation) bool {
+	return !o.IsPending() && o.ReturnNs < other.CallNs
+}
+
+func (o *Operation) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "[%s, %s] %s %s %s", FormatTime(o.CallNs), FormatTime(o.ReturnNs), o.ID, o.Mount, o.Kind)
+	if o.Handle != 0 {
+		fmt.Fprintf(&text, " handle=%s", o.Handle)
+	}
+	switch o.Kind {
+	case KindRead:
+		fmt.Fprintf(&text, " offset=%d count=%d runs=%.400s", o.Offset, o.Count, fmt.Sprint(o.Runs))
+	case KindWrite, KindAppend, KindReplace:
+		fmt.Fprintf(&text, " offset=%d count=%d", o.Offset, o.Count)
+	case KindSize, KindTruncate:
+		fmt.Fprintf(&text, " size=%d", o.Size)
+	case KindLookUp, KindCreate, KindUnlink:
+		fmt.Fprintf(&text, " position=%d", o.Position)
+	case KindRename:
+		fmt.Fprintf(&text, " position=%d target=%d", o.Position, o.Target)
+	case KindList:
+		fmt.Fprintf(&text, " candidates=%v found=%v", o.Candidates, o.Found)
+	}
+	if o.Errno != 0 {
+		fmt.Fprintf(&text, " %s (%s)", unix.ErrnoName(o.Errno), o.Error)
+	}
+	return text.String()
+}
+
+// FormatTime returns a time of a merged history in UTC, for comparison with logs.
+func FormatTime(unixNs int64) string {
+	if unixNs == 0 {
+		return "pending"
+	}
+	return time.Unix(0, unixNs).UTC().Format("15:04:05.000000")
+}

@@ -1,0 +1,38 @@
+package workload
+
+import "context"
+
+// FileSystem is one mount. Paths are relative to its root. Each method makes as few calls as it
+// can and never retries, and its errors wrap a syscall.Errno. It is safe for concurrent use.
+type FileSystem interface {
+	// OpenFile takes the flags of open(2).
+	OpenFile(path string, flags int) (File, error)
+	// GetSize is stat(2).
+	GetSize(path string) (int64, error)
+	ListNames(path string) ([]string, error)
+	MakeDirectory(path string) error
+	Unlink(path string) error
+	// Rename takes the flags of renameat2(2).
+	Rename(source, target string, flags uint) error
+	// MoveTree requests the migration of a subtree, and does not wait for it.
+	MoveTree(ctx context.Context, path, site string) error
+	// HoldTree returns once site owns the subtree and will keep it.
+	HoldTree(ctx context.Context, path, site string) error
+}
+
+// File is an open file.
+type File interface {
+	// ReadAt is pread(2): the end of the file is no error.
+	ReadAt(buffer []byte, offset int64) (int, error)
+	// WriteAt is pwrite(2). It fails unless it writes all of data.
+	WriteAt(data []byte, offset int64) error
+	// Append writes all of data to a file that was opened with O_APPEND.
+	Append(data []byte) error
+	Truncate(size int64) error
+	GetSize() (int64, error)
+	Sync() error
+	// TryLock locks the whole file until Close, or fails with EAGAIN. Unless isFlock is set, it
+	// takes an open file description lock.
+	TryLock(isFlock, isExclusive bool) error
+	Close() error
+}

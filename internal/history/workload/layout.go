@@ -1,0 +1,118 @@
+package workload
+
+import (
+	"fmt"
+	"path"
+
+	"github.com/guhl-pictures/roamfs/internal/history"
+)
+
+const (
+	blocksPerKiB = 1024 / history.BlockSize
+	blocksPerMiB = 1024 * blocksPerKiB
+	// maxCallBlocks is the largest call that the kernel does not split.
+	maxCallBlocks = blocksPerMiB
+	// childName is the file within a directory that is renamed.
+	childName = "child"
+)
+
+// subdirectories are the directories of an area, each a fragment that migrates by itself.
+var subdirectories = []string{"a", "b", "b/c"}
+
+// object is a history.Object with the parameters of its use.
+type object struct {
+	history.Object
+	area *area
+	// maxBlocks limits the offsets of a ClassFile, and the size of a ClassSave.
+	maxBlocks int64
+	// positions are the paths of a ClassName. One with a single position is created and unlinked,
+	// and any other is renamed.
+	positions   []string
+	isDirectory bool
+	// isFlock selects the kind of lock of a ClassLock.
+	isFlock bool
+}
+
+// area is a directory with objects of every class.
+type area struct {
+	path    string
+	objects []*object
+}
+
+// layout is the areas of one group of clients.
+type layout struct {
+	// shared is used by all sites at once, and moved at random.
+	shared *area
+	// rotating is used by one site after another, and moved only by automatic placement.
+	rotating *area
+	// held has one area per site, which that site owns throughout.
+	held map[string]*area
+	all  []*area
+}
+
+// ListMigratingPaths returns the files and directories that migrate and are never replaced.
+func ListMigratingPaths(directory string, groupCount int) (paths []string) {
+	for group := range groupCount {
+		for _, a := range buildLayout(directory, nil, group).all {
+			for _, subdirectory := range subdirectories {
+				paths = append(paths, path.Join(a.path, subdirectory))
+			}
+			for _, o := range a.objects {
+				if o.Class != history.ClassSave && o.Class != history.ClassName {
+					paths = append(paths, o.Path)
+				}
+			}
+		}
+	}
+	return paths
+}
+
+func buildLayout(directory string, sites []string, group int) *layout {
+	directory = path.Join(directory, fmt.Sprintf("group-%d", group))
+	l := &layout{
+		shared:   buildArea(path.Join(directory, "shared"), ""),
+		rotating: buildArea(path.Join(directory, "rotating"), ""),
+		held:     map[string]*area{},
+	}
+	l.all = []*area{l.shared, l.rotating}
+	for _, site := range sites {
+		l.held[site] = buildArea(path.Join(directory, "held-"+site), site)
+		l.all = append(l.all, l.held[site])
+	}
+	return l
+}
+
+// buildArea lists the objects from the most popular to the least.
+func buildArea(directory, heldAt string) *area {
+	a := &area{path: directory}
+	add := func(name string, class history.Class, parameters object) {
+		parameters.Object, parameters.area = history.Object{Path: path.Join(directory, name), Class: class, HeldAt: heldAt}, a
+		a.objects = append(a.objects, &parameters)
+	}
+	listPositions := func(name string, parents ...string) (positions []string) {
+		for index, parent := range parents {
+			positions = append(positions, path.Join(directory, parent, fmt.Sprintf("%s.%d", name, index)))
+		}
+		return positions
+	}
+	add("a/medium", history.ClassFile, object{maxBlocks: 192 * blocksPerKiB})
+	add("a/scene", history.ClassSave, object{maxBlocks: 256 * blocksPerKiB})
+	add("renamed-file", history.ClassName, object{positions: listPositions("file", "a", "a", "b", "b", "b/c")})
+	add("b/log", history.ClassLog, object{})
+	add("b/small", history.ClassFile, object{maxBlocks: 24 * blocksPerKiB})
+	add("b/c/large", history.ClassFile, object{maxBlocks: 20 * blocksPerMiB})
+	add("renamed-directory", history.ClassName, object{positions: listPositions("directory", "a", "b", "b", "b/c"), isDirectory: true})
+	add("created-file", history.ClassName, object{positions: listPositions("marker", "a")})
+	add("b/flock", history.ClassLock, object{isFlock: true})
+	add("b/c/cache", history.ClassSave, object{maxBlocks: 20 * blocksPerMiB})
+	add("a/fcntl", history.ClassLock, object{})
+	return a
+}
+
+// getProbePath returns the path whose existence shows that the object is at position.
+func (o *object) getProbePath(position int) string {
+	if o.isDirectory {
+		return path.Join(o.positions[position], childName)
+	}
+	return o.positions[position]
+}

@@ -1,0 +1,125 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/history"
+	"github.com/guhl-pictures/roamfs/internal/history/check"
+)
+
+// localFileSystem is a local directory. It serializes the calls on content, because Linux's own
+// file systems let a read observe part of a write, and a listing part of a rename.
+type localFileSystem struct {
+	*Mount
+	mutex *sync.Mutex
+	// dropsWrites makes every WriteAt past the start of a file report success without effect.
+	dropsWrites bool
+}
+
+type localFile struct {
+	File
+	localFileSystem *localFileSystem
+}
+
+func (l *localFileSystem) acquireLock() (release func()) {
+	l.mutex.Lock()
+	return l.mutex.Unlock
+}
+
+func (l *localFileSystem) MoveTree(context.Context, string, string) error { return nil }
+func (l *localFileSystem) HoldTree(context.Context, string, string) error { return nil }
+
+func (l *localFileSystem) OpenFile(path string, flags int) (File, error) {
+	file, err := l.Mount.OpenFile(path, flags)
+	return localFile{file, l}, err
+}
+
+func (l *localFileSystem) GetSize(path string) (int64, error) {
+	defer l.acquireLock()()
+	return l.Mount.GetSize(path)
+}
+
+func (l *localFileSystem) ListNames(path string) ([]string, error) {
+	defer l.acquireLock()()
+	return l.Mount.ListNames(path)
+}
+
+func (l *localFileSystem) Rename(source, target string, flags uint) error {
+	defer l.acquireLock()()
+	return l.Mount.Rename(source, target, flags)
+}
+
+func (f localFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.localFileSystem.acquireLock()()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f localFile) WriteAt(data []byte, offset int64) error {
+	defer f.localFileSystem.acquireLock()()
+	if f.localFileSystem.dropsWrites && offset > 0 {
+		return nil
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func (f localFile) Append(data []byte) error {
+	defer f.localFileSystem.acquireLock()()
+	return f.File.Append(data)
+}
+
+func (f localFile) Truncate(size int64) error {
+	defer f.localFileSystem.acquireLock()()
+	return f.File.Truncate(size)
+}
+
+func (f localFile) GetSize() (int64, error) {
+	defer f.localFileSystem.acquireLock()()
+	return f.File.GetSize()
+}
+
+// checkLocalRun runs all phases in a local directory, and returns the verdict.
+func checkLocalRun(t *testing.T, dropsWrites bool) *check.Verdict {
+	t.Helper()
+	recordPath := filepath.Join(t.TempDir(), "record")
+	recorder, recorderErr := history.CreateRecorder(recordPath)
+	mount, err := OpenMount(t.TempDir(), "")
+	if err := errors.Join(recorderErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer mount.Close()
+	target := Target{&localFileSystem{mount, new(sync.Mutex), dropsWrites}, "local"}
+	options := Options{
+		Directory: DefaultDirectory, Sites: []string{"site"}, Site: "site", GroupCount: 1, Seed: 1,
+		ThinkTime: time.Millisecond, MoveInterval: time.Second,
+	}
+	runPhase := func(phase string, targets ...Target) error {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		options.Phase, options.FirstClient = phase, options.FirstClient+10
+		return Run(ctx, &options, targets, recorder)
+	}
+	err = errors.Join(runPhase(PhasePrepare, target), runPhase(PhaseLoad, target, target, target, target),
+		runPhase(PhaseFinal, target, target), recorder.Close())
+	merged, loadErr := history.LoadRecords([]string{recordPath}, 0)
+	if err := errors.Join(err, loadErr); err != nil {
+		t.Fatal(err)
+	}
+	return check.Run(merged, time.Minute)
+}
+
+func TestLocalFileSystemPasses(t *testing.T) {
+	if verdict := checkLocalRun(t, false); !verdict.IsValid || verdict.KindCounts[history.KindWrite] == 0 {
+		t.Fatalf("got %+v, expected a valid history with writes", verdict)
+	}
+}
+
+func TestFileSystemThatDropsWritesFails(t *testing.T) {
+	if verdict := checkLocalRun(t, true); verdict.ViolationCounts[check.RuleLinearizable] == 0 {
+		t.Fatalf("got %+v, expected a violation of the rule %s", verdict, check.RuleLinearizable)
+	}
+}
