@@ -58,7 +58,7 @@ func (state *machine) releaseFragment(inode *pb.Inode, destination uint32) []*pb
 	if IsOrphan(inode) {
 		state.store.Delete(makeKey(tableOrphan, inode.Id))
 	}
-	if len(inode.Slices) > 0 {
+	if !fragment.IsDirectory(inode.Id) {
 		state.store.Delete(makeKey(tableGatherRequest, inode.Id))
 	}
 	state.store.Set(makeKey(tablePointer, inode.Id), Encode(&pb.Pointer{
