@@ -26,7 +26,7 @@ const volumeCloseTimeout = 7 * time.Second
 type mountOptions struct {
 	clusterPath, certificatePath, logPath string
 	logLevel                              slog.Level
-	cacheMiB                              uint32
+	metadataCacheMiB, blockCacheMiB       uint32
 	isBackground                          bool
 	// optionList holds the values of -o.
 	optionList []string
@@ -66,7 +66,8 @@ On SIGTERM, unmount, save the buffered writes and exit.
 	flags.StringVar(&options.clusterPath, "cluster", clusterFileName, "cluster `file`")
 	flags.StringVar(&options.certificatePath, "cert", "", "`file` with the mount's key and certificate")
 	flags.BoolVar(&options.fuse.AllowOther, "allow-other", fusedev.MayAllowOther(), "let all users use the mount; needs root, or user_allow_other in /etc/fuse.conf")
-	flags.Uint32Var(&options.cacheMiB, "cache-mib", 0, "limit of the memory cache, half for metadata and small files (default: built-in sizes)")
+	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", volume.DefaultMetadataCacheBytes>>20, "memory for cached directories, attributes and small files")
+	flags.Uint32Var(&options.blockCacheMiB, "block-cache-mib", volume.DefaultBlockCacheBytes>>20, "memory for cached and read-ahead bytes of large files")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
@@ -89,7 +90,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	}
 	mounted := volume.New(volume.Config{
 		Connection: connection, Invalidator: attached.GetInvalidator(),
-		MetadataCacheBytes: int(o.cacheMiB) << 20 / 2, BlockCacheBytes: int(o.cacheMiB) << 20 / 2,
+		MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: int(o.blockCacheMiB) << 20,
 	})
 
 	ctx, stop := context.WithCancel(ctx)

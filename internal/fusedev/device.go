@@ -119,7 +119,7 @@ func (device *Device) Unmount() error {
 // Close ends the connection, after which the kernel fails requests with ENOTCONN. Serve must have returned.
 func (device *Device) Close() error { return device.file.Close() }
 
-// writeMessage sends a reply or, if unique is 0, a notification. It may be called after Close.
+// writeMessage sends a reply or, if unique is 0, a notification. After Close, it returns os.ErrClosed.
 func (device *Device) writeMessage(status int32, unique uint64, parts ...[]byte) error {
 	header := fuse.OutHeader{Status: status, Unique: unique}
 	parts = append([][]byte{getBytes(&header)}, parts...)
@@ -130,8 +130,8 @@ func (device *Device) writeMessage(status int32, unique uint64, parts ...[]byte)
 	if err != nil {
 		return err
 	}
-	if closedErr := raw.Control(func(descriptor uintptr) { _, err = unix.Writev(int(descriptor), parts) }); closedErr != nil {
-		return closedErr
+	if raw.Control(func(descriptor uintptr) { _, err = unix.Writev(int(descriptor), parts) }) != nil {
+		return os.ErrClosed
 	}
 	return err
 }

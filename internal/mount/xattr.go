@@ -62,8 +62,11 @@ func (fs *fileSystem) listXattrs(request request) error {
 }
 
 func (fs *fileSystem) setXattr(request request) error {
-	input, name, value := parseName[fuse.SetXAttrIn](request)
-	return fs.changeXattr(request, &pb.SetXattr{Name: []byte(name.Name), Value: append([]byte{}, value...), Flags: input.Flags})
+	input, name, value := parseName[struct { // fuse.SetXAttrIn is the layout with CAP_SETXATTR_EXT.
+		fuse.InHeader
+		size, flags uint32
+	}](request)
+	return fs.changeXattr(request, &pb.SetXattr{Name: []byte(name.Name), Value: append([]byte{}, value...), Flags: input.flags})
 }
 
 func (fs *fileSystem) removeXattr(request request) error {

@@ -1,0 +1,160 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/testcluster"
+	"github.com/guhl-pictures/roamfs/test/harness"
+)
+
+// mountFixture is a site of in-process nodes and a mount point that all users can reach.
+type mountFixture struct {
+	t                                        *testing.T
+	cluster                                  *testcluster.Cluster
+	clusterPath, certificatePath, mountPoint string
+}
+
+func newMountFixture(t *testing.T) *mountFixture {
+	cluster, directory := testcluster.Start(t, testcluster.Options{}), t.TempDir()
+	fixture := &mountFixture{
+		t: t, cluster: cluster, clusterPath: cluster.WriteConfig(1), mountPoint: filepath.Join(directory, "mount point"),
+		certificatePath: cluster.WriteCertificate(pki.Identity{Role: pki.RoleMount, Site: 1, Name: "workstation"}),
+	}
+	harness.RequireNoError(t, errors.Join(os.Chmod(filepath.Dir(directory), 0o755), os.Chmod(directory, 0o755), os.Mkdir(fixture.mountPoint, 0o755)))
+	t.Cleanup(func() { _ = fixture.unmount() })
+	return fixture
+}
+
+func (fixture *mountFixture) unmount() error {
+	if os.Geteuid() == 0 {
+		return unix.Unmount(fixture.mountPoint, unix.MNT_DETACH)
+	}
+	return exec.Command("fusermount3", "-uz", fixture.mountPoint).Run()
+}
+
+func (fixture *mountFixture) isMounted() bool {
+	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(fixture.mountPoint))
+	harness.RequireNoError(fixture.t, err)
+	return len(mounts) > 0
+}
+
+// startProcess returns a mount process in the foreground, once it serves.
+func (fixture *mountFixture) startProcess() *exec.Cmd {
+	process := exec.CommandContext(fixture.t.Context(), string(harness.Program),
+		"mount", "--cluster", fixture.clusterPath, "--cert", fixture.certificatePath, fixture.mountPoint)
+	process.Stderr = os.Stderr
+	harness.RequireNoError(fixture.t, process.Start())
+	harness.WaitUntil(fixture.t, "the mount answers", func() error {
+		return exec.Command(string(harness.Program), "where", fixture.mountPoint).Run()
+	})
+	return process
+}
+
+func (fixture *mountFixture) getPath(name string) string {
+	return filepath.Join(fixture.mountPoint, name)
+}
+
+// expectOutput runs command, which must succeed exactly if isSuccess and print expected.
+func expectOutput(t *testing.T, command *exec.Cmd, isSuccess bool, expected string) {
+	t.Helper()
+	if output, err := command.CombinedOutput(); (err == nil) != isSuccess || !strings.Contains(string(output), expected) {
+		t.Errorf("%v printed %q (error %v), expected %q and success=%t", command.Args, output, err, expected, isSuccess)
+	}
+}
+
+func TestMountProcessEnds(t *testing.T) {
+	fixture := newMountFixture(t)
+	process := fixture.startProcess()
+	_, err := openTestFile(t, fixture.getPath("open"), os.O_CREATE|os.O_WRONLY).WriteString("buffered")
+	harness.RequireNoError(t, errors.Join(err, process.Process.Signal(syscall.SIGTERM), process.Wait()))
+	if fixture.isMounted() {
+		t.Fatal("still mounted after SIGTERM")
+	}
+
+	process = fixture.startProcess()
+	harness.RequireNoError(t, harness.CheckContent(fixture.getPath("open"), []byte("buffered")))
+	harness.RequireNoError(t, process.Process.Kill())
+	_ = process.Wait() // It reports the signal.
+
+	process = fixture.startProcess() // It replaces the mount of the killed process.
+	for node := range uint32(3) {
+		fixture.cluster.StopNode(node + 1)
+	}
+	harness.RequireNoError(t, errors.Join(fixture.unmount(), process.Wait()))
+	if fixture.isMounted() {
+		t.Error("still mounted after unmounting without nodes")
+	}
+}
+
+func TestMountHelperCall(t *testing.T) {
+	fixture := newMountFixture(t)
+	callHelper := func(options string) *exec.Cmd {
+		options += ",_netdev,x-systemd.automount,log_file=" + filepath.Join(t.TempDir(), "log")
+		return exec.Command(string(harness.Program), fixture.clusterPath, fixture.mountPoint, "-o", options)
+	}
+	certificate := "cert=" + fixture.certificatePath
+	expectOutput(t, callHelper("rw"), false, "cert=FILE")
+	expectOutput(t, callHelper("cert=/missing.pem"), false, "/missing.pem")
+	expectOutput(t, callHelper(certificate+",fast"), false, `unknown mount option "fast"`)
+	expectOutput(t, callHelper(certificate+",ro,block_cache_mib=64"), true, "")
+	expectErrno(t, "mkdir in a read-only mount", os.Mkdir(fixture.getPath("directory"), 0o755), syscall.EROFS)
+	expectOutput(t, callHelper(certificate), false, "already mounted")
+}
+
+func TestCommandsResolvePaths(t *testing.T) {
+	fixture := newMountFixture(t)
+	fixture.startProcess()
+	outsideLink := filepath.Join(t.TempDir(), "link")
+	harness.RequireNoError(t, errors.Join(
+		os.MkdirAll(fixture.getPath("shot/empty"), 0o755), os.WriteFile(fixture.getPath("shot/\xff"), []byte("123"), 0o644),
+		os.Symlink(fixture.getPath("shot"), outsideLink), os.Symlink(outsideLink, fixture.getPath("link"))))
+	runCommand := func(arguments ...string) *exec.Cmd {
+		command := exec.Command(string(harness.Program), arguments...)
+		command.Dir = fixture.getPath("shot/empty")
+		return command
+	}
+	for _, path := range []string{"../\xff", outsideLink + "/\xff", "../../link/\xff", "../../../mount point/shot/\xff"} {
+		expectOutput(t, runCommand("where", path), true, "3 B at ")
+	}
+	expectOutput(t, runCommand("where", "missing"), false, "no such file")
+	expectOutput(t, runCommand("where", "../../.."), false, "not inside a roamfs mount")
+	expectOutput(t, runCommand("move", ".", "--to", "atlantis"), false, `unknown site "atlantis"`)
+	expectOutput(t, runCommand("hold", "..", "--at", fixture.cluster.GetConfig(1).Sites[0].Name), true, "is held at")
+	expectOutput(t, runCommand("where", ".", "--json"), true, `"held_at"`)
+}
+
+func TestPermissionsOfOtherUsers(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can start processes of other users")
+	}
+	const member, outsider, team = 2001, 2002, 3000
+	fixture := newMountFixture(t)
+	fixture.startProcess()
+	harness.RequireNoError(t, errors.Join(
+		os.Chmod(filepath.Dir(string(harness.Program)), 0o755),
+		os.Mkdir(fixture.getPath("team"), 0), os.Chown(fixture.getPath("team"), 0, team), unix.Chmod(fixture.getPath("team"), 0o2770),
+		os.WriteFile(fixture.getPath("setuid"), nil, 0), unix.Chmod(fixture.getPath("setuid"), 0o4777)))
+	runAs := func(user uint32, script string) *exec.Cmd {
+		command := exec.Command("sh", "-ec", script, string(harness.Program))
+		command.Dir, command.Env = fixture.mountPoint, []string{"LC_ALL=C", "PATH=/usr/bin:/bin", "SITE=" + fixture.cluster.GetConfig(1).Sites[0].Name}
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: user, Groups: map[uint32][]uint32{member: {team}}[user]}}
+		return command
+	}
+	expectOutput(t, runAs(member, "umask 022; mkdir team/d; echo >team/d/f; stat -c %u:%g:%a team/d team/d/f"), true, "2001:3000:2755\n2001:3000:644")
+	expectOutput(t, runAs(member, `$0 where team/d/f; $0 prefetch team --wait; $0 move team --to "$SITE" --wait`), true, "is owned by")
+	expectOutput(t, runAs(outsider, "echo >>setuid; stat -c mode=%a setuid"), true, "mode=777")
+	expectOutput(t, runAs(outsider, "$0 where team"), true, "owner")
+	for _, script := range []string{"cat team/d/f", "$0 where team/d", "$0 where -r .", "$0 prefetch team", `$0 move team --to "$SITE"`, `$0 hold team --at "$SITE"`} {
+		expectOutput(t, runAs(outsider, script), false, "ermission denied")
+	}
+}
