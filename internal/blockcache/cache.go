@@ -48,10 +48,11 @@ type Cache struct {
 	source Source
 	site   uint32
 	// background is the context of read-ahead.
-	background     context.Context
-	maxBytes       int
-	readAheadBytes *semaphore.Weighted
-	warmSlots      *semaphore.Weighted
+	background          context.Context
+	maxBytes            int
+	readAheadBytes      *semaphore.Weighted
+	warmSlots           *semaphore.Weighted
+	hitCount, missCount atomic.Uint64
 
 	mutex sync.RWMutex
 	runs  map[blockKey]*run

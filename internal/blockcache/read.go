@@ -43,7 +43,17 @@ func (cache *Cache) Read(ctx context.Context, slices []*pb.Slice, output []byte,
 		}
 	}
 	err = cmp.Or(err, cache.copyPieces(ctx, pieces, &isMiss))
+	if isMiss {
+		cache.missCount.Add(1)
+	} else if len(slices) > 0 {
+		cache.hitCount.Add(1)
+	}
 	return isMiss, err
+}
+
+// GetCounts returns how many calls of Read found all their bytes in memory, and how many did not.
+func (cache *Cache) GetCounts() (hitCount, missCount uint64) {
+	return cache.hitCount.Load(), cache.missCount.Load()
 }
 
 // copyPieces fetches the new runs concurrently, copies all pieces and releases their runs.

@@ -37,17 +37,30 @@ type fetch struct {
 
 // Read answers query from a lease or else from the shard.
 func (session *Session) Read(ctx context.Context, id uint64, query Query) (View, error) {
-	if !query.Uncached {
-		if view, isCached := session.Peek(id, query); isCached {
-			return view, nil
-		}
-		if view, isCached := session.peekAfterMutations(ctx, id, query); isCached {
-			return view, nil
-		}
+	shard, now := session.getShard(id), clock.Now()
+	shard.mutex.Lock()
+	shard.queryCount++
+	view, isCached := shard.peekLocked(id, query, now)
+	shard.mutex.Unlock()
+	if !isCached && !query.Uncached {
+		view, isCached = session.peekAfterMutations(ctx, id, query)
 	}
-	view, err := session.getShard(id).fetchView(ctx, id, query)
+	if isCached && !query.Uncached {
+		return view, nil
+	}
+	view, err := shard.fetchView(ctx, id, query)
 	view.IsMiss = true
 	return view, err
+}
+
+// GetCacheCounts returns how many calls of Read a lease has answered, and how many a request.
+func (session *Session) GetCacheCounts() (hitCount, missCount uint64) {
+	for shard := range session.iterateShards {
+		shard.mutex.Lock()
+		hitCount, missCount = hitCount+shard.queryCount-shard.missCount, missCount+shard.missCount
+		shard.mutex.Unlock()
+	}
+	return hitCount, missCount
 }
 
 // peekAfterMutations answers a read of a directory that missed only because of this session's own
@@ -71,6 +84,7 @@ func (session *Session) peekAfterMutations(ctx context.Context, id uint64, query
 
 func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View, error) {
 	shard.mutex.Lock()
+	shard.missCount++
 	lastEarlierNumber := shard.fetches.lastNumber
 	shard.mutex.Unlock()
 	for {

@@ -40,6 +40,8 @@ type shard struct {
 	// isUnreachable is true from fragment.RefusalTimeout after silentSince until the next answer.
 	isUnreachable bool
 	lastUse       clock.Instant
+	// queryCount counts the calls of Read, and missCount those that waited for a request.
+	queryCount, missCount uint64
 	// usage waits for the next heartbeat.
 	usage []*pb.Usage
 

@@ -152,6 +152,16 @@ func (volume *Volume) GetStatistics(ctx context.Context) (Statistics, error) {
 	return Statistics{CapacityBytes: uint64(capacity.GetTotalBytes()), AvailableBytes: uint64(capacity.GetAvailableBytes())}, nil
 }
 
+// CacheCounts has the hits and misses of a Volume's caches.
+type CacheCounts struct{ MetadataHits, MetadataMisses, BlockHits, BlockMisses uint64 }
+
+// GetCacheCounts returns the totals since New.
+func (volume *Volume) GetCacheCounts() (counts CacheCounts) {
+	counts.MetadataHits, counts.MetadataMisses = volume.session.GetCacheCounts()
+	counts.BlockHits, counts.BlockMisses = volume.blocks.GetCounts()
+	return counts
+}
+
 // GetErrno returns the errno that err wraps, 0 for nil, and EIO for any other error.
 func GetErrno(err error) syscall.Errno {
 	if err == nil {

@@ -1,0 +1,189 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/permission"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// maxConcurrentRemovals bounds the files of one directory that RemoveAll unlinks at a time.
+const maxConcurrentRemovals = 64
+
+// ReadDir returns a snapshot of a directory, sorted by name.
+func (client *Client) ReadDir(ctx context.Context, path string) (entries []fs.DirEntry, err error) {
+	err = client.usePermitted(ctx, "readdir", path, permission.Read, func(id uint64) (err error) {
+		entries, err = client.listDirectory(ctx, id)
+		return err
+	})
+	return entries, err
+}
+
+// checkAddition checks that the user may create the name of found.
+func (client *Client) checkAddition(found location, addsDirectory bool) error {
+	switch {
+	case found.inode.ID != 0:
+		return syscall.EEXIST
+	case found.mustBeDirectory && !addsDirectory:
+		return syscall.ENOENT
+	}
+	return client.checkNameChange(found)
+}
+
+// Mkdir creates a directory with exactly the given permissions. No umask applies.
+func (client *Client) Mkdir(ctx context.Context, path string, mode fs.FileMode) error {
+	return client.useLocation(ctx, "mkdir", path, keepLast, func(found location) error {
+		if err := client.checkAddition(found, true); err != nil {
+			return err
+		}
+		_, err := client.volume.MakeNode(ctx, client.caller, found.parent.ID, found.name, syscall.S_IFDIR|encodePermissions(mode), 0)
+		return err
+	})
+}
+
+// MkdirAll creates a directory and its missing ancestors. It does nothing if the directory exists.
+func (client *Client) MkdirAll(ctx context.Context, path string, mode fs.FileMode) error {
+	err := client.Mkdir(ctx, path, mode)
+	if separator := strings.LastIndexByte(strings.TrimRight(path, "/"), '/'); separator > 0 && errors.Is(err, syscall.ENOENT) {
+		if err := client.MkdirAll(ctx, path[:separator], mode); err != nil {
+			return err
+		}
+		err = client.Mkdir(ctx, path, mode)
+	}
+	if !errors.Is(err, syscall.EEXIST) {
+		return err
+	}
+	return client.useInode(ctx, "mkdir", path+"/", followLast, func(volume.Attributes) error { return nil })
+}
+
+// Remove removes a file or an empty directory. A file that is open stays usable until it is closed.
+func (client *Client) Remove(ctx context.Context, path string) error {
+	return client.useLocation(ctx, "remove", path, keepLast, func(found location) error {
+		if found.inode.ID == 0 {
+			return syscall.ENOENT
+		}
+		if err := client.checkNameChange(found); err != nil {
+			return err
+		}
+		if isDirectory(found.inode) {
+			return client.volume.RemoveDirectory(ctx, client.caller, found.parent.ID, found.name)
+		}
+		return client.volume.Unlink(ctx, client.caller, found.parent.ID, found.name)
+	})
+}
+
+// RemoveAll removes path and everything below it. It is not atomic. A missing path is no error.
+func (client *Client) RemoveAll(ctx context.Context, path string) error {
+	path = cmp.Or(strings.TrimRight(path, "/"), path) // A trailing slash would follow a symbolic link.
+	err := client.Remove(ctx, path)
+	if errors.Is(err, syscall.ENOTEMPTY) {
+		if err = client.removeChildren(ctx, path); err == nil {
+			err = client.Remove(ctx, path)
+		}
+	}
+	if errors.Is(err, syscall.ENOENT) {
+		return nil
+	}
+	return err
+}
+
+func (client *Client) removeChildren(ctx context.Context, directory string) error {
+	entries, err := client.ReadDir(ctx, directory)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRemovals)
+	for _, entry := range entries {
+		if child := directory + "/" + entry.Name(); entry.IsDir() {
+			err = cmp.Or(err, client.RemoveAll(ctx, child))
+		} else {
+			group.Go(func() error { return client.RemoveAll(ctx, child) })
+		}
+	}
+	return cmp.Or(err, group.Wait())
+}
+
+// usePair calls use with the locations of an existing oldPath and of newPath, and returns an *os.LinkError.
+func (client *Client) usePair(ctx context.Context, operation, oldPath, newPath string, use func(source, target location) error) error {
+	err := retryWhileStale(func() error {
+		source, err := client.resolvePath(ctx, oldPath, keepLast)
+		if err != nil || source.inode.ID == 0 {
+			return cmp.Or(err, error(syscall.ENOENT))
+		}
+		target, err := client.resolvePath(ctx, newPath, keepLast)
+		if err != nil {
+			return err
+		}
+		return use(source, target)
+	})
+	if err != nil {
+		return &os.LinkError{Op: operation, Old: oldPath, New: newPath, Err: err}
+	}
+	return nil
+}
+
+// Rename atomically gives oldPath the name newPath, and replaces a file or an empty directory there.
+func (client *Client) Rename(ctx context.Context, oldPath, newPath string) error {
+	return client.renamePath(ctx, oldPath, newPath, 0)
+}
+
+// RenameNoReplace is Rename that fails with syscall.EEXIST if newPath exists.
+func (client *Client) RenameNoReplace(ctx context.Context, oldPath, newPath string) error {
+	return client.renamePath(ctx, oldPath, newPath, unix.RENAME_NOREPLACE)
+}
+
+// Exchange atomically swaps two existing names.
+func (client *Client) Exchange(ctx context.Context, path, otherPath string) error {
+	return client.renamePath(ctx, path, otherPath, unix.RENAME_EXCHANGE)
+}
+
+func (client *Client) renamePath(ctx context.Context, oldPath, newPath string, flags uint32) error {
+	return client.usePair(ctx, "rename", oldPath, newPath, func(source, target location) error {
+		if target.mustBeDirectory && !isDirectory(source.inode) {
+			return syscall.ENOTDIR
+		}
+		if err := cmp.Or(client.checkNameChange(source), client.checkNameChange(target)); err != nil {
+			return err
+		}
+		return client.volume.Rename(ctx, client.caller, source.getName(), target.getName(), flags)
+	})
+}
+
+// Link creates newPath as a hard link to the file oldPath.
+func (client *Client) Link(ctx context.Context, oldPath, newPath string) error {
+	return client.usePair(ctx, "link", oldPath, newPath, func(source, target location) error {
+		if err := client.checkAddition(target, false); err != nil {
+			return err
+		}
+		_, err := client.volume.Link(ctx, client.caller, source.inode.ID, target.parent.ID, target.name)
+		return err
+	})
+}
+
+// Symlink creates path as a symbolic link to target.
+func (client *Client) Symlink(ctx context.Context, target, path string) error {
+	return client.useLocation(ctx, "symlink", path, keepLast, func(found location) error {
+		if err := client.checkAddition(found, false); err != nil {
+			return err
+		}
+		_, err := client.volume.MakeSymlink(ctx, client.caller, found.parent.ID, found.name, target)
+		return err
+	})
+}
+
+// Readlink returns the target of a symbolic link.
+func (client *Client) Readlink(ctx context.Context, path string) (target string, err error) {
+	err = client.useInode(ctx, "readlink", path, keepLast, func(inode volume.Attributes) error {
+		content, err := client.volume.ReadSymlink(ctx, inode.ID)
+		target = string(content)
+		return err
+	})
+	return target, err
+}

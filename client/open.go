@@ -1,0 +1,114 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/permission"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// Open opens a file or directory for reading.
+func (client *Client) Open(ctx context.Context, path string) (*File, error) {
+	return client.OpenFile(ctx, path, os.O_RDONLY, 0)
+}
+
+// Create creates or truncates a file and opens it for reading and writing. A new file has mode 0644.
+func (client *Client) Create(ctx context.Context, path string) (*File, error) {
+	return client.OpenFile(ctx, path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o644)
+}
+
+// OpenFile is os.OpenFile, except that no umask applies to mode. ctx covers only the open.
+func (client *Client) OpenFile(ctx context.Context, path string, flags int, mode fs.FileMode) (*File, error) {
+	file := &File{client: client, path: path, flags: flags}
+	isExclusive := flags&(os.O_CREATE|os.O_EXCL) == os.O_CREATE|os.O_EXCL
+	err := client.useLocation(ctx, "open", path, !isExclusive && flags&syscall.O_NOFOLLOW == 0, func(found location) error {
+		if flags&os.O_CREATE == 0 || found.inode.ID != 0 && !isExclusive {
+			return file.openExisting(ctx, found.inode)
+		}
+		if err := client.checkAddition(found, false); err != nil {
+			return err
+		}
+		entry, handle, err := client.volume.Create(ctx, client.caller, found.parent.ID, found.name, encodePermissions(mode), flags)
+		if errors.Is(err, syscall.EEXIST) && !isExclusive {
+			return syscall.ESTALE // Another client was first. The next attempt opens its file.
+		}
+		file.id, file.handle = entry.Attributes.ID, handle
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (file *File) openExisting(ctx context.Context, inode volume.Attributes) (err error) {
+	var access permission.Access
+	if file.isReadable() {
+		access |= permission.Read
+	}
+	if file.isWritable() || file.flags&os.O_TRUNC != 0 {
+		access |= permission.Write
+	}
+	switch {
+	case inode.ID == 0:
+		return syscall.ENOENT
+	case inode.Mode&syscall.S_IFMT == syscall.S_IFLNK:
+		return syscall.ELOOP
+	case isDirectory(inode) && (access&permission.Write != 0 || file.flags&os.O_CREATE != 0):
+		return syscall.EISDIR
+	case !isDirectory(inode) && file.flags&syscall.O_DIRECTORY != 0:
+		return syscall.ENOTDIR
+	}
+	file.id = inode.ID
+	if err = file.client.checkAccess(inode, access); err == nil && !isDirectory(inode) {
+		file.handle, _, err = file.client.volume.Open(ctx, file.client.caller, inode.ID, file.flags)
+	}
+	return err
+}
+
+// ReadFile returns the bytes that a file has at one instant.
+func (client *Client) ReadFile(ctx context.Context, path string) (content []byte, err error) {
+	err = client.useInode(ctx, "read", path, followLast, func(inode volume.Attributes) error {
+		if err := client.checkAccess(inode, permission.Read); err != nil {
+			return err
+		}
+		handle, inode, err := client.volume.Open(ctx, client.caller, inode.ID, os.O_RDONLY)
+		if err != nil {
+			return err
+		}
+		defer handle.Release(ctx) //nolint:errcheck // A read-only handle has nothing to save.
+		for length, capacity := 0, inode.Size; ; capacity = inode.Size + inode.Size/8 {
+			if capacity > maxReadFileSize {
+				return syscall.EFBIG
+			}
+			content = make([]byte, capacity)
+			if length, inode, err = handle.Read(ctx, content, 0); err != nil || inode.Size <= capacity {
+				content = content[:length]
+				return err
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return content, nil
+}
+
+// maxReadFileSize turns ReadFile of a huge sparse file into an error instead of a failed allocation.
+const maxReadFileSize = 16 << 30
+
+// WriteFile creates or truncates a file, writes content and saves it. A reader can see the file
+// empty in between; write a temporary file and Rename it to replace content atomically.
+func (client *Client) WriteFile(ctx context.Context, path string, content []byte, mode fs.FileMode) error {
+	file, err := client.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return cmp.Or(err, file.Close())
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/permission"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// Location is where one file or directory is owned. Sites and nodes are given by name.
+type Location struct {
+	Owner string
+	// Epoch is 1 at creation and increases with each move.
+	Epoch uint64
+	// Replicas are the nodes that store its metadata.
+	Replicas []string
+	// BytesBySite sums a file's stored bytes by the site that keeps their durable replicas.
+	BytesBySite map[string]uint64
+}
+
+// Distribution is where the files and directories of a subtree are owned.
+type Distribution struct {
+	FragmentsBySite, BytesBySite map[string]uint64
+}
+
+// Progress is the state of an operation on a subtree. The totals grow while the subtree is walked.
+// A fragment is a file or a directory.
+type Progress struct {
+	DoneFragments, TotalFragments, DoneBytes, TotalBytes uint64
+}
+
+func (client *Client) getSiteName(number uint32) string {
+	return client.volume.GetConnection().GetAdminClient().GetSiteName(number)
+}
+
+func (client *Client) getSiteNumber(name string) (uint32, error) {
+	site := client.volume.GetConnection().GetConfig().GetSiteByName(name)
+	if site == nil {
+		return 0, fmt.Errorf("the cluster has no site %q: %w", name, syscall.EINVAL)
+	}
+	return site.Number, nil
+}
+
+func (client *Client) nameSites(byNumber map[uint32]uint64) map[string]uint64 {
+	byName := make(map[string]uint64, len(byNumber))
+	for number, value := range byNumber {
+		byName[client.getSiteName(number)] = value
+	}
+	return byName
+}
+
+// Locate returns the location of path. It does not count as use.
+func (client *Client) Locate(ctx context.Context, path string) (result Location, err error) {
+	err = client.usePermitted(ctx, "locate", path, 0, func(id uint64) error {
+		found, err := client.volume.Locate(ctx, id)
+		if err == nil {
+			result = Location{client.getSiteName(found.OwnerSite), found.Inode.Epoch, found.Replicas, client.nameSites(found.BytesBySite)}
+		}
+		return err
+	})
+	return result, err
+}
+
+// useSubtree calls use with the subtree at path. Each of its inodes must grant access to the user.
+func (client *Client) useSubtree(ctx context.Context, operation, path string, access permission.Access, report func(Progress), use func(volume.Subtree) error) error {
+	return client.usePermitted(ctx, operation, path, 0, func(id uint64) error {
+		subtree := volume.Subtree{Root: id, Permit: func(mode, uid, gid uint32) error {
+			inode := volume.Attributes{Mode: mode, UID: uid, GID: gid}
+			if isDirectory(inode) {
+				return client.checkAccess(inode, access|permission.Read|permission.Search)
+			}
+			return client.checkAccess(inode, access&^permission.Write)
+		}}
+		if report != nil {
+			subtree.Report = func(progress volume.Progress) { report(Progress(progress)) }
+		}
+		return use(subtree)
+	})
+}
+
+// LocateTree returns the distribution of path and everything below it. It does not count as use.
+func (client *Client) LocateTree(ctx context.Context, path string) (result Distribution, err error) {
+	err = client.useSubtree(ctx, "locate", path, 0, nil, func(subtree volume.Subtree) error {
+		found, err := client.volume.LocateTree(ctx, subtree)
+		result = Distribution{client.nameSites(found.FragmentsBySite), client.nameSites(found.BytesBySite)}
+		return err
+	})
+	return result, err
+}
+
+// Move hands path and everything below it to site, and returns once that site owns them. Automatic
+// placement may move them again. It needs write permission on each directory.
+//
+// report may be nil. Like that of Hold and Prefetch, it is called serially and must not block.
+func (client *Client) Move(ctx context.Context, path, site string, report func(Progress)) error {
+	return client.useSubtree(ctx, "move", path, permission.Write, report, func(subtree volume.Subtree) error {
+		number, err := client.getSiteNumber(site)
+		if err != nil {
+			return err
+		}
+		return client.volume.MoveTree(ctx, subtree, number, true)
+	})
+}
+
+// Hold is Move that also keeps the subtree, with the files created in it later, at site whatever the demand.
+func (client *Client) Hold(ctx context.Context, path, site string, report func(Progress)) error {
+	return client.useSubtree(ctx, "hold", path, permission.Write, report, func(subtree volume.Subtree) error {
+		number, err := client.getSiteNumber(site)
+		if err != nil {
+			return err
+		}
+		return client.volume.HoldTree(ctx, client.caller, subtree, number)
+	})
+}
+
+// ClearHold returns a subtree to automatic placement.
+func (client *Client) ClearHold(ctx context.Context, path string) error {
+	return client.useSubtree(ctx, "hold", path, permission.Write, nil, func(subtree volume.Subtree) error {
+		return client.volume.HoldTree(ctx, client.caller, subtree, 0)
+	})
+}
+
+// Prefetch copies a subtree into the caches of the client's site. Its ownership stays.
+func (client *Client) Prefetch(ctx context.Context, path string, report func(Progress)) error {
+	return client.useSubtree(ctx, "prefetch", path, permission.Read, report, func(subtree volume.Subtree) error {
+		return client.volume.PrefetchTree(ctx, subtree)
+	})
+}

@@ -1,0 +1,164 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/permission"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+const (
+	// maxSymlinkCount is the limit of Linux for one path.
+	maxSymlinkCount = 40
+	// maxResolveAttempts bounds how often a path is resolved again because an inode on it was deleted meanwhile.
+	maxResolveAttempts = 16
+)
+
+// Whether the last component of a path is followed if it is a symbolic link.
+const (
+	followLast = true
+	keepLast   = false
+)
+
+// location is a resolved path.
+type location struct {
+	// name is "" if the path ends in the root, "." or "..". parent is then unset.
+	parent volume.Attributes
+	name   string
+	// inode is zero if parent lacks name.
+	inode volume.Attributes
+	// mustBeDirectory states that the path ends in a slash.
+	mustBeDirectory bool
+}
+
+func (found *location) getName() volume.Name {
+	return volume.Name{Directory: found.parent.ID, Name: found.name}
+}
+
+func isDirectory(inode volume.Attributes) bool { return inode.Mode&syscall.S_IFMT == syscall.S_IFDIR }
+
+func (client *Client) checkAccess(inode volume.Attributes, access permission.Access) error {
+	if !permission.IsGranted(client.caller, access, inode.Mode, inode.UID, inode.GID) {
+		return syscall.EACCES
+	}
+	return nil
+}
+
+func (client *Client) checkOwnership(inode volume.Attributes) error {
+	if client.caller.Uid != 0 && client.caller.Uid != inode.UID {
+		return syscall.EPERM
+	}
+	return nil
+}
+
+// checkNameChange checks that the user may add, remove or replace the name of found.
+func (client *Client) checkNameChange(found location) error {
+	if found.name == "" {
+		return syscall.EBUSY
+	}
+	if err := client.checkAccess(found.parent, permission.Write); err != nil {
+		return err
+	}
+	if found.parent.Mode&syscall.S_ISVTX != 0 && found.inode.ID != 0 && client.checkOwnership(found.parent) != nil {
+		return client.checkOwnership(found.inode)
+	}
+	return nil
+}
+
+// resolvePath walks path. Only its last component may be missing.
+func (client *Client) resolvePath(ctx context.Context, path string, follows bool) (found location, err error) {
+	if path == "" {
+		return found, syscall.ENOENT
+	}
+	root, err := client.volume.GetAttributes(ctx, fragment.RootID)
+	ancestors := append(make([]volume.Attributes, 0, 16), root)
+	for symlinkCount := 0; err == nil; {
+		directory := ancestors[len(ancestors)-1]
+		if path = strings.TrimLeft(path, "/"); path == "" {
+			return location{inode: directory}, nil
+		}
+		found = location{parent: directory}
+		found.name, path, found.mustBeDirectory = strings.Cut(path, "/")
+		if err := client.checkAccess(directory, permission.Search); err != nil {
+			return found, err
+		}
+		if found.name == "." || found.name == ".." {
+			ancestors = ancestors[:max(len(ancestors)+1-len(found.name), 1)]
+			continue
+		}
+		var entry volume.Entry
+		entry, err = client.volume.Lookup(ctx, directory.ID, found.name)
+		found.inode = entry.Attributes
+		switch isLast := strings.Trim(path, "/") == ""; {
+		case err != nil:
+		case found.inode.Mode&syscall.S_IFMT == syscall.S_IFLNK && (follows || found.mustBeDirectory):
+			if symlinkCount++; symlinkCount > maxSymlinkCount {
+				return found, syscall.ELOOP
+			}
+			if path, err = client.expandSymlink(ctx, found, path); strings.HasPrefix(path, "/") {
+				ancestors = ancestors[:1]
+			}
+		case found.inode.ID != 0 && found.mustBeDirectory && !isDirectory(found.inode):
+			err = syscall.ENOTDIR
+		case isLast:
+			return found, nil
+		case found.inode.ID == 0:
+			err = syscall.ENOENT
+		default:
+			ancestors = append(ancestors, found.inode)
+		}
+	}
+	return found, err
+}
+
+// expandSymlink returns the target of link, followed by the rest of the path.
+func (client *Client) expandSymlink(ctx context.Context, link location, rest string) (string, error) {
+	target, err := client.volume.ReadSymlink(ctx, link.inode.ID)
+	if link.mustBeDirectory {
+		return string(target) + "/" + rest, err
+	}
+	return string(target), err
+}
+
+// retryWhileStale repeats an attempt that met a deleted inode, and so had no effect.
+func retryWhileStale(attempt func() error) (err error) {
+	for range maxResolveAttempts {
+		if err = attempt(); !errors.Is(err, syscall.ESTALE) {
+			break
+		}
+	}
+	return err
+}
+
+func newPathError(operation, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: operation, Path: path, Err: err}
+}
+
+// useLocation calls use with the location of path, and returns an *fs.PathError.
+func (client *Client) useLocation(ctx context.Context, operation, path string, follows bool, use func(location) error) error {
+	return newPathError(operation, path, retryWhileStale(func() error {
+		found, err := client.resolvePath(ctx, path, follows)
+		if err != nil {
+			return err
+		}
+		return use(found)
+	}))
+}
+
+// useInode is useLocation for a path that must exist.
+func (client *Client) useInode(ctx context.Context, operation, path string, follows bool, use func(volume.Attributes) error) error {
+	return client.useLocation(ctx, operation, path, follows, func(found location) error {
+		if found.inode.ID == 0 {
+			return syscall.ENOENT
+		}
+		return use(found.inode)
+	})
+}
