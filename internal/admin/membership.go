@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	changeTimeout     = 15 * time.Second
-	drainPollInterval = 250 * time.Millisecond
+	changeTimeout = 15 * time.Second
+	pollInterval  = 250 * time.Millisecond
 )
 
 func (client *Client) changeMembership(ctx context.Context, site uint32, change *pb.MembershipChange) error {
@@ -65,19 +66,17 @@ func (client *Client) DrainNode(ctx context.Context, site, node uint32, reportPr
 	if err := client.changeMembership(ctx, site, &pb.MembershipChange{DrainedNode: node}); err != nil {
 		return err
 	}
-	for previousCount := -1; ; {
+	for previousCount := -1; ; time.Sleep(pollInterval) {
 		replicaCount, err := client.countReplicas(ctx, site, node)
-		if err == nil && replicaCount != previousCount {
+		if err != nil {
+			return err
+		}
+		if replicaCount != previousCount {
 			reportProgress(replicaCount)
 			previousCount = replicaCount
 		}
-		if err == nil && replicaCount == 0 {
+		if replicaCount == 0 {
 			return nil
-		}
-		select {
-		case <-time.After(drainPollInterval):
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
 		}
 	}
 }
@@ -103,19 +102,18 @@ func (client *Client) RemoveNode(ctx context.Context, site, node uint32) error {
 	return client.changeOtherSites(ctx, site, change)
 }
 
-// countReplicas fails while a shard has no leader, because only a leader knows its group's members.
+// countReplicas waits until every shard has a leader, because only a leader knows its group's members.
 func (client *Client) countReplicas(ctx context.Context, site, node uint32) (int, error) {
-	status := client.GetSiteStatus(ctx, site)
-	if !status.IsReachable {
-		return 0, fmt.Errorf("site %q: %s", status.Name, status.Error)
-	}
-	if len(status.LeaderlessShards) > 0 {
-		return 0, fmt.Errorf("site %q: shards %v have no leader", status.Name, status.LeaderlessShards)
-	}
-	for _, member := range status.Nodes {
-		if member.Number == node {
-			return member.ReplicaCount, nil
+	for deadline := time.Now().Add(changeTimeout); ; time.Sleep(pollInterval) {
+		status := client.GetSiteStatus(ctx, site)
+		switch {
+		case status.IsReachable && len(status.LeaderlessShards) == 0:
+			return status.GetNode(node).ReplicaCount, nil
+		case ctx.Err() != nil:
+			return 0, ctx.Err()
+		case time.Now().After(deadline):
+			cause := cmp.Or(status.Error, fmt.Sprintf("shards %v have no leader", status.LeaderlessShards))
+			return 0, fmt.Errorf("site %q: %s", status.Name, cause)
 		}
 	}
-	return 0, nil
 }

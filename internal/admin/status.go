@@ -108,12 +108,22 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	status.IsReachable, status.Map = true, response.Map
 	status.CapacityBytes, status.AvailableBytes = response.Capacity.GetTotalBytes(), response.Capacity.GetAvailableBytes()
 	leaders := findLeaders(response.Nodes)
-	status.summarizeShards(leaders)
+	status.summarizeShards(leaders, response.Nodes)
 	for _, node := range response.Nodes {
 		status.Nodes = append(status.Nodes, client.summarizeNode(node, response.Map, leaders))
 	}
 	status.links = client.summarizeLinks(status.Name, response.Nodes)
 	return status
+}
+
+// GetNode returns the status of a node, or the zero value if the site has no such node.
+func (status SiteStatus) GetNode(number uint32) NodeStatus {
+	for _, node := range status.Nodes {
+		if node.Number == number {
+			return node
+		}
+	}
+	return NodeStatus{}
 }
 
 // findLeaders keeps the highest term of each group.
@@ -129,7 +139,7 @@ func findLeaders(nodes []*pb.NodeStatus) map[uint32]*pb.LeaderStatus {
 	return leaders
 }
 
-func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus) {
+func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus, nodes []*pb.NodeStatus) {
 	for index, set := range status.Map.GetShards() {
 		shard := uint32(index)
 		leader := leaders[shard]
@@ -137,13 +147,28 @@ func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus) {
 		if leader == nil {
 			status.LeaderlessShards = append(status.LeaderlessShards, shard)
 		}
-		if len(leader.GetHealthyVoters()) < len(set.Voters) {
+		if countHealthyVoters(leader, nodes) < len(set.Voters) {
 			status.UnderReplicatedShards = append(status.UnderReplicatedShards, shard)
 		}
 		if set.Learner != 0 {
 			status.RebalancingShardCount++
 		}
 	}
+}
+
+// countHealthyVoters counts a voter only if it has itself applied a membership with all healthy
+// voters: until then, it cannot elect a leader together with them.
+func countHealthyVoters(leader *pb.LeaderStatus, nodes []*pb.NodeStatus) (voterCount int) {
+	isCurrent := func(replica *pb.ReplicaStatus) bool {
+		return replica.Group == leader.Group &&
+			!slices.ContainsFunc(leader.HealthyVoters, func(voter uint32) bool { return !slices.Contains(replica.Voters, voter) })
+	}
+	for _, node := range nodes {
+		if slices.Contains(leader.GetHealthyVoters(), node.Node) && slices.ContainsFunc(node.Replicas, isCurrent) {
+			voterCount++
+		}
+	}
+	return voterCount
 }
 
 func (client *Client) summarizeNode(node *pb.NodeStatus, siteMap *pb.SiteMap, leaders map[uint32]*pb.LeaderStatus) NodeStatus {

@@ -73,7 +73,7 @@ func (auditor *auditor) auditItems(ctx context.Context, items []auditItem) {
 	routingFile := items[0].claim.File
 	reply, err := auditor.requestVerdicts(ctx, items)
 	if err != nil {
-		return
+		return // A leader always answers, so the shard has none and the other items would wait in vain too.
 	}
 	var remaining []auditItem
 	for index, item := range items {

@@ -35,7 +35,8 @@ import (
 )
 
 const (
-	leadershipTransferTimeout = 2 * time.Second
+	// leadershipTransferTimeout is about the cost of the election that a transfer avoids.
+	leadershipTransferTimeout = time.Second
 	leadershipPollInterval    = 20 * time.Millisecond
 )
 
@@ -263,23 +264,31 @@ func (node *Node) Run(ctx context.Context) error {
 	}
 }
 
-// transferLeaderships returns when the node leads no group that has another healthy voter, or
-// after leadershipTransferTimeout.
+// transferLeaderships returns when another node has announced that it leads each group that this
+// node led and that has another active voter, or after leadershipTransferTimeout.
 func (node *Node) transferLeaderships() {
-	deadline := clock.Now().Add(leadershipTransferTimeout)
-	for hasTransfers := true; hasTransfers && clock.Now() < deadline; {
-		hasTransfers = false
-		for _, number := range node.announcer.listLedGroups() {
-			group := node.getGroup(number)
-			successors := slices.DeleteFunc(listHealthyVoters(group.GetStatus()), func(voter uint32) bool { return voter == node.number })
-			if len(successors) > 0 {
-				group.TransferLeadership(successors[int(number)%len(successors)])
-				hasTransfers = true
-			}
-		}
+	groups := node.announcer.listLedGroups()
+	for deadline := clock.Now().Add(leadershipTransferTimeout); len(groups) > 0 && clock.Now() < deadline; {
+		groups = slices.DeleteFunc(groups, func(number uint32) bool { return !node.advanceTransfer(number) })
 		// The last pause lets the redirections of requests that were in flight leave the node.
 		time.Sleep(leadershipPollInterval)
 	}
+}
+
+// advanceTransfer returns false if there is nothing left to wait for.
+func (node *Node) advanceTransfer(number uint32) bool {
+	if leader := node.watcher.GetLeader(number); leader != 0 && leader != node.number {
+		return false
+	}
+	group := node.getGroup(number)
+	status := group.GetStatus()
+	successors := listMembers(status, func(member multiraft.Member) bool {
+		return member.Node != node.number && member.IsActive && !member.IsLearner
+	})
+	if len(successors) > 0 {
+		group.TransferLeadership(successors[int(number)%len(successors)])
+	}
+	return len(successors) > 0 || !status.IsLeader
 }
 
 // getGroup requires that the node has held a replica of the group.

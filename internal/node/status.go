@@ -77,12 +77,15 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 	}
 	ledGroups := node.announcer.listLedGroups()
 	for _, group := range host.Groups {
+		status.Replicas = append(status.Replicas, &pb.ReplicaStatus{
+			Group: group.Group, Voters: listMembers(group, func(member multiraft.Member) bool { return !member.IsLearner }),
+		})
 		if !group.IsLeader || !slices.Contains(ledGroups, group.Group) {
 			continue
 		}
-		leader := &pb.LeaderStatus{Group: group.Group, Term: group.Term, HealthyVoters: listHealthyVoters(group)}
-		for _, member := range group.Members {
-			leader.Members = append(leader.Members, member.Node)
+		leader := &pb.LeaderStatus{
+			Group: group.Group, Term: group.Term, HealthyVoters: listHealthyVoters(group),
+			Members: listMembers(group, func(multiraft.Member) bool { return true }),
 		}
 		if group.Group != sitemap.MapGroup {
 			leader.MovesInFlight = node.replicas[group.Group].Load().countMoves(ctx)
@@ -106,13 +109,17 @@ func sumCounts(counts []int64) (total int64) {
 }
 
 // listHealthyVoters is meaningful only on the group's leader.
-func listHealthyVoters(group multiraft.GroupStatus) (voters []uint32) {
+func listHealthyVoters(group multiraft.GroupStatus) []uint32 {
+	return listMembers(group, func(member multiraft.Member) bool { return !member.IsLearner && member.IsActive && member.IsCaughtUp })
+}
+
+func listMembers(group multiraft.GroupStatus, isIncluded func(multiraft.Member) bool) (nodes []uint32) {
 	for _, member := range group.Members {
-		if !member.IsLearner && member.IsActive && member.IsCaughtUp {
-			voters = append(voters, member.Node)
+		if isIncluded(member) {
+			nodes = append(nodes, member.Node)
 		}
 	}
-	return voters
+	return nodes
 }
 
 // countMoves returns the handoffs that the replica's leader has in flight, or 0 if ctx ends first.

@@ -330,13 +330,14 @@ type NodeStatus struct {
 	// error, if not empty, is why the node did not answer. The other fields are then absent.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// is_verified is false until the node's peers have confirmed that its disk is current.
-	IsVerified    bool            `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	Capacity      *Capacity       `protobuf:"bytes,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	ExtentBytes   uint64          `protobuf:"varint,5,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
-	CacheBytes    uint64          `protobuf:"varint,6,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
-	MountCount    uint32          `protobuf:"varint,7,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
-	Leaders       []*LeaderStatus `protobuf:"bytes,8,rep,name=leaders,proto3" json:"leaders,omitempty"`
-	Links         []*LinkStatus   `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`
+	IsVerified    bool             `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	Capacity      *Capacity        `protobuf:"bytes,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	ExtentBytes   uint64           `protobuf:"varint,5,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
+	CacheBytes    uint64           `protobuf:"varint,6,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	MountCount    uint32           `protobuf:"varint,7,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
+	Leaders       []*LeaderStatus  `protobuf:"bytes,8,rep,name=leaders,proto3" json:"leaders,omitempty"`
+	Links         []*LinkStatus    `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`
+	Replicas      []*ReplicaStatus `protobuf:"bytes,10,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +435,66 @@ func (x *NodeStatus) GetLinks() []*LinkStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetReplicas() []*ReplicaStatus {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// ReplicaStatus is the membership that one replica has applied.
+type ReplicaStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Voters        []uint32               `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaStatus) Reset() {
+	*x = ReplicaStatus{}
+	mi := &file_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaStatus) ProtoMessage() {}
+
+func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
+func (*ReplicaStatus) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplicaStatus) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetVoters() []uint32 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 // LeaderStatus describes a group as its leader sees it.
 type LeaderStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -450,7 +511,7 @@ type LeaderStatus struct {
 
 func (x *LeaderStatus) Reset() {
 	*x = LeaderStatus{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +523,7 @@ func (x *LeaderStatus) String() string {
 func (*LeaderStatus) ProtoMessage() {}
 
 func (x *LeaderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +536,7 @@ func (x *LeaderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderStatus.ProtoReflect.Descriptor instead.
 func (*LeaderStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaderStatus) GetGroup() uint32 {
@@ -529,7 +590,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +602,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +615,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkStatus) GetPeerSite() uint32 {
@@ -622,7 +683,7 @@ const file_admin_proto_rawDesc = "" +
 	"\ris_not_leader\x18\x04 \x01(\bR\visNotLeader\x12$\n" +
 	"\x04page\x18\x05 \x01(\v2\x10.roamfs.FsckPageR\x04page\x12@\n" +
 	"\x0ereplica_counts\x18\x06 \x03(\v2\x19.roamfs.FsckReplicaCountsR\rreplicaCounts\x12*\n" +
-	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\"\xc4\x02\n" +
+	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\"\xf7\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -636,7 +697,12 @@ const file_admin_proto_rawDesc = "" +
 	"\vmount_count\x18\a \x01(\rR\n" +
 	"mountCount\x12.\n" +
 	"\aleaders\x18\b \x03(\v2\x14.roamfs.LeaderStatusR\aleaders\x12(\n" +
-	"\x05links\x18\t \x03(\v2\x12.roamfs.LinkStatusR\x05links\"\xa1\x01\n" +
+	"\x05links\x18\t \x03(\v2\x12.roamfs.LinkStatusR\x05links\x121\n" +
+	"\breplicas\x18\n" +
+	" \x03(\v2\x15.roamfs.ReplicaStatusR\breplicas\"=\n" +
+	"\rReplicaStatus\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
+	"\x06voters\x18\x02 \x03(\rR\x06voters\"\xa1\x01\n" +
 	"\fLeaderStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
@@ -673,42 +739,44 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_admin_proto_goTypes = []any{
 	(AdminQuery)(0),           // 0: roamfs.AdminQuery
 	(*AdminRequest)(nil),      // 1: roamfs.AdminRequest
 	(*AdminResponse)(nil),     // 2: roamfs.AdminResponse
 	(*NodeStatus)(nil),        // 3: roamfs.NodeStatus
-	(*LeaderStatus)(nil),      // 4: roamfs.LeaderStatus
-	(*LinkStatus)(nil),        // 5: roamfs.LinkStatus
-	(*MembershipChange)(nil),  // 6: roamfs.MembershipChange
-	(*FsckRead)(nil),          // 7: roamfs.FsckRead
-	(*FsckInspect)(nil),       // 8: roamfs.FsckInspect
-	(*Capacity)(nil),          // 9: roamfs.Capacity
-	(*SiteMap)(nil),           // 10: roamfs.SiteMap
-	(*FsckPage)(nil),          // 11: roamfs.FsckPage
-	(*FsckReplicaCounts)(nil), // 12: roamfs.FsckReplicaCounts
-	(*FsckDigest)(nil),        // 13: roamfs.FsckDigest
+	(*ReplicaStatus)(nil),     // 4: roamfs.ReplicaStatus
+	(*LeaderStatus)(nil),      // 5: roamfs.LeaderStatus
+	(*LinkStatus)(nil),        // 6: roamfs.LinkStatus
+	(*MembershipChange)(nil),  // 7: roamfs.MembershipChange
+	(*FsckRead)(nil),          // 8: roamfs.FsckRead
+	(*FsckInspect)(nil),       // 9: roamfs.FsckInspect
+	(*Capacity)(nil),          // 10: roamfs.Capacity
+	(*SiteMap)(nil),           // 11: roamfs.SiteMap
+	(*FsckPage)(nil),          // 12: roamfs.FsckPage
+	(*FsckReplicaCounts)(nil), // 13: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),        // 14: roamfs.FsckDigest
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
-	6,  // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
-	7,  // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
-	8,  // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
-	9,  // 4: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
-	10, // 5: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
+	7,  // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
+	8,  // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
+	9,  // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
+	10, // 4: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
+	11, // 5: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
 	3,  // 6: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
-	11, // 7: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
-	12, // 8: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
-	13, // 9: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
-	9,  // 10: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
-	4,  // 11: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	5,  // 12: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 7: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
+	13, // 8: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
+	14, // 9: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
+	10, // 10: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	5,  // 11: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
+	6,  // 12: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	4,  // 13: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -731,7 +799,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -249,6 +249,14 @@ func (c *Cluster) StopNodeGracefully(number uint32) {
 	c.checkError(c.takeNode(number).Run(ctx))
 }
 
+// WaitForNodeExit returns the fatal error of a node, or nil if it has none within a minute. The node
+// is stopped in both cases.
+func (c *Cluster) WaitForNodeExit(number uint32) error {
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+	defer cancel()
+	return c.takeNode(number).Run(ctx)
+}
+
 func (c *Cluster) takeNode(number uint32) *node.Node {
 	defer delete(c.nodes, number)
 	return c.nodes[number]

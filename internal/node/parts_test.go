@@ -1,0 +1,166 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/state"
+)
+
+func TestDataDirectoryRefusesMisuse(t *testing.T) {
+	path, identity := t.TempDir(), diskIdentity{FormatVersion: FormatVersion, Cluster: "studio", ShardCount: 4, Site: 1, Node: 1}
+	expectError := func(path string, identity diskIdentity, text string) {
+		t.Helper()
+		if _, err := openDataDirectory(path, identity); err == nil || !strings.Contains(err.Error(), text) {
+			t.Errorf("error is %v, expected %q", err, text)
+		}
+	}
+	directory, err := openDataDirectory(path, identity)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectError(path, identity, "another node process")
+	if err := directory.Close(); err != nil {
+		t.Fatal(err)
+	}
+	otherNode, otherCluster, otherFormat := identity, identity, identity
+	otherNode.Node, otherCluster.Cluster, otherFormat.FormatVersion = 2, "other", FormatVersion+1
+	expectError(path, otherNode, "belongs to node number 1 ")
+	expectError(path, otherCluster, `in cluster "studio"`)
+	expectError(path, otherFormat, "has format version 1")
+	expectError(filepath.Dir(path), identity, "needs an empty directory")
+}
+
+func TestStoredSiteMapIsVerified(t *testing.T) {
+	directory, err := openDataDirectory(t.TempDir(), diskIdentity{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer directory.Close()
+	if err := storeSiteMap(directory, &pb.SiteMap{Version: 7}); err != nil {
+		t.Fatal(err)
+	}
+	if loaded, err := loadSiteMap(directory); err != nil || loaded.Version != 7 {
+		t.Fatalf("loaded {%v}, %v", loaded, err)
+	}
+	for _, content := range []string{"", "\x10\x08\x00\x00\x00\x00"} {
+		if err := os.WriteFile(filepath.Join(directory.Name(), siteMapFileName), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := loadSiteMap(directory); err == nil || !strings.Contains(err.Error(), "checksum") {
+			t.Errorf("content %q: error is %v", content, err)
+		}
+	}
+}
+
+func TestFullMailboxDropsOnlyTheFloodedPriority(t *testing.T) {
+	box := newMailbox()
+	for index := range uint64(maxQueuedMessages + 1) {
+		if isQueued := box.addMessage(&pb.Message{RequestId: index, Body: &pb.Message_Mutation{}}, 1); isQueued != (index < maxQueuedMessages) {
+			t.Fatalf("mutation %d: queued is %v", index, isQueued)
+		}
+	}
+	if !box.addMessage(&pb.Message{Body: &pb.Message_Read{}}, maxQueuedBytes) || box.addMessage(&pb.Message{Body: &pb.Message_Read{}}, 1) {
+		t.Fatal("the byte bound must admit the first read and refuse the second")
+	}
+	if !box.addMessage(&pb.Message{Body: &pb.Message_Heartbeat{}}, 1) {
+		t.Fatal("a heartbeat was dropped")
+	}
+	if batch, hasSkipped := box.takeMessages(nil, priorityMutation, 100); len(batch) != 2 || getPriority(batch[0]) != priorityControl || !hasSkipped {
+		t.Fatalf("with a congested log, the batch is %v", batch)
+	}
+	var mutations []*pb.Message
+	for len(box.wake) > 0 {
+		<-box.wake
+		mutations, _ = box.takeMessages(mutations, priorityCount, 100)
+	}
+	for index := range uint64(maxQueuedMessages) {
+		if mutations[index].RequestId != index {
+			t.Fatalf("mutation %d has request ID %d", index, mutations[index].RequestId)
+		}
+	}
+}
+
+func TestHeldMessagesAreBoundedAndExpire(t *testing.T) {
+	held, start := heldMessages{byShard: map[uint32][]heldMessage{}}, clock.Instant(0)
+	large := envelope{payload: make([]byte, maxHeldBytes)}
+	if !held.add(envelope{}, start) || !held.add(large, start.Add(1)) || held.add(envelope{}, start.Add(1)) {
+		t.Fatal("add must accept messages until maxHeldBytes is reached")
+	}
+	if droppedCount := held.dropExpired(start.Add(holdTimeout)); droppedCount != 1 {
+		t.Fatalf("%d messages expired, expected 1", droppedCount)
+	}
+	if messages := held.take(0); len(messages) != 1 || held.byteCount != 0 || len(held.byShard) != 0 {
+		t.Fatalf("took %d messages and left %d bytes", len(messages), held.byteCount)
+	}
+}
+
+// Each file has an owner of its own, so only the routing file of a request gets an answer.
+func TestAuditorResolvesEachFileAndToleratesASilentShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const silentShard = 3
+		var audit *auditor
+		var messageCount atomic.Int64
+		audit = newAuditor(1, 1, func(request *pb.Message) {
+			reply := &pb.Reply{Code: pb.Code_CODE_GONE}
+			if request.To.Shard == silentShard {
+				return
+			}
+			switch fragment.GetSequence(request.Fragment) % 4 {
+			case 0, 1:
+				reply.Code = pb.Code_CODE_UNREACHABLE
+			case 2:
+				reply.Code, reply.Verdicts = pb.Code_CODE_OK, make([]pb.ExtentVerdict, len(request.GetAuditExtents().Claims))
+				for index, claim := range request.GetAuditExtents().Claims {
+					if claim.File == request.Fragment {
+						reply.Verdicts[index] = pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+					}
+				}
+			}
+			if messageCount.Add(1) > 1 {
+				audit.receiveReply(&pb.Message{RequestId: request.RequestId, Body: &pb.Message_Reply{Reply: reply}})
+			}
+		})
+		var claims []*pb.ExtentClaim
+		var expected []pb.ExtentVerdict
+		for index := range uint64(200) {
+			claims = append(claims, &pb.ExtentClaim{File: fragment.NewID(1, uint32(index%3), index%40, false)})
+			expected = append(expected, []pb.ExtentVerdict{2: pb.ExtentVerdict_EXTENT_VERDICT_KEEP, 3: pb.ExtentVerdict_EXTENT_VERDICT_FREE}[index%4])
+		}
+		claims, expected = append(claims, &pb.ExtentClaim{File: fragment.NewID(1, silentShard, 3, false)}), append(expected, pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN)
+		if verdicts, err := audit.auditClaims(t.Context(), claims); err != nil || !slices.Equal(verdicts, expected) {
+			t.Fatalf("verdicts are %v, %v", verdicts, err)
+		}
+	})
+}
+
+func FuzzMessageParsers(f *testing.F) {
+	f.Add(state.Encode(&pb.Message{
+		From: &pb.Address{Site: 1, Mount: 7}, To: &pb.Address{Site: 1, Shard: 3},
+		Body: &pb.Message_Mutation{Mutation: &pb.Mutation{Mount: 7, Site: 1}},
+	}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		_, _ = parseDestination(payload)
+		message, err := decodeMessage(payload)
+		if err != nil {
+			return
+		}
+		if to, err := parseDestination(state.Encode(message)); err == nil && to != convertAddress(message.To) {
+			t.Fatalf("destination is %v, expected {%v}", to, message.To)
+		}
+		if authorizeMessage(pki.Identity{Site: 1, RootSquash: true}, message) == nil && message.GetMutation() != nil {
+			if credentials := message.GetMutation().Credentials; credentials.GetUid() == 0 || credentials.GetGid() == 0 || slices.Contains(credentials.Groups, 0) {
+				t.Fatalf("credentials after root squash are {%v}", credentials)
+			}
+		}
+	})
+}
