@@ -26,6 +26,8 @@ type change struct {
 type changedInode struct {
 	*pb.Inode
 	isPurged bool
+	// isAffected is false if the fragment is only checked. A mount's floor does not cover such a fragment.
+	isAffected bool
 }
 
 // codeError is a failure that has no errno.
@@ -92,6 +94,7 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 }
 
 func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation) error {
+	inode.isAffected = inode.isAffected || operation.GetCheckParent() == nil
 	if IsLeased(operation) {
 		inode.Version++
 	}

@@ -42,7 +42,7 @@ func (view View) FindOutcome(id uint64, origin *pb.Origin) *Result {
 // checkFloors fails if the mount has given up on the mutation and made a later one on any of its fragments.
 func (edit *change) checkFloors() error {
 	for _, inode := range edit.inodes {
-		if edit.origin != nil && edit.origin.Sequence < edit.state.getHistory(inode.Id, edit.origin.Mount).GetFloor() {
+		if edit.origin != nil && inode.isAffected && edit.origin.Sequence < edit.state.getHistory(inode.Id, edit.origin.Mount).GetFloor() {
 			return errOutdated
 		}
 	}
@@ -69,7 +69,7 @@ func (edit *change) recordHistory(inode *pb.Inode, outcome *pb.Outcome) {
 func (edit *change) recordHistories(coordinator uint64, outcome *pb.Outcome) {
 	for _, inode := range edit.inodes {
 		switch {
-		case edit.origin == nil || inode.isPurged:
+		case edit.origin == nil || inode.isPurged || !inode.isAffected:
 		case inode.Id == coordinator:
 			edit.recordHistory(inode.Inode, outcome)
 		case inode.Id != edit.created:

@@ -37,11 +37,22 @@ func (edit *change) createInode(id uint64, create *pb.CreateInode) error {
 	if create.AcquireWrite {
 		edit.grantWriteLease(inode)
 	}
-	links := inode.Links
-	edit.addWrite(func() { edit.state.indexLinks(inode, links, true) })
+	edit.addLinks(inode, inode.Links...)
 	edit.inodes = append(edit.inodes, &changedInode{Inode: inode})
 	edit.created = id
 	return nil
+}
+
+// addLinks indexes new links of inode and requests the anchors that they need.
+func (edit *change) addLinks(inode *pb.Inode, links ...*pb.ParentLink) {
+	edit.addWrite(func() {
+		edit.state.indexLinks(inode, links, true)
+		for _, link := range links {
+			if !edit.state.IsOwned(link.Directory) {
+				edit.state.requestAnchors([]*pb.ParentLink{link})
+			}
+		}
+	})
 }
 
 func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error {
@@ -102,7 +113,7 @@ func (edit *change) changeLink(inode *pb.Inode, operation *pb.ChangeLink) error 
 	}
 	if added := operation.Added; added != nil {
 		inode.Links = append(inode.Links, added)
-		edit.addWrite(func() { edit.state.indexLinks(inode, []*pb.ParentLink{added}, true) })
+		edit.addLinks(inode, added)
 	}
 	if IsOrphan(inode) {
 		if inode.EntryCount > 0 {

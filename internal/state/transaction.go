@@ -99,12 +99,5 @@ func (state *machine) resolve(command *pb.Resolve) *Result {
 	}
 	result := edit.commit()
 	edit.recordHistories(0, nil)
-	for _, operation := range prepared.Operations {
-		if added := operation.GetChangeLink().GetAdded(); added != nil {
-			state.requestAnchors([]*pb.ParentLink{added})
-		} else if create := operation.GetCreateInode(); create != nil && prepared.Transaction.Site != state.site {
-			state.requestAnchors(create.Inode.Links)
-		}
-	}
 	return result
 }
