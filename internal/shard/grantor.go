@@ -169,8 +169,12 @@ func (leader *Leader) serveHeartbeat(request *pb.Message, heartbeat *pb.Heartbea
 }
 
 // renewSession needs the leader lease. A mount's leases on a remote site's fragments end no later
-// than this leader's own.
+// than this leader's own. It returns nil for a suspect peer, which could otherwise delay every
+// recall by a lease duration for as long as a link is cut in one direction.
 func (leader *Leader) renewSession(session *lease.Session, request *pb.Message) *pb.Renewal {
+	if leader.isSuspect(session.Holder.Site) {
+		return nil
+	}
 	now := leader.env.Now()
 	horizons := []*pb.Horizon{{OwnerSite: leader.config.Site, DurationNs: int64(lease.Duration)}}
 	for _, peer := range leader.peers {

@@ -12,6 +12,8 @@ import (
 
 const (
 	probeInterval = 250 * time.Millisecond
+	// minProbeCount probes precede every fence.
+	minProbeCount = 2
 	// idleFenceTimeout is the silence after which a mount is fenced although no caller waits for it.
 	idleFenceTimeout = 10 * time.Minute
 	// releaseTimeout fences a mount that answers probes but does not release its write lease.
@@ -99,7 +101,9 @@ func (leader *Leader) probeMount(key watchKey) bool {
 	// Counting probes, not time, keeps a pause of this process from fencing a live mount.
 	interval := max(probeInterval, key.timeout/20)
 	for probeCount, unansweredCount := 0, 0; leader.isWatchNeeded(key); probeCount++ {
-		if time.Duration(unansweredCount)*interval >= key.timeout || key.releaseFence != 0 && time.Duration(probeCount)*interval > releaseTimeout {
+		// The silence of the mount's site counts, so that one request does not wait for each of its mounts in turn.
+		isCutOff := key.timeout < fragment.RefusalTimeout && unansweredCount >= minProbeCount && leader.isUnreachable(key.holder.Site)
+		if isCutOff || time.Duration(unansweredCount)*interval >= key.timeout || key.releaseFence != 0 && time.Duration(probeCount)*interval > releaseTimeout {
 			return false
 		}
 		leader.sendOneWay(address, leader.makeCopy(open))
