@@ -1,0 +1,263 @@
+package protosim
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/task"
+)
+
+// readCached answers asked from a lease, and checks the answer.
+func (mount *mount) readCached(id uint64, asked query) (result view, isCached bool) {
+	cache, now := mount.getShard(id).cache, mount.Now()
+	var horizon clock.Instant
+	if asked.name != "" {
+		var entry *pb.Entry
+		entry, horizon = cache.GetEntry(id, asked.name, now)
+		result.child = entry.GetChild()
+	} else if result.inode, _, horizon = cache.GetInode(id, now); asked.list && horizon != 0 {
+		result.entries, horizon = cache.ListEntries(id, now)
+	}
+	isCached = horizon != 0
+	if isCached && result.inode.GetInlineLength() > 0 {
+		result.content, isCached = cache.GetContent(id, result.inode.DataVersion)
+	}
+	if !isCached {
+		return view{}, false
+	}
+	mount.sim.model.checkView(mount, id, mount.sim.takeTick(), asked, result)
+	for _, slice := range result.inode.GetSlices() {
+		if extents := &mount.sim.extents; extents.getReplica(slice.Extent.Site, slice.Extent) == nil && extents.getReplica(mount.site.number, slice.Extent) == nil {
+			mount.sim.reportViolation("mount %d has a lease on %s but cannot read its extent %v", mount.id, fragment.Format(id), slice.Extent)
+		}
+	}
+	return result, true
+}
+
+// readFragment returns a checked view, or the reply that failed.
+func (mount *mount) readFragment(id uint64, asked query) (result view, failure *pb.Reply) {
+	if result, isCached := mount.readCached(id, asked); isCached && !asked.isUncached {
+		mount.sim.counts["cached read"]++
+		return result, nil
+	}
+	sim, cache, startTick := mount.sim, mount.getShard(id).cache, mount.sim.takeTick()
+	read := &pb.Read{
+		Name: []byte(asked.name), List: asked.list, Content: !fragment.IsDirectory(id), Uncached: asked.isUncached,
+		KnownDataVersion: cache.GetKnownDataVersion(id),
+	}
+	if !asked.isUncached && sim.drawChance(0.3) {
+		mount.addExtras(id, read)
+	}
+	for ; ; read.KnownDataVersion = 0 {
+		message := &pb.Message{Fragment: id, Body: &pb.Message_Read{Read: read}}
+		if asked.isPrefetch {
+			message.Class = pb.Class_CLASS_PREFETCH
+		}
+		reply := mount.callShard(message)
+		if reply.Code == pb.Code_CODE_ERRNO && (!asked.isPrefetch || reply.Errno != uint32(syscall.EBUSY)) {
+			sim.reportViolation("read of %s by mount %d failed: %v", fragment.Format(id), mount.id, reply)
+		} else if reply.Code != pb.Code_CODE_OK {
+			return view{}, reply
+		}
+		if grant := reply.Grants[0]; cache.Complete(grant, read) {
+			result = mount.buildView(grant, asked)
+			sim.model.checkView(mount, id, startTick, asked, result)
+			return result, nil
+		} else if read.KnownDataVersion == 0 {
+			sim.reportViolation("the reply to %v lacks the entries or the content: %v", message, reply)
+		}
+	}
+}
+
+func (mount *mount) addExtras(id uint64, read *pb.Read) {
+	read.ExtraBytes = 1 << 10
+	for range mount.sim.random.IntN(3) {
+		if extra := drawElement(mount.sim, mount.sim.model.ids); fragment.GetShard(extra) == fragment.GetShard(id) {
+			read.Extras = append(read.Extras, extra)
+		}
+	}
+}
+
+func (mount *mount) buildView(grant *pb.Grant, asked query) view {
+	if grant.IsPinned {
+		mount.sim.counts["pinned read"]++
+	}
+	result := view{inode: grant.Inode, entries: grant.Entries, content: grant.InlineContent}
+	if index := slices.IndexFunc(grant.Entries, func(entry *pb.Entry) bool { return string(entry.Name) == asked.name }); index >= 0 {
+		result.child = grant.Entries[index].Child
+	} else if asked.name != "" && !grant.HasAllEntries {
+		mount.sim.reportViolation("the grant %v lacks the entry %q", grant, asked.name)
+	}
+	return result
+}
+
+// walkPath resolves the path that id has in the model, from the root.
+func (mount *mount) walkPath(id uint64) (failure *pb.Reply) {
+	var links []subject
+	for model := mount.sim.model; id != fragment.RootID && model.isLinked(id); id = links[len(links)-1].id {
+		links = append(links, drawElement(mount.sim, model.getCurrent(id).links))
+	}
+	for _, link := range slices.Backward(links) {
+		for _, asked := range []query{{}, {name: link.name}} {
+			if _, failure := mount.readFragment(link.id, asked); failure != nil {
+				return failure
+			}
+		}
+	}
+	return nil
+}
+
+func (mount *mount) areLocked(subjects []subject) bool {
+	return slices.ContainsFunc(subjects, func(key subject) bool { return mount.lockedSubjects[key] })
+}
+
+// lockSubjects keeps the mount's other tasks from changing subjects until unlock is called.
+func (mount *mount) lockSubjects(subjects ...subject) (unlock func()) {
+	for mount.areLocked(subjects) {
+		mount.scheduler.Wait(&mount.changed, task.Never)
+	}
+	for _, key := range subjects {
+		mount.lockedSubjects[key] = true
+	}
+	return func() {
+		for _, key := range subjects {
+			delete(mount.lockedSubjects, key)
+		}
+		mount.changed.Notify()
+	}
+}
+
+// sendMutation numbers and sends record.mutation, and checks its outcome.
+func (mount *mount) sendMutation(record *mutationRecord) *pb.Reply {
+	sim, mutation := mount.sim, record.mutation
+	affected := fragment.ListAffected(mutation)
+	mount.lastSequence++
+	mutation.Mount, mutation.Site, mutation.Sequence, mutation.Floor = mount.id, mount.site.number, mount.lastSequence, mount.lastSequence
+	for _, other := range mount.unresolved {
+		if slices.ContainsFunc(fragment.ListAffected(other), func(id uint64) bool { return slices.Contains(affected, id) }) {
+			mutation.Floor = min(mutation.Floor, other.Sequence)
+		}
+	}
+	mount.unresolved = append(mount.unresolved, mutation)
+	record.startTick, sim.model.mutations[mutationID{mount.id, mutation.Sequence}] = sim.takeTick(), record
+	mutation.Kept = mount.getShard(affected[0]).cache.BeginMutation(mutation, mount.Now())
+	reply := mount.callShard(&pb.Message{Fragment: affected[0], Body: &pb.Message_Mutation{Mutation: mutation}})
+	mount.unresolved = slices.DeleteFunc(mount.unresolved, func(other *pb.Mutation) bool { return other == mutation })
+	sim.model.checkOutcome(record, reply)
+	for _, id := range affected {
+		sim.checkCaches(id)
+	}
+	return reply
+}
+
+// applyMutation sends mutation while it holds the locks on its subjects and on others.
+func (mount *mount) applyMutation(mutation *pb.Mutation, others ...subject) *pb.Reply {
+	defer mount.lockSubjects(append(listSubjects(mutation), others...)...)()
+	return mount.sendMutation(&mutationRecord{mutation: mutation})
+}
+
+func makeUpdate(operation *pb.Operation) *pb.Mutation {
+	return &pb.Mutation{Kind: &pb.Mutation_Update{Update: operation}}
+}
+
+func makeEntry(name string, child uint64) *pb.Entry {
+	entry := &pb.Entry{Name: []byte(name), Child: child}
+	if fragment.IsDirectory(child) {
+		entry.FileType = syscall.S_IFDIR
+	} else if child != 0 {
+		entry.FileType = syscall.S_IFREG
+	}
+	return entry
+}
+
+// createFragment returns the new fragment, or 0.
+func (mount *mount) createFragment(name subject, fileType uint32) uint64 {
+	create := &pb.Create{Directory: name.id, Name: []byte(name.name), Mode: fileType | 0o755}
+	return mount.applyMutation(&pb.Mutation{Kind: &pb.Mutation_Create{Create: create}}).Created
+}
+
+func (mount *mount) setAttributes(id uint64, attributes *pb.SetAttributes) *pb.Reply {
+	return mount.applyMutation(makeUpdate(&pb.Operation{Fragment: id, Kind: &pb.Operation_SetAttributes{SetAttributes: attributes}}))
+}
+
+func (mount *mount) setLock(file uint64, lockType pb.LockType) *pb.Reply {
+	return mount.sendMutation(&mutationRecord{mutation: makeUpdate(&pb.Operation{Fragment: file, Kind: &pb.Operation_SetLock{SetLock: &pb.Lock{Type: lockType}}})})
+}
+
+// lookUpEntry returns nil if the lookup failed.
+func (mount *mount) lookUpEntry(name subject) *pb.Entry {
+	result, failure := mount.readFragment(name.id, query{name: name.name})
+	if failure != nil {
+		return nil
+	}
+	return makeEntry(name.name, result.child)
+}
+
+// listReplaced returns the subjects that keep a mount from removing a fragment that it is buffering for.
+func listReplaced(entry *pb.Entry) []subject {
+	if entry.Child == 0 {
+		return nil
+	}
+	return []subject{{entry.Child, subjectContent}, {entry.Child, subjectOpen}}
+}
+
+func (mount *mount) removeEntry(name subject) {
+	if entry := mount.lookUpEntry(name); entry.GetChild() != 0 {
+		mount.applyMutation(&pb.Mutation{Kind: &pb.Mutation_Remove{Remove: &pb.Remove{Directory: name.id, Entry: entry, IsClosed: true}}}, listReplaced(entry)...)
+	}
+}
+
+// renameEntry returns nil if a lookup failed or the kernel would reject the rename.
+func (mount *mount) renameEntry(from, to subject, exchange bool) *pb.Reply {
+	source, target := mount.lookUpEntry(from), mount.lookUpEntry(to)
+	if from == to || source.GetChild() == 0 || target == nil || source.Child == target.Child || source.Child == to.id || target.Child == from.id {
+		return nil
+	}
+	rename := &pb.Rename{
+		SourceDirectory: from.id, Source: source, TargetDirectory: to.id, Target: target, Exchange: exchange && target.Child != 0, IsClosed: true,
+	}
+	if !rename.Exchange && target.Child != 0 && source.FileType != target.FileType {
+		return nil
+	}
+	if from.id != to.id && (fragment.IsDirectory(source.Child) || fragment.IsDirectory(target.Child)) && !mount.addAncestors(rename) {
+		return nil
+	}
+	return mount.applyMutation(&pb.Mutation{Kind: &pb.Mutation_Rename{Rename: rename}}, listReplaced(target)...)
+}
+
+func (mount *mount) addAncestors(rename *pb.Rename) (isValid bool) {
+	sources, targets := mount.listAncestors(rename.SourceDirectory), mount.listAncestors(rename.TargetDirectory)
+	index := slices.IndexFunc(sources, func(id uint64) bool { return slices.Contains(targets, id) })
+	if index < 0 {
+		return false
+	}
+	rename.SourceAncestors, rename.TargetAncestors = sources[:index+1], targets[:slices.Index(targets, sources[index])+1]
+	return !slices.Contains(targets, rename.Source.Child) && !slices.Contains(sources, rename.Target.Child)
+}
+
+// listAncestors returns directory and its ancestors, as far as they can be read.
+func (mount *mount) listAncestors(directory uint64) []uint64 {
+	var ancestors []uint64
+	for !slices.Contains(ancestors, directory) {
+		ancestors = append(ancestors, directory)
+		if result, _ := mount.readFragment(directory, query{}); len(result.inode.GetLinks()) > 0 {
+			directory = result.inode.Links[0].Directory
+		}
+	}
+	return ancestors
+}
+
+// requestMove sends one Move for ids, which are in one shard.
+func (mount *mount) requestMove(ids []uint64, destination uint32, wait bool) *pb.Reply {
+	return mount.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: destination, Wait: wait}}})
+}
+
+// moveFragments returns once ids, which are in one shard, are at destination, or a request fails.
+func (mount *mount) moveFragments(destination uint32, ids ...uint64) {
+	for len(ids) > 0 {
+		ids = mount.requestMove(ids, destination, true).Fragments
+	}
+}

@@ -1,0 +1,212 @@
+package protosim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+var (
+	seedCount = flag.Uint64("seeds", 200, "number of seeds that TestRandomRuns runs")
+	firstSeed = flag.Uint64("seed", 1, "first seed")
+	isTraced  = flag.Bool("trace-events", false, "print every message, command and fault; use it with -seeds 1")
+)
+
+const (
+	// refusalLimit is the promised time within which a request that needs an unreachable site fails.
+	refusalLimit = 5 * time.Second
+	// maxLinkDelay bounds how long a degraded link holds a message.
+	maxLinkDelay = 7 * time.Second
+)
+
+// profile is one kind of random run. Seeds use the profiles in turn.
+type profile struct {
+	name string
+	// mayMoveOnAccess lets some runs use shard.Config.MovesOnAccess.
+	mayMoveOnAccess bool
+	run             func(*simulation, *workload)
+}
+
+var profiles = []profile{
+	{"no faults", true, runWithoutFaults},
+	{"all faults", true, runAllFaults},
+	{"single node faults", true, runSingleNodeFaults},
+	{"all faults", true, runAllFaults},
+	{"partition under load", true, runPartitionUnderLoad},
+	{"all faults", true, runAllFaults},
+	{"partition at rest", false, runPartitionAtRest},
+	{"all faults", true, runAllFaults},
+}
+
+func runWithoutFaults(sim *simulation, _ *workload) {
+	sim.forbidsErrors = true
+	sim.network.lan.duplicateRate, sim.network.wan.duplicateRate = 0.05, 0.05
+	sim.runFor(10 * time.Second)
+}
+
+func runSingleNodeFaults(sim *simulation, _ *workload) {
+	sim.forbidsErrors = true
+	for range 3 {
+		sim.runFor(sim.drawDuration(2 * time.Second))
+		undo := drawElement(sim, []fault{crashRandomNode, pauseRandomNode, isolateRandomNode, transferLeadership})(drawElement(sim, sim.sites))
+		sim.runFor(sim.drawDuration(4 * time.Second))
+		undo()
+		sim.runFor(2 * time.Second) // The node catches up before the next one fails.
+	}
+}
+
+var partitions = []fault{cutSite, cutOutboundLinks, cutInboundLinks, cutOneLink, crashSite, crashMajority}
+
+func runPartitionUnderLoad(sim *simulation, _ *workload) {
+	sim.runFor(3*time.Second + sim.drawDuration(3*time.Second))
+	sim.partitionTime = sim.loop.GetElapsedTime()
+	undo := drawElement(sim, partitions)(drawElement(sim, sim.sites))
+	sim.runFor(12 * time.Second)
+	sim.partitionTime = 0
+	undo()
+	sim.runFor(2 * time.Second)
+}
+
+// runPartitionAtRest checks that during a cut each site can reach, read and write what it owns by path.
+func runPartitionAtRest(sim *simulation, load *workload) {
+	sim.forbidsErrors = true
+	sim.runFor(8 * time.Second)
+	load.isStopped = true
+	sim.waitForSettlement()
+	sim.runFor(sim.drawDuration(10 * time.Second))
+	sim.waitForSettlement()
+	undo := drawElement(sim, partitions[:4])(drawElement(sim, sim.sites))
+	defer undo()
+	for _, site := range sim.sites {
+		user := sim.startMount(site.number, largeCacheBytes)
+		for _, id := range sim.model.ids {
+			if sim.model.isLinked(id) && sim.findOwner(id) == site.number {
+				user.startTask(func() { user.useByPath(id) })
+			}
+		}
+	}
+	sim.runFor(sim.drawDuration(8 * time.Second))
+	sim.waitForIdleMounts()
+	sim.forbidsErrors = false
+}
+
+func (mount *mount) useByPath(id uint64) {
+	mount.walkPath(id)
+	if mount.readFragment(id, query{list: fragment.IsDirectory(id)}); !fragment.IsDirectory(id) {
+		if reply := mount.saveFile(id, true); reply.Code != pb.Code_CODE_OK {
+			mount.sim.reportViolation("mount %d cannot save %s, which its site owns: %v", mount.id, fragment.Format(id), reply)
+		}
+	}
+}
+
+func runAllFaults(sim *simulation, load *workload) {
+	faults := slices.Concat(partitions, []fault{
+		crashRandomNode, crashRandomNode, pauseRandomNode, pauseRandomNode, isolateRandomNode, transferLeadership, slowDisks, fillDisks,
+		jumpWallClock, flapLinks, pauseMount, isolateMount, load.crashMount,
+	})
+	sim.runFor(time.Second)
+	restoreLinks := sim.degradeLinks()
+	activeCount, meanGap := 0, drawElement(sim, []time.Duration{500, 1500, 4000})*time.Millisecond
+	for end := sim.loop.GetElapsedTime() + 20*time.Second; sim.loop.GetElapsedTime() < end; {
+		sim.runFor(sim.drawDuration(2 * meanGap))
+		undo := drawElement(sim, faults)(drawElement(sim, sim.sites))
+		activeCount++
+		sim.loop.Schedule(sim.drawDuration(drawElement(sim, []time.Duration{time.Second, 7 * time.Second})), func() {
+			undo()
+			activeCount--
+		})
+	}
+	sim.waitUntil("the faults end", time.Minute, func() bool { return activeCount == 0 })
+	restoreLinks()
+	load.isStopped = true
+	sim.runFor(maxLinkDelay)
+}
+
+func getTraceOutput() io.Writer {
+	if *isTraced {
+		return os.Stdout
+	}
+	return nil
+}
+
+func getProfile(seed uint64) profile { return profiles[seed%uint64(len(profiles))] }
+
+func runSeed(seed uint64) (*simulation, error) {
+	return runSimulation(seed, getTraceOutput(), func(sim *simulation) {
+		sim.startCluster(topology{
+			siteCount: drawElement(sim, []uint32{2, 3, 3, 4}), shardCount: drawElement(sim, []uint32{1, 2, 2, 3}),
+			movesOnAccess: sim.drawChance(0.1) && getProfile(seed).mayMoveOnAccess,
+		})
+		sim.extents.runSweeps()
+		load := newWorkload(sim)
+		for _, site := range sim.sites {
+			for range 1 + sim.random.IntN(2) {
+				load.startMount(site.number)
+			}
+		}
+		getProfile(seed).run(sim, load)
+		load.isStopped = true
+		sim.checkRecovery()
+	})
+}
+
+// runInParallel calls run for each index below count, on all cores, and reports the errors in order.
+func runInParallel(t *testing.T, count uint64, run func(index uint64) error) {
+	t.Helper()
+	errs := make([]error, count)
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range count {
+		runs.Go(func() error {
+			errs[index] = run(index)
+			return nil
+		})
+	}
+	_ = runs.Wait() // The errors are in errs.
+	for _, err := range errs {
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestRandomRuns(t *testing.T) {
+	var mutex sync.Mutex
+	counts := map[string]int{}
+	runInParallel(t, *seedCount, func(index uint64) error {
+		seed := *firstSeed + index
+		sim, err := runSeed(seed)
+		if err != nil {
+			return fmt.Errorf("-seed %d (%s): %w", seed, getProfile(seed).name, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for name, count := range sim.counts {
+			counts[name] += count
+		}
+		counts["simulated second"] += int(sim.loop.GetElapsedTime().Seconds())
+		return nil
+	})
+	t.Log(counts)
+}
+
+func TestSeedReplaysItsRun(t *testing.T) {
+	runInParallel(t, uint64(len(profiles)), func(index uint64) error {
+		first, _ := runSeed(*firstSeed + index) // TestRandomRuns reports violations.
+		if second, _ := runSeed(*firstSeed + index); first.hash != second.hash {
+			return fmt.Errorf("-seed %d gave the trace hashes %x and %x", *firstSeed+index, first.hash, second.hash)
+		}
+		return nil
+	})
+}

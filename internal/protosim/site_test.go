@@ -1,0 +1,215 @@
+package protosim
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/kv"
+	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
+	"github.com/guhl-pictures/roamfs/internal/multiraft/raftsim"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/shard"
+	"github.com/guhl-pictures/roamfs/internal/state"
+)
+
+const nodesPerSite = 3
+
+type site struct {
+	sim    *simulation
+	number uint32
+	raft   *raftsim.Site
+	// nodes is indexed by node number minus 1, and groups by shard.
+	nodes  []*node
+	groups []*group
+	isFull bool
+}
+
+type node struct {
+	machineClock
+	site    *site
+	machine *raftsim.Machine
+	// replicas belong to the running process.
+	replicas   []*replica
+	isIsolated bool
+}
+
+func newSite(sim *simulation, number uint32) *site {
+	created := &site{sim: sim, number: number}
+	config := raftsim.Config{NewApplication: created.newReplica, OnStart: created.setPlacements}
+	for index := range uint32(nodesPerSite) {
+		config.Nodes = append(config.Nodes, index+1)
+	}
+	for shardNumber := range sim.shardCount {
+		created.groups = append(created.groups, newGroup(created, shardNumber))
+		config.InitialGroups = append(config.InitialGroups, core.InitialGroup{Number: shardNumber, Nodes: listVoters(shardNumber)})
+	}
+	created.raft = raftsim.NewSite(sim.loop, config)
+	for _, machine := range created.raft.Machines {
+		created.nodes = append(created.nodes, &node{machineClock: sim.newClock(), site: created, machine: machine})
+	}
+	return created
+}
+
+func listVoters(shardNumber uint32) []uint32 {
+	var voters []uint32
+	for index := range uint32(nodesPerSite) {
+		voters = append(voters, (shardNumber+index)%nodesPerSite+1)
+	}
+	return voters
+}
+
+func (site *site) setPlacements(process *raftsim.Process) {
+	for _, group := range site.groups {
+		process.Raft.SetPlacement(group.shard, listVoters(group.shard))
+	}
+}
+
+func (site *site) startNodes() {
+	for _, node := range site.nodes {
+		node.start()
+	}
+}
+
+func (site *site) hasQuorum() bool {
+	runningCount := 0
+	for _, node := range site.nodes {
+		if node.machine.Process != nil {
+			runningCount++
+		}
+	}
+	return runningCount > nodesPerSite/2
+}
+
+func (node *node) start() {
+	if err := node.machine.Start(); err != nil {
+		node.site.sim.reportViolation("start node %d of site %d: %v", node.machine.Node, node.site.number, err)
+	}
+}
+
+func (node *node) crash() {
+	node.machine.Crash()
+	for _, replica := range node.replicas {
+		replica.stopLeader()
+	}
+	node.replicas = nil
+}
+
+func (node *node) setIsolated(isIsolated bool) {
+	node.isIsolated = isIsolated
+	node.site.raft.HealLinks()
+	for _, other := range node.site.nodes {
+		if other.isIsolated {
+			node.site.raft.IsolateNode(other.machine.Node)
+		}
+	}
+}
+
+// replica is the core.Application of one shard on one process.
+type replica struct {
+	*raftsim.Executor
+	node      *node
+	group     *group
+	process   *raftsim.Process
+	raftGroup *core.Group
+	// leader is nil unless the replica leads.
+	leader *shard.Leader
+	timer  timer
+}
+
+func (site *site) newReplica(process *raftsim.Process, raftGroup *core.Group) core.Application {
+	host := site.nodes[process.Machine.Node-1]
+	created := &replica{Executor: process.NewExecutor(), node: host, group: site.groups[raftGroup.GetNumber()], process: process, raftGroup: raftGroup}
+	created.timer = timer{clock: &host.machineClock, schedule: process.Schedule, run: func() { created.Post(created.runTimers) }}
+	host.replicas = append(host.replicas, created)
+	return created
+}
+
+func (*replica) Reload() {}
+
+func (replica *replica) Apply(store kv.Store, index uint64, command []byte) any {
+	group := replica.group
+	group.recordCommand(index, command)
+	if replica.leader != nil {
+		group.publishCommands(index)
+	}
+	return state.Apply(group.site.number, group.shard, store, index, command)
+}
+
+func (replica *replica) SetLeadership(term uint64, isLeader bool) {
+	group, sim := replica.group, replica.group.site.sim
+	sim.writeTrace("shard%d.%d node %d term %d is_leader %t", group.site.number, group.shard, replica.node.machine.Node, term, isLeader)
+	if replica.stopLeader(); !isLeader {
+		return
+	}
+	config := shard.Config{
+		Site: group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(),
+		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess,
+	}
+	for _, site := range sim.sites {
+		config.Sites = append(config.Sites, site.number)
+	}
+	group.announceLeader(replica, term)
+	env := &environment{machineClock: &replica.node.machineClock, replica: replica, term: term}
+	replica.leader = shard.NewLeader(config, env)
+	env.leader = replica.leader
+	replica.runTimers()
+}
+
+func (replica *replica) stopLeader() {
+	if leader := replica.leader; leader != nil {
+		replica.leader = nil
+		leader.Stop()
+	}
+}
+
+func (replica *replica) runTimers() {
+	if replica.leader != nil {
+		replica.timer.setDeadline(replica.leader.RunTimers())
+	}
+}
+
+// environment is the shard.Environment of one term.
+type environment struct {
+	*machineClock
+	replica *replica
+	term    uint64
+	leader  *shard.Leader
+}
+
+func (env *environment) getSite() *site       { return env.replica.group.site }
+func (env *environment) Reader() kv.Reader    { return env.replica.raftGroup.Reader() }
+func (env *environment) HasLeaderLease() bool { return env.replica.raftGroup.HasLeaderLease() }
+func (env *environment) HasFreeSpace() bool   { return !env.getSite().isFull }
+
+func (env *environment) Send(message *pb.Message) {
+	if site := env.getSite(); !env.replica.node.isIsolated {
+		site.sim.network.sendMessage(site.number, message)
+	}
+}
+
+// runCallback runs callback unless the term has ended.
+func (env *environment) runCallback(callback func()) {
+	if env.replica.leader == env.leader {
+		callback()
+		env.replica.runTimers()
+	}
+}
+
+func (env *environment) Propose(command []byte, done func(any, error)) {
+	env.getSite().sim.noteStep()
+	env.replica.raftGroup.Propose(env.term, command, func(result any, err error) {
+		env.runCallback(func() { done(result, err) })
+	})
+}
+
+func (env *environment) StageExtents(claims []*pb.ExtentClaim, _ pb.Class, done func(error)) {
+	site := env.getSite()
+	site.sim.extents.stageExtents(site, claims, func(err error) {
+		env.replica.Post(func() { env.runCallback(func() { done(err) }) })
+	})
+}
+
+func (env *environment) SuggestAudit(site uint32, claims []*pb.ExtentClaim) {
+	sim := env.getSite().sim
+	sim.loop.Schedule(sim.drawDuration(200*time.Millisecond), func() { sim.extents.startAudit(site, claims) })
+}
