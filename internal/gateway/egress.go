@@ -76,7 +76,8 @@ func (l *link) pollEgresses(tickCount int) {
 			l.applyReport(e, l.activateAndReport())
 			continue
 		}
-		if e.peer.GetConn() == nil {
+		// The pool replaces a peer when a node's address changes.
+		if e.peer = l.gateway.getLANPeer(e.nodeAddress, transport.LaneControl); e.peer.GetConn() == nil {
 			e.direct.isUp = false
 		}
 		isDue := tickCount%standbyPollTicks == 0 || ((e == selected || !e.direct.isUp) && tickCount%selectedPollTicks == 0)

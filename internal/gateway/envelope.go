@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/transport"
@@ -121,24 +121,26 @@ func newLengthError(length int) error {
 	return fmt.Errorf("payload of %d bytes exceeds the limit of %d between sites", length, MaxPayloadLength)
 }
 
-// compressPayload returns payload itself unless compression saves an eighth.
+// compressPayload returns payload itself unless compression saves an eighth. The upper limit, 8 MiB,
+// also bounds the time that Send takes.
 func compressPayload(payload []byte) (result []byte, isCompressed bool) {
-	if len(payload) < minCompressedLength {
+	if len(payload) < minCompressedLength || len(payload) > minlz.MaxBlockSize {
 		return payload, false
 	}
-	buffer := transport.GetBuffer(s2.MaxEncodedLen(len(payload)))
+	buffer := transport.GetBuffer(minlz.MaxEncodedLen(len(payload)))
 	defer transport.PutBuffer(buffer)
-	if compressed := s2.Encode(buffer, payload); len(compressed) <= len(payload)-len(payload)/8 {
+	if compressed := minlz.TryEncode(buffer[:0], payload, minlz.LevelFastest); compressed != nil && len(compressed) <= len(payload)-len(payload)/8 {
 		return append([]byte(nil), compressed...), true
 	}
 	return payload, false
 }
 
 func decompressPayload(compressed []byte) ([]byte, error) {
-	if length, err := s2.DecodedLen(compressed); err == nil && length > MaxPayloadLength {
-		return nil, newLengthError(length)
+	// Decode alone would also accept Snappy and S2, whose blocks can be 4 GiB long.
+	if isMinLZ, _, err := minlz.IsMinLZ(compressed); !isMinLZ || err != nil {
+		return nil, errors.Join(errors.New("payload is not a MinLZ block"), err)
 	}
-	return s2.Decode(nil, compressed)
+	return minlz.Decode(nil, compressed)
 }
 
 // relayedError is an error of the gateway on another hop.

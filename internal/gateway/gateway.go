@@ -121,7 +121,7 @@ func (g *Gateway) SetCluster(config *cluster.Config) {
 	})
 }
 
-// Close ends all sessions and calls. It does not close the endpoint.
+// Close ends all sessions and calls, and waits until no call handler runs. It does not close the endpoint.
 func (g *Gateway) Close() {
 	g.cancel()
 	for _, l := range g.getLinks() {

@@ -215,7 +215,6 @@ func (s *session) runTick(contacts []*pb.GatewayContact) {
 	}
 }
 
-// sendControlSignal must be called without the mutex.
 func (s *session) sendControlSignal(signal *pb.GatewaySignal) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -77,7 +77,9 @@ func (s *session) receiveData(head envelope, data []byte) error {
 	head.via = 0
 	switch head.kind {
 	case kindRequest:
-		s.startIncomingCall(head, payload)
+		if !s.startIncomingCall(head, payload) {
+			s.refuseCall(head.id)
+		}
 		return nil
 	case kindResponse:
 		if results := s.removeOutgoingCall(head.id); results != nil {
@@ -90,30 +92,29 @@ func (s *session) receiveData(head envelope, data []byte) error {
 	}
 }
 
-func (s *session) startIncomingCall(head envelope, request []byte) {
-	ctx := s.registerIncomingCall(head.id)
-	if ctx == nil {
-		text := fmt.Appendf(nil, "%v: node %d has reached the limit of %d calls", ErrInterrupted, s.gateway.node, maxIncomingCallCount)
-		// A refusal holds no handler slot, so it must not be queued, and control messages never are.
-		refusal := envelope{kind: kindResponse, class: pb.Class_CLASS_CONTROL, id: head.id, outcome: outcomeInterrupted}
-		s.submitTransfer(newTransfer(refusal, transport.NewPayload(text)))
-		return
+// startIncomingCall returns false if the session is closed or has too many calls.
+func (s *session) startIncomingCall(head envelope, request []byte) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The sender goroutine takes the mutex after the session closes, so Close is still waiting for it here.
+	if s.ctx.Err() != nil || len(s.incomingCalls) >= maxIncomingCallCount {
+		return false
 	}
-	go func() {
+	var ctx context.Context
+	ctx, s.incomingCalls[head.id] = context.WithCancel(s.ctx)
+	s.gateway.goroutines.Go(func() {
 		defer s.cancelIncomingCall(head.id)
 		defer s.gateway.priorities.Remove(head.id)
 		s.serveCall(ctx, &call{head, s.gateway.promoteCall(head.id, head.class), request})
-	}()
+	})
+	return true
 }
 
-// registerIncomingCall returns nil if the session has too many calls.
-func (s *session) registerIncomingCall(id uint64) (ctx context.Context) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.incomingCalls) < maxIncomingCallCount {
-		ctx, s.incomingCalls[id] = context.WithCancel(s.ctx)
-	}
-	return ctx
+// refuseCall holds no handler slot, so its response must not be queued. A small control payload never is.
+func (s *session) refuseCall(id uint64) {
+	text := fmt.Appendf(nil, "%v: node %d has reached the limit of %d calls", ErrInterrupted, s.gateway.node, maxIncomingCallCount)
+	refusal := envelope{kind: kindResponse, class: pb.Class_CLASS_CONTROL, id: id, outcome: outcomeInterrupted}
+	s.submitTransfer(newTransfer(refusal, transport.NewPayload(text)))
 }
 
 func (s *session) cancelIncomingCall(id uint64) {
