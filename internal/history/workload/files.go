@@ -245,8 +245,11 @@ func (c *client) createFile(runCall callRunner, path string, stamp history.ID, c
 	return runCall(file.Close)
 }
 
-// holdLock tries to lock a new descriptor, and reports whether it held the lock for a while.
+// holdLock tries to hold a lock on a new descriptor for a while. It returns false if that failed.
 func (c *client) holdLock(o *object, isExclusive bool) bool {
+	if c.HasOnlyFlock && !o.isFlock {
+		return true
+	}
 	h := c.openHandle(o, os.O_RDWR)
 	if h == nil {
 		return false

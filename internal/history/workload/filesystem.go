@@ -14,7 +14,7 @@ type FileSystem interface {
 	Unlink(path string) error
 	// Rename takes the flags of renameat2(2).
 	Rename(source, target string, flags uint) error
-	// MoveTree requests the migration of a subtree, and does not wait for it.
+	// MoveTree requests the migration of a subtree. It need not wait for it.
 	MoveTree(ctx context.Context, path, site string) error
 	// HoldTree returns once site owns the subtree and will keep it.
 	HoldTree(ctx context.Context, path, site string) error

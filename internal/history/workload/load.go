@@ -18,7 +18,7 @@ const (
 	// localClientRatio is the number of clients per client that uses only what its site owns.
 	localClientRatio = 5
 	// moveTimeout limits a request for a move, which may wait for a site that is cut off.
-	moveTimeout = 5 * time.Second
+	moveTimeout = 2 * time.Second
 )
 
 // runLoad runs random steps on objects of Zipf-distributed popularity until ctx ends.

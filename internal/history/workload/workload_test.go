@@ -92,7 +92,7 @@ func checkLocalRun(t *testing.T, dropsWrites bool) *check.Verdict {
 		t.Fatal(err)
 	}
 	defer mount.Close()
-	target := Target{&localFileSystem{mount, new(sync.Mutex), dropsWrites}, "local"}
+	target := Target{FileSystem: &localFileSystem{mount, new(sync.Mutex), dropsWrites}, Name: "local"}
 	options := Options{
 		Directory: DefaultDirectory, Sites: []string{"site"}, Site: "site", GroupCount: 1, Seed: 1,
 		ThinkTime: time.Millisecond, MoveInterval: time.Second,
