@@ -89,11 +89,14 @@ func (x *RaftMember) GetIsLearner() bool {
 
 // RaftMembership lists the replicas of a group, at most one per node.
 type RaftMembership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []*RaftMember          `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	NextSerial    uint32                 `protobuf:"varint,2,opt,name=next_serial,json=nextSerial,proto3" json:"next_serial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Members    []*RaftMember          `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	NextSerial uint32                 `protobuf:"varint,2,opt,name=next_serial,json=nextSerial,proto3" json:"next_serial,omitempty"`
+	// needs_both_voters is set while two voters remain of three, of which the third lost its disk. Every
+	// majority then includes both, even for a candidate that still uses the previous membership.
+	NeedsBothVoters bool `protobuf:"varint,3,opt,name=needs_both_voters,json=needsBothVoters,proto3" json:"needs_both_voters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftMembership) Reset() {
@@ -138,6 +141,13 @@ func (x *RaftMembership) GetNextSerial() uint32 {
 		return x.NextSerial
 	}
 	return 0
+}
+
+func (x *RaftMembership) GetNeedsBothVoters() bool {
+	if x != nil {
+		return x.NeedsBothVoters
+	}
+	return false
 }
 
 // RaftReplicaState is stored atomically with the rows of a replica.
@@ -1408,11 +1418,12 @@ const file_multiraft_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"is_learner\x18\x03 \x01(\bR\tisLearner\"_\n" +
+	"is_learner\x18\x03 \x01(\bR\tisLearner\"\x8b\x01\n" +
 	"\x0eRaftMembership\x12,\n" +
 	"\amembers\x18\x01 \x03(\v2\x12.roamfs.RaftMemberR\amembers\x12\x1f\n" +
 	"\vnext_serial\x18\x02 \x01(\rR\n" +
-	"nextSerial\"\xa6\x02\n" +
+	"nextSerial\x12*\n" +
+	"\x11needs_both_voters\x18\x03 \x01(\bR\x0fneedsBothVoters\"\xa6\x02\n" +
 	"\x10RaftReplicaState\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +

@@ -45,6 +45,7 @@ func (m *RaftMembership) CloneVT() *RaftMembership {
 	}
 	r := new(RaftMembership)
 	r.NextSerial = m.NextSerial
+	r.NeedsBothVoters = m.NeedsBothVoters
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*RaftMember, len(rhs))
 		for k, v := range rhs {
@@ -546,6 +547,16 @@ func (m *RaftMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsBothVoters {
+		i--
+		if m.NeedsBothVoters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.NextSerial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextSerial))
@@ -1657,6 +1668,9 @@ func (m *RaftMembership) SizeVT() (n int) {
 	if m.NextSerial != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextSerial))
 	}
+	if m.NeedsBothVoters {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2295,6 +2309,26 @@ func (m *RaftMembership) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsBothVoters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsBothVoters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5117,6 +5151,26 @@ func (m *RaftMembership) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsBothVoters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsBothVoters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

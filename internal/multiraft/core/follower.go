@@ -44,6 +44,7 @@ func (local *replica) runElectionTimer() {
 	}
 	local.electionTime = local.drawElectionTime(heartbeatInterval)
 	local.stepMessage(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	local.commitChangeOfPair()
 	if !local.node.isLogStalled() {
 		_ = local.raft.Campaign() // It has no effect on a learner, and cannot fail.
 	}

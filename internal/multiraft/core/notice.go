@@ -56,3 +56,22 @@ func (local *replica) learnCommit(entry *pb.RaftCommittedEntry) {
 		local.processOutput()
 	}
 }
+
+// commitChangeOfPair commits the next membership change during the replacement of a lost disk. Every
+// later leader needs this replica's vote, so no entry of the current term that it has stored can be
+// overwritten. Without this, the loss of the leader just after it promoted the third voter would
+// leave the other two without a majority.
+func (local *replica) commitChangeOfPair() {
+	state := local.group.state
+	if !state.Membership.NeedsBothVoters || local.isLearner() || state.AppliedIndex != local.commitIndex {
+		return
+	}
+	for index := local.commitIndex + 1; index <= local.log.getLastIndex(); index++ {
+		if entry := local.log.findEntry(index); isMembershipChange(entry) {
+			if entry.GetTerm() == local.term {
+				local.learnCommit(&pb.RaftCommittedEntry{Index: index, Term: local.term, CommitTerm: local.term})
+			}
+			return
+		}
+	}
+}

@@ -29,25 +29,9 @@ func (current *leader) reconcileMembers() {
 
 // planMembership returns the next membership, or nil if no change is needed or possible now.
 func (current *leader) planMembership(placement []uint32) *pb.RaftMembership {
-	next := func() *pb.RaftMembership { return current.replica.group.state.Membership.CloneVT() }
+	membership := current.replica.group.state.Membership.CloneVT()
 	for _, remote := range current.followers {
-		member, number := remote.member, getNode(remote.member.ReplicaId)
-		isPlaced := len(placement) == 0 || slices.Contains(placement, number)
-		switch {
-		case current.hasLostDisk(remote):
-			membership := next()
-			removeMember(membership, member.ReplicaId)
-			if isPlaced {
-				addMember(membership, number, current.node.getPeer(number).incarnation)
-			}
-			return membership
-		case isPlaced && member.IsLearner && remote.readySince != 0:
-			membership := next()
-			findMember(membership, member.ReplicaId).IsLearner = false
-			return membership
-		case !isPlaced && (member.IsLearner || current.hasPlacedVoters(placement) && current.hasActiveMajorityWithout(remote)):
-			membership := next()
-			removeMember(membership, member.ReplicaId)
+		if current.planMember(membership, remote, placement) {
 			return membership
 		}
 	}
@@ -56,12 +40,35 @@ func (current *leader) planMembership(placement []uint32) *pb.RaftMembership {
 			continue
 		}
 		if incarnation := current.node.getPeer(number).incarnation; incarnation != emptyIncarnation {
-			membership := next()
 			addMember(membership, number, incarnation)
 			return membership
 		}
 	}
 	return nil
+}
+
+// planMember replaces, promotes or removes remote in membership, and reports whether it did.
+func (current *leader) planMember(membership *pb.RaftMembership, remote *follower, placement []uint32) bool {
+	member, number := remote.member, getNode(remote.member.ReplicaId)
+	isPlaced := len(placement) == 0 || slices.Contains(placement, number)
+	oldVoterCount := len(buildConfState(membership).Voters)
+	switch {
+	case current.hasLostDisk(remote):
+		removeMember(membership, member.ReplicaId)
+		if isPlaced {
+			addMember(membership, number, current.node.getPeer(number).incarnation)
+		}
+	case isPlaced && member.IsLearner && remote.readySince != 0:
+		findMember(membership, member.ReplicaId).IsLearner = false
+	case !isPlaced && (member.IsLearner || current.hasPlacedVoters(placement) && current.hasActiveMajorityWithout(remote)):
+		removeMember(membership, member.ReplicaId)
+	default:
+		return false
+	}
+	if voterCount := len(buildConfState(membership).Voters); voterCount != oldVoterCount {
+		membership.NeedsBothVoters = voterCount == 2 && current.hasLostDisk(remote)
+	}
+	return true
 }
 
 // hasLostDisk reports that the node of remote has a newer incarnation, so remote never acts again.

@@ -283,3 +283,19 @@ func TestSurvivorsLearnOfRemovalFromRemovedNode(t *testing.T) {
 		site.waitUntil("group 0 has a leader", 5*time.Second, func() bool { return site.findLeaseHolder(0) != nil })
 	})
 }
+
+func TestPromotionSurvivesLossOfOnlyNodeThatKnewItCommitted(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startIdleSite(t, seed)
+		site.GetMachine(2).Crash()
+		site.GetMachine(2).Disk = NewDisk()
+		site.startNodes(2)
+		for _, isLearner := range []bool{true, false} {
+			site.waitUntil("node 1 has applied the next change", 5*time.Second, func() bool {
+				return site.getStatus(1).Groups[0].Members[2].IsLearner == isLearner
+			})
+		}
+		site.GetMachine(1).Crash()
+		site.waitUntil("group 0 has a leader", 5*time.Second, func() bool { return site.findLeaseHolder(0) != nil })
+	})
+}
