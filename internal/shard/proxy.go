@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -14,6 +16,9 @@ type proxy struct {
 	cache *lease.Cache
 	// fetches has the read in flight that will bring a fragment.
 	fetches map[uint64]*fetch
+	// recalledWriters has, by fragment, the mount that the owner last asked to release its write
+	// lease. That mount's reads join no fetch, because the fetch may be waiting for the release.
+	recalledWriters *simplelru.LRU[uint64, uint64]
 }
 
 // fetch is one read of a remote owner.
@@ -27,7 +32,7 @@ type fetch struct {
 }
 
 func newProxy() proxy {
-	return proxy{cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}}
+	return proxy{cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount)}
 }
 
 // acceptReply stores the leases in a reply of the peer at site.
@@ -110,7 +115,8 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 				joined = inFlight
 			}
 		}
-		if own == nil && (joined == nil || joined.reply != nil) {
+		writer, isRecalled := leader.recalledWriters.Peek(id)
+		if own == nil && (joined == nil || joined.reply != nil || isRecalled && writer == getReader(request)) {
 			own = leader.startFetch(id, read, getReader(request), request.Class)
 		}
 	}

@@ -120,6 +120,10 @@ func (leader *Leader) probeMount(key watchKey) bool {
 
 // relayProbe passes an owner's probe to a mount of this site. It returns nil if the mount is silent.
 func (leader *Leader) relayProbe(probe *pb.Probe) *pb.Reply {
+	if probe.ReleaseFence != 0 {
+		leader.recalledWriters.Add(probe.Fragment, probe.Mount)
+		leader.changed.Notify(probe.Fragment)
+	}
 	open := leader.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: probe}})
 	defer leader.closeCall(open)
 	leader.sendOneWay(leader.getHolderAddress(lease.Holder{Site: leader.config.Site, Mount: probe.Mount}), leader.makeCopy(open))
