@@ -30,6 +30,8 @@ func (cache *Cache) BeginMutation(mutation *pb.Mutation, now clock.Instant) []*p
 			cached.changingNames[name]++
 		}
 		cached.mutationCount++
+		// No recall will end a delayed grant that predates the mutation.
+		cached.session.rejectGrantsBelow(id, cached.stamp+1)
 		kept = append(kept, &pb.LeaseStamp{Fragment: id, Stamp: cached.stamp, Session: cached.session.number})
 	}
 	return kept

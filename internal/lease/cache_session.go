@@ -57,15 +57,19 @@ func (session *heldSession) isOvertaken(id, stamp uint64) bool {
 	return stamp < max(session.recallStamps[id], session.olderRecallStamps[id], session.forgottenStamp)
 }
 
+func (session *heldSession) rejectGrantsBelow(id, stamp uint64) {
+	if len(session.recallStamps) == maxRecallStamps {
+		for _, older := range session.olderRecallStamps {
+			session.forgottenStamp = max(session.forgottenStamp, older)
+		}
+		session.olderRecallStamps, session.recallStamps = session.recallStamps, map[uint64]uint64{}
+	}
+	session.recallStamps[id] = max(session.recallStamps[id], stamp)
+}
+
 func (cache *Cache) recallLeases(session *heldSession, recalls []*pb.LeaseStamp) {
 	for _, recall := range recalls {
-		if len(session.recallStamps) == maxRecallStamps {
-			for _, stamp := range session.olderRecallStamps {
-				session.forgottenStamp = max(session.forgottenStamp, stamp)
-			}
-			session.olderRecallStamps, session.recallStamps = session.recallStamps, map[uint64]uint64{}
-		}
-		session.recallStamps[recall.Fragment] = max(session.recallStamps[recall.Fragment], recall.Stamp)
+		session.rejectGrantsBelow(recall.Fragment, recall.Stamp)
 		if cached := cache.objects[recall.Fragment]; cached != nil && cached.session == session && cached.stamp < recall.Stamp {
 			cached.stamp = 0
 		}
