@@ -196,13 +196,13 @@ func scanBatches(list func(after uint64, limit int) []uint64, visit func(ids []u
 	}
 }
 
-func (leader *Leader) serveQueryDecision(query *pb.QueryDecision) *pb.Reply {
+func (leader *Leader) serveQueryDecision(site uint32, query *pb.QueryDecision) *pb.Reply {
 	decision := leader.view.GetDecision(query.Transaction)
 	if decision == nil && leader.active[getTransactionKey(query.Transaction)] {
 		return makeCode(pb.Code_CODE_BUSY)
 	}
 	for _, part := range decision.GetParticipants() {
-		if part.Fragment == query.Fragment {
+		if part.Fragment == query.Fragment && part.Site == site { // Stamps of different sites can be equal.
 			return &pb.Reply{Sequence: part.Stamp}
 		}
 	}

@@ -91,7 +91,7 @@ func (leader *Leader) serve(request *pb.Message) *pb.Reply {
 	case *pb.Message_Resolve:
 		return leader.serveResolve(body.Resolve)
 	case *pb.Message_QueryDecision:
-		return leader.serveQueryDecision(body.QueryDecision)
+		return leader.serveQueryDecision(request.From.Site, body.QueryDecision)
 	case *pb.Message_Stage:
 		return leader.serveStage(body.Stage)
 	case *pb.Message_Deliver:
