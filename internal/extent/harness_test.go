@@ -306,6 +306,9 @@ func (wan testGateway) CallWithPriority(ctx context.Context, site uint32, priori
 			return nil, err
 		}
 	}
+	if wan.cluster.sites[site] == nil {
+		return nil, fmt.Errorf("unknown site %d", site)
+	}
 	service := wan.cluster.sites[site].getService(4)
 	if service == nil {
 		return nil, gateway.ErrUnreachable

@@ -113,7 +113,9 @@ func BenchmarkOpen(b *testing.B) {
 			store := openStore(b, config)
 			fillStore(b, store, count, 1024, []byte("data"))
 			for b.Loop() {
+				b.StopTimer()
 				requireError(b, store.Close(), nil)
+				b.StartTimer()
 				store = openStore(b, config)
 			}
 			requireError(b, store.Close(), nil)

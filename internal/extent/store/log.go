@@ -33,7 +33,7 @@ func (store *Store) ListLog(cursor *pb.ExtentLogCursor, minAge time.Duration) (*
 	return page, err
 }
 
-// resolveCursor returns the sequence number up to which the holder of cursor has seen today's log.
+// resolveCursor returns the sequence number up to which the holder of cursor has seen the current log.
 func (store *Store) resolveCursor(cursor *pb.ExtentLogCursor) uint64 {
 	if cursor.Incarnation == store.identity.Incarnation {
 		return cursor.Sequence

@@ -1,7 +1,7 @@
 // Package store keeps the extent replicas of one node on disk.
 //
 // Extents are appended as self-describing records to segment files, and a Pebble index maps each ID
-// to its record. Memory use and the time to open a store do not depend on the number of extents.
+// to its record. Memory use is bounded, and Open reads only the records since the last checkpoint.
 //
 // Invariants:
 //   - A record is fsynced before the index names it. A put therefore needs one fsync, which it

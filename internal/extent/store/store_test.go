@@ -211,6 +211,37 @@ func requireEmptyAfterFree(t *testing.T, store *Store, disk vfs.FS) {
 	requireError(t, store.Close(), nil)
 }
 
+func TestPromotionSurvivesPowerLoss(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	store := openMemoryStore(t, disk)
+	defer store.Close()
+	requireError(t, errors.Join(putExtent(store, 1), applyVerdict(store, 1, pb.ExtentVerdict_EXTENT_VERDICT_CACHE), store.Checkpoint()), nil)
+	claim, _ := newExtent(1)
+	_, err := store.Touch([]*pb.ExtentClaim{claim})
+	requireError(t, err, nil)
+	recovered := openMemoryStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	defer recovered.Close()
+	if replica, err := recovered.GetReplica(block.GetID(claim.Extent)); !IsDurable(replica) {
+		t.Fatalf("the touched replica is %v, expected a durable one; error %v", replica, err)
+	}
+}
+
+func TestReplayedRecordSurvivesPowerLoss(t *testing.T) {
+	// The process stops between the write and the fsync of a record, and the page cache keeps it.
+	disk := vfs.NewCrashableMem()
+	store, shouldFail := openFaultyStore(t, disk, errorfs.OpFileSyncData, syscall.EIO)
+	store.config.OnFatalError = func(error) {}
+	shouldFail.Store(true)
+	requireError(t, putExtent(store, 1), syscall.EIO)
+	requireError(t, store.Close(), syscall.EIO)
+
+	restarted := openMemoryStore(t, disk)
+	defer restarted.Close()
+	recovered := openMemoryStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	defer recovered.Close()
+	requireError(t, errors.Join(readExtent(restarted, 1), readExtent(recovered, 1)), nil)
+}
+
 func TestCursorSurvivesRestartAndOldDisk(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	store := openMemoryStore(t, disk)
