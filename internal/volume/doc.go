@@ -6,7 +6,8 @@
 //
 // Invariants:
 //   - Bytes enter a file's buffer only under a valid read lease on an inode that names this mount
-//     as the writer. Every other mount's access recalls that write lease, which commits the buffer.
+//     as the writer, or are committed before their write returns. Every other mount's access recalls
+//     that write lease, which commits the buffer.
 //   - Likewise, a file is created without a request only under the directory's write lease. That
 //     lease is released only after all such files exist at the owner.
 //   - A buffer is discarded only after its commit, or with an error for every handle that wrote to it.

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -123,27 +124,35 @@ func (writer *fileWriter) viewBuffer(ctx context.Context, query session.Query, c
 // changeBuffer acquires the write lease if necessary, and calls change under mutex with the
 // committed inode. The caller holds operation.
 func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, change func(base *pb.Inode) error) error {
-	for attempt := 0; ; attempt++ {
+	for {
 		if err := writer.prepareChange(ctx, handle); err != nil {
 			return err
 		}
 		authority, _ := writer.getAuthority()
 		view, isCached := writer.volume.session.PeekKept(authority, false)
 		if view, isHeld := writer.resolveView(view); isCached && isHeld {
-			writer.mutex.Lock()
-			defer writer.mutex.Unlock()
-			if err := change(view.Inode); err != nil {
-				return err
-			}
-			if writer.buffer.IsDirty() {
-				writer.unsavedHandles[handle] = struct{}{}
-			}
-			return nil
+			return writer.applyChange(handle, view.Inode, change)
 		}
-		if err := writer.revalidateLease(ctx, attempt); err != nil {
+		unleased, err := writer.revalidateLease(ctx)
+		if err != nil {
 			return err
 		}
+		if unleased != nil {
+			// The read lease is withheld for another mount's mutation, which may be waiting for the
+			// write lease. The change needs none if it is committed before it is acknowledged.
+			return cmp.Or(writer.applyChange(handle, unleased, change), writer.commit(commitAndRelease))
+		}
 	}
+}
+
+func (writer *fileWriter) applyChange(handle *Handle, base *pb.Inode, change func(base *pb.Inode) error) error {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	err := change(base)
+	if err == nil && writer.buffer.IsDirty() {
+		writer.unsavedHandles[handle] = struct{}{}
+	}
+	return err
 }
 
 // prepareChange waits for space in the buffer and acquires the lease.
@@ -171,24 +180,25 @@ func (writer *fileWriter) getSliceCount() int {
 }
 
 // revalidateLease renews the read lease that a write needs, or finds that the write lease has ended.
-func (writer *fileWriter) revalidateLease(ctx context.Context, attempt int) error {
+// It returns the inode if the write lease is held and the read lease is withheld.
+func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Inode, err error) {
 	if writer.fence == 0 {
-		return nil
+		return nil, nil
 	}
 	if writer.pending != nil {
-		return writer.commit(commitCreateOnly)
+		return nil, writer.commit(commitCreateOnly)
 	}
 	view, err := writer.volume.session.Read(ctx, writer.state.id, session.Query{IsExact: true})
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case !writer.volume.isWriterOf(view.Inode, writer.fence):
 		writer.discardBuffer(session.ErrFenced)
 		writer.endLease()
 	case view.Horizon == 0:
-		return waitBeforeRetry(ctx, attempt) // A mutation of the file is in progress.
+		return view.Inode, nil
 	}
-	return nil
+	return nil, nil
 }
 
 // resetBuffer replaces the buffer by an empty one.
