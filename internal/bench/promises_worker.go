@@ -17,7 +17,7 @@ import (
 )
 
 // workerTimeout detects a worker whose calls hang.
-const workerTimeout = 2 * time.Minute
+const workerTimeout = 30 * time.Second
 
 // worker is a "bench promises run" process.
 type worker struct {

@@ -71,8 +71,9 @@ func (c *checker) checkError(operation *history.Operation, hasUnsavedWrites bool
 	if open := c.operationsByID[operation.Handle]; open != nil {
 		openNs = open.CallNs
 	}
-	// These operations write to a file of their own, and close it.
-	hasUnsavedWrites = hasUnsavedWrites || operation.Kind == history.KindReplace || operation.Kind == history.KindCreate
+	// These operations may report the loss of what they have just written.
+	hasUnsavedWrites = hasUnsavedWrites || slices.Contains(
+		[]history.Kind{history.KindWrite, history.KindAppend, history.KindReplace, history.KindCreate}, operation.Kind)
 	canBeRefused := false
 	for _, fault := range c.Faults {
 		if !canSeparateFromOwner(fault, operation) || !isDuringFault(fault, openNs, operation.ReturnNs) {

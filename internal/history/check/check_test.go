@@ -85,6 +85,18 @@ var (
 	appendTwo = history.Operation{Kind: history.KindAppend, Count: 2}
 )
 
+// readPagesOfTwoWrites reads oldCount blocks of one write and the rest of the next, through the page cache.
+func readPagesOfTwoWrites(oldCount int64, isConcurrent bool) func(*builder) {
+	return func(b *builder) {
+		write := history.Operation{Kind: history.KindWrite, Count: 16}
+		old, startNs := b.addWrite("a", write, 0), b.nowNs
+		read := b.addRead("b", cutRun(old, 0, oldCount), cutRun(b.addWrite("a", write, 0), oldCount, 16-oldCount))
+		if read.MayUsePageCache = true; isConcurrent {
+			read.CallNs = startNs
+		}
+	}
+}
+
 func TestFileHistories(t *testing.T) {
 	runCases(t, history.ClassFile, map[string]historyCase{
 		"overwrite, hole and truncation": {"", func(b *builder) {
@@ -109,6 +121,9 @@ func TestFileHistories(t *testing.T) {
 			old, startNs := b.addWrite("a", writeFour, 0), b.nowNs
 			b.addRead("b", cutRun(b.addWrite("a", writeFour, 0), 0, 2), cutRun(old, 2, 2)).CallNs = startNs
 		}},
+		"cached read of two versions":           {"", readPagesOfTwoWrites(8, true)},
+		"cached read of two versions of a page": {RuleLinearizable, readPagesOfTwoWrites(4, true)},
+		"cached read with a stale page":         {RuleLinearizable, readPagesOfTwoWrites(8, false)},
 		"saved write lost with its mount": {RuleLinearizable, func(b *builder) {
 			b.addWrite("a", writeFour, 0)
 			b.addFault(history.FaultMountKill, "a", time.Second)

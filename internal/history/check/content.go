@@ -38,7 +38,7 @@ func (c *checker) checkContent(operations []*history.Operation) {
 		isEqual: func(a, b contentState) bool {
 			return a.writerMount == b.writerMount && slices.EqualFunc(a.versions, b.versions, slices.Equal)
 		},
-	}.buildPorcupineModel(), entries)
+	}.buildPorcupineModel(), splitCachedReads(entries))
 }
 
 // findNextSavedMutation returns when the same mount's next saved mutation returned. The failed

@@ -154,7 +154,7 @@ func (c *client) writeBlocks(o *object, flags int, operation *history.Operation)
 }
 
 func (c *client) readBlocks(o *object, flags int, offset, count int64) *history.Operation {
-	operation := &history.Operation{Kind: history.KindRead, Offset: offset, Count: count}
+	operation := &history.Operation{Kind: history.KindRead, Offset: offset, Count: count, MayUsePageCache: !c.IsGoClient && flags == os.O_RDONLY}
 	c.useHandle(o, flags, operation, func(file File) (err error) {
 		operation.Runs, err = readRuns(file, offset, count)
 		return err
@@ -247,7 +247,7 @@ func (c *client) createFile(runCall callRunner, path string, stamp history.ID, c
 
 // holdLock tries to hold a lock on a new descriptor for a while. It returns false if that failed.
 func (c *client) holdLock(o *object, isExclusive bool) bool {
-	if c.HasOnlyFlock && !o.isFlock {
+	if c.IsGoClient && !o.isFlock {
 		return true
 	}
 	h := c.openHandle(o, os.O_RDWR)

@@ -26,7 +26,7 @@ func ConnectGoClients(clusterPath, certificatePath, name string, count int) (tar
 	}
 	for index := range count {
 		instance := goClient{connection.NewClient(roamfs.Options{})}
-		targets = append(targets, Target{FileSystem: instance, Name: fmt.Sprintf("%s-%d", name, index+1), HasOnlyFlock: true})
+		targets = append(targets, Target{FileSystem: instance, Name: fmt.Sprintf("%s-%d", name, index+1), IsGoClient: true})
 	}
 	return targets, func() error {
 		defer connection.Close()

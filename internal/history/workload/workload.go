@@ -60,8 +60,8 @@ type Target struct {
 	FileSystem
 	// Name is the mount's name in the history.
 	Name string
-	// HasOnlyFlock is set if File.TryLock cannot take open file description locks.
-	HasOnlyFlock bool
+	// IsGoClient states that there is no page cache, and no lock but flock.
+	IsGoClient bool
 }
 
 // Run runs one client per target. The load phase lasts until ctx ends and the calls in progress
