@@ -46,12 +46,14 @@ its extents, and put, stage and confirmation remove from it. No audit outlives t
 
 A second request for a remote extent goes to another cache node and crosses the WAN again, so elapsed
 time alone must not trigger it. A demand read pings its node after 50 ms, and moves on when the ping
-has been unanswered for 150 ms. Prefetch and migration wait for the transport to fail the call.
+has been unanswered for 150 ms, or 600 ms for a remote extent. Prefetch and migration wait for the
+transport to fail the call.
 
-The first version measured those 150 ms on the clock. A test under the race detector then counted
+The first version used 150 ms for both, on the clock. A test under the race detector then counted
 900,000 WAN bytes instead of 600,000. Tracing showed hedges after up to 1.3 s against healthy
 in-process nodes: the whole process had stalled, and blamed its peer. The time is now counted in
-ticks, which a stalled process does not receive.
+ticks, which a stalled process does not receive. At a load average of about 100, one more test run
+still fetched cached bytes again, so remote extents got the longer timeout.
 
 ## False ENOSPC
 

@@ -8,11 +8,16 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
 const (
+	// A demand read avoids a node that has left a ping unanswered for this long. Avoiding a cache
+	// node wrongly transfers its cached bytes over the WAN again, so that needs more evidence.
+	replicaPingTimeout   = 150 * time.Millisecond
+	cacheNodePingTimeout = 600 * time.Millisecond
 	// slowDiskTickCount is the number of probe intervals that a demand read of stored bytes waits
 	// for a node that answers pings, before it also asks a second one.
 	slowDiskTickCount = 10
@@ -30,6 +35,17 @@ type failoverCall struct {
 	mayCrossWAN bool
 	// isFinal reports whether one node's error is also the answer of the others.
 	isFinal func(error) bool
+}
+
+func (call failoverCall) getPingTimeout() time.Duration {
+	switch {
+	case isBackground(call.read.Class):
+		return fragment.RefusalTimeout
+	case call.mayCrossWAN:
+		return cacheNodePingTimeout
+	default:
+		return replicaPingTimeout
+	}
 }
 
 // callCacheNode sends a read or warm, which the node answers with the help of other nodes and sites.
@@ -62,14 +78,14 @@ func (client *Client) callHolder(ctx context.Context, request *pb.ExtentRequest,
 // callAnyVoter asks the voters in order until one succeeds. It asks the next one when the previous
 // one fails and, for a demand read, also when that one is suspect or slow.
 func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (response, error) {
-	id, mayHedge := block.GetID(call.read.Extent), !isBackground(call.read.Class)
+	id, pingTimeout := block.GetID(call.read.Extent), call.getPingTimeout()
 	set := client.config.Shards.GetReplicas(id.GetShard(client.config.ShardCount))
-	nodes := client.moveSuspectsLast(orderVoters(set, id), mayHedge)
+	nodes := client.moveSuspectsLast(orderVoters(set, id), pingTimeout)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
-	if !mayHedge {
+	if isBackground(call.read.Class) {
 		ticker.Stop()
 	}
 	parts, results, failures := encodeMessage(call.request, nil), make(chan nodeResult, len(nodes)), map[uint32]error{}
@@ -90,7 +106,7 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 			failures[result.node], shouldStart = result.err, result.node == nodes[startedCount-1]
 		case <-ticker.C:
 			client.probeNode(nodes[startedCount-1])
-			shouldStart = client.health.isSuspect(nodes[startedCount-1], true)
+			shouldStart = client.health.isSuspect(nodes[startedCount-1], pingTimeout)
 			tickCount++
 			if tickCount >= slowDiskTickCount && startedCount == 1 && len(nodes) > 1 && !call.mayCrossWAN && client.slowDiskHedges.TryAcquire(1) {
 				defer client.slowDiskHedges.Release(1)
@@ -108,10 +124,10 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 }
 
 // moveSuspectsLast also pings the suspects, so that they regain their position when they answer.
-func (client *Client) moveSuspectsLast(nodes []uint32, includeSlow bool) []uint32 {
+func (client *Client) moveSuspectsLast(nodes []uint32, pingTimeout time.Duration) []uint32 {
 	var suspects []uint32
 	nodes = slices.DeleteFunc(nodes, func(node uint32) bool {
-		isSuspect := client.health.isSuspect(node, includeSlow)
+		isSuspect := client.health.isSuspect(node, pingTimeout)
 		if isSuspect {
 			suspects = append(suspects, node)
 			client.probeNode(node)

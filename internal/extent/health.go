@@ -10,10 +10,9 @@ import (
 const (
 	// probeInterval is how long a call waits before its node is pinged, and the time between pings.
 	probeInterval = 50 * time.Millisecond
-	// Demand reads avoid a node once it has left a ping unanswered for 150 ms. That time is counted in
-	// ticks, which a ticker drops while this process is stalled, so its own stall blames no peer.
-	suspicionTick      = 10 * time.Millisecond
-	suspicionTickCount = 15
+	// suspicionTick is the unit in which an unanswered ping is timed. A ticker drops ticks while this
+	// process is stalled, so its own stall does not count against a peer.
+	suspicionTick = 10 * time.Millisecond
 	// maxDetectionDelay is the longest silence that a failed call is taken to prove. The transport
 	// closes a silent connection after about this long.
 	maxDetectionDelay = 1500 * time.Millisecond
@@ -67,11 +66,11 @@ func (table *healthTable) recordFailure(peer uint32, start time.Time, cause erro
 	return &unavailableError{health.silentSince, cause}
 }
 
-// isSuspect reports whether the last call to peer failed or, with includeSlow, a ping is overdue.
-func (table *healthTable) isSuspect(peer uint32, includeSlow bool) bool {
+// isSuspect reports whether the last call to peer failed, or a ping is unanswered after pingTimeout.
+func (table *healthTable) isSuspect(peer uint32, pingTimeout time.Duration) bool {
 	health := table.lockPeer(peer)
 	defer table.mutex.Unlock()
-	return !health.silentSince.IsZero() || includeSlow && health.silentTickCount >= suspicionTickCount
+	return !health.silentSince.IsZero() || time.Duration(health.silentTickCount)*suspicionTick >= pingTimeout
 }
 
 // startProbe runs ping on a new goroutine, unless there is a recent round trip or ping.
