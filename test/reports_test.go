@@ -16,7 +16,6 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/history/check"
 	"github.com/guhl-pictures/roamfs/internal/sim"
-	"github.com/guhl-pictures/roamfs/internal/tomlfile"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
@@ -93,12 +92,7 @@ type scenarioRun struct {
 func buildReportsTopology() *sim.Topology {
 	topology := sim.NewTopology(4)
 	topology.Sites[0].MountCount, topology.Sites[3].MountCount = new(uint32(3)), new(uint32(2))
-	// Short links allow thousands of exchanges between two sites.
-	for index, a := range topology.GetSiteNames() {
-		for _, b := range topology.GetSiteNames()[index+1:] {
-			topology.Links = append(topology.Links, sim.LinkTopology{A: a, B: b, RTT: &tomlfile.Duration{Duration: 2 * time.Millisecond}})
-		}
-	}
+	topology.SetRTT(2 * time.Millisecond) // Short links allow thousands of exchanges between two sites.
 	return topology
 }
 

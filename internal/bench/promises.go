@@ -27,6 +27,8 @@ const (
 // PromisesOptions configures RunPromises.
 type PromisesOptions struct {
 	SiteCount int
+	// RTT is that of every link, or 0 for the simulator's defaults.
+	RTT time.Duration
 	// Faults are injected in rounds for Duration, or once each if Duration is 0.
 	Faults   []string
 	Duration time.Duration
@@ -72,6 +74,9 @@ func (l Launcher) RunPromises(ctx context.Context, options PromisesOptions) (*Pr
 	topology := sim.NewTopology(options.SiteCount)
 	topology.SetMountCount(2)
 	topology.HasLANFaults = true
+	if options.RTT != 0 {
+		topology.SetRTT(options.RTT)
+	}
 	run := &promisesRun{options: options}
 	err := l.runScenario(ctx, topology, func(e *environment) (err error) {
 		run.environment = e

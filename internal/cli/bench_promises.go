@@ -40,6 +40,7 @@ The subcommands run the workload on an existing cluster, and check the merged re
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.SiteCount, "sites", bench.PromisesSiteCount, "number of sites")
+	flags.DurationVar(&options.RTT, "rtt", 0, "round-trip time of every link; a short one gives more operations and races (default: as in \"sim up\")")
 	flags.StringSliceVar(&options.Faults, "faults", nemesis.ListFaultNames(), "faults to inject, in random order")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of the load (default: until each fault was injected once)")
 	flags.String("dir", "", "new directory for the simulation and the records, which is kept (default: a temporary directory)")

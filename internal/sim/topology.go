@@ -156,6 +156,15 @@ func (t *Topology) SetMountCount(mountCount uint32) {
 	}
 }
 
+// SetRTT gives every link the round-trip time rtt.
+func (t *Topology) SetRTT(rtt time.Duration) {
+	for index, a := range t.Sites {
+		for _, b := range t.Sites[index+1:] {
+			t.Links = append(t.Links, LinkTopology{A: a.Name, B: b.Name, RTT: &tomlfile.Duration{Duration: rtt}})
+		}
+	}
+}
+
 // Validate returns a *tomlfile.FieldError for the first invalid field.
 func (t *Topology) Validate() error {
 	err := cmp.Or(

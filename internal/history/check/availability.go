@@ -30,11 +30,13 @@ func isDuringFault(fault *history.Fault, startNs, endNs int64) bool {
 // canSeparateFromOwner reports whether the fault can keep the operation's client from the owner.
 func canSeparateFromOwner(fault *history.Fault, operation *history.Operation) bool {
 	hasClient, hasOwner := slices.Contains(fault.Targets, operation.Site), slices.Contains(fault.Targets, operation.HeldAt)
+	// A path leads through directories that any site may own. Only the object's owner has it pinned.
+	needsAnySite := operation.HeldAt == "" || operation.HeldAt != operation.Site && operation.Handle == 0
 	switch fault.Kind {
 	case history.FaultPartition:
-		return operation.HeldAt == "" || hasClient != hasOwner
+		return needsAnySite || hasClient != hasOwner
 	case history.FaultSiteDown:
-		return operation.HeldAt == "" || hasClient || hasOwner
+		return needsAnySite || hasClient || hasOwner
 	case history.FaultMountKill, history.FaultMountPause, history.FaultMountIsolate:
 		return slices.Contains(fault.Targets, operation.Mount)
 	}
@@ -74,7 +76,8 @@ func (c *checker) checkError(operation *history.Operation, hasUnsavedWrites bool
 	// These operations may report the loss of what they have just written.
 	hasUnsavedWrites = hasUnsavedWrites || slices.Contains(
 		[]history.Kind{history.KindWrite, history.KindAppend, history.KindReplace, history.KindCreate}, operation.Kind)
-	canBeRefused := false
+	// refusalTime counts from the call or from the start of the fault, whichever is later.
+	canBeRefused, refusalTime := false, time.Duration(0)
 	for _, fault := range c.Faults {
 		if !canSeparateFromOwner(fault, operation) || !isDuringFault(fault, openNs, operation.ReturnNs) {
 			continue
@@ -87,7 +90,7 @@ func (c *checker) checkError(operation *history.Operation, hasUnsavedWrites bool
 		case operation.Errno == syscall.EIO && hasUnsavedWrites:
 			return // The descriptor reports that its writes are lost.
 		case fault.Kind != history.FaultMountPause && isDuringFault(fault, operation.CallNs, operation.ReturnNs):
-			canBeRefused = true
+			canBeRefused, refusalTime = true, max(refusalTime, min(operation.LongestCall, time.Duration(operation.ReturnNs-fault.StartNs)))
 		}
 	}
 	switch {
@@ -98,9 +101,9 @@ func (c *checker) checkError(operation *history.Operation, hasUnsavedWrites bool
 	case operation.Errno != syscall.EHOSTUNREACH:
 		c.addViolation(RuleRefusal, operation.Path, "a refusal has an error other than EHOSTUNREACH", operation)
 	default:
-		c.verdict.LongestRefusal = max(c.verdict.LongestRefusal, operation.LongestCall.Seconds())
-		if operation.LongestCall > RefusalLimit {
-			c.addViolation(RuleRefusal, operation.Path, fmt.Sprintf("a refusal takes %s, more than %s", operation.LongestCall, RefusalLimit), operation)
+		c.verdict.LongestRefusal = max(c.verdict.LongestRefusal, refusalTime.Seconds())
+		if refusalTime > RefusalLimit {
+			c.addViolation(RuleRefusal, operation.Path, fmt.Sprintf("a refusal takes %s, more than %s", refusalTime, RefusalLimit), operation)
 		}
 	}
 }
