@@ -74,12 +74,9 @@ func (handle *Handle) truncateAtOpen(ctx context.Context) error {
 	writer := handle.volume.getFileWriter(handle.state)
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
-	if writer.fence != 0 && (writer.hasUnsavedState() || writer.isUncertain) {
-		if err := writer.commit(commitAndRelease); writer.fence != 0 {
-			return err
-		}
-	} else if writer.fence != 0 {
-		writer.endLease() // The new lease replaces it.
+	// The acquisition may be queued behind that of another mount, which waits for this release.
+	if err := writer.commit(commitAndRelease); writer.fence != 0 {
+		return err
 	}
 	return writer.acquire(ctx, handle.caller, true)
 }

@@ -1,0 +1,158 @@
+package blockcache
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/extent"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+const (
+	localSite, remoteSite = 1, 2
+	testExtentLength      = 3<<20 + 1000
+)
+
+// testSource serves the same bytes for every extent, shifted by the extent's sequence.
+type testSource struct {
+	content                []byte
+	readBytes, warmedBytes atomic.Int64
+	isFailing              atomic.Bool
+	delay                  time.Duration
+}
+
+func newTestSource() *testSource {
+	source := &testSource{content: make([]byte, testExtentLength+100)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(source.content)
+	return source
+}
+
+func (source *testSource) ReadAt(_ context.Context, claim *pb.ExtentClaim, buffer []byte, offset uint32, _ pb.Class) error {
+	if time.Sleep(source.delay); source.isFailing.Load() {
+		return extent.ErrUnreachable
+	}
+	source.readBytes.Add(int64(copy(buffer, source.content[claim.Extent.Sequence:][offset:claim.Extent.Length])))
+	return nil
+}
+
+func (source *testSource) Warm(_ context.Context, _ *pb.ExtentClaim, _, length uint32, _ pb.Class) (int64, error) {
+	source.warmedBytes.Add(int64(length))
+	return int64(length), nil
+}
+
+func buildSlices(extentCount int, site uint32) (slices []*pb.Slice) {
+	for index := range uint64(extentCount) {
+		slices = append(slices, &pb.Slice{
+			FileOffset: index * testExtentLength, Length: testExtentLength, Extent: &pb.Extent{Sequence: index, Length: testExtentLength, Site: site},
+		})
+	}
+	return slices
+}
+
+func readAndVerify(ctx context.Context, cache *Cache, file []*pb.Slice, offset uint64, length int) (isMiss bool, err error) {
+	output, slices := make([]byte, length), fragment.ClipSlices(file, offset, offset+uint64(length))
+	if isMiss, err = cache.Read(ctx, slices, output, offset); err != nil {
+		return isMiss, err
+	}
+	for _, slice := range slices {
+		expected := cache.source.(*testSource).content[slice.Extent.Sequence:][slice.ExtentOffset:][:slice.Length]
+		if !bytes.HasPrefix(output[slice.FileOffset-offset:], expected) {
+			return isMiss, fmt.Errorf("wrong bytes at file offset %d", slice.FileOffset)
+		}
+	}
+	return isMiss, nil
+}
+
+func TestConcurrentReadsDuringEviction(t *testing.T) {
+	const maxBytes = 4 << 20
+	cache, file := New(t.Context(), newTestSource(), localSite, maxBytes), buildSlices(12, localSite)
+	var group errgroup.Group
+	for thread := range uint64(4) {
+		group.Go(func() error {
+			random, stream := rand.New(rand.NewPCG(1, thread)), new(Stream)
+			for offset, step := uint64(0), 0; step < 200; step++ {
+				if random.IntN(4) == 0 {
+					offset = random.Uint64N(4 * testExtentLength)
+				}
+				length := 1 + random.IntN(1<<random.IntN(22))
+				cache.ReadAhead(stream, file, offset, length)
+				if _, err := readAndVerify(context.Background(), cache, file, offset, length); err != nil {
+					return err
+				}
+				offset += uint64(length)
+			}
+			_, err := readAndVerify(t.Context(), cache, file, 1, 12*testExtentLength-1)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	if cache.usedBytes > maxBytes {
+		t.Errorf("the cache has %d bytes, above its limit of %d", cache.usedBytes, maxBytes)
+	}
+}
+
+func TestMissesAreCoalescedAndFailuresAreNotCached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, file := newTestSource(), buildSlices(1, localSite)
+		source.delay = time.Second
+		cache := New(t.Context(), source, localSite, 16<<20)
+		source.isFailing.Store(true)
+		if _, err := readAndVerify(t.Context(), cache, file, 0, 100); !errors.Is(err, extent.ErrUnreachable) {
+			t.Fatalf("got error %v, expected that of the source", err)
+		}
+		source.isFailing.Store(false)
+		abandoned, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		if _, err := readAndVerify(abandoned, cache, file, 0, 100); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("got error %v, expected that of the context", err)
+		}
+		if isMiss, err := readAndVerify(t.Context(), cache, file, 50, 100); err != nil || !isMiss || source.readBytes.Load() != blockLength {
+			t.Errorf("got miss %v, error %v and %d fetched bytes, expected to join the fetch of one block", isMiss, err, source.readBytes.Load())
+		}
+	})
+}
+
+func TestReadAheadFollowsOnlySequentialReads(t *testing.T) {
+	const readLength, readCount = 128 << 10, 100
+	for _, test := range []struct {
+		name                         string
+		stride                       uint64
+		maxMissCount                 int
+		maxReadBytes, minWarmedBytes int64
+	}{
+		{"sequential", readLength, 1, readLength*readCount + maxMemoryWindow + blockLength, readLength * readCount},
+		{"strided", 8 * readLength, readCount, 2 * readLength * readCount, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source, file, stream, missCount := newTestSource(), buildSlices(40, remoteSite), new(Stream), 0
+			source.delay = time.Millisecond
+			cache := New(t.Context(), source, localSite, 64<<20)
+			for index := range uint64(readCount) {
+				cache.ReadAhead(stream, file, index*test.stride, readLength)
+				isMiss, err := readAndVerify(t.Context(), cache, file, index*test.stride, readLength)
+				if err != nil {
+					t.Fatal(err)
+				} else if isMiss {
+					missCount++
+				}
+				time.Sleep(2 * source.delay)
+			}
+			readBytes, warmedBytes := source.readBytes.Load(), source.warmedBytes.Load()
+			if missCount > test.maxMissCount || readBytes > test.maxReadBytes || warmedBytes < test.minWarmedBytes || warmedBytes > 3*test.minWarmedBytes {
+				t.Errorf("%s: got %d misses, %d read bytes and %d warmed bytes", test.name, missCount, readBytes, warmedBytes)
+			}
+		})
+	}
+}
