@@ -30,6 +30,7 @@ var semanticsTests = map[string]func(t *testing.T, local, remote string){
 	"AppendsOfTwoMountsAppearOnce": checkConcurrentAppends,
 	"SharedMappingIsSaved":         checkSharedMapping,
 	"RenameFlags":                  checkRenameFlags,
+	"MovedDirectories":             checkMovedDirectories,
 	"SpecialFiles":                 checkSpecialFiles,
 	"LocksConflictAcrossMounts":    checkLocks,
 	"AttributesAndXattrs":          checkAttributes,
@@ -126,6 +127,32 @@ func checkRenameFlags(t *testing.T, local, remote string) {
 	harness.RequireNoError(t, rename(unix.RENAME_EXCHANGE))
 	for _, directory := range []string{local, remote} {
 		harness.RequireNoError(t, errors.Join(harness.CheckContent(directory+"/a", []byte("b")), harness.CheckContent(directory+"/b", []byte("a"))))
+	}
+}
+
+// checkMovedDirectories uses directories whose old locations the kernel still has.
+func checkMovedDirectories(t *testing.T, local, remote string) {
+	harness.RequireNoError(t, errors.Join(os.MkdirAll(local+"/outer/inner/leaf", 0o755), os.Mkdir(local+"/target", 0o755)))
+	leaf := openTestFile(t, local+"/outer/inner/leaf", os.O_RDONLY)
+	harness.RequireNoError(t, errors.Join(os.Rename(remote+"/outer/inner", remote+"/inner"), os.Rename(remote+"/outer", remote+"/inner/outer")))
+	// The kernel looks up the source of a rename while it holds the rename locks.
+	harness.RequireNoError(t, unix.Rename(local+"/inner", local+"/target/inner"))
+	_, err := os.Stat(local + "/target/inner/outer")
+	harness.RequireNoError(t, err)
+
+	// The old and the new location of leaf show the same names.
+	findThroughDescriptor := func(name string) error { return unix.Fstatat(int(leaf.Fd()), name, &unix.Stat_t{}, 0) }
+	for name, directory := range map[string]string{"local": local, "remote": remote} {
+		expectErrno(t, "stat of a missing name", findThroughDescriptor(name), syscall.ENOENT)
+		harness.RequireNoError(t, errors.Join(os.WriteFile(directory+"/target/inner/leaf/"+name, nil, 0o644), findThroughDescriptor(name)))
+	}
+
+	// A directory that this mount moves keeps its dentry, and so the paths of its descriptors.
+	moved := openTestFile(t, local+"/target/inner/outer", os.O_RDONLY)
+	harness.RequireNoError(t, unix.Rename(local+"/target/inner/outer", local+"/moved"))
+	_, err = os.Stat(local + "/moved")
+	if path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", moved.Fd())); err != nil || path != local+"/moved" {
+		t.Errorf("the moved directory has the path %q (error %v), expected %q", path, err, local+"/moved")
 	}
 }
 

@@ -128,7 +128,7 @@ func (worker *worker) serveRequests() {
 			input, _ := ParseInput[fuse.InterruptIn](request)
 			worker.interrupts.interrupt(input.Unique)
 		case OpForget, OpBatchForget: // These have no reply, and their handlers do not block.
-			worker.handle(request)
+			_ = worker.handle(request)
 		default:
 			worker.serveRequest(request)
 		}
@@ -196,14 +196,15 @@ func (worker *worker) receiveRequest() bool {
 	worker.backlog = 0
 	isBusy := worker.mayPoll && worker.lastWait < busyWaitLimit
 	for start := time.Now(); worker.ctx.Err() == nil; {
-		if isBusy && time.Since(start) < pollDuration {
+		switch {
+		case isBusy && time.Since(start) < pollDuration:
 			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		} else if worker.readerCount.Load() > idleReaderCount {
+		case worker.readerCount.Load() > idleReaderCount:
 			if !worker.parkIfAbove(idleReaderCount) {
 				return false
 			}
 			isBusy, start = worker.mayPoll, time.Now()
-		} else {
+		default:
 			worker.waitForRequest()
 		}
 		if worker.tryRead() {

@@ -34,13 +34,19 @@ type Cache struct {
 	// invalidationCount orders invalidations against the start of each Grant.
 	invalidationCount atomic.Uint64
 	isDisabled        atomic.Bool
-	stripes           [1 << stripeBits]stripe
+	// aliasTargets maps each alias in stripes to its fragment ID. aliasCount numbers new aliases.
+	aliasTargets sync.Map
+	aliasCount   atomic.Uint64
+	stripes      [1 << stripeBits]stripe
 }
 
 type stripe struct {
 	// mutex guards the stripe and its nodes. It is never held during a notification.
 	mutex sync.Mutex
+	// nodes is indexed by node ID.
 	nodes map[uint64]*node
+	// aliases maps a directory to those of its node IDs in nodes that differ from its fragment ID.
+	aliases map[uint64][]uint64
 	// lastInvalidation is the invalidationCount of the latest invalidation of an ID of this stripe.
 	lastInvalidation uint64
 	// lockerCount counts the requests in progress for which the kernel may hold the lock of one of
@@ -57,6 +63,8 @@ type node struct {
 	// contendedUntil is contentionDuration after the latest recall or own mutation of a name.
 	contendedUntil instant
 
+	// parentNodeID is the directory under which the kernel knows a directory.
+	parentNodeID uint64
 	// names holds the names of a directory, existing or not, that were given a timeout.
 	names map[string]nameRecord
 	// pruneCount is the size at which the expired elements of names are deleted.
@@ -87,51 +95,36 @@ func (moment instant) getRemainingTime() time.Duration { return time.Duration(mo
 // New returns the record of a new mount, whose kernel has only the root.
 func New(kernel Notifier, logger *slog.Logger) *Cache {
 	cache := &Cache{kernel: kernel, logger: logger}
-	cache.getStripe(fragment.RootID).nodes = map[uint64]*node{fragment.RootID: {lookupCount: 1}}
+	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
 	return cache
 }
 
-// GetNodeID returns the kernel's name for a fragment.
-func GetNodeID(id uint64) uint64 {
-	if id == fragment.RootID {
-		return fuse.FUSE_ROOT_ID
-	}
-	return id
+// Forget records that the kernel has dropped count of its references to nodeID.
+func (cache *Cache) Forget(nodeID, count uint64) {
+	cache.updateNode(nodeID, func(node *node) { node.lookupCount -= min(count, node.lookupCount) })
 }
 
-// GetFragmentID is the inverse of GetNodeID.
-func GetFragmentID(nodeID uint64) uint64 {
-	if nodeID == fuse.FUSE_ROOT_ID {
-		return fragment.RootID
-	}
-	return nodeID
-}
-
-// Forget records that the kernel has dropped count of its references to id.
-func (cache *Cache) Forget(id, count uint64) {
-	cache.updateNode(id, func(node *node) { node.lookupCount -= min(count, node.lookupCount) })
-}
-
-// GetMode returns the mode in the latest attributes of id that the kernel was sent.
-func (cache *Cache) GetMode(id uint64) (mode uint32) {
-	cache.updateNode(id, func(node *node) { mode = node.mode })
+// GetMode returns the mode in the latest attributes of file that the kernel was sent.
+func (cache *Cache) GetMode(file uint64) (mode uint32) {
+	cache.updateNode(file, func(node *node) { mode = node.mode })
 	return mode
 }
 
+// getStripe returns the same stripe for a fragment ID and for each of its node IDs.
 func (cache *Cache) getStripe(id uint64) *stripe {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	return &cache.stripes[id*goldenRatio>>(64-stripeBits)]
+	return &cache.stripes[cache.GetFragmentID(id)*goldenRatio>>(64-stripeBits)]
 }
 
-// updateNode calls update under the lock of id if the kernel has that inode, and deletes the node
-// if it is then unreferenced.
-func (cache *Cache) updateNode(id uint64, update func(*node)) {
-	stripe := cache.getStripe(id)
+// updateNode calls update under the stripe's lock if the kernel has nodeID, and deletes the node if
+// it is then unreferenced.
+func (cache *Cache) updateNode(nodeID uint64, update func(*node)) {
+	stripe := cache.getStripe(nodeID)
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
-	if node := stripe.nodes[id]; node != nil {
+	if node := stripe.nodes[nodeID]; node != nil {
 		if update(node); node.lookupCount == 0 && node.openCount == 0 {
-			delete(stripe.nodes, id)
+			cache.deleteNode(stripe, nodeID)
 		}
 	}
 }

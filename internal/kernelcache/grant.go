@@ -21,9 +21,9 @@ type Grant struct {
 	// now and leaseNow are read at the first timeout.
 	now      instant
 	leaseNow clock.Instant
-	// inodes and names were given a timeout.
-	inodes []uint64
-	names  []volume.Name
+	// The attributes of nodeIDs, and names, were given a timeout.
+	nodeIDs []uint64
+	names   []Name
 }
 
 // BeginGrant returns a Grant. A copy that has given no timeout is an independent Grant.
@@ -31,42 +31,43 @@ func (cache *Cache) BeginGrant() Grant {
 	return Grant{cache: cache, invalidationCount: cache.invalidationCount.Load()}
 }
 
-// AddAttributes records that the reply carries attributes, and returns their timeout. isLookup
-// states that the reply adds a reference, which the kernel returns with Forget.
-func (grant *Grant) AddAttributes(attributes *volume.Attributes, isLookup bool) time.Duration {
+// AddInode records that the reply gives the kernel a reference to an inode in a directory, which it
+// returns with Forget. The results are the inode's node ID and the timeout of its attributes.
+func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attributes) (uint64, time.Duration) {
 	stripe := grant.cache.getStripe(attributes.ID)
 	stripe.mutex.Lock()
-	defer stripe.mutex.Unlock()
-	inode := stripe.nodes[attributes.ID]
-	if inode == nil {
-		if !isLookup {
-			return 0
+	nodeID := stripe.findNodeID(attributes.ID, directoryNodeID)
+	if nodeID == 0 {
+		nodeID = fragment.NewID(0, 0, grant.cache.aliasCount.Add(1), true)
+	}
+	if stripe.nodes[nodeID] == nil {
+		grant.cache.insertNode(stripe, attributes.ID, nodeID, &node{pages: pageState{size: sizeState{lowerBound: attributes.Size, announced: attributes.Size}}})
+	}
+	stripe.nodes[nodeID].lookupCount++
+	stripe.nodes[nodeID].parentNodeID = directoryNodeID
+	stripe.mutex.Unlock()
+	return nodeID, grant.AddAttributes(nodeID, attributes)
+}
+
+// AddAttributes records that the reply carries the attributes of nodeID, and returns their timeout.
+func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) (timeout time.Duration) {
+	grant.cache.updateNode(nodeID, func(node *node) {
+		node.mode = attributes.Mode
+		node.pages.size.announce(attributes.Size)
+		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Horizon); timeout > 0 {
+			grant.nodeIDs = append(grant.nodeIDs, nodeID)
 		}
-		inode = &node{pages: pageState{size: sizeState{lowerBound: attributes.Size, announced: attributes.Size}}}
-		if stripe.nodes == nil {
-			stripe.nodes = map[uint64]*node{}
-		}
-		stripe.nodes[attributes.ID] = inode
-	}
-	if isLookup {
-		inode.lookupCount++
-	}
-	inode.mode = attributes.Mode
-	inode.pages.size.announce(attributes.Size)
-	timeout := grant.extendValidity(stripe, &inode.attributes, attributes.Horizon)
-	if timeout > 0 {
-		grant.inodes = append(grant.inodes, attributes.ID)
-	}
+	})
 	return timeout
 }
 
 // AddName records that the reply to a LOOKUP or, if isListed, a READDIRPLUS resolves name to child,
 // which is 0 for a missing name. It returns the name's timeout.
-func (grant *Grant) AddName(name volume.Name, child uint64, horizon clock.Instant, isListed bool) (timeout time.Duration) {
-	grant.cache.updateNode(name.Directory, func(directory *node) {
+func (grant *Grant) AddName(name Name, child uint64, horizon clock.Instant, isListed bool) (timeout time.Duration) {
+	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
 		record, isRecorded := directory.names[name.Name]
 		if getNow() >= directory.contendedUntil && (isRecorded || directory.reserveName()) {
-			timeout = grant.extendValidity(grant.cache.getStripe(name.Directory), &record.validity, horizon)
+			timeout = grant.extendValidity(grant.cache.getStripe(name.DirectoryNodeID), &record.validity, horizon)
 		}
 		switch {
 		case timeout > 0:
@@ -88,7 +89,7 @@ func (grant *Grant) AddName(name volume.Name, child uint64, horizon clock.Instan
 // GetDeadline returns the time by which the reply must be written. If it is written later, Revoke
 // must follow. hasTimeouts is false if there is no deadline.
 func (grant *Grant) GetDeadline() (deadline time.Time, hasTimeouts bool) {
-	return processStart.Add(time.Duration(grant.now) + ReplyMargin/2), len(grant.inodes)+len(grant.names) > 0
+	return processStart.Add(time.Duration(grant.now) + ReplyMargin/2), len(grant.nodeIDs)+len(grant.names) > 0
 }
 
 // Revoke invalidates all that was given a timeout, whatever the record says about it by now.
@@ -97,13 +98,13 @@ func (grant *Grant) Revoke() {
 	if len(grant.names) > 0 && cache.kernel.HasEpoch() {
 		cache.checkNotification(cache.kernel.IncrementEpoch())
 	}
-	for _, id := range grant.inodes {
+	for _, nodeID := range grant.nodeIDs {
 		now := getNow()
-		cache.updateNode(id, func(node *node) { node.attributes = validity{now, now.add(lease.Duration)} })
-		cache.invalidateAttributes(id)
+		cache.updateNode(nodeID, func(node *node) { node.attributes = validity{now, now.add(lease.Duration)} })
+		cache.invalidateAttributes(nodeID)
 	}
 	for _, name := range grant.names {
-		cache.checkNotification(cache.kernel.InvalidateName(GetNodeID(name.Directory), name.Name, false))
+		cache.checkNotification(cache.kernel.InvalidateName(name.DirectoryNodeID, name.Name, false))
 	}
 }
 

@@ -23,20 +23,27 @@ func (cache *Cache) InvalidateFragments(fragments []uint64) {
 	waits.SetLimit(maxWaitCount)
 	for _, id := range fragments {
 		cache.rejectGrants(cache.getStripe(id))
-		var hasNames bool
-		pages := cache.updatePages(id, func(node *node) {
-			node.contendedUntil, hasNames = getNow().add(contentionDuration), len(node.names) > 0
-		})
-		if pages != nil {
-			waits.Go(func() error { cache.invalidateOpenFile(id, pages); return nil })
-			continue
-		}
-		cache.invalidateAttributes(id)
-		if hasNames {
-			waits.Go(func() error { cache.invalidateDirectory(id); return nil })
+		for _, nodeID := range cache.listNodeIDs(id) {
+			cache.invalidateNode(nodeID, &waits)
 		}
 	}
 	_ = waits.Wait()
+}
+
+// invalidateNode leaves the steps that may wait to waits.
+func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
+	var hasNames bool
+	pages := cache.updatePages(nodeID, func(node *node) {
+		node.contendedUntil, hasNames = getNow().add(contentionDuration), len(node.names) > 0
+	})
+	if pages != nil {
+		waits.Go(func() error { cache.invalidateOpenFile(nodeID, pages); return nil })
+		return
+	}
+	cache.invalidateAttributes(nodeID)
+	if hasNames {
+		waits.Go(func() error { cache.invalidateDirectory(nodeID); return nil })
+	}
 }
 
 // InvalidateShard implements volume.Invalidator.
@@ -49,7 +56,9 @@ func (cache *Cache) InvalidateShard(shard uint32) {
 func (cache *Cache) PrepareMutation(fragments []uint64, names []volume.Name) {
 	for _, id := range fragments {
 		cache.rejectGrants(cache.getStripe(id))
-		cache.invalidateAttributes(id)
+		for _, nodeID := range cache.listNodeIDs(id) {
+			cache.invalidateAttributes(nodeID)
+		}
 	}
 	if expiry := cache.markMutated(names); expiry > getNow() {
 		if !cache.kernel.HasEpoch() || !cache.checkNotification(cache.kernel.IncrementEpoch()) {
@@ -72,8 +81,8 @@ func (cache *Cache) invalidateMatching(matches func(id uint64) bool) {
 		stripe := &cache.stripes[index]
 		cache.rejectGrants(stripe)
 		stripe.mutex.Lock()
-		for id := range stripe.nodes {
-			if matches(id) {
+		for nodeID := range stripe.nodes {
+			if id := cache.GetFragmentID(nodeID); matches(id) {
 				fragments = append(fragments, id)
 			}
 		}
@@ -91,21 +100,21 @@ func (cache *Cache) rejectGrants(stripe *stripe) {
 
 // invalidateAttributes repeats the notification while the kernel lacks the inode: the reply that
 // creates it is then unprocessed, or its FORGET is queued.
-func (cache *Cache) invalidateAttributes(id uint64) {
+func (cache *Cache) invalidateAttributes(nodeID uint64) {
 	for {
 		var granted validity
-		cache.updateNode(id, func(node *node) { granted = node.attributes })
+		cache.updateNode(nodeID, func(node *node) { granted = node.attributes })
 		if granted.expiry == 0 || granted.expiry <= getNow() {
 			return
 		}
-		switch err := cache.kernel.InvalidateAttributes(GetNodeID(id)); {
+		switch err := cache.kernel.InvalidateAttributes(nodeID); {
 		case errors.Is(err, syscall.ENOENT) && !cache.isDisabled.Load():
 			time.Sleep(retryInterval)
 			continue
 		case !cache.checkNotification(err) && !cache.isDisabled.Load():
 			time.Sleep(granted.expiry.getRemainingTime())
 		}
-		cache.updateNode(id, func(node *node) {
+		cache.updateNode(nodeID, func(node *node) {
 			if node.attributes == granted {
 				node.attributes = validity{}
 			}

@@ -40,41 +40,43 @@ func (cache *Cache) BeginMutation(names ...volume.Name) (isCached bool) {
 func (cache *Cache) markMutated(names []volume.Name) (expiry instant) {
 	for _, name := range names {
 		cache.rejectGrants(cache.getStripe(name.Directory))
-		cache.updateNode(name.Directory, func(directory *node) {
-			directory.contendedUntil = getNow().add(contentionDuration)
-			if record := directory.names[name.Name]; !record.isSuperseded {
-				expiry = max(expiry, record.expiry)
-			}
-		})
+		for _, nodeID := range cache.listNodeIDs(name.Directory) {
+			cache.updateNode(nodeID, func(directory *node) {
+				directory.contendedUntil = getNow().add(contentionDuration)
+				if record := directory.names[name.Name]; !record.isSuperseded {
+					expiry = max(expiry, record.expiry)
+				}
+			})
+		}
 	}
 	return expiry
 }
 
 // MoveName records that a rename has given the dentry of source, with any timeout, the name target.
-func (cache *Cache) MoveName(source, target volume.Name) {
+func (cache *Cache) MoveName(source, target Name) {
 	var moved nameRecord
-	cache.updateNode(source.Directory, func(directory *node) { moved = directory.names[source.Name] })
-	cache.updateNode(target.Directory, func(directory *node) {
+	cache.updateNode(source.DirectoryNodeID, func(directory *node) { moved = directory.names[source.Name] })
+	cache.updateNode(target.DirectoryNodeID, func(directory *node) {
 		if moved.expiry > max(getNow(), directory.names[target.Name].expiry) && directory.reserveName() {
 			directory.names[target.Name] = moved
 		}
 	})
 }
 
-// invalidateDirectory returns once the kernel uses no name of directory that has a timeout now.
-func (cache *Cache) invalidateDirectory(directory uint64) {
+// invalidateDirectory returns once the kernel uses no name of nodeID that has a timeout now.
+func (cache *Cache) invalidateDirectory(nodeID uint64) {
 	var names map[string]nameRecord
 	var listedAt instant
-	cache.updateNode(directory, func(node *node) {
+	cache.updateNode(nodeID, func(node *node) {
 		now := getNow()
 		maps.DeleteFunc(node.names, func(_ string, record nameRecord) bool { return record.expiry <= now })
 		names, listedAt = maps.Clone(node.names), node.listedAt
 	})
 	if len(names) > 0 {
-		cache.invalidateNames(directory, names, listedAt)
+		cache.invalidateNames(nodeID, names, listedAt)
 	}
 	// The records are deleted last, so that a concurrent invalidation does not return early.
-	cache.updateNode(directory, func(node *node) {
+	cache.updateNode(nodeID, func(node *node) {
 		maps.DeleteFunc(node.names, func(name string, record nameRecord) bool { return record.validity == names[name].validity })
 		if len(node.names) == 0 {
 			node.names = nil
@@ -82,7 +84,7 @@ func (cache *Cache) invalidateDirectory(directory uint64) {
 	})
 }
 
-func (cache *Cache) invalidateNames(directory uint64, names map[string]nameRecord, listedAt instant) {
+func (cache *Cache) invalidateNames(nodeID uint64, names map[string]nameRecord, listedAt instant) {
 	var expiry, settleTime instant
 	for _, record := range names {
 		if expiry = max(expiry, record.expiry); record.isDirectory {
@@ -92,7 +94,7 @@ func (cache *Cache) invalidateNames(directory uint64, names map[string]nameRecor
 	ctx, finish := context.WithTimeout(context.Background(), expiry.getRemainingTime())
 	defer finish()
 	go func() {
-		if waitUntil(ctx, settleTime) && cache.notifyNames(ctx, directory, names) {
+		if waitUntil(ctx, settleTime) && cache.notifyNames(ctx, nodeID, names) {
 			finish()
 		}
 	}()
@@ -113,15 +115,15 @@ func (cache *Cache) invalidateNames(directory uint64, names map[string]nameRecor
 
 // notifyNames reports whether it invalidated all names. A settled name is only expired, which keeps
 // its pages and the working directories below it.
-func (cache *Cache) notifyNames(ctx context.Context, directory uint64, names map[string]nameRecord) bool {
+func (cache *Cache) notifyNames(ctx context.Context, nodeID uint64, names map[string]nameRecord) bool {
 	// A thread that blocks on the lock cannot be killed, and would keep the process from exiting.
-	for cache.getStripe(directory).lockerCount.Load() > 0 {
+	for cache.getStripe(nodeID).lockerCount.Load() > 0 {
 		if !waitUntil(ctx, getNow().add(retryInterval)) {
 			return false
 		}
 	}
 	for name, record := range names {
-		if ctx.Err() != nil || !cache.checkNotification(cache.kernel.InvalidateName(GetNodeID(directory), name, record.getSettleTime() <= getNow())) {
+		if ctx.Err() != nil || !cache.checkNotification(cache.kernel.InvalidateName(nodeID, name, record.getSettleTime() <= getNow())) {
 			return false
 		}
 	}

@@ -68,7 +68,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 func (request request) replyAttributes(grant *kernelcache.Grant, attributes *volume.Attributes) {
 	output := fusedev.NewOutput[fuse.AttrOut](request.Request)
 	output.Attr = convertAttributes(attributes)
-	output.SetTimeout(grant.AddAttributes(attributes, false))
+	output.SetTimeout(grant.AddAttributes(request.NodeId, attributes))
 	request.finishGrant(grant)
 }
 
@@ -146,7 +146,7 @@ func (fs *fileSystem) getStatistics(request request) error {
 
 func (fs *fileSystem) forgetInode(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ForgetIn](request.Request)
-	fs.cache.Forget(request.id, input.Nlookup)
+	fs.cache.Forget(request.NodeId, input.Nlookup)
 	return nil
 }
 
@@ -157,7 +157,7 @@ func (fs *fileSystem) forgetInodes(request request) error {
 		count, padding uint32
 	}](request.Request)
 	for ; len(elements) >= elementSize; elements = elements[elementSize:] {
-		fs.cache.Forget(kernelcache.GetFragmentID(binary.NativeEndian.Uint64(elements)), binary.NativeEndian.Uint64(elements[8:]))
+		fs.cache.Forget(binary.NativeEndian.Uint64(elements), binary.NativeEndian.Uint64(elements[8:]))
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -38,38 +39,45 @@ func (request request) getCallerWithGroups() *pb.Credentials {
 	return caller
 }
 
+// errLookUpAgain is an ESTALE that beginMutation has already recorded.
+var errLookUpAgain = fmt.Errorf("a name of the mutation has a timeout: %w", syscall.ESTALE)
+
 // retryTracker knows the threads that may be repeating a system call. After ESTALE, the kernel looks
 // up each name of the path again and repeats the call, but only once.
 type retryTracker struct {
-	mutex      sync.Mutex
-	staleTimes map[uint32]time.Time
-	// overflowTime is when a thread last went unrecorded.
+	mutex   sync.Mutex
+	retries map[uint32]retry
+	// overflowTime is when retries was last emptied to keep its bound.
 	overflowTime time.Time
 }
 
-// recordRetry records that thread was answered with ESTALE.
-func (tracker *retryTracker) recordRetry(thread uint32) {
-	tracker.mutex.Lock()
-	defer tracker.mutex.Unlock()
-	if tracker.staleTimes == nil {
-		tracker.staleTimes = map[uint32]time.Time{}
-	}
-	if len(tracker.staleTimes) >= maxRetryCount {
-		maps.DeleteFunc(tracker.staleTimes, func(_ uint32, staleTime time.Time) bool { return time.Since(staleTime) > retryDuration })
-	}
-	if len(tracker.staleTimes) >= maxRetryCount {
-		clear(tracker.staleTimes)
-		tracker.overflowTime = time.Now()
-	}
-	tracker.staleTimes[thread] = time.Now()
+type retry struct {
+	staleTime time.Time
+	// name is the one that the call mutates, or empty if that is unknown.
+	name string
 }
 
-// takeRetry reports whether the kernel will repeat the mutation that thread is making if it is
-// answered with ESTALE. Thread 0 stands for all that are in another PID namespace.
-func (tracker *retryTracker) takeRetry(thread uint32) bool {
+// recordRetry records that thread was answered with ESTALE.
+func (tracker *retryTracker) recordRetry(thread uint32, name string) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
-	staleTime := tracker.staleTimes[thread]
-	delete(tracker.staleTimes, thread)
-	return thread != 0 && time.Since(staleTime) > retryDuration && time.Since(tracker.overflowTime) > retryDuration
+	if len(tracker.retries) >= maxRetryCount {
+		maps.DeleteFunc(tracker.retries, func(_ uint32, old retry) bool { return time.Since(old.staleTime) > retryDuration })
+	}
+	if len(tracker.retries) >= maxRetryCount {
+		clear(tracker.retries)
+		tracker.overflowTime = time.Now()
+	}
+	tracker.retries[thread] = retry{time.Now(), name}
+}
+
+// takeRetry reports whether the kernel will repeat thread's mutation of name if it is answered with
+// ESTALE. Thread 0 stands for all that are in another PID namespace.
+func (tracker *retryTracker) takeRetry(thread uint32, name string) bool {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	previous := tracker.retries[thread]
+	delete(tracker.retries, thread)
+	isNewCall := time.Since(previous.staleTime) > retryDuration || previous.name != "" && previous.name != name
+	return thread != 0 && isNewCall && time.Since(tracker.overflowTime) > retryDuration
 }

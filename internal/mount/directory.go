@@ -5,6 +5,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -55,7 +56,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 		}
 		lookup := output.AddDirLookupEntry(entry)
 		if hasRoom = lookup != nil; hasRoom && output.Offset > dotEntryCount {
-			fs.fillListedInode(lookup, &grant, volume.Name{Directory: request.id, Name: entry.Name}, entry.Ino, listing)
+			fs.fillListedInode(request, lookup, &grant, entry, listing.Horizon)
 		}
 	}
 	request.TruncateOutput(len(output.Bytes()))
@@ -75,13 +76,14 @@ func getListedEntry(directory uint64, listing *volume.Listing, offset uint64) fu
 }
 
 // fillListedInode saves the kernel a later LOOKUP if that takes no waiting. It leaves output zero otherwise.
-func (fs *fileSystem) fillListedInode(output *fuse.EntryOut, grant *kernelcache.Grant, name volume.Name, child uint64, listing *volume.Listing) {
+func (fs *fileSystem) fillListedInode(request request, output *fuse.EntryOut, grant *kernelcache.Grant, entry fuse.DirEntry, horizon clock.Instant) {
+	name, child := kernelcache.Name{DirectoryNodeID: request.NodeId, Name: entry.Name}, entry.Ino
 	attributes, isCached := fs.backend.GetCachedAttributes(child)
 	if !isCached || fs.cache.IsOpen(child) {
 		return
 	}
-	if timeout := grant.AddName(name, child, listing.Horizon, true); timeout > 0 {
-		fillInode(output, grant, &attributes)
+	if timeout := grant.AddName(name, child, horizon, true); timeout > 0 {
+		request.fillInode(output, grant, &attributes)
 		output.SetEntryTimeout(timeout)
 	}
 }

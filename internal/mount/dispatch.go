@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"syscall"
 
@@ -80,6 +81,7 @@ var operations = [fusedev.OpcodeCount]struct {
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	return &fileSystem{
 		backend: backend, cache: mount.cache, logger: mount.logger,
+		retries:      retryTracker{retries: map[uint32]retry{}},
 		mayMapDirect: mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP),
 	}
 }
@@ -88,14 +90,15 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	if message.Opcode >= fusedev.OpcodeCount || operations[message.Opcode].serve == nil {
 		return syscall.ENOSYS
 	}
-	operation, id := &operations[message.Opcode], kernelcache.GetFragmentID(message.NodeId)
+	operation, id := &operations[message.Opcode], fs.cache.GetFragmentID(message.NodeId)
 	if operation.locksDirectory {
 		fs.cache.AddLocker(id, 1)
 		defer fs.cache.AddLocker(id, -1)
 	}
-	errno := volume.GetErrno(operation.serve(fs, request{message, id}))
-	if errno == syscall.ESTALE {
-		fs.retries.recordRetry(message.Pid)
+	err := operation.serve(fs, request{message, id})
+	errno := volume.GetErrno(err)
+	if errno == syscall.ESTALE && !errors.Is(err, errLookUpAgain) {
+		fs.retries.recordRetry(message.Pid, "")
 	}
 	return errno
 }

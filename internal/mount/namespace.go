@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -30,34 +31,40 @@ func (fs *fileSystem) lookUpName(request request) error {
 	}
 	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 	if entry.Attributes.ID != 0 {
-		fillInode(output, &grant, &entry.Attributes)
+		request.fillInode(output, &grant, &entry.Attributes)
 	}
-	output.SetEntryTimeout(grant.AddName(name, entry.Attributes.ID, entry.Horizon, false))
+	output.SetEntryTimeout(grant.AddName(kernelcache.Name{DirectoryNodeID: request.NodeId, Name: name.Name}, entry.Attributes.ID, entry.Horizon, false))
 	request.finishGrant(&grant)
 	return nil
 }
 
-// fillInode gives the kernel a reference to an inode.
-func fillInode(output *fuse.EntryOut, grant *kernelcache.Grant, attributes *volume.Attributes) {
-	output.NodeId, output.Attr = kernelcache.GetNodeID(attributes.ID), convertAttributes(attributes)
-	output.SetAttrTimeout(grant.AddAttributes(attributes, true))
+// fillInode gives the kernel a reference to an inode in the directory of the request.
+func (request request) fillInode(output *fuse.EntryOut, grant *kernelcache.Grant, attributes *volume.Attributes) {
+	nodeID, timeout := grant.AddInode(request.NodeId, attributes)
+	output.NodeId, output.Attr = nodeID, convertAttributes(attributes)
+	output.SetAttrTimeout(timeout)
 }
 
 // fillCreatedInode gives no timeouts: the kernel applies the reply to a creation even if it raced
 // with an invalidation.
-func (fs *fileSystem) fillCreatedInode(output *fuse.EntryOut, attributes volume.Attributes) {
+func (fs *fileSystem) fillCreatedInode(request request, output *fuse.EntryOut, attributes volume.Attributes) {
 	attributes.Horizon = 0
-	fillInode(output, new(fs.cache.BeginGrant()), &attributes)
+	request.fillInode(output, new(fs.cache.BeginGrant()), &attributes)
 }
 
 // beginMutation returns ESTALE if the kernel should first look up names again. The new lookups get
 // no timeouts, so no thread can see the old state of a name after another mount has seen the new.
 func (fs *fileSystem) beginMutation(request request, names ...volume.Name) error {
-	mayRetry := fs.retries.takeRetry(request.Pid)
-	if fs.cache.BeginMutation(names...) && mayRetry {
-		return syscall.ESTALE
+	mayRetry := fs.retries.takeRetry(request.Pid, names[0].Name)
+	if !fs.cache.BeginMutation(names...) {
+		return nil
 	}
-	return nil
+	if !mayRetry {
+		fs.cache.PrepareMutation(nil, names) // The backend omits this for a creation that it buffers.
+		return nil
+	}
+	fs.retries.recordRetry(request.Pid, names[0].Name)
+	return errLookUpAgain
 }
 
 // createName replies with the entry that create adds as name.
@@ -67,7 +74,7 @@ func (fs *fileSystem) createName(request request, name volume.Name, create func(
 	}
 	entry, err := create()
 	if err == nil {
-		fs.fillCreatedInode(fusedev.NewOutput[fuse.EntryOut](request.Request), entry.Attributes)
+		fs.fillCreatedInode(request, fusedev.NewOutput[fuse.EntryOut](request.Request), entry.Attributes)
 	}
 	return err
 }
@@ -75,7 +82,7 @@ func (fs *fileSystem) createName(request request, name volume.Name, create func(
 func (fs *fileSystem) makeNode(request request) error {
 	input, name, _ := parseName[fuse.MknodIn](request)
 	if input.Mode&syscall.S_IFMT == syscall.S_IFSOCK {
-		fs.retries.recordRetry(request.Pid) // bind(2) does not retry after ESTALE.
+		fs.retries.recordRetry(request.Pid, "") // bind(2) does not retry after ESTALE.
 	}
 	return fs.createName(request, name, func() (volume.Entry, error) {
 		return fs.backend.MakeNode(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode, input.Rdev)
@@ -139,16 +146,47 @@ func (fs *fileSystem) renameWithFlags(request request) error {
 }
 
 func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNodeID uint64, targetName []byte, flags uint32) error {
-	target := volume.Name{Directory: kernelcache.GetFragmentID(targetNodeID)}
+	target := volume.Name{Directory: fs.cache.GetFragmentID(targetNodeID)}
 	target.Name, _ = fusedev.CutName(targetName)
 	fs.cache.AddLocker(target.Directory, 1)
 	defer fs.cache.AddLocker(target.Directory, -1)
 	if err := fs.beginMutation(request, source, target); err != nil {
 		return err
 	}
-	fs.cache.MoveName(source, target)
+	from, to := kernelcache.Name{DirectoryNodeID: request.NodeId, Name: source.Name}, kernelcache.Name{DirectoryNodeID: targetNodeID, Name: target.Name}
+	moves := []dentryMove{{from: from, to: to}}
 	if flags&unix.RENAME_EXCHANGE != 0 {
-		fs.cache.MoveName(target, source)
+		moves = append(moves, dentryMove{from: to, to: from})
 	}
-	return fs.backend.Rename(uninterruptible, request.getCaller(), source, target, flags)
+	for index := range moves {
+		if err := fs.prepareMove(&moves[index]); err != nil {
+			return err
+		}
+	}
+	if err := fs.backend.Rename(uninterruptible, request.getCaller(), source, target, flags); err != nil {
+		return err
+	}
+	for _, move := range moves {
+		if fragment.IsDirectory(move.child) {
+			fs.cache.MoveDirectory(move.child, move.from.DirectoryNodeID, move.to.DirectoryNodeID)
+		}
+	}
+	return nil
+}
+
+// dentryMove is what the kernel does to one dentry after a rename.
+type dentryMove struct {
+	from, to kernelcache.Name
+	// child is 0 unless the parent changes.
+	child uint64
+}
+
+func (fs *fileSystem) prepareMove(move *dentryMove) error {
+	fs.cache.MoveName(move.from, move.to)
+	if move.from.DirectoryNodeID == move.to.DirectoryNodeID {
+		return nil
+	}
+	entry, err := fs.backend.Lookup(uninterruptible, fs.cache.GetFragmentID(move.from.DirectoryNodeID), move.from.Name)
+	move.child = entry.Attributes.ID
+	return err
 }

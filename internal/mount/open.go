@@ -83,7 +83,7 @@ func (fs *fileSystem) createFile(request request) error {
 	handle, attributes, err := fs.createOrOpen(request, name, input)
 	if err == nil {
 		output := fusedev.NewOutput[fuse.CreateOut](request.Request)
-		fs.fillCreatedInode(&output.EntryOut, attributes)
+		fs.fillCreatedInode(request, &output.EntryOut, attributes)
 		output.OpenOut = fs.registerHandle(request, handle, &attributes, input.Flags)
 	}
 	return err
