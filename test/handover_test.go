@@ -47,6 +47,12 @@ func TestShotFollowsTheSiteThatUsesIt(t *testing.T) {
 			t.Errorf("%s after the move waited for the WAN: %+v", command, result)
 		}
 	}
+	// A tenfold jump in latency looks like a cut, so the other sites may be reconnecting.
+	for _, site := range slices.DeleteFunc(topology.GetSiteNames(), func(site string) bool { return site == "tokyo" }) {
+		cluster.RunSimCommand("link", "tokyo", site, "--rtt", "150ms")
+	}
+	cluster.RequireCleanAudit("vancouver-1")
+	harness.WaitUntil(t, "the source reaches the shot", func() error { return cluster.CheckOwner(source, "tokyo") })
 	cluster.RunWorkload(buildWorkload(shotbench.Read, source))
 }
 

@@ -78,7 +78,11 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 	countEntry(directory, current, -1)
 	countEntry(directory, entry, 1)
 	directory.DataVersion++
-	directory.MtimeNs, directory.CtimeNs = edit.timeNs, edit.timeNs
+	timeNs := edit.timeNs
+	if operation.Fence != 0 {
+		timeNs = max(timeNs, directory.CtimeNs) // Buffered creates arrive in any order.
+	}
+	directory.MtimeNs, directory.CtimeNs = timeNs, timeNs
 	edit.addWrite(func() {
 		if key := makeEntryKey(directory.Id, entry.Name); entry.Child == 0 {
 			edit.state.store.Delete(key)

@@ -149,7 +149,7 @@ func (edit *change) changeContent(inode *pb.Inode, content *pb.ContentChange) er
 		return syscall.EFBIG
 	}
 	edit.unreferenced = append(edit.unreferenced, listClaims(inode.Id, subtractExtents(previous, inode.Slices))...)
-	inode.Size, inode.MtimeNs, inode.CtimeNs = content.Size, content.MtimeNs, edit.timeNs
+	inode.Size, inode.MtimeNs, inode.CtimeNs = content.Size, content.MtimeNs, max(edit.timeNs, content.MtimeNs)
 	inode.DataVersion++
 	return nil
 }
