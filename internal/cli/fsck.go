@@ -62,11 +62,11 @@ func printFsckReport(output io.Writer, report *fsck.Report) error {
 		report.Fragments, report.Extents, report.InTransfer, report.UnderReplicated)
 	fmt.Fprintf(table, "multiple owners\t%d\nno owner\t%d\ndangling entries\t%d\ncorrupt\t%d\n",
 		report.MultipleOwners, report.NoOwner, report.DanglingEntries, report.Corrupt)
-	for _, detail := range report.Details {
-		fmt.Fprintln(table, detail)
-	}
 	for _, description := range report.Unreachable {
 		fmt.Fprintln(table, "not audited:", description)
+	}
+	for _, detail := range report.Details {
+		fmt.Fprintln(table, detail)
 	}
 	return table.Flush()
 }

@@ -1,11 +1,16 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,7 +20,12 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/pki"
 )
 
-const metricsHeaderTimeout = 10 * time.Second
+const (
+	metricsHeaderTimeout = 10 * time.Second
+	// heapBallastBytes is never touched. It keeps the collector from running every few megabytes while
+	// the live heap is small, which cost a fifth of the CPU time of a read. See journal/node-routing.md.
+	heapBallastBytes = 32 << 20
+)
 
 type nodeOptions struct {
 	clusterPath, certificatePath, metricsAddress string
@@ -30,7 +40,8 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node --cluster FILE --name NODE --data DIR --cert FILE",
 		Short: "Run a storage node, or change the nodes of a running cluster",
 		Long: `Run one storage node in the foreground and log to standard error. A site's first start needs
-all of its nodes once. On SIGTERM the node hands its leaderships to other nodes and exits.`,
+all of its nodes once. On SIGTERM the node hands its leaderships to other nodes and exits.
+On SIGHUP it rereads revoked_serials from the cluster file.`,
 		Example: "  roamfs node --cluster cluster.toml --name tokyo-1 --data /var/lib/roamfs --cert certs/tokyo-1.pem",
 		Args:    cobra.NoArgs,
 		RunE:    options.runNode,
@@ -78,5 +89,30 @@ func (o *nodeOptions) runNode(command *cobra.Command, _ []string) (err error) {
 			}
 		}()
 	}
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	go o.reloadRevocations(command.Context())
 	return running.Run(command.Context())
+}
+
+// reloadRevocations applies the cluster file's revoked_serials on each SIGHUP.
+func (o *nodeOptions) reloadRevocations(ctx context.Context) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	defer signal.Stop(signals)
+	for {
+		select {
+		case <-signals:
+		case <-ctx.Done():
+			return
+		}
+		config, err := cluster.Load(o.clusterPath)
+		if err == nil {
+			err = o.config.Credentials.SetRevokedSerials(config.RevokedSerials)
+		}
+		if err != nil {
+			o.config.Logger.Error("cannot reload revoked_serials", "error", err)
+		} else {
+			o.config.Logger.Info("reloaded revoked_serials", "serial_count", len(config.RevokedSerials))
+		}
+	}
 }

@@ -10,7 +10,11 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/pki"
 )
 
-const clusterName = "simulation"
+const (
+	clusterName          = "simulation"
+	adminClusterFileName = "admin.toml"
+	adminCertificateName = "admin.pem"
+)
 
 // defineProcesses fills s.processes from the topology.
 func (s *supervisor) defineProcesses() {
@@ -58,7 +62,21 @@ func (s *supervisor) writeProcessFiles() error {
 			return err
 		}
 	}
-	return nil
+	return s.writeAdminFiles(authority)
+}
+
+// writeAdminFiles writes a cluster file with the nodes' own addresses, which no cut affects.
+func (s *supervisor) writeAdminFiles(authority *pki.Authority) error {
+	clusterFile, err := s.buildClusterFile(nil)
+	if err != nil {
+		return err
+	}
+	bundle, err := authority.Issue(pki.Identity{Role: pki.RoleAdmin, Name: "admin"}, pki.DefaultValidity)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(s.directory.getPrivatePath(adminClusterFileName), clusterFile, 0o600),
+		os.WriteFile(s.directory.getPrivatePath(adminCertificateName), bundle, 0o600))
 }
 
 func (s *supervisor) loadOrCreateAuthority() (*pki.Authority, error) {
@@ -74,6 +92,7 @@ func (s *supervisor) loadOrCreateAuthority() (*pki.Authority, error) {
 }
 
 // buildClusterFile adds the routes from source and returns a cluster file with their addresses.
+// A nil source has no routes.
 func (s *supervisor) buildClusterFile(source *process) ([]byte, error) {
 	config := cluster.Config{
 		Name: clusterName, ShardCount: s.topology.ShardCount, ReplacementTimeout: s.topology.ReplacementTimeout, Placement: s.topology.Placement,
@@ -84,9 +103,11 @@ func (s *supervisor) buildClusterFile(source *process) ([]byte, error) {
 	for _, target := range s.getProcesses(KindNode) {
 		node := cluster.Node{Number: target.identity.Node, Name: target.id, Address: target.address}
 		var err error
-		if target.site != source.site {
+		switch {
+		case source == nil:
+		case target.site != source.site:
 			node.WANAddress, err = s.network.addRoute(source, target)
-		} else if s.topology.HasLANFaults && target != source {
+		case s.topology.HasLANFaults && target != source:
 			node.Address, err = s.network.addRoute(source, target)
 		}
 		if err != nil {

@@ -13,6 +13,9 @@ type Status struct {
 	PID   int          `json:"pid"`
 	Sites []SiteStatus `json:"sites"`
 	Links []LinkStatus `json:"links"`
+	// AdminClusterPath and AdminCertificatePath let "status" and "fsck" reach every site during a cut.
+	AdminClusterPath     string `json:"admin_cluster_file"`
+	AdminCertificatePath string `json:"admin_cert_file"`
 }
 
 // SiteStatus lists the processes of one site.
@@ -79,7 +82,10 @@ func (s *Status) SignalProcesses(signal syscall.Signal) {
 }
 
 func (s *supervisor) buildStatus() Status {
-	status := Status{PID: os.Getpid(), Links: []LinkStatus{}}
+	status := Status{
+		PID: os.Getpid(), Links: []LinkStatus{},
+		AdminClusterPath: s.directory.getPrivatePath(adminClusterFileName), AdminCertificatePath: s.directory.getPrivatePath(adminCertificateName),
+	}
 	for _, name := range s.topology.GetSiteNames() {
 		status.Sites = append(status.Sites, SiteStatus{Name: name, Mounts: []ProcessStatus{}})
 	}
