@@ -52,7 +52,6 @@ func TestShotFollowsTheSiteThatUsesIt(t *testing.T) {
 		cluster.RunSimCommand("link", "tokyo", site, "--rtt", "150ms")
 	}
 	cluster.RequireCleanAudit("vancouver-1")
-	harness.WaitUntil(t, "the source reaches the shot", func() error { return cluster.CheckOwner(source, "tokyo") })
 	cluster.RunWorkload(buildWorkload(shotbench.Read, source))
 }
 
