@@ -37,7 +37,9 @@ func (leader *Leader) serveMutation(request *pb.Message, mutation *pb.Mutation) 
 func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	mutation := request.GetMutation()
 	defer leader.acquireLock(lockKey{lockMutation, mutation.Mount, mutation.Sequence})()
-	if mutation.GetUpdate().GetAcquireWrite() != nil {
+	// Writers take turns. The current one, which may be repeating its request, must not queue behind
+	// a request that waits for its release.
+	if mutation.GetUpdate().GetAcquireWrite() != nil && leader.view.GetInode(request.Fragment).GetWriter().GetMount() != mutation.Mount {
 		defer leader.acquireLock(lockKey{lockAcquire, request.Fragment, 0})()
 	}
 	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
