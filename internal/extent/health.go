@@ -10,7 +10,7 @@ import (
 const (
 	// probeInterval is how long a call waits before its node is pinged, and the time between pings.
 	probeInterval = 50 * time.Millisecond
-	// suspicionTick is the unit in which an unanswered ping is timed. A ticker drops ticks while this
+	// suspicionTick is the unit in which short waits for a peer are timed. A ticker drops ticks while this
 	// process is stalled, so its own stall does not count against a peer.
 	suspicionTick = 10 * time.Millisecond
 	// maxDetectionDelay is the longest silence that a failed call is taken to prove. The transport

@@ -78,12 +78,7 @@ func (service *Service) receiveFromAnySite(ctx context.Context, active *fetch) e
 	if sourceErr == nil || errors.Is(sourceErr, ErrInvalid) || ctx.Err() != nil {
 		return sourceErr
 	}
-	locateContext, cancel := context.WithCancel(ctx)
-	if isUnavailable(sourceErr) {
-		defer time.AfterFunc(locateTimeout, cancel).Stop()
-	}
-	site, isFound := service.locateCopy(locateContext, active)
-	cancel()
+	site, isFound := service.locateCopy(ctx, active, isUnavailable(sourceErr))
 	if !isFound {
 		return sourceErr
 	}
@@ -104,7 +99,9 @@ func (service *Service) receiveFromSite(ctx context.Context, site uint32, active
 
 // locateCopy returns the first site other than Extent.site that reports good blocks for active.
 // Asking all sites for the blocks themselves would save a round trip, but transfer them several times.
-func (service *Service) locateCopy(ctx context.Context, active *fetch) (site uint32, isFound bool) {
+func (service *Service) locateCopy(ctx context.Context, active *fetch, hasTimeout bool) (site uint32, isFound bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	sites := slices.DeleteFunc(slices.Clone(service.config.Sites()), func(site uint32) bool { return site == active.extent.Site })
 	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Locate{Locate: newRead(active.extent, active.blocks, active.priority.GetClass())}}
 	holders := make(chan uint32, len(sites))
@@ -116,9 +113,17 @@ func (service *Service) locateCopy(ctx context.Context, active *fetch) (site uin
 			holders <- site
 		}()
 	}
-	for range sites {
-		if site := <-holders; site != 0 {
-			return site, true
+	ticker := time.NewTicker(suspicionTick)
+	defer ticker.Stop()
+	for pendingCount, waited := len(sites), time.Duration(0); pendingCount > 0 && (!hasTimeout || waited < locateTimeout); {
+		select {
+		case site := <-holders:
+			if site != 0 {
+				return site, true
+			}
+			pendingCount--
+		case <-ticker.C:
+			waited += suspicionTick
 		}
 	}
 	return 0, false
