@@ -24,6 +24,9 @@ const RootSite = 1
 // DefaultReplacementTimeout is long enough for a machine to reboot without a rebuild of its replicas.
 const DefaultReplacementTimeout = 10 * time.Minute
 
+// DefaultScrubPause keeps a node with little data from reading it continuously.
+const DefaultScrubPause = 10 * time.Minute
+
 // The values of Config.Placement.
 const (
 	PlacementByDemand = "demand"
@@ -38,6 +41,8 @@ type Config struct {
 	ShardCount uint32 `toml:"shard_count"`
 	// ReplacementTimeout is zero for the default. Read it with GetReplacementTimeout.
 	ReplacementTimeout tomlfile.Duration `toml:"replacement_timeout"`
+	// ScrubPause is zero for the default. Read it with GetScrubPause.
+	ScrubPause tomlfile.Duration `toml:"scrub_pause"`
 	// Placement is PlacementOnAccess, or PlacementByDemand or empty for the default.
 	Placement string `toml:"placement"`
 	// RevokedSerials are the hexadecimal serial numbers of the certificates that are refused.
@@ -74,6 +79,11 @@ type Node struct {
 // GetReplacementTimeout returns how long a node is silent before its replicas are rebuilt elsewhere.
 func (c *Config) GetReplacementTimeout() time.Duration {
 	return cmp.Or(c.ReplacementTimeout.Duration, DefaultReplacementTimeout)
+}
+
+// GetScrubPause returns how long a node waits before each pass that verifies all its extents.
+func (c *Config) GetScrubPause() time.Duration {
+	return cmp.Or(c.ScrubPause.Duration, DefaultScrubPause)
 }
 
 // GetSite returns the site with the given number, or nil.

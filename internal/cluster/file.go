@@ -54,6 +54,9 @@ shard_count = %d
 # How long a node is silent before its replicas are rebuilt on the site's other nodes.
 replacement_timeout = "%s"
 
+# How long a node waits before each pass that verifies the checksums of all its file data.
+scrub_pause = "%s"
+
 # Serial numbers, in hexadecimal, of certificates that must be refused.
 revoked_serials = [%s]
 
@@ -79,7 +82,7 @@ func (c *Config) Format() []byte {
 	for index, serial := range c.RevokedSerials {
 		serials[index] = strconv.Quote(serial)
 	}
-	fmt.Fprintf(&content, headerFormat, FormatVersion, c.Name, c.ShardCount, c.GetReplacementTimeout(), strings.Join(serials, ", "))
+	fmt.Fprintf(&content, headerFormat, FormatVersion, c.Name, c.ShardCount, c.GetReplacementTimeout(), c.GetScrubPause(), strings.Join(serials, ", "))
 	if c.Placement != "" {
 		fmt.Fprintf(&content, "\n# When fragments move: %q, or %q for measurements only.\nplacement = %q\n", PlacementByDemand, PlacementOnAccess, c.Placement)
 	}

@@ -98,7 +98,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		config.ReplacementTimeout.Duration = config.GetReplacementTimeout()
+		config.ReplacementTimeout.Duration, config.ScrubPause.Duration = config.GetReplacementTimeout(), config.GetScrubPause()
 		config.RevokedSerials = append([]string{}, config.RevokedSerials...)
 		if difference := cmp.Diff(config, parseValidFile(t, string(config.Format()))); difference != "" {
 			t.Fatal(difference)

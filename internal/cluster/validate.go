@@ -25,7 +25,8 @@ func (c *Config) Validate() error {
 	err := cmp.Or(
 		CheckName("name", c.Name),
 		CheckRange("shard_count", c.ShardCount, fragment.MaxShardCount),
-		CheckReplacementTimeout(c.ReplacementTimeout),
+		CheckDuration("replacement_timeout", c.ReplacementTimeout),
+		CheckDuration("scrub_pause", c.ScrubPause),
 		CheckPlacement(c.Placement),
 	)
 	if err != nil {
@@ -64,10 +65,10 @@ func CheckPlacement(placement string) error {
 	return nil
 }
 
-// CheckReplacementTimeout returns a *tomlfile.FieldError unless timeout is unset or at least 1 s.
-func CheckReplacementTimeout(timeout tomlfile.Duration) error {
-	if timeout.Duration != 0 && timeout.Duration < time.Second {
-		return tomlfile.NewFieldError("replacement_timeout", "must be at least 1s, not %s", timeout)
+// CheckDuration returns a *tomlfile.FieldError for field unless value is unset or at least 1 s.
+func CheckDuration(field string, value tomlfile.Duration) error {
+	if value.Duration != 0 && value.Duration < time.Second {
+		return tomlfile.NewFieldError(field, "must be at least 1s, not %s", value)
 	}
 	return nil
 }

@@ -179,6 +179,7 @@ func (node *Node) openExtents(config *Config) (err error) {
 		Sites:  func() []uint32 { return node.getConfig().GetSiteNumbers() },
 		Shards: extent.NewShardMap(node.watcher, node.announcer.updateAll),
 		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, IsCaughtUp: node.learners.isCaughtUp,
+		Intervals:     extent.Intervals{Scrub: config.Cluster.GetScrubPause()},
 		CapacityBytes: config.CapacityBytes, CacheBytes: config.CacheBytes, Logger: node.logger, OnFatalError: node.fail,
 	})
 	if err == nil {

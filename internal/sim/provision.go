@@ -96,6 +96,7 @@ func (s *supervisor) loadOrCreateAuthority() (*pki.Authority, error) {
 func (s *supervisor) buildClusterFile(source *process) ([]byte, error) {
 	config := cluster.Config{
 		Name: clusterName, ShardCount: s.topology.ShardCount, ReplacementTimeout: s.topology.ReplacementTimeout, Placement: s.topology.Placement,
+		ScrubPause: s.topology.ScrubPause,
 	}
 	for index, site := range s.topology.Sites {
 		config.Sites = append(config.Sites, cluster.Site{Number: uint32(index + 1), Name: site.Name})

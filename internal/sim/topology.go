@@ -54,8 +54,9 @@ type Topology struct {
 	ShardCount uint32 `toml:"shards"`
 	// HasLANFaults sends LAN traffic through the emulator too, so that a process can be isolated.
 	HasLANFaults bool `toml:"lan_faults"`
-	// ReplacementTimeout and Placement are copied to the cluster file.
+	// ReplacementTimeout, ScrubPause and Placement are copied to the cluster file.
 	ReplacementTimeout tomlfile.Duration `toml:"replacement_timeout"`
+	ScrubPause         tomlfile.Duration `toml:"scrub_pause"`
 	Placement          string            `toml:"placement,omitempty"`
 	// Sites are numbered from 1 in this order.
 	Sites []SiteTopology `toml:"sites"`
@@ -170,7 +171,8 @@ func (t *Topology) Validate() error {
 	err := cmp.Or(
 		cluster.CheckRange("shards", t.ShardCount, fragment.MaxShardCount),
 		cluster.CheckRange("sites", uint32(len(t.Sites)), fragment.MaxSite),
-		cluster.CheckReplacementTimeout(t.ReplacementTimeout),
+		cluster.CheckDuration("replacement_timeout", t.ReplacementTimeout),
+		cluster.CheckDuration("scrub_pause", t.ScrubPause),
 		cluster.CheckPlacement(t.Placement),
 	)
 	for index := range t.Sites {
