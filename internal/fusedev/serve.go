@@ -25,7 +25,7 @@ const (
 	idleReaderCount = 2
 	// Under load there is at most one reader for each coresPerReader cores, up to maxReaderCount.
 	coresPerReader = 4
-	maxReaderCount = 6
+	maxReaderCount = 8
 	// backlogThreshold consecutive requests that were already queued add a reader.
 	backlogThreshold = 8
 	// A reader polls for pollDuration before it sleeps, if its previous wait was below busyWaitLimit.
