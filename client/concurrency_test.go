@@ -63,6 +63,21 @@ func TestContention(t *testing.T) {
 		}
 	})
 
+	t.Run("truncating opens make progress", func(t *testing.T) {
+		runActors(t, 2, func(actor *client.Client, _ int) error {
+			for range 20 {
+				file, err := actor.Create(ctx, "truncated")
+				if err != nil {
+					return err
+				}
+				if err := file.Close(); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+
 	t.Run("each exclusive create has one winner", func(t *testing.T) {
 		requireSuccess(t, actors[0].Mkdir(ctx, "exclusive", 0o755))
 		winners := make([]atomic.Int32, 60)

@@ -12,6 +12,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
+// maxReadFileSize turns ReadFile of a huge sparse file into an error instead of a failed allocation.
+const maxReadFileSize = 16 << 30
+
 // Open opens a file or directory for reading.
 func (client *Client) Open(ctx context.Context, path string) (*File, error) {
 	return client.OpenFile(ctx, path, os.O_RDONLY, 0)
@@ -71,7 +74,7 @@ func (file *File) openExisting(ctx context.Context, inode volume.Attributes) (er
 	return err
 }
 
-// ReadFile returns the bytes that a file has at one instant.
+// ReadFile returns the bytes that a file has at one instant. Above 16 GiB it fails with syscall.EFBIG.
 func (client *Client) ReadFile(ctx context.Context, path string) (content []byte, err error) {
 	err = client.useInode(ctx, "read", path, followLast, func(inode volume.Attributes) error {
 		if err := client.checkAccess(inode, permission.Read); err != nil {
@@ -82,25 +85,27 @@ func (client *Client) ReadFile(ctx context.Context, path string) (content []byte
 			return err
 		}
 		defer handle.Release(ctx) //nolint:errcheck // A read-only handle has nothing to save.
-		for length, capacity := 0, inode.Size; ; capacity = inode.Size + inode.Size/8 {
-			if capacity > maxReadFileSize {
-				return syscall.EFBIG
-			}
-			content = make([]byte, capacity)
-			if length, inode, err = handle.Read(ctx, content, 0); err != nil || inode.Size <= capacity {
-				content = content[:length]
-				return err
-			}
-		}
+		content, err = readWholeFile(ctx, handle, inode.Size)
+		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return content, nil
+	return content, err
 }
 
-// maxReadFileSize turns ReadFile of a huge sparse file into an error instead of a failed allocation.
-const maxReadFileSize = 16 << 30
+// readWholeFile reads again, with room to spare, if the file has grown beyond capacity.
+func readWholeFile(ctx context.Context, handle *volume.Handle, capacity uint64) ([]byte, error) {
+	for capacity <= maxReadFileSize {
+		content := make([]byte, capacity)
+		length, inode, err := handle.Read(ctx, content, 0)
+		if err != nil {
+			return nil, err
+		}
+		if inode.Size <= capacity {
+			return content[:length], nil
+		}
+		capacity = inode.Size + inode.Size/8
+	}
+	return nil, syscall.EFBIG
+}
 
 // WriteFile creates or truncates a file, writes content and saves it. A reader can see the file
 // empty in between; write a temporary file and Rename it to replace content atomically.

@@ -87,8 +87,10 @@ func (client *Client) resolvePath(ctx context.Context, path string, follows bool
 		if err := client.checkAccess(directory, permission.Search); err != nil {
 			return found, err
 		}
+		if found.name == ".." && len(ancestors) > 1 {
+			ancestors = ancestors[:len(ancestors)-1]
+		}
 		if found.name == "." || found.name == ".." {
-			ancestors = ancestors[:max(len(ancestors)+1-len(found.name), 1)]
 			continue
 		}
 		var entry volume.Entry

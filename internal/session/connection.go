@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/guhl-pictures/roamfs/internal/admin"
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/extent"
@@ -18,16 +20,19 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
+const refusalLogsPerSecond = 10
+
 // Connection holds the connections to all nodes of one site. It is safe for concurrent use.
 type Connection struct {
-	identity   pki.Identity
-	shardCount uint32
-	logger     *slog.Logger
-	endpoint   *transport.Endpoint
-	pool       *transport.Pool
-	watcher    *sitemap.Watcher
-	extents    *extent.Client
-	admin      *admin.Client
+	identity    pki.Identity
+	shardCount  uint32
+	logger      *slog.Logger
+	refusalLogs *rate.Limiter
+	endpoint    *transport.Endpoint
+	pool        *transport.Pool
+	watcher     *sitemap.Watcher
+	extents     *extent.Client
+	admin       *admin.Client
 
 	// configMutex serialises the updates of config, which is the cluster file merged with the site map.
 	configMutex sync.Mutex
@@ -47,7 +52,7 @@ func Connect(config *cluster.Config, credentials *pki.Credentials, logger *slog.
 		return nil, fmt.Errorf("certificate %q is for site %d, which the cluster file lacks", identity.Name, identity.Site)
 	}
 	connection := &Connection{
-		identity: identity, shardCount: config.ShardCount, logger: logger,
+		identity: identity, shardCount: config.ShardCount, logger: logger, refusalLogs: rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
 		endpoint: transport.NewEndpoint(credentials, logger), sessions: map[uint64]*Session{},
 	}
 	connection.config.Store(config)

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -21,8 +19,6 @@ const (
 	closeTimeout = 500 * time.Millisecond
 	// MaxPathDepth ends a walk along cached parent links, which may be outdated and form a cycle.
 	MaxPathDepth = 256
-
-	refusalLogsPerSecond = 10
 )
 
 // Handler receives the events of a Session.
@@ -47,7 +43,6 @@ type Session struct {
 	shards        []atomic.Pointer[shard]
 	lastRequestID atomic.Uint64
 	mutations     mutationTable
-	refusalLogs   *rate.Limiter
 
 	// isPolling is true while the timer goroutine runs at pollInterval. wakeup makes it start to.
 	isPolling atomic.Bool
@@ -61,11 +56,10 @@ type Session struct {
 func (connection *Connection) NewSession(handler Handler, cacheBytes int) *Session {
 	return &Session{
 		connection: connection, handler: handler, cacheBytes: cacheBytes,
-		address:     &pb.Address{Site: connection.identity.Site, Mount: max(rand.Uint64(), 1)},
-		shards:      make([]atomic.Pointer[shard], connection.shardCount),
-		mutations:   mutationTable{byFragment: map[uint64][]*unresolvedMutation{}},
-		refusalLogs: rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
-		wakeup:      make(chan struct{}, 1), closed: make(chan struct{}),
+		address:   &pb.Address{Site: connection.identity.Site, Mount: max(rand.Uint64(), 1)},
+		shards:    make([]atomic.Pointer[shard], connection.shardCount),
+		mutations: mutationTable{byFragment: map[uint64][]*unresolvedMutation{}},
+		wakeup:    make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 }
 
@@ -153,7 +147,7 @@ func (session *Session) checkReply(id uint64, reply *pb.Reply, err error) (*pb.R
 // LogRefusal logs, at a limited rate, why a request about id fails with EHOSTUNREACH. ownerSite is
 // 0 if it is unknown.
 func (session *Session) LogRefusal(id uint64, ownerSite uint32, cause string) {
-	if !session.refusalLogs.Allow() {
+	if !session.connection.refusalLogs.Allow() {
 		return
 	}
 	owner := "unknown"

@@ -187,8 +187,9 @@ func (shard *shard) recordAnswerLocked(node uint32, sessionNumber uint64) (isNew
 }
 
 func (shard *shard) followRedirect(node, leader uint32) {
+	known, _ := shard.session.connection.GetConfig().GetNode(leader)
 	shard.mutex.Lock()
-	isFollowed := node == shard.leader && leader != 0 && leader != node && shard.redirectCount < maxRedirectsPerTick
+	isFollowed := known != nil && node == shard.leader && leader != node && shard.redirectCount < maxRedirectsPerTick
 	if isFollowed {
 		shard.redirectCount++
 	}

@@ -12,7 +12,8 @@ import (
 const (
 	// pollInterval is the period of the timers while a request is pending.
 	pollInterval = 100 * time.Millisecond
-	// searchDelay is the silence after which heartbeats go to all replicas of the shard.
+	// searchDelay is the silence after which the periodic heartbeat goes to all replicas of the shard.
+	// A new leader announces itself, so searching more often would only add to an overload.
 	searchDelay = 250 * time.Millisecond
 	// idleTimeout is the time without use after which a shard gets no heartbeats, so its leases expire.
 	idleTimeout = 2 * time.Minute
@@ -108,8 +109,7 @@ func (shard *shard) runTick(current tick) (usedBytes int) {
 	shard.redirectCount = 0
 	silence := shard.checkSilenceLocked(current)
 	messages := shard.listDueRequestsLocked(current.now)
-	isActive := shard.isActiveLocked(current.now)
-	if current.isRenewalDue && (isActive || len(shard.usage) > 0) || silence >= searchDelay {
+	if current.isRenewalDue && (shard.isActiveLocked(current.now) || len(shard.usage) > 0) {
 		messages, shard.usage = append(messages, shard.session.newHeartbeat(shard.usage)), nil
 		shard.expectAnswerLocked(current.now)
 	}
@@ -122,7 +122,7 @@ func (shard *shard) runTick(current tick) (usedBytes int) {
 	for _, message := range messages {
 		shard.sendMessage(leader, message)
 	}
-	if silence >= searchDelay {
+	if current.isRenewalDue && silence >= searchDelay {
 		for _, node := range shard.session.connection.watcher.GetMap().Shards[shard.number].Voters {
 			if node != leader {
 				shard.sendMessage(node, shard.session.newHeartbeat(nil))

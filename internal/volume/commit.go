@@ -103,7 +103,7 @@ func (writer *fileWriter) handleFailure(mode commitMode, cause error, isCreate b
 	case mode == commitAndRelease && writer.buffer.IsDirty():
 		// Other mounts may be waiting for the lease, and a retry would fail again.
 		writer.discardBuffer(cause)
-		return cmp.Or(cause, writer.commit(commitAndRelease))
+		_ = writer.commit(commitAndRelease) // The loss is the error to report.
 	}
 	return cause
 }

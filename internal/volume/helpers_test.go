@@ -17,10 +17,10 @@ import (
 // testVolume is a Volume whose helpers fail the test on an error.
 type testVolume struct {
 	*Volume
-	t *testing.T
+	t testing.TB
 }
 
-func startVolume(t *testing.T, cluster *testcluster.Cluster, site uint32, config Config) testVolume {
+func startVolume(t testing.TB, cluster *testcluster.Cluster, site uint32, config Config) testVolume {
 	t.Helper()
 	var err error
 	config.Connection, err = session.Connect(cluster.GetConfig(site), cluster.IssueMount(site), cluster.Logger)
@@ -33,7 +33,7 @@ func startVolume(t *testing.T, cluster *testcluster.Cluster, site uint32, config
 	return testVolume{volume, t}
 }
 
-func requireErrno(t *testing.T, err error, expected syscall.Errno) {
+func requireErrno(t testing.TB, err error, expected syscall.Errno) {
 	t.Helper()
 	if GetErrno(err) != expected {
 		t.Fatalf("got error %v, expected errno %d (%v)", err, uintptr(expected), expected)

@@ -149,7 +149,7 @@ func (volume *Volume) GetStatistics(ctx context.Context) (Statistics, error) {
 	if err != nil {
 		return Statistics{}, fmt.Errorf("query the site's capacity: %w: %w", err, syscall.EHOSTUNREACH)
 	}
-	return Statistics{CapacityBytes: uint64(capacity.GetTotalBytes()), AvailableBytes: uint64(capacity.GetAvailableBytes())}, nil
+	return Statistics{CapacityBytes: capacity.GetTotalBytes(), AvailableBytes: capacity.GetAvailableBytes()}, nil
 }
 
 // CacheCounts has the hits and misses of a Volume's caches.
@@ -199,12 +199,11 @@ func (volume *Volume) mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Re
 	return volume.session.Mutate(ctx, mutation, func(affected []uint64) {
 		var names []Name
 		// The name of a buffered create has been visible since that create returned.
-		for _, id := range affected {
-			if mutation.GetCreate().GetFile() != 0 {
-				break
-			}
-			for _, name := range fragment.ListChangedNames(mutation, id) {
-				names = append(names, Name{id, name})
+		if mutation.GetCreate().GetFile() == 0 {
+			for _, id := range affected {
+				for _, name := range fragment.ListChangedNames(mutation, id) {
+					names = append(names, Name{id, name})
+				}
 			}
 		}
 		volume.config.Invalidator.PrepareMutation(affected, names)

@@ -18,9 +18,9 @@ import (
 
 type recordingInvalidator struct {
 	nullInvalidator
-	mutex    sync.Mutex
-	recalled []uint64
-	names    []Name
+	mutex             sync.Mutex
+	recalled, mutated []uint64
+	names             []Name
 }
 
 func (recorder *recordingInvalidator) InvalidateFragments(fragments []uint64) {
@@ -29,10 +29,16 @@ func (recorder *recordingInvalidator) InvalidateFragments(fragments []uint64) {
 	recorder.recalled = append(recorder.recalled, fragments...)
 }
 
-func (recorder *recordingInvalidator) PrepareMutation(_ []uint64, names []Name) {
+func (recorder *recordingInvalidator) PrepareMutation(fragments []uint64, names []Name) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
-	recorder.names = append(recorder.names, names...)
+	recorder.mutated, recorder.names = append(recorder.mutated, fragments...), append(recorder.names, names...)
+}
+
+func (recorder *recordingInvalidator) countMutations(id uint64) int {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	return len(slices.DeleteFunc(slices.Clone(recorder.mutated), func(other uint64) bool { return other != id }))
 }
 
 func (recorder *recordingInvalidator) takeCalls() (recalled []uint64, names []Name) {
@@ -72,7 +78,8 @@ func TestInvalidatorSeesRecallsAndOwnNames(t *testing.T) {
 func TestBufferedCreate(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
-	own, other, ctx := startVolume(t, cluster, 1, Config{}), startVolume(t, cluster, 1, Config{}), t.Context()
+	recorder := new(recordingInvalidator)
+	own, other, ctx := startVolume(t, cluster, 1, Config{Invalidator: recorder}), startVolume(t, cluster, 1, Config{}), t.Context()
 	content := generateBytes(1, 100<<10)
 
 	t.Run("is visible everywhere, with the attributes that the owner assigns", func(t *testing.T) {
@@ -95,8 +102,9 @@ func TestBufferedCreate(t *testing.T) {
 	t.Run("is one mutation with its write and close", func(t *testing.T) {
 		_, handle := own.createPending(cluster, own.makeDirectory("single"), content[:100])
 		requireErrno(t, handle.Release(ctx), 0)
-		if inode := other.inspectInode(handle.GetFile()); inode.Version != 1 || inode.Writer != nil || inode.InlineLength != 100 {
-			t.Errorf("got inode {%v}", inode)
+		inode := other.inspectInode(handle.GetFile())
+		if count := recorder.countMutations(inode.Id); count != 0 || inode.Writer != nil || inode.InlineLength != 100 {
+			t.Errorf("got inode {%v} after its Create and %d more mutations", inode, count)
 		}
 	})
 
