@@ -50,7 +50,7 @@ The real mount on a real cluster could be measured only while other jobs overloa
 |---|---|---|
 | as built | 125, 90 | 135, 137, 107 |
 | no polling | 93, 53 | 108, 104, 73 |
-| polling without `sched_yield` | 135, 74 | 157, 107, 103, with a p99 1.2 to 2.3 times as high |
+| polling without `sched_yield` | 135, 74 | 157, 107, 103, with a p99 1.2 to 2.4 times as high |
 | at most 4 readers | 107 | 141, 102, 90 |
 | at most 8 readers (now the limit) | 147 | 136, 135, 112 |
 

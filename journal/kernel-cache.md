@@ -68,9 +68,9 @@ whose modification times never change.
 | Scheme | Overwrite | Grow | Shrink | Local grow |
 |---|---|---|---|---|
 | drop pages by data version, store the last byte on growth | 0 of 2.9 M | 5 zero-filled of 0.85 M | 1,064 zero-filled and 41 past the end, of 2.2 M | 1 zero-filled of 0.24 M |
-| also keep changes 20 ms apart, and withhold attributes that have no lease | 0 of 1.0 M | 0 of 0.98 M | 0 of 2.8 M | 0 of 0.48 M |
+| also keep changes 20 ms apart, and withhold attributes that have no lease | 0 of 0.26 M | 0 of 1.5 M | 0 of 3.5 M | 0 of 0.48 M |
 
-The second row sums an 8 s run and a 20 s run at load averages above 190; local overwrites gave 0 of
+The second row sums an 8 s run and a 20 s run, the latter at load averages above 190; local overwrites gave 0 of
 6.8 M. Storing the last byte rules out a false end of file, as expected. It was wrong to expect it to
 rule out zeros: a reader that holds the old last page reads the new size. Nothing sets the kernel's size
 downwards or tells when a reader is done, so the rest depends on time. The price is 20 to 40 ms for the
