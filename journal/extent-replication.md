@@ -55,6 +55,10 @@ in-process nodes: the whole process had stalled, and blamed its peer. The time i
 ticks, which a stalled process does not receive. At a load average of about 100, one more test run
 still fetched cached bytes again, so remote extents got the longer timeout.
 
+The 900,000 bytes had a second cause. If `Extent.site` wrongly names the reader's site, the read looks
+local, is hedged after 500 ms as a slow disk, and both nodes fetch it from the real site. Such a hedge
+is now answered only from the node's own disk.
+
 ## False ENOSPC
 
 A write in progress counted both as reserved and, after its index update, as used. Close to the

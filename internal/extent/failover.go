@@ -48,6 +48,17 @@ func (call failoverCall) getPingTimeout() time.Duration {
 	}
 }
 
+// getRequest returns the request for the next node. Even a read of the site's own extent may be
+// waiting for another site, if Extent.site is outdated, and a hedge must not repeat that transfer.
+func (call failoverCall) getRequest(isHedge bool) *pb.ExtentRequest {
+	if !isHedge || call.mayCrossWAN || call.request.GetRead() == nil {
+		return call.request
+	}
+	hedge := call.request.CloneVT()
+	hedge.GetRead().IsHedge = true
+	return hedge
+}
+
 // callCacheNode sends a read or warm, which the node answers with the help of other nodes and sites.
 func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead) (received response, err error) {
 	call := failoverCall{
@@ -88,12 +99,13 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 	if isBackground(call.read.Class) {
 		ticker.Stop()
 	}
-	parts, results, failures := encodeMessage(call.request, nil), make(chan nodeResult, len(nodes)), map[uint32]error{}
+	results, failures := make(chan nodeResult, len(nodes)), map[uint32]error{}
 	tickCount := 0
 	for startedCount, shouldStart := 0, true; len(failures) < len(nodes); {
 		if shouldStart && startedCount < len(nodes) {
+			request := call.getRequest(len(failures) < startedCount)
 			go func(node uint32) {
-				received, err := client.callNode(ctx, node, call.lane, call.request, parts)
+				received, err := client.callNode(ctx, node, call.lane, request, encodeMessage(request, nil))
 				results <- nodeResult{node, received, err}
 			}(nodes[startedCount])
 			startedCount++

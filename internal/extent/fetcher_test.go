@@ -124,6 +124,18 @@ func TestOutdatedSiteHintFindsAnyCopy(t *testing.T) {
 	requireError(t, cluster.sites[3].readExtents(cluster.sites[1].newExtent(100)), ErrNotFound)
 }
 
+func TestHedgeDoesNotRepeatWANTransfer(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	extent := cluster.sites[1].putExtent(100).withSite(2)
+	cluster.setWANHook(func(ctx context.Context, _ uint32, _ *gateway.Priority) error {
+		sleepUnlessDone(ctx, 2*slowDiskTickCount*probeInterval)
+		return nil
+	})
+	requireError(t, cluster.sites[2].readExtents(extent), nil)
+	requireEqual(t, "WAN call count of one locate and one read", cluster.wanCallCount.Load(), 2)
+}
+
 func TestCacheOfThirdSiteServesDuringCut(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, nil)

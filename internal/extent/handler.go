@@ -198,10 +198,14 @@ func (service *Service) readStoredCopy(extent *pb.Extent, run block.Run) error {
 
 // readAnyCopy fills run from this node's replica or cache, a sibling replica or another site.
 func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, run block.Run) error {
-	if err := service.readReplica(read.Extent, run); err == nil || errors.Is(err, store.ErrConflict) {
+	err := service.readReplica(read.Extent, run)
+	if err == nil || errors.Is(err, store.ErrConflict) {
 		return err
 	}
-	err := service.fetcher.readBlocks(ctx, read.Extent, run, read.Class)
+	if read.IsHedge {
+		return newUnavailableError(err)
+	}
+	err = service.fetcher.readBlocks(ctx, read.Extent, run, read.Class)
 	if !errors.Is(err, ErrCorrupt) || len(run.Checksums) == 1 {
 		return err
 	}

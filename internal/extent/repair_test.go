@@ -95,9 +95,13 @@ func TestReplacedNodeDropsOnlyWhatAllVotersHave(t *testing.T) {
 
 func TestReadRepairsCorruptReplica(t *testing.T) {
 	t.Parallel()
-	site := startCluster(t, 1, enableAntiEntropy).sites[1]
+	site := startCluster(t, 1, nil).sites[1]
 	extent := site.putExtent(5 * block.Size)
+	// Anti-entropy during the put could write a second record, and the corruption hit the unused one.
 	node := site.getCacheNode(extent)
+	node.stopService()
+	site.cluster.configure = enableAntiEntropy
+	node.startService()
 	node.corruptBlock(extent, 2)
 	requireError(t, site.readExtents(extent), nil)
 	requireEqual(t, "corruption was counted", node.getStatus().CorruptReadCount > 0, true)

@@ -44,7 +44,7 @@ type ServiceConfig struct {
 	// CacheBytes limits cached and demoted extents. 0 means a tenth of the capacity.
 	CacheBytes int64
 	// ReserveBytes is the space that extents leave free for the Raft log and the indexes. 0 means
-	// 5% of the file system, but at most 2 GiB.
+	// 5% of the file system, from 512 MiB to 2 GiB, but at most half of it.
 	ReserveBytes int64
 	Intervals    Intervals
 	Logger       *slog.Logger

@@ -15,9 +15,11 @@ import (
 )
 
 const (
+	// The default reserve is a twentieth of the file system within these limits, and at most half of it.
+	minDefaultReserveBytes = 512 << 20
 	maxDefaultReserveBytes = 2 << 30
-	// minFreeBytes is the space below which HasFreeSpace is false.
-	minFreeBytes = 1 << 20
+	// MinFreeBytes is the available space below which a node is full.
+	MinFreeBytes = 1 << 20
 )
 
 // spaceManager admits writes to the store and the cache, and evicts to make space for them.
@@ -30,7 +32,7 @@ type spaceManager struct {
 	capacityBytes, cacheLimitBytes, reserveBytes int64
 	// pendingBytes counts the admitted writes that have not ended.
 	pendingBytes atomic.Int64
-	// availableBytes is the space for replicas, including evictable bytes, at the last enforceLimits.
+	// availableBytes is the space for replicas, including evictable bytes, at the last measureSpace.
 	availableBytes atomic.Int64
 	// writeMutex is held for reading by each admitted write. It is locked before evictionMutex.
 	writeMutex    sync.RWMutex
@@ -43,7 +45,7 @@ func newSpaceManager(config ServiceConfig, replicas *store.Store, blocks *cache.
 		return nil, err
 	}
 	space := &spaceManager{directory: config.Directory, store: replicas, cache: blocks}
-	space.reserveBytes = cmp.Or(config.ReserveBytes, min(totalBytes/20, maxDefaultReserveBytes))
+	space.reserveBytes = cmp.Or(config.ReserveBytes, min(max(totalBytes/20, minDefaultReserveBytes), maxDefaultReserveBytes, totalBytes/2))
 	space.capacityBytes = min(cmp.Or(config.CapacityBytes, totalBytes), max(0, totalBytes-space.reserveBytes))
 	space.cacheLimitBytes = cmp.Or(config.CacheBytes, space.capacityBytes/10)
 	return space, space.enforceLimits()
@@ -150,6 +152,10 @@ func (space *spaceManager) enforceLimits() error {
 	} else if !errors.Is(err, ErrNoSpace) {
 		return err
 	}
+	return space.measureSpace()
+}
+
+func (space *spaceManager) measureSpace() error {
 	unusedBytes, err := space.getUnusedBytes()
 	if err == nil {
 		space.availableBytes.Store(max(0, unusedBytes+space.pendingBytes.Load()+space.getEvictableBytes()))
@@ -157,8 +163,15 @@ func (space *spaceManager) enforceLimits() error {
 	return err
 }
 
-// HasFreeSpace reports whether the node had space for extents within the last Intervals.Maintenance.
-// It does no I/O.
+// MeasureSpace updates HasFreeSpace and GetSpareBytes, which otherwise happens once per Intervals.Maintenance.
+func (service *Service) MeasureSpace() error { return service.space.measureSpace() }
+
+// GetSpareBytes returns the reserve plus the space for more replicas. It does no I/O.
+func (service *Service) GetSpareBytes() int64 {
+	return service.space.reserveBytes + service.space.availableBytes.Load()
+}
+
+// HasFreeSpace reports whether the node has space for extents. It does no I/O.
 func (service *Service) HasFreeSpace() bool {
-	return service.space.availableBytes.Load() >= minFreeBytes
+	return service.space.availableBytes.Load() >= MinFreeBytes
 }

@@ -430,11 +430,14 @@ func (x *ExtentPut) GetClass() Class {
 
 // ExtentRead names the blocks [first_block, end_block) of an extent.
 type ExtentRead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Extent        *Extent                `protobuf:"bytes,1,opt,name=extent,proto3" json:"extent,omitempty"`
-	FirstBlock    uint32                 `protobuf:"varint,2,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
-	EndBlock      uint32                 `protobuf:"varint,3,opt,name=end_block,json=endBlock,proto3" json:"end_block,omitempty"`
-	Class         Class                  `protobuf:"varint,4,opt,name=class,proto3,enum=roamfs.Class" json:"class,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Extent     *Extent                `protobuf:"bytes,1,opt,name=extent,proto3" json:"extent,omitempty"`
+	FirstBlock uint32                 `protobuf:"varint,2,opt,name=first_block,json=firstBlock,proto3" json:"first_block,omitempty"`
+	EndBlock   uint32                 `protobuf:"varint,3,opt,name=end_block,json=endBlock,proto3" json:"end_block,omitempty"`
+	Class      Class                  `protobuf:"varint,4,opt,name=class,proto3,enum=roamfs.Class" json:"class,omitempty"`
+	// is_hedge states that another node is still serving the same read. The receiver answers only
+	// from its own disk.
+	IsHedge       bool `protobuf:"varint,5,opt,name=is_hedge,json=isHedge,proto3" json:"is_hedge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +498,13 @@ func (x *ExtentRead) GetClass() Class {
 		return x.Class
 	}
 	return Class_CLASS_CONTROL
+}
+
+func (x *ExtentRead) GetIsHedge() bool {
+	if x != nil {
+		return x.IsHedge
+	}
+	return false
 }
 
 // ExtentBatch lists claims. For touch and inspect, they belong to one shard.
@@ -1234,14 +1244,15 @@ const file_extent_proto_rawDesc = "" +
 	"\tExtentPut\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12#\n" +
-	"\x05class\x18\x03 \x01(\x0e2\r.roamfs.ClassR\x05class\"\x97\x01\n" +
+	"\x05class\x18\x03 \x01(\x0e2\r.roamfs.ClassR\x05class\"\xb2\x01\n" +
 	"\n" +
 	"ExtentRead\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x1f\n" +
 	"\vfirst_block\x18\x02 \x01(\rR\n" +
 	"firstBlock\x12\x1b\n" +
 	"\tend_block\x18\x03 \x01(\rR\bendBlock\x12#\n" +
-	"\x05class\x18\x04 \x01(\x0e2\r.roamfs.ClassR\x05class\":\n" +
+	"\x05class\x18\x04 \x01(\x0e2\r.roamfs.ClassR\x05class\x12\x19\n" +
+	"\bis_hedge\x18\x05 \x01(\bR\aisHedge\":\n" +
 	"\vExtentBatch\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\"j\n" +
 	"\x0eExtentListLogs\x121\n" +
