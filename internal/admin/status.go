@@ -27,9 +27,10 @@ type SiteStatus struct {
 	IsReachable bool   `json:"reachable"`
 	Error       string `json:"error,omitempty"`
 	// CapacityBytes and AvailableBytes count file data, with replication taken into account.
-	CapacityBytes  uint64 `json:"capacity_bytes"`
-	AvailableBytes uint64 `json:"available_bytes"`
-	MovesInFlight  uint64 `json:"moves_in_flight"`
+	CapacityBytes  uint64   `json:"capacity_bytes"`
+	AvailableBytes uint64   `json:"available_bytes"`
+	MovesInFlight  uint64   `json:"moves_in_flight"`
+	Mobility       Mobility `json:"mobility"`
 	// UnderReplicatedShards have a voter that is silent or behind. They include LeaderlessShards.
 	UnderReplicatedShards []uint32 `json:"under_replicated_shards"`
 	LeaderlessShards      []uint32 `json:"leaderless_shards"`
@@ -70,6 +71,8 @@ type LinkStatus struct {
 	Relay           string  `json:"relay,omitempty"`
 	RoundTripMillis float64 `json:"rtt_ms"`
 	SentBytes       uint64  `json:"sent_bytes"`
+	// MigrationBytes is the part of SentBytes that copied extents for handoffs.
+	MigrationBytes uint64 `json:"migration_bytes"`
 }
 
 // GetStatus asks all sites at once. A site that does not answer is reported as unreachable.
@@ -144,6 +147,7 @@ func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus, n
 		shard := uint32(index)
 		leader := leaders[shard]
 		status.MovesInFlight += leader.GetMovesInFlight()
+		status.Mobility.addLeader(leader)
 		if leader == nil {
 			status.LeaderlessShards = append(status.LeaderlessShards, shard)
 		}
@@ -196,13 +200,14 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, siteMap *pb.SiteMap, le
 func (client *Client) summarizeLinks(siteName string, nodes []*pb.NodeStatus) (links []LinkStatus) {
 	for _, peer := range client.GetConfig().Sites {
 		var view *pb.LinkStatus
-		var sentBytes uint64
+		var sentBytes, migrationBytes uint64
 		for _, node := range nodes {
 			for _, link := range node.Links {
 				if link.PeerSite != peer.Number {
 					continue
 				}
 				sentBytes += link.SentBytes
+				migrationBytes += link.MigrationBytes
 				if view == nil || link.GatewayNode == node.Node {
 					view = link
 				}
@@ -212,7 +217,7 @@ func (client *Client) summarizeLinks(siteName string, nodes []*pb.NodeStatus) (l
 			continue
 		}
 		link := LinkStatus{
-			From: siteName, To: peer.Name, Gateway: client.GetNodeName(view.GatewayNode), IsUp: view.IsUp, SentBytes: sentBytes,
+			From: siteName, To: peer.Name, Gateway: client.GetNodeName(view.GatewayNode), IsUp: view.IsUp, SentBytes: sentBytes, MigrationBytes: migrationBytes,
 			RoundTripMillis: float64(time.Duration(view.RoundTripNs).Microseconds()) / 1000,
 		}
 		if view.RelaySite != 0 {

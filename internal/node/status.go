@@ -9,6 +9,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/shard"
 	"github.com/guhl-pictures/roamfs/internal/sitemap"
 )
 
@@ -88,7 +89,8 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 			Members: listMembers(group, func(multiraft.Member) bool { return true }),
 		}
 		if group.Group != sitemap.MapGroup {
-			leader.MovesInFlight = node.replicas[group.Group].Load().countMoves(ctx)
+			shardStatus := node.replicas[group.Group].Load().getLeaderStatus(ctx)
+			leader.MovesInFlight, leader.Mobility = uint64(shardStatus.MovesInFlight), encodeMobility(&shardStatus)
 		}
 		status.Leaders = append(status.Leaders, leader)
 	}
@@ -96,6 +98,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 		status.Links = append(status.Links, &pb.LinkStatus{
 			PeerSite: link.Site, GatewayNode: link.GatewayNode, IsUp: link.IsUp, RelaySite: link.RelaySite,
 			RoundTripNs: int64(link.RoundTripTime), SentBytes: uint64(sumCounts(link.SentBytes[:])),
+			MigrationBytes: uint64(link.SentBytes[pb.Class_CLASS_MIGRATION]),
 		})
 	}
 	return status
@@ -122,19 +125,28 @@ func listMembers(group multiraft.GroupStatus, isIncluded func(multiraft.Member) 
 	return nodes
 }
 
-// countMoves returns the handoffs that the replica's leader has in flight, or 0 if ctx ends first.
-func (replica *shardReplica) countMoves(ctx context.Context) uint64 {
-	result := make(chan uint64, 1)
+func encodeMobility(status *shard.Status) *pb.MobilityStatus {
+	return &pb.MobilityStatus{
+		MovesStaging: uint64(status.MovesStaging), MovesRecalling: uint64(status.MovesRecalling), MovesInTransfer: uint64(status.MovesInTransfer),
+		ReleasedCount: status.ReleasedCount, InstalledCount: status.InstalledCount, HandoffBytes: status.HandoffBytes,
+		LocationMessageCount: status.LocationMessageCount, MoveLogEnd: status.MoveLogEnd, PulledMoveCount: status.PulledMoveCount,
+		RequestsByExtraHops: status.RequestsByExtraHops[:],
+	}
+}
+
+// getLeaderStatus returns the zero value if the replica is not the leader, or if ctx ends first.
+func (replica *shardReplica) getLeaderStatus(ctx context.Context) shard.Status {
+	result := make(chan shard.Status, 1)
 	replica.Post(func() {
 		if replica.leader != nil {
-			result <- uint64(replica.leader.GetStatus().MovesInFlight)
+			result <- replica.leader.GetStatus()
 		}
 		close(result)
 	})
 	select {
-	case moveCount := <-result:
-		return moveCount
+	case status := <-result:
+		return status
 	case <-ctx.Done():
-		return 0
+		return shard.Status{}
 	}
 }

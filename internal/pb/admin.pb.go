@@ -503,8 +503,9 @@ type LeaderStatus struct {
 	// healthy_voters lists the voters that answer the leader and have its log.
 	HealthyVoters []uint32 `protobuf:"varint,3,rep,packed,name=healthy_voters,json=healthyVoters,proto3" json:"healthy_voters,omitempty"`
 	// members lists all voters and learners.
-	Members       []uint32 `protobuf:"varint,4,rep,packed,name=members,proto3" json:"members,omitempty"`
-	MovesInFlight uint64   `protobuf:"varint,5,opt,name=moves_in_flight,json=movesInFlight,proto3" json:"moves_in_flight,omitempty"`
+	Members       []uint32        `protobuf:"varint,4,rep,packed,name=members,proto3" json:"members,omitempty"`
+	MovesInFlight uint64          `protobuf:"varint,5,opt,name=moves_in_flight,json=movesInFlight,proto3" json:"moves_in_flight,omitempty"`
+	Mobility      *MobilityStatus `protobuf:"bytes,6,opt,name=mobility,proto3" json:"mobility,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +575,130 @@ func (x *LeaderStatus) GetMovesInFlight() uint64 {
 	return 0
 }
 
+func (x *LeaderStatus) GetMobility() *MobilityStatus {
+	if x != nil {
+		return x.Mobility
+	}
+	return nil
+}
+
+// MobilityStatus has fields of shard.Status, which documents them.
+type MobilityStatus struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	MovesStaging         uint64                 `protobuf:"varint,1,opt,name=moves_staging,json=movesStaging,proto3" json:"moves_staging,omitempty"`
+	MovesRecalling       uint64                 `protobuf:"varint,2,opt,name=moves_recalling,json=movesRecalling,proto3" json:"moves_recalling,omitempty"`
+	MovesInTransfer      uint64                 `protobuf:"varint,3,opt,name=moves_in_transfer,json=movesInTransfer,proto3" json:"moves_in_transfer,omitempty"`
+	ReleasedCount        uint64                 `protobuf:"varint,4,opt,name=released_count,json=releasedCount,proto3" json:"released_count,omitempty"`
+	InstalledCount       uint64                 `protobuf:"varint,5,opt,name=installed_count,json=installedCount,proto3" json:"installed_count,omitempty"`
+	HandoffBytes         uint64                 `protobuf:"varint,6,opt,name=handoff_bytes,json=handoffBytes,proto3" json:"handoff_bytes,omitempty"`
+	LocationMessageCount uint64                 `protobuf:"varint,7,opt,name=location_message_count,json=locationMessageCount,proto3" json:"location_message_count,omitempty"`
+	MoveLogEnd           uint64                 `protobuf:"varint,8,opt,name=move_log_end,json=moveLogEnd,proto3" json:"move_log_end,omitempty"`
+	PulledMoveCount      uint64                 `protobuf:"varint,9,opt,name=pulled_move_count,json=pulledMoveCount,proto3" json:"pulled_move_count,omitempty"`
+	RequestsByExtraHops  []uint64               `protobuf:"varint,10,rep,packed,name=requests_by_extra_hops,json=requestsByExtraHops,proto3" json:"requests_by_extra_hops,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *MobilityStatus) Reset() {
+	*x = MobilityStatus{}
+	mi := &file_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MobilityStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MobilityStatus) ProtoMessage() {}
+
+func (x *MobilityStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MobilityStatus.ProtoReflect.Descriptor instead.
+func (*MobilityStatus) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MobilityStatus) GetMovesStaging() uint64 {
+	if x != nil {
+		return x.MovesStaging
+	}
+	return 0
+}
+
+func (x *MobilityStatus) GetMovesRecalling() uint64 {
+	if x != nil {
+		return x.MovesRecalling
+	}
+	return 0
+}
+
+func (x *MobilityStatus) GetMovesInTransfer() uint64 {
+	if x != nil {
+		return x.MovesInTransfer
+	}
+	return 0
+}
+
+func (x *MobilityStatus) GetReleasedCount() uint64 {
+	if x != nil {
+		return x.ReleasedCount
+	}
+	return 0
+}
+
+func (x *MobilityStatus) GetInstalledCount() uint64 {
+	if x != nil {
+		return x.InstalledCount
+	}
+	return 0
+}
+
+func (x *MobilityStatus) GetHandoffBytes() uint64 {
+	if x != nil {
+		return x.HandoffBytes
+	}
+	return 0
+}
+
+func (x *MobilityStatus) GetLocationMessageCount() uint64 {
+	if x != nil {
+		return x.LocationMessageCount
+	}
+	return 0
+}
+
+func (x *MobilityStatus) GetMoveLogEnd() uint64 {
+	if x != nil {
+		return x.MoveLogEnd
+	}
+	return 0
+}
+
+func (x *MobilityStatus) GetPulledMoveCount() uint64 {
+	if x != nil {
+		return x.PulledMoveCount
+	}
+	return 0
+}
+
+func (x *MobilityStatus) GetRequestsByExtraHops() []uint64 {
+	if x != nil {
+		return x.RequestsByExtraHops
+	}
+	return nil
+}
+
 type LinkStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	PeerSite uint32                 `protobuf:"varint,1,opt,name=peer_site,json=peerSite,proto3" json:"peer_site,omitempty"`
@@ -582,15 +707,17 @@ type LinkStatus struct {
 	RelaySite   uint32 `protobuf:"varint,3,opt,name=relay_site,json=relaySite,proto3" json:"relay_site,omitempty"`
 	RoundTripNs int64  `protobuf:"varint,4,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
 	// sent_bytes counts what this node itself has put on the link.
-	SentBytes     uint64 `protobuf:"varint,5,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	GatewayNode   uint32 `protobuf:"varint,6,opt,name=gateway_node,json=gatewayNode,proto3" json:"gateway_node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SentBytes   uint64 `protobuf:"varint,5,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	GatewayNode uint32 `protobuf:"varint,6,opt,name=gateway_node,json=gatewayNode,proto3" json:"gateway_node,omitempty"`
+	// migration_bytes is the part of sent_bytes in CLASS_MIGRATION.
+	MigrationBytes uint64 `protobuf:"varint,7,opt,name=migration_bytes,json=migrationBytes,proto3" json:"migration_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +729,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +742,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkStatus) GetPeerSite() uint32 {
@@ -656,6 +783,13 @@ func (x *LinkStatus) GetSentBytes() uint64 {
 func (x *LinkStatus) GetGatewayNode() uint32 {
 	if x != nil {
 		return x.GatewayNode
+	}
+	return 0
+}
+
+func (x *LinkStatus) GetMigrationBytes() uint64 {
+	if x != nil {
+		return x.MigrationBytes
 	}
 	return 0
 }
@@ -702,13 +836,27 @@ const file_admin_proto_rawDesc = "" +
 	" \x03(\v2\x15.roamfs.ReplicaStatusR\breplicas\"=\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
-	"\x06voters\x18\x02 \x03(\rR\x06voters\"\xa1\x01\n" +
+	"\x06voters\x18\x02 \x03(\rR\x06voters\"\xd5\x01\n" +
 	"\fLeaderStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
 	"\x0ehealthy_voters\x18\x03 \x03(\rR\rhealthyVoters\x12\x18\n" +
 	"\amembers\x18\x04 \x03(\rR\amembers\x12&\n" +
-	"\x0fmoves_in_flight\x18\x05 \x01(\x04R\rmovesInFlight\"\xc3\x01\n" +
+	"\x0fmoves_in_flight\x18\x05 \x01(\x04R\rmovesInFlight\x122\n" +
+	"\bmobility\x18\x06 \x01(\v2\x16.roamfs.MobilityStatusR\bmobility\"\xb8\x03\n" +
+	"\x0eMobilityStatus\x12#\n" +
+	"\rmoves_staging\x18\x01 \x01(\x04R\fmovesStaging\x12'\n" +
+	"\x0fmoves_recalling\x18\x02 \x01(\x04R\x0emovesRecalling\x12*\n" +
+	"\x11moves_in_transfer\x18\x03 \x01(\x04R\x0fmovesInTransfer\x12%\n" +
+	"\x0ereleased_count\x18\x04 \x01(\x04R\rreleasedCount\x12'\n" +
+	"\x0finstalled_count\x18\x05 \x01(\x04R\x0einstalledCount\x12#\n" +
+	"\rhandoff_bytes\x18\x06 \x01(\x04R\fhandoffBytes\x124\n" +
+	"\x16location_message_count\x18\a \x01(\x04R\x14locationMessageCount\x12 \n" +
+	"\fmove_log_end\x18\b \x01(\x04R\n" +
+	"moveLogEnd\x12*\n" +
+	"\x11pulled_move_count\x18\t \x01(\x04R\x0fpulledMoveCount\x123\n" +
+	"\x16requests_by_extra_hops\x18\n" +
+	" \x03(\x04R\x13requestsByExtraHops\"\xec\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x1b\n" +
 	"\tpeer_site\x18\x01 \x01(\rR\bpeerSite\x12\x13\n" +
@@ -718,7 +866,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rround_trip_ns\x18\x04 \x01(\x03R\vroundTripNs\x12\x1d\n" +
 	"\n" +
 	"sent_bytes\x18\x05 \x01(\x04R\tsentBytes\x12!\n" +
-	"\fgateway_node\x18\x06 \x01(\rR\vgatewayNode*z\n" +
+	"\fgateway_node\x18\x06 \x01(\rR\vgatewayNode\x12'\n" +
+	"\x0fmigration_bytes\x18\a \x01(\x04R\x0emigrationBytes*z\n" +
 	"\n" +
 	"AdminQuery\x12\x18\n" +
 	"\x14ADMIN_QUERY_CAPACITY\x10\x00\x12\x18\n" +
@@ -739,7 +888,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_admin_proto_goTypes = []any{
 	(AdminQuery)(0),           // 0: roamfs.AdminQuery
 	(*AdminRequest)(nil),      // 1: roamfs.AdminRequest
@@ -747,36 +896,38 @@ var file_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),        // 3: roamfs.NodeStatus
 	(*ReplicaStatus)(nil),     // 4: roamfs.ReplicaStatus
 	(*LeaderStatus)(nil),      // 5: roamfs.LeaderStatus
-	(*LinkStatus)(nil),        // 6: roamfs.LinkStatus
-	(*MembershipChange)(nil),  // 7: roamfs.MembershipChange
-	(*FsckRead)(nil),          // 8: roamfs.FsckRead
-	(*FsckInspect)(nil),       // 9: roamfs.FsckInspect
-	(*Capacity)(nil),          // 10: roamfs.Capacity
-	(*SiteMap)(nil),           // 11: roamfs.SiteMap
-	(*FsckPage)(nil),          // 12: roamfs.FsckPage
-	(*FsckReplicaCounts)(nil), // 13: roamfs.FsckReplicaCounts
-	(*FsckDigest)(nil),        // 14: roamfs.FsckDigest
+	(*MobilityStatus)(nil),    // 6: roamfs.MobilityStatus
+	(*LinkStatus)(nil),        // 7: roamfs.LinkStatus
+	(*MembershipChange)(nil),  // 8: roamfs.MembershipChange
+	(*FsckRead)(nil),          // 9: roamfs.FsckRead
+	(*FsckInspect)(nil),       // 10: roamfs.FsckInspect
+	(*Capacity)(nil),          // 11: roamfs.Capacity
+	(*SiteMap)(nil),           // 12: roamfs.SiteMap
+	(*FsckPage)(nil),          // 13: roamfs.FsckPage
+	(*FsckReplicaCounts)(nil), // 14: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),        // 15: roamfs.FsckDigest
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
-	7,  // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
-	8,  // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
-	9,  // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
-	10, // 4: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
-	11, // 5: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
+	8,  // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
+	9,  // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
+	10, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
+	11, // 4: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
+	12, // 5: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
 	3,  // 6: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
-	12, // 7: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
-	13, // 8: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
-	14, // 9: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
-	10, // 10: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	13, // 7: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
+	14, // 8: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
+	15, // 9: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
+	11, // 10: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
 	5,  // 11: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	6,  // 12: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	7,  // 12: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
 	4,  // 13: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 14: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -799,7 +950,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,7 +75,9 @@ func (leader *Leader) releaseMoves(peer *peer, batch []*move) (releasedCount int
 	frozen := leader.freezeFragments(ids, func(uint64) *lease.Session { return leader.table.GetSession(destination) })
 	frozen.recalled = nil // A handoff is not contention.
 	defer frozen.thaw()
+	leader.status.MovesRecalling += len(batch)
 	frozen.wait()
+	leader.status.MovesRecalling -= len(batch)
 	for leader.getSilence(peer.site) > freshContactAge {
 		if leader.isUnreachable(peer.site) {
 			return 0, makeRefusal("site %d does not answer", peer.site)

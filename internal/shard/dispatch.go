@@ -124,6 +124,9 @@ func (leader *Leader) getLocalAddress(id uint64) *pb.Address {
 
 func (leader *Leader) sendOneWay(to *pb.Address, message *pb.Message) {
 	message.From, message.To = leader.getOwnAddress(), to
+	if message.GetStage() != nil || message.GetDeliver() != nil {
+		leader.status.HandoffBytes += uint64(message.SizeVT())
+	}
 	leader.env.Send(message)
 }
 

@@ -50,6 +50,7 @@ func (leader *Leader) startMoves(peer *peer, candidates []*pb.ReleaseCandidate) 
 		}
 	}
 	peer.moveCount += len(started)
+	leader.status.MovesStaging += len(started)
 	peer.unstaged = append(peer.unstaged, started...)
 	for ; peer.stagerCount < min(maxConcurrentStages, len(peer.unstaged)); peer.stagerCount++ {
 		leader.scheduler.Go(func() {
@@ -102,6 +103,7 @@ func (leader *Leader) stageBatch(peer *peer) {
 		peer.unstaged = peer.unstaged[1:]
 		inode := leader.view.GetInode(attempt.candidate.Fragment)
 		if inode == nil || !leader.prepareMove(inode, peer.site) {
+			leader.status.MovesStaging--
 			leader.finishMove(attempt, nil)
 			continue
 		}
@@ -111,6 +113,7 @@ func (leader *Leader) stageBatch(peer *peer) {
 		}
 		batch, claims = append(batch, attempt), append(claims, makeClaims(inode.Id, 0, attempt.candidate.Staged)...)
 	}
+	defer func() { leader.status.MovesStaging -= len(batch) }()
 	if len(claims) > 0 {
 		if failure := getFailure(leader.callShard(leader.getPeerAddress(peer.site), &pb.Message{
 			Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Stage{Stage: &pb.Stage{Claims: claims}},

@@ -70,13 +70,22 @@ type Status struct {
 	SessionCount, LeaseCount, RequestCount int
 	// MovesInFlight counts the fragments that are being staged, released or delivered.
 	MovesInFlight int
-	// MovesInTransfer is the part of MovesInFlight that is released and not yet acknowledged.
-	MovesInTransfer int
+	// These parts of MovesInFlight are not yet staged, wait for a recall, and are released but not yet
+	// acknowledged. The rest is staged and waits for the release window.
+	MovesStaging, MovesRecalling, MovesInTransfer int
+	// HandoffBytes is the size of the Stage and Deliver messages that were sent. It omits extents.
+	HandoffBytes uint64
 
 	ReleasedCount, InstalledCount, RecallCount, FenceCount, RefusalCount uint64
 	// LocationMessageCount counts the messages that this leader sent to find owners or to repair
 	// pointers: forwards, redirects, requests to sites other than the expected owner, and move log pulls.
 	LocationMessageCount uint64
+	// MoveLogEnd is the end of this shard's move log. PulledMoveCount sums, over the peers, how much
+	// of their logs the pointers reflect. Both outlast the term.
+	MoveLogEnd, PulledMoveCount uint64
+	// RequestsByExtraHops counts the answers of remote owners by the sequential WAN hops that they took
+	// beyond the two of a round trip. The last element also has all higher hop counts.
+	RequestsByExtraHops [maxCountedHops + 1]uint64
 	// UnreachableSites lists the peers that requests are currently refused for.
 	UnreachableSites []uint32
 }
@@ -193,7 +202,9 @@ func (leader *Leader) GetStatus() Status {
 	status := leader.status
 	status.SessionCount, status.LeaseCount = leader.table.GetCounts()
 	status.RequestCount, status.MovesInFlight = len(leader.requests), len(leader.moves)
+	status.MoveLogEnd = leader.view.GetMoveLogEnd()
 	for _, peer := range leader.peers {
+		status.PulledMoveCount += peer.pulledMoves
 		if leader.isUnreachable(peer.site) {
 			status.UnreachableSites = append(status.UnreachableSites, peer.site)
 		}

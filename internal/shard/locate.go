@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"syscall"
 	"time"
@@ -17,6 +18,9 @@ const (
 	installTimeout = time.Minute
 	// searchValidity is how long a failed search for an owner answers later requests.
 	searchValidity = time.Second
+	// A direct request and its reply take directHopCount WAN hops, and a forward adds one.
+	directHopCount = 2
+	maxCountedHops = 5
 )
 
 // hint is a pointer in memory.
@@ -140,6 +144,10 @@ type search struct {
 	isBroadcast bool
 	// asked and declined have a bit for each site that got the request, and that is not the owner.
 	asked, declined uint32
+	// hopCount is the longest chain of WAN hops that has ended in a reply. replyHopCounts has that
+	// length for the reply of each site that was asked directly.
+	hopCount       uint8
+	replyHopCounts [fragment.MaxSite + 1]uint8
 }
 
 // callOwner sends the body of request to the site that owns request.Fragment, and returns the reply
@@ -175,9 +183,12 @@ func (leader *Leader) callOwner(request *pb.Message) (reply *pb.Reply, ownerSite
 		}
 		reply := message.GetReply()
 		leader.learnPointer(reply.Pointer)
+		hopCount := cmp.Or(progress.replyHopCounts[message.From.Site], directHopCount+1)
 		if reply.Code != pb.Code_CODE_NOT_OWNER {
+			leader.status.RequestsByExtraHops[min(hopCount-directHopCount, maxCountedHops)]++
 			return reply, message.From.Site
 		}
+		progress.hopCount = min(max(progress.hopCount, hopCount), maxCountedHops)
 		progress.isBroadcast = true
 		progress.declined |= 1 << message.From.Site
 	}
@@ -206,6 +217,7 @@ func (leader *Leader) sendCopies(open *call, pointer *pb.Pointer, progress *sear
 			leader.status.LocationMessageCount++
 		}
 		progress.asked |= 1 << peer.site
+		progress.replyHopCounts[peer.site] = progress.hopCount + directHopCount
 		message := leader.makeCopy(open)
 		message.Expected, message.MayForward = pointer, isFirst && !progress.isBroadcast
 		leader.sendOneWay(leader.getPeerAddress(peer.site), message)
