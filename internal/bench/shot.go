@@ -105,8 +105,8 @@ func (r shotRun) measurePhase(ctx context.Context, s step) (Phase, error) {
 	return Phase{Name: s.name, Result: result, WANBytes: endBytes - startBytes}, err
 }
 
-func (r shotRun) getLinkBytes() (int64, error) {
-	status, err := r.simulation.GetStatus()
+func (e *environment) getLinkBytes() (int64, error) {
+	status, err := e.simulation.GetStatus()
 	if err != nil {
 		return 0, err
 	}

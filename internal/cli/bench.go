@@ -15,6 +15,9 @@ func newBenchCommand() *cobra.Command {
 	return newGroupCommand("bench", "Measure a scenario on a new simulated cluster", "  roamfs bench handover --json",
 		newBenchHandoverCommand(),
 		newBenchPromisesCommand(),
+		newBenchPingPongCommand(),
+		newBenchPointerStormCommand(),
+		newBenchSplitOwnershipCommand(),
 	)
 }
 

@@ -1,0 +1,309 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/client"
+	"github.com/guhl-pictures/roamfs/internal/fsck"
+	"github.com/guhl-pictures/roamfs/internal/sim"
+	"github.com/guhl-pictures/roamfs/internal/tomlfile"
+)
+
+const (
+	splitSiteCount = 3
+	// splitDirectoryCount is the number of directories of a set, so that every shard has some.
+	splitDirectoryCount = 64
+	// maxProbeCount bounds the files that are probed at once, each from both sides.
+	maxProbeCount    = 1024
+	refusalLimit     = 5 * time.Second
+	minUsablePercent = 90
+	// refusalRetryInterval is the pause before a refused file is tried again after the heal.
+	refusalRetryInterval = 50 * time.Millisecond
+)
+
+// SplitOwnershipOptions configures RunSplitOwnership.
+type SplitOwnershipOptions struct {
+	HandoffCount int
+	// Rounds has names of ListSplitRounds. Each round gets its own simulation.
+	Rounds []string
+	Seed   uint64
+}
+
+// SplitOwnershipReport is the output of "bench split-ownership --json".
+type SplitOwnershipReport struct {
+	Verdicts
+	Rounds []*SplitResult `json:"rounds"`
+}
+
+// SplitResult is the result of one cut.
+type SplitResult struct {
+	Name string `json:"name"`
+	// FragmentCount counts all files and directories of the cluster.
+	FragmentCount int        `json:"fragments"`
+	Steps         StepCounts `json:"steps_at_cut"`
+
+	// During counts one write and read of each file from each side of the cut.
+	During Outcomes `json:"operations_during_cut"`
+	// FilesBySideCount counts the files by the number of sides at which both calls succeeded.
+	FilesBySideCount  [slotCount + 1]int `json:"files_by_usable_sides"`
+	MaxRefusalSeconds float64            `json:"max_refusal_s"`
+	AuditDuring       *fsck.Report       `json:"fsck_during_cut"`
+
+	// RecoverySeconds runs from the heal until both sides have got the attributes of every file. If
+	// the handoffs were held at one step, it covers only the files that neither side could use.
+	RecoverySeconds float64 `json:"recovery_s"`
+	// After counts one read of each file at each side, once the moves have finished.
+	After      Outcomes     `json:"operations_after_heal"`
+	AuditAfter *fsck.Report `json:"fsck_after_heal"`
+}
+
+// RunSplitOwnership cuts handoffs in flight, and audits and uses their fragments from both sides.
+func (l Launcher) RunSplitOwnership(ctx context.Context, options SplitOwnershipOptions) (*SplitOwnershipReport, error) {
+	if options.HandoffCount < splitDirectoryCount {
+		return nil, fmt.Errorf("--handoffs must be at least %d, got %d", splitDirectoryCount, options.HandoffCount)
+	}
+	for _, name := range options.Rounds {
+		if !slices.Contains(ListSplitRounds(), name) {
+			return nil, fmt.Errorf("--rounds has %q, which is not one of %v", name, ListSplitRounds())
+		}
+	}
+	report := &SplitOwnershipReport{Verdicts: Verdicts{Scenario: "split-ownership"}}
+	for _, round := range splitRounds {
+		if !slices.Contains(options.Rounds, round.name) {
+			continue
+		}
+		result := &SplitResult{Name: round.name}
+		err := l.runWithClients(ctx, round.name, sim.NewTopology(splitSiteCount), func(c *clientCluster) error {
+			return (&splitRun{clientCluster: c, options: options, round: round, result: result}).measureCut(ctx)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("round %q: %w", round.name, err)
+		}
+		report.Rounds = append(report.Rounds, result)
+		report.judgeRound(round, result)
+	}
+	return report, nil
+}
+
+type splitRun struct {
+	*clientCluster
+	options SplitOwnershipOptions
+	round   splitRound
+	result  *SplitResult
+	sets    []*fileSet
+	// files has the files of all sets.
+	files []setFile
+	// moves has the Move calls that the cut interrupts.
+	moves errgroup.Group
+	// mutex guards result while files are probed.
+	mutex sync.Mutex
+}
+
+type setFile struct {
+	set   *fileSet
+	index int
+}
+
+func (r *splitRun) measureCut(ctx context.Context) error {
+	if err := r.prepareFiles(ctx); err != nil {
+		return err
+	}
+	if err := r.cutHandoffs(ctx); err != nil {
+		return err
+	}
+	r.reportProgress("Round %s: cut at %+v", r.round.name, r.result.Steps)
+	unusable := r.probeDuringCut(ctx)
+	err := r.moves.Wait()
+	if err != nil && (r.round.isRelayed || !errors.Is(err, syscall.EHOSTUNREACH)) {
+		return err
+	}
+	if r.result.AuditDuring, err = fsck.Run(ctx, r.admin, fsck.Options{}); err != nil {
+		return err
+	}
+	if r.round.countHeld == nil {
+		unusable = r.files
+	}
+	if err := r.measureRecovery(ctx, unusable); err != nil {
+		return err
+	}
+	return r.finishMoves(ctx)
+}
+
+func (r *splitRun) prepareFiles(ctx context.Context) error {
+	r.result.FragmentCount = 1 // The root.
+	addSet := func(root string, fileCount int, drawLength func(*rand.Rand) int) {
+		if fileCount == 0 {
+			return
+		}
+		set := newFileSet(root, fileCount, max(1, fileCount/splitDirectoryCount), r.options.Seed, drawLength)
+		r.sets, r.result.FragmentCount = append(r.sets, set), r.result.FragmentCount+set.getFragmentCount()
+		for index := range fileCount {
+			r.files = append(r.files, setFile{set, index})
+		}
+	}
+	inlineCount, extentCount := r.round.getFileCounts(r.options.HandoffCount)
+	addSet("inline", inlineCount, drawTinyLength)
+	addSet("extents", extentCount, drawExtentLength)
+	if err := r.createSets(ctx, sourceSite, r.sets...); err != nil || !r.round.hasLeases {
+		return err
+	}
+	return r.newClient(thirdSite).Prefetch(ctx, r.sets[0].root, nil)
+}
+
+// cutHandoffs cuts as soon as the handoffs are at the round's steps, and restores the links' shapes.
+func (r *splitRun) cutHandoffs(ctx context.Context) error {
+	network, err := r.simulation.GetStatus()
+	if err != nil {
+		return err
+	}
+	if err := r.slowLinks(); err != nil {
+		return err
+	}
+	if err := r.round.holdHandoffs(r, ctx); err != nil {
+		return err
+	}
+	_, err = r.waitForStatus(ctx, "the handoffs are at the steps to cut", func(status clusterStatus) bool {
+		r.result.Steps = status.countSteps()
+		return r.round.isReached(r.result.Steps, r.options.HandoffCount)
+	})
+	if err != nil {
+		return err
+	}
+	if r.round.isRelayed {
+		err = r.cutLink(sourceSite, destinationSite, false)
+	} else {
+		err = r.isolateSite(destinationSite)
+	}
+	for _, link := range network.Links {
+		rtt := &tomlfile.Duration{Duration: time.Duration(link.RTTMillis * float64(time.Millisecond))}
+		err = errors.Join(err, r.changeLinks(sim.LinkTopology{A: link.A, B: link.B, RTT: rtt, Mbit: &link.Mbit}))
+	}
+	return err
+}
+
+// probeFiles calls probe for each file with a new client of each side, and then finish under the mutex.
+func (r *splitRun) probeFiles(files []setFile, concurrency int, probe func(file setFile, side *client.Client, slot int) error, finish func(setFile, []error)) {
+	sides := [slotCount]*client.Client{r.newClient(contendingSites[0]), r.newClient(contendingSites[1])}
+	var group errgroup.Group
+	group.SetLimit(concurrency)
+	for _, file := range files {
+		group.Go(func() error {
+			var results [slotCount]error
+			var calls sync.WaitGroup
+			for slot, side := range sides {
+				calls.Go(func() { results[slot] = probe(file, side, slot) })
+			}
+			calls.Wait()
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			finish(file, results[:])
+			return nil
+		})
+	}
+	_ = group.Wait() // No function returns an error.
+}
+
+// probeDuringCut writes and reads each file by its path, and returns those that neither side could use.
+func (r *splitRun) probeDuringCut(ctx context.Context) (unusable []setFile) {
+	timeRefusal := func(call func() error) error {
+		start := time.Now()
+		err := call()
+		if err != nil {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.result.MaxRefusalSeconds = max(r.result.MaxRefusalSeconds, roundValue(time.Since(start).Seconds()))
+		}
+		return err
+	}
+	r.probeFiles(r.files, maxProbeCount, func(file setFile, side *client.Client, slot int) error {
+		if err := timeRefusal(func() error { return file.set.writeFile(ctx, side, file.index, slot) }); err != nil {
+			return err
+		}
+		return timeRefusal(func() error { return file.set.readFile(ctx, side, file.index) })
+	}, func(file setFile, results []error) {
+		previousCount := r.result.During.Succeeded
+		for _, err := range results {
+			r.result.During.addResult(err)
+		}
+		sideCount := r.result.During.Succeeded - previousCount
+		if r.result.FilesBySideCount[sideCount]++; sideCount == 0 {
+			unusable = append(unusable, file)
+		}
+	})
+	return unusable
+}
+
+func (r *splitRun) measureRecovery(ctx context.Context, files []setFile) (err error) {
+	healTime := time.Now()
+	if err := r.simulation.HealNetwork(); err != nil {
+		return err
+	}
+	r.probeFiles(files, len(files)+1, func(file setFile, side *client.Client, _ int) error {
+		for {
+			_, err := side.Stat(ctx, file.set.getFilePath(file.index))
+			if !errors.Is(err, syscall.EHOSTUNREACH) || time.Since(healTime) > statusTimeout || !sleepUntil(ctx, time.Now().Add(refusalRetryInterval)) {
+				return err
+			}
+		}
+	}, func(_ setFile, results []error) { err = cmp.Or(err, errors.Join(results...)) })
+	r.result.RecoverySeconds = roundValue(time.Since(healTime).Seconds())
+	return err
+}
+
+// finishMoves repeats the moves, and verifies every file and the stored state.
+func (r *splitRun) finishMoves(ctx context.Context) error {
+	if _, err := r.waitForStatus(ctx, "all links are up", hasAllLinksUp); err != nil {
+		return err
+	}
+	if err := moveSets(ctx, r.newClient(sourceSite), destinationSite, r.sets...); err != nil {
+		return err
+	}
+	r.probeFiles(r.files, maxProbeCount, func(file setFile, side *client.Client, _ int) error {
+		return file.set.readFile(ctx, side, file.index)
+	}, func(_ setFile, results []error) {
+		for _, err := range results {
+			r.result.After.addResult(err)
+		}
+	})
+	var err error
+	r.result.AuditAfter, err = fsck.Run(ctx, r.admin, fsck.Options{})
+	return err
+}
+
+func (r *SplitOwnershipReport) judgeAudit(name string, audit *fsck.Report, fragmentCount int) {
+	r.addPromise(name, audit.GetError() == nil && audit.Fragments == fragmentCount,
+		"%d of %d fragments stored, %d in transfer, %d with several owners, %d with none",
+		audit.Fragments, fragmentCount, audit.InTransfer, audit.MultipleOwners, audit.NoOwner)
+}
+
+func (r *SplitOwnershipReport) judgeRound(round splitRound, result *SplitResult) {
+	prefix, sides := round.name+": ", result.FilesBySideCount
+	r.judgeAudit(prefix+"one owner each during the cut", result.AuditDuring, result.FragmentCount)
+	r.judgeAudit(prefix+"one owner each after the heal", result.AuditAfter, result.FragmentCount)
+	if round.isRelayed {
+		r.addPromise(prefix+"all stay usable through the relay", sides[0]+sides[1] == 0, "%s", result.During.formatCounts())
+	} else {
+		r.addPromise(prefix+"no wrong answer, and no file usable on both sides", result.During.isCorrect() && sides[2] == 0,
+			"%s; %d usable on both sides", result.During.formatCounts(), sides[2])
+		r.addPromise(prefix+"refusals take at most 5 s", result.MaxRefusalSeconds <= refusalLimit.Seconds(), "%.2f s", result.MaxRefusalSeconds)
+	}
+	if round.countHeld == nil && !round.isRelayed {
+		percent := 100 - computeRatio(100*float64(sides[0]), float64(result.Steps.getTotal()))
+		r.addTarget(prefix+"at least 90% stay usable on one side", percent >= minUsablePercent,
+			"%.1f%%: %d unusable with %d handoffs in flight", percent, sides[0], result.Steps.getTotal())
+	}
+	if !round.isRelayed && (round.countHeld == nil || sides[0] > 0) {
+		r.addTarget(prefix+"all serve within 2 s of the heal", result.RecoverySeconds <= healLimit.Seconds(), "%.2f s", result.RecoverySeconds)
+	}
+	r.addPromise(prefix+"no write is lost", result.After.Succeeded == result.After.getTotal(), "%s", result.After.formatCounts())
+}
