@@ -57,6 +57,21 @@ func detachMount(path string) error {
 	return nil
 }
 
+// abortConnection fails all requests of the FUSE mount at path.
+func abortConnection(path string) error {
+	if os.Geteuid() == 0 {
+		if err := unix.Unmount(path, unix.MNT_FORCE); !errors.Is(err, unix.EBUSY) {
+			return err
+		}
+		return nil // The connection is aborted although the mount stays.
+	}
+	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(path))
+	for _, mount := range mounts {
+		err = errors.Join(err, os.WriteFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", mount.Minor), []byte("1"), 0))
+	}
+	return err
+}
+
 func checkMounted(path string) error {
 	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(path))
 	if err == nil && len(mounts) == 0 {

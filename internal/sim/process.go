@@ -31,6 +31,10 @@ const (
 // terminationTimeout is how long a process has between SIGTERM and SIGKILL.
 const terminationTimeout = 10 * time.Second
 
+// signalTimeout is how long SIGKILL and SIGSTOP have to take effect. A mount's thread that is inside
+// a cache notification takes no signal while the kernel waits for one of the mount's own replies.
+const signalTimeout = time.Second
+
 // process is a node or a mount, across its restarts.
 type process struct {
 	kind      ProcessKind
@@ -52,6 +56,8 @@ type process struct {
 type processRun struct {
 	command  *exec.Cmd
 	isPaused atomic.Bool
+	// mountPath is "" for a node.
+	mountPath string
 	// exited is closed after the process has been reaped and command.ProcessState is set.
 	exited chan struct{}
 }
@@ -112,6 +118,9 @@ func (p *process) startRun(command *exec.Cmd) error {
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 
 	run := &processRun{command: command, exited: make(chan struct{})}
+	if p.kind == KindMount {
+		run.mountPath = p.getPath()
+	}
 	started := make(chan error)
 	go func() {
 		// The kernel sends Pdeathsig when the thread that started the process ends.
@@ -165,7 +174,14 @@ func (r *processRun) sendSignal(signal syscall.Signal) { _ = r.command.Process.S
 
 func (r *processRun) killProcess() {
 	r.sendSignal(syscall.SIGKILL)
-	<-r.exited
+	select {
+	case <-r.exited:
+	case <-time.After(signalTimeout):
+		if r.mountPath != "" {
+			slog.Warn("aborting the connection of a killed mount", "path", r.mountPath, "error", abortConnection(r.mountPath))
+		}
+		<-r.exited
+	}
 }
 
 func (r *processRun) terminateProcess() {
@@ -178,11 +194,16 @@ func (r *processRun) terminateProcess() {
 	}
 }
 
-// pauseProcess returns once all threads of the process have stopped.
+// pauseProcess returns once all threads of the process have stopped, or after signalTimeout.
 func (r *processRun) pauseProcess() error {
 	r.sendSignal(syscall.SIGSTOP)
 	r.isPaused.Store(true)
-	return unix.Waitid(unix.P_PID, r.command.Process.Pid, &unix.Siginfo{}, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	deadline := time.Now().Add(signalTimeout)
+	return pollUntil(context.Background(), func() (bool, error) {
+		var state unix.Siginfo
+		err := unix.Waitid(unix.P_PID, r.command.Process.Pid, &state, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT|unix.WNOHANG, nil)
+		return state.Signo != 0 || time.Now().After(deadline), err
+	})
 }
 
 func (r *processRun) resumeProcess() {
