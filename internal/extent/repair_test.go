@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -103,6 +104,11 @@ func TestReadRepairsCorruptReplica(t *testing.T) {
 	site.cluster.configure = enableAntiEntropy
 	node.startService()
 	node.corruptBlock(extent, 2)
+	// A hedge could finish the client's read before the corrupt node has started, so ask that node directly too.
+	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: newRead(extent.claim.Extent, block.Range{End: 5}, demand)}}
+	received, err := site.client.callNode(t.Context(), node.number, laneRead, request, encodeMessage(request, nil))
+	requireError(t, err, nil)
+	requireEqual(t, "the corrupt node returns the original bytes", bytes.Equal(received.Data, extent.data), true)
 	requireError(t, site.readExtents(extent), nil)
 	requireEqual(t, "corruption was counted", node.getStatus().CorruptReadCount > 0, true)
 	waitUntil(t, "the replica is repaired", func() bool { return node.hasReplicas(extent) })
