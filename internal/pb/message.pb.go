@@ -323,6 +323,7 @@ type Message struct {
 	//	*Message_EnsureAnchor
 	//	*Message_FindChildren
 	//	*Message_SetPin
+	//	*Message_Push
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -610,6 +611,15 @@ func (x *Message) GetSetPin() *SetPin {
 	return nil
 }
 
+func (x *Message) GetPush() *Push {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Push); ok {
+			return x.Push
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -702,6 +712,10 @@ type Message_SetPin struct {
 	SetPin *SetPin `protobuf:"bytes,41,opt,name=set_pin,json=setPin,proto3,oneof"`
 }
 
+type Message_Push struct {
+	Push *Push `protobuf:"bytes,42,opt,name=push,proto3,oneof"`
+}
+
 func (*Message_Reply) isMessage_Body() {}
 
 func (*Message_Read) isMessage_Body() {}
@@ -743,6 +757,8 @@ func (*Message_EnsureAnchor) isMessage_Body() {}
 func (*Message_FindChildren) isMessage_Body() {}
 
 func (*Message_SetPin) isMessage_Body() {}
+
+func (*Message_Push) isMessage_Body() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -938,8 +954,10 @@ type Read struct {
 	Mount uint64 `protobuf:"fixed64,8,opt,name=mount,proto3" json:"mount,omitempty"`
 	// max_extra_content, if not 0, is the longest inline content that an optional grant includes.
 	MaxExtraContent uint32 `protobuf:"varint,9,opt,name=max_extra_content,json=maxExtraContent,proto3" json:"max_extra_content,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// push_bytes, set by a peer shard, is a budget for a Push of the directories below this one.
+	PushBytes     uint32 `protobuf:"varint,10,opt,name=push_bytes,json=pushBytes,proto3" json:"push_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -1035,6 +1053,75 @@ func (x *Read) GetMaxExtraContent() uint32 {
 	return 0
 }
 
+func (x *Read) GetPushBytes() uint32 {
+	if x != nil {
+		return x.PushBytes
+	}
+	return 0
+}
+
+// Push asks a shard of the sender's site to grant leases on a directory and its smallest files to its
+// peer at site, and to pass the rest of byte_budget on to the subdirectories. It has no reply.
+type Push struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Site          uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	ByteBudget    uint32                 `protobuf:"varint,3,opt,name=byte_budget,json=byteBudget,proto3" json:"byte_budget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Push) Reset() {
+	*x = Push{}
+	mi := &file_message_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Push) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Push) ProtoMessage() {}
+
+func (x *Push) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Push.ProtoReflect.Descriptor instead.
+func (*Push) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Push) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *Push) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Push) GetByteBudget() uint32 {
+	if x != nil {
+		return x.ByteBudget
+	}
+	return 0
+}
+
 // Warm copies metadata and inline content to the sender's site, but not to the sender. If
 // Message.fragment is a directory it covers the listing and the first files; otherwise that file and
 // files, which are in the same shard. The reply has a grant without stamp or content for each
@@ -1052,7 +1139,7 @@ type Warm struct {
 
 func (x *Warm) Reset() {
 	*x = Warm{}
-	mi := &file_message_proto_msgTypes[4]
+	mi := &file_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1151,7 @@ func (x *Warm) String() string {
 func (*Warm) ProtoMessage() {}
 
 func (x *Warm) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[4]
+	mi := &file_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1164,7 @@ func (x *Warm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warm.ProtoReflect.Descriptor instead.
 func (*Warm) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{4}
+	return file_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Warm) GetFiles() []uint64 {
@@ -1125,7 +1212,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_message_proto_msgTypes[5]
+	mi := &file_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1224,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[5]
+	mi := &file_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1237,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{5}
+	return file_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Grant) GetInode() *Inode {
@@ -1224,6 +1311,8 @@ type Mutation struct {
 	// kept lists read leases that need no recall, because the sender does not use them for what the
 	// mutation changes until it has the reply.
 	Kept []*LeaseStamp `protobuf:"bytes,6,rep,name=kept,proto3" json:"kept,omitempty"`
+	// abandoned is present if the mount gave up on a mutation above floor.
+	Abandoned *Abandoned `protobuf:"bytes,7,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Mutation_Create
@@ -1238,7 +1327,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_message_proto_msgTypes[6]
+	mi := &file_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1339,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[6]
+	mi := &file_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1352,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{6}
+	return file_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mutation) GetMount() uint64 {
@@ -1304,6 +1393,13 @@ func (x *Mutation) GetCredentials() *Credentials {
 func (x *Mutation) GetKept() []*LeaseStamp {
 	if x != nil {
 		return x.Kept
+	}
+	return nil
+}
+
+func (x *Mutation) GetAbandoned() *Abandoned {
+	if x != nil {
+		return x.Abandoned
 	}
 	return nil
 }
@@ -1394,6 +1490,61 @@ func (*Mutation_Rename) isMutation_Kind() {}
 
 func (*Mutation_Update) isMutation_Kind() {}
 
+// Abandoned rejects from now on each mutation of a mount up to through_sequence that is not in
+// unresolved. A refused mutation therefore cannot follow a later one while an older one holds the
+// floor down.
+type Abandoned struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ThroughSequence uint64                 `protobuf:"varint,1,opt,name=through_sequence,json=throughSequence,proto3" json:"through_sequence,omitempty"`
+	Unresolved      []uint64               `protobuf:"varint,2,rep,packed,name=unresolved,proto3" json:"unresolved,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Abandoned) Reset() {
+	*x = Abandoned{}
+	mi := &file_message_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Abandoned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Abandoned) ProtoMessage() {}
+
+func (x *Abandoned) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
+func (*Abandoned) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Abandoned) GetThroughSequence() uint64 {
+	if x != nil {
+		return x.ThroughSequence
+	}
+	return 0
+}
+
+func (x *Abandoned) GetUnresolved() []uint64 {
+	if x != nil {
+		return x.Unresolved
+	}
+	return nil
+}
+
 type Credentials struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
@@ -1405,7 +1556,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_message_proto_msgTypes[7]
+	mi := &file_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1568,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[7]
+	mi := &file_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1581,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{7}
+	return file_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Credentials) GetUid() uint32 {
@@ -1478,7 +1629,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1641,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1654,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{8}
+	return file_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -1587,7 +1738,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1750,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1763,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{9}
+	return file_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -1643,7 +1794,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1806,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1819,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{10}
+	return file_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Remove) GetDirectory() uint64 {
@@ -1712,7 +1863,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1875,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1888,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{11}
+	return file_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rename) GetSourceDirectory() uint64 {
@@ -1808,7 +1959,7 @@ type LeaseStamp struct {
 
 func (x *LeaseStamp) Reset() {
 	*x = LeaseStamp{}
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1971,7 @@ func (x *LeaseStamp) String() string {
 func (*LeaseStamp) ProtoMessage() {}
 
 func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1984,7 @@ func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStamp.ProtoReflect.Descriptor instead.
 func (*LeaseStamp) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{12}
+	return file_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LeaseStamp) GetFragment() uint64 {
@@ -1869,7 +2020,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2032,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2045,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{13}
+	return file_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Heartbeat) GetUsage() []*Usage {
@@ -1929,7 +2080,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2092,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2105,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{14}
+	return file_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Usage) GetDirectory() uint64 {
@@ -2007,7 +2158,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2170,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2183,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{15}
+	return file_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Renewal) GetSentAtNs() int64 {
@@ -2066,7 +2217,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2229,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2242,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{16}
+	return file_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Horizon) GetOwnerSite() uint32 {
@@ -2120,7 +2271,7 @@ type Recalls struct {
 
 func (x *Recalls) Reset() {
 	*x = Recalls{}
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2283,7 @@ func (x *Recalls) String() string {
 func (*Recalls) ProtoMessage() {}
 
 func (x *Recalls) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2296,7 @@ func (x *Recalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalls.ProtoReflect.Descriptor instead.
 func (*Recalls) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{17}
+	return file_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Recalls) GetSession() uint64 {
@@ -2172,7 +2323,7 @@ type RecallAck struct {
 
 func (x *RecallAck) Reset() {
 	*x = RecallAck{}
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2335,7 @@ func (x *RecallAck) String() string {
 func (*RecallAck) ProtoMessage() {}
 
 func (x *RecallAck) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2348,7 @@ func (x *RecallAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallAck.ProtoReflect.Descriptor instead.
 func (*RecallAck) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{18}
+	return file_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecallAck) GetSession() uint64 {
@@ -2229,7 +2380,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2392,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2405,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{19}
+	return file_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Probe) GetMount() uint64 {
@@ -2289,7 +2440,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2452,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2465,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{20}
+	return file_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -2337,7 +2488,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2500,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2513,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{21}
+	return file_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -2398,7 +2549,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2561,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2574,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{22}
+	return file_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -2452,7 +2603,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2615,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2628,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{23}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -2514,7 +2665,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2677,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2690,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -2578,13 +2729,14 @@ type Origin struct {
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Floor         uint64                 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
 	Credentials   *Credentials           `protobuf:"bytes,5,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	Abandoned     *Abandoned             `protobuf:"bytes,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2748,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2761,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -2647,6 +2799,13 @@ func (x *Origin) GetCredentials() *Credentials {
 	return nil
 }
 
+func (x *Origin) GetAbandoned() *Abandoned {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
 // Prepare validates operations, which are all on one fragment, and stores them as an intent.
 type Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2660,7 +2819,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2831,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2844,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -2730,7 +2889,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2901,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2914,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -2790,7 +2949,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2961,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2974,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -2842,7 +3001,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +3013,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +3026,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -2889,7 +3048,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3060,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3073,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -2942,7 +3101,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3113,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3126,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -2987,7 +3146,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3158,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3171,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3038,7 +3197,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3209,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3222,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -3084,7 +3243,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3255,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3268,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -3136,7 +3295,7 @@ type EnsureAnchor struct {
 
 func (x *EnsureAnchor) Reset() {
 	*x = EnsureAnchor{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3148,7 +3307,7 @@ func (x *EnsureAnchor) String() string {
 func (*EnsureAnchor) ProtoMessage() {}
 
 func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3161,7 +3320,7 @@ func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsureAnchor.ProtoReflect.Descriptor instead.
 func (*EnsureAnchor) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EnsureAnchor) GetDirectory() uint64 {
@@ -3182,7 +3341,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3353,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3366,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -3227,7 +3386,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3398,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3411,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -3278,7 +3437,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\x86\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xaa\n" +
 	"\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
@@ -3315,7 +3474,8 @@ const file_message_proto_rawDesc = "" +
 	"revoke_pin\x18& \x01(\v2\x11.roamfs.RevokePinH\x00R\trevokePin\x12;\n" +
 	"\rensure_anchor\x18' \x01(\v2\x14.roamfs.EnsureAnchorH\x00R\fensureAnchor\x12;\n" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
-	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPinB\x06\n" +
+	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
+	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04pushB\x06\n" +
 	"\x04body\"\xfa\x03\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
@@ -3334,7 +3494,7 @@ const file_message_proto_rawDesc = "" +
 	"\bsequence\x18\f \x01(\x04R\bsequence\x12%\n" +
 	"\x05moves\x18\r \x03(\v2\x0f.roamfs.PointerR\x05moves\x12'\n" +
 	"\x05links\x18\x0e \x03(\v2\x11.roamfs.ChildLinkR\x05links\x12\x12\n" +
-	"\x04term\x18\x0f \x01(\x04R\x04term\"\x8d\x02\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04term\"\xac\x02\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -3345,7 +3505,15 @@ const file_message_proto_rawDesc = "" +
 	"\x06extras\x18\x06 \x03(\x06R\x06extras\x12\x1a\n" +
 	"\buncached\x18\a \x01(\bR\buncached\x12\x14\n" +
 	"\x05mount\x18\b \x01(\x06R\x05mount\x12*\n" +
-	"\x11max_extra_content\x18\t \x01(\rR\x0fmaxExtraContent\"Z\n" +
+	"\x11max_extra_content\x18\t \x01(\rR\x0fmaxExtraContent\x12\x1d\n" +
+	"\n" +
+	"push_bytes\x18\n" +
+	" \x01(\rR\tpushBytes\"Y\n" +
+	"\x04Push\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1f\n" +
+	"\vbyte_budget\x18\x03 \x01(\rR\n" +
+	"byteBudget\"Z\n" +
 	"\x04Warm\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12\x1f\n" +
@@ -3361,21 +3529,27 @@ const file_message_proto_rawDesc = "" +
 	"\x0fhas_all_entries\x18\x06 \x01(\bR\rhasAllEntries\x12\x19\n" +
 	"\bis_patch\x18\a \x01(\bR\aisPatch\x12\x1b\n" +
 	"\tis_pinned\x18\b \x01(\bR\bisPinnedB\x11\n" +
-	"\x0f_inline_content\"\x9c\x03\n" +
+	"\x0f_inline_content\"\xcd\x03\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x125\n" +
 	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12&\n" +
-	"\x04kept\x18\x06 \x03(\v2\x12.roamfs.LeaseStampR\x04kept\x12(\n" +
+	"\x04kept\x18\x06 \x03(\v2\x12.roamfs.LeaseStampR\x04kept\x12/\n" +
+	"\tabandoned\x18\a \x01(\v2\x11.roamfs.AbandonedR\tabandoned\x12(\n" +
 	"\x06create\x18\b \x01(\v2\x0e.roamfs.CreateH\x00R\x06create\x12\"\n" +
 	"\x04link\x18\t \x01(\v2\f.roamfs.LinkH\x00R\x04link\x12(\n" +
 	"\x06remove\x18\n" +
 	" \x01(\v2\x0e.roamfs.RemoveH\x00R\x06remove\x12(\n" +
 	"\x06rename\x18\v \x01(\v2\x0e.roamfs.RenameH\x00R\x06rename\x12+\n" +
 	"\x06update\x18\f \x01(\v2\x11.roamfs.OperationH\x00R\x06updateB\x06\n" +
-	"\x04kind\"I\n" +
+	"\x04kind\"V\n" +
+	"\tAbandoned\x12)\n" +
+	"\x10through_sequence\x18\x01 \x01(\x04R\x0fthroughSequence\x12\x1e\n" +
+	"\n" +
+	"unresolved\x18\x02 \x03(\x04R\n" +
+	"unresolved\"I\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
@@ -3461,13 +3635,14 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x9b\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xcc\x01\n" +
 	"\x06Origin\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x125\n" +
-	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\"\xb6\x01\n" +
+	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12/\n" +
+	"\tabandoned\x18\x06 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\"\xb6\x01\n" +
 	"\aPrepare\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12&\n" +
 	"\x06origin\x18\x02 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
@@ -3540,7 +3715,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_message_proto_goTypes = []any{
 	(Class)(0),            // 0: roamfs.Class
 	(Code)(0),             // 1: roamfs.Code
@@ -3549,118 +3724,123 @@ var file_message_proto_goTypes = []any{
 	(*Message)(nil),       // 4: roamfs.Message
 	(*Reply)(nil),         // 5: roamfs.Reply
 	(*Read)(nil),          // 6: roamfs.Read
-	(*Warm)(nil),          // 7: roamfs.Warm
-	(*Grant)(nil),         // 8: roamfs.Grant
-	(*Mutation)(nil),      // 9: roamfs.Mutation
-	(*Credentials)(nil),   // 10: roamfs.Credentials
-	(*Create)(nil),        // 11: roamfs.Create
-	(*Link)(nil),          // 12: roamfs.Link
-	(*Remove)(nil),        // 13: roamfs.Remove
-	(*Rename)(nil),        // 14: roamfs.Rename
-	(*LeaseStamp)(nil),    // 15: roamfs.LeaseStamp
-	(*Heartbeat)(nil),     // 16: roamfs.Heartbeat
-	(*Usage)(nil),         // 17: roamfs.Usage
-	(*Renewal)(nil),       // 18: roamfs.Renewal
-	(*Horizon)(nil),       // 19: roamfs.Horizon
-	(*Recalls)(nil),       // 20: roamfs.Recalls
-	(*RecallAck)(nil),     // 21: roamfs.RecallAck
-	(*Probe)(nil),         // 22: roamfs.Probe
-	(*Inspect)(nil),       // 23: roamfs.Inspect
-	(*Move)(nil),          // 24: roamfs.Move
-	(*AuditExtents)(nil),  // 25: roamfs.AuditExtents
-	(*ExtentClaim)(nil),   // 26: roamfs.ExtentClaim
-	(*TransactionID)(nil), // 27: roamfs.TransactionID
-	(*Origin)(nil),        // 28: roamfs.Origin
-	(*Prepare)(nil),       // 29: roamfs.Prepare
-	(*Resolve)(nil),       // 30: roamfs.Resolve
-	(*QueryDecision)(nil), // 31: roamfs.QueryDecision
-	(*Stage)(nil),         // 32: roamfs.Stage
-	(*Deliver)(nil),       // 33: roamfs.Deliver
-	(*Transfer)(nil),      // 34: roamfs.Transfer
-	(*Row)(nil),           // 35: roamfs.Row
-	(*PullMoves)(nil),     // 36: roamfs.PullMoves
-	(*RevokePin)(nil),     // 37: roamfs.RevokePin
-	(*EnsureAnchor)(nil),  // 38: roamfs.EnsureAnchor
-	(*FindChildren)(nil),  // 39: roamfs.FindChildren
-	(*ChildLink)(nil),     // 40: roamfs.ChildLink
-	(*Pointer)(nil),       // 41: roamfs.Pointer
-	(*SetPin)(nil),        // 42: roamfs.SetPin
-	(*Inode)(nil),         // 43: roamfs.Inode
-	(*Entry)(nil),         // 44: roamfs.Entry
-	(*Operation)(nil),     // 45: roamfs.Operation
-	(*CommitWrite)(nil),   // 46: roamfs.CommitWrite
-	(*Extent)(nil),        // 47: roamfs.Extent
-	(*ParentLink)(nil),    // 48: roamfs.ParentLink
+	(*Push)(nil),          // 7: roamfs.Push
+	(*Warm)(nil),          // 8: roamfs.Warm
+	(*Grant)(nil),         // 9: roamfs.Grant
+	(*Mutation)(nil),      // 10: roamfs.Mutation
+	(*Abandoned)(nil),     // 11: roamfs.Abandoned
+	(*Credentials)(nil),   // 12: roamfs.Credentials
+	(*Create)(nil),        // 13: roamfs.Create
+	(*Link)(nil),          // 14: roamfs.Link
+	(*Remove)(nil),        // 15: roamfs.Remove
+	(*Rename)(nil),        // 16: roamfs.Rename
+	(*LeaseStamp)(nil),    // 17: roamfs.LeaseStamp
+	(*Heartbeat)(nil),     // 18: roamfs.Heartbeat
+	(*Usage)(nil),         // 19: roamfs.Usage
+	(*Renewal)(nil),       // 20: roamfs.Renewal
+	(*Horizon)(nil),       // 21: roamfs.Horizon
+	(*Recalls)(nil),       // 22: roamfs.Recalls
+	(*RecallAck)(nil),     // 23: roamfs.RecallAck
+	(*Probe)(nil),         // 24: roamfs.Probe
+	(*Inspect)(nil),       // 25: roamfs.Inspect
+	(*Move)(nil),          // 26: roamfs.Move
+	(*AuditExtents)(nil),  // 27: roamfs.AuditExtents
+	(*ExtentClaim)(nil),   // 28: roamfs.ExtentClaim
+	(*TransactionID)(nil), // 29: roamfs.TransactionID
+	(*Origin)(nil),        // 30: roamfs.Origin
+	(*Prepare)(nil),       // 31: roamfs.Prepare
+	(*Resolve)(nil),       // 32: roamfs.Resolve
+	(*QueryDecision)(nil), // 33: roamfs.QueryDecision
+	(*Stage)(nil),         // 34: roamfs.Stage
+	(*Deliver)(nil),       // 35: roamfs.Deliver
+	(*Transfer)(nil),      // 36: roamfs.Transfer
+	(*Row)(nil),           // 37: roamfs.Row
+	(*PullMoves)(nil),     // 38: roamfs.PullMoves
+	(*RevokePin)(nil),     // 39: roamfs.RevokePin
+	(*EnsureAnchor)(nil),  // 40: roamfs.EnsureAnchor
+	(*FindChildren)(nil),  // 41: roamfs.FindChildren
+	(*ChildLink)(nil),     // 42: roamfs.ChildLink
+	(*Pointer)(nil),       // 43: roamfs.Pointer
+	(*SetPin)(nil),        // 44: roamfs.SetPin
+	(*Inode)(nil),         // 45: roamfs.Inode
+	(*Entry)(nil),         // 46: roamfs.Entry
+	(*Operation)(nil),     // 47: roamfs.Operation
+	(*CommitWrite)(nil),   // 48: roamfs.CommitWrite
+	(*Extent)(nil),        // 49: roamfs.Extent
+	(*ParentLink)(nil),    // 50: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	41, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	43, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	6,  // 5: roamfs.Message.read:type_name -> roamfs.Read
-	9,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
-	16, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	21, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	23, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	24, // 10: roamfs.Message.move:type_name -> roamfs.Move
-	7,  // 11: roamfs.Message.warm:type_name -> roamfs.Warm
-	20, // 12: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	22, // 13: roamfs.Message.probe:type_name -> roamfs.Probe
-	25, // 14: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	29, // 15: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	30, // 16: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	31, // 17: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	32, // 18: roamfs.Message.stage:type_name -> roamfs.Stage
-	33, // 19: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	36, // 20: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	37, // 21: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	38, // 22: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
-	39, // 23: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	42, // 24: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	1,  // 25: roamfs.Reply.code:type_name -> roamfs.Code
-	41, // 26: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	8,  // 27: roamfs.Reply.grants:type_name -> roamfs.Grant
-	18, // 28: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,  // 29: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	41, // 30: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	40, // 31: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	43, // 32: roamfs.Grant.inode:type_name -> roamfs.Inode
-	44, // 33: roamfs.Grant.entries:type_name -> roamfs.Entry
-	10, // 34: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	15, // 35: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	11, // 36: roamfs.Mutation.create:type_name -> roamfs.Create
-	12, // 37: roamfs.Mutation.link:type_name -> roamfs.Link
-	13, // 38: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	14, // 39: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	45, // 40: roamfs.Mutation.update:type_name -> roamfs.Operation
-	46, // 41: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	44, // 42: roamfs.Link.entry:type_name -> roamfs.Entry
-	44, // 43: roamfs.Remove.entry:type_name -> roamfs.Entry
-	44, // 44: roamfs.Rename.source:type_name -> roamfs.Entry
-	44, // 45: roamfs.Rename.target:type_name -> roamfs.Entry
-	17, // 46: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	19, // 47: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	15, // 48: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	15, // 49: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	15, // 50: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	26, // 51: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	47, // 52: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	10, // 53: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	27, // 54: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	28, // 55: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	45, // 56: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	27, // 57: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	27, // 58: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	26, // 59: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	35, // 60: roamfs.Transfer.rows:type_name -> roamfs.Row
-	48, // 61: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	44, // 62: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	10, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
+	18, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
+	23, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	25, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	26, // 10: roamfs.Message.move:type_name -> roamfs.Move
+	8,  // 11: roamfs.Message.warm:type_name -> roamfs.Warm
+	22, // 12: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	24, // 13: roamfs.Message.probe:type_name -> roamfs.Probe
+	27, // 14: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	31, // 15: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	32, // 16: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	33, // 17: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	34, // 18: roamfs.Message.stage:type_name -> roamfs.Stage
+	35, // 19: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	38, // 20: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	39, // 21: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	40, // 22: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
+	41, // 23: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	44, // 24: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	7,  // 25: roamfs.Message.push:type_name -> roamfs.Push
+	1,  // 26: roamfs.Reply.code:type_name -> roamfs.Code
+	43, // 27: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	9,  // 28: roamfs.Reply.grants:type_name -> roamfs.Grant
+	20, // 29: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,  // 30: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	43, // 31: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	42, // 32: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	45, // 33: roamfs.Grant.inode:type_name -> roamfs.Inode
+	46, // 34: roamfs.Grant.entries:type_name -> roamfs.Entry
+	12, // 35: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	17, // 36: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	11, // 37: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	13, // 38: roamfs.Mutation.create:type_name -> roamfs.Create
+	14, // 39: roamfs.Mutation.link:type_name -> roamfs.Link
+	15, // 40: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	16, // 41: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	47, // 42: roamfs.Mutation.update:type_name -> roamfs.Operation
+	48, // 43: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	46, // 44: roamfs.Link.entry:type_name -> roamfs.Entry
+	46, // 45: roamfs.Remove.entry:type_name -> roamfs.Entry
+	46, // 46: roamfs.Rename.source:type_name -> roamfs.Entry
+	46, // 47: roamfs.Rename.target:type_name -> roamfs.Entry
+	19, // 48: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	21, // 49: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	17, // 50: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	17, // 51: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	17, // 52: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	28, // 53: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	49, // 54: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	12, // 55: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	11, // 56: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	29, // 57: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	30, // 58: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	47, // 59: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	29, // 60: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	29, // 61: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	28, // 62: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	37, // 63: roamfs.Transfer.rows:type_name -> roamfs.Row
+	50, // 64: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	46, // 65: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -3691,9 +3871,10 @@ func file_message_proto_init() {
 		(*Message_EnsureAnchor)(nil),
 		(*Message_FindChildren)(nil),
 		(*Message_SetPin)(nil),
+		(*Message_Push)(nil),
 	}
-	file_message_proto_msgTypes[5].OneofWrappers = []any{}
-	file_message_proto_msgTypes[6].OneofWrappers = []any{
+	file_message_proto_msgTypes[6].OneofWrappers = []any{}
+	file_message_proto_msgTypes[7].OneofWrappers = []any{
 		(*Mutation_Create)(nil),
 		(*Mutation_Link)(nil),
 		(*Mutation_Remove)(nil),
@@ -3706,7 +3887,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,9 @@ type call struct {
 // reply to another term's leader, which has another clock, matches nothing.
 func getHeartbeatID(term uint64) uint64 { return term << 40 }
 
+// getPushID returns the request ID of the replies that the leader of term gets without a request.
+func getPushID(term uint64) uint64 { return getHeartbeatID(term) + 1 }
+
 func (leader *Leader) openCall(template *pb.Message) *call {
 	leader.lastCallID++
 	open := &call{id: leader.lastCallID, template: template, lastAnswer: leader.env.Now()}
@@ -85,6 +88,10 @@ func (leader *Leader) receiveNext(open *call) *pb.Message {
 func (leader *Leader) receiveReply(message *pb.Message) {
 	if message.RequestId == getHeartbeatID(leader.config.Term) {
 		leader.receiveHeartbeatReply(message)
+		return
+	}
+	if message.RequestId == getPushID(leader.config.Term) {
+		leader.acceptReply(message.From.Site, message.GetReply())
 		return
 	}
 	open := leader.calls[message.RequestId]

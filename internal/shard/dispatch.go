@@ -26,6 +26,8 @@ func (leader *Leader) Receive(message *pb.Message) {
 		leader.receiveReply(message)
 	case *pb.Message_Heartbeat:
 		leader.serveHeartbeat(message, body.Heartbeat)
+	case *pb.Message_Push:
+		leader.servePush(body.Push)
 	case *pb.Message_RecallAck:
 		leader.receiveRecallAck(getHolder(message.From), body.RecallAck)
 	case *pb.Message_Recalls:

@@ -154,6 +154,12 @@ func (leader *Leader) serveHeartbeat(request *pb.Message, heartbeat *pb.Heartbea
 	if peer := leader.getPeer(holder.Site); peer != nil {
 		reply.Sequence = leader.view.GetMoveLogEnd()
 		leader.noticePeer(peer)
+		// A pushed lease is usable only if the peer's session already has a horizon.
+		if !leader.roster[holder] && !leader.isLocked(getRosterLock(holder)) {
+			leader.scheduler.Go(func() { leader.enrollHolder(holder) })
+		} else if !leader.isSuspect(peer.site) {
+			leader.getSession(holder)
+		}
 	}
 	if heartbeat.GetClose() {
 		leader.markReset(holder)

@@ -139,7 +139,7 @@ func NewLeader(config Config, env Environment) *Leader {
 		config: config, env: env, view: state.NewView(env.Reader()), scheduler: task.NewScheduler(env.Now),
 		random:  rand.New(rand.NewPCG(config.Seed, config.Term)),
 		changed: task.SignalMap[uint64]{}, locks: newLockSet(),
-		requests: map[requestKey]*pb.Message{}, calls: map[uint64]*call{}, lastCallID: getHeartbeatID(config.Term),
+		requests: map[requestKey]*pb.Message{}, calls: map[uint64]*call{}, lastCallID: getPushID(config.Term),
 		hints:   newLRU[uint64, *hint](maxHintCount),
 		grantor: newGrantor(config.Term), proxy: newProxy(), transactions: newTransactions(), anchors: newAnchors(),
 		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(),

@@ -42,6 +42,7 @@ func (leader *Leader) acceptReply(site uint32, reply *pb.Reply) {
 		if id := grant.Inode.Id; grant.Stamp != 0 && (leader.view.IsOwned(id) || leader.view.GetPointer(id).GetEpoch() > grant.Inode.Epoch) {
 			grant.Stamp = 0
 		}
+		leader.changed.Notify(grant.Inode.Id)
 	}
 	leader.propagateRecalls(site, reply.Session, leader.cache.Accept(site, reply), false)
 }
@@ -101,9 +102,14 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 				return reply
 			}
 		}
-		if !hasTriedPin && (leader.isSuspect(leader.locate(id).Site) || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
-			hasTriedPin = true
+		ownerSite := leader.locate(id).Site
+		isRecovering := !isAnswered && !read.Uncached && leader.isRecovering(ownerSite)
+		if !hasTriedPin && (leader.isSuspect(ownerSite) || isRecovering || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
+			hasTriedPin = !isRecovering // The owner may yet refuse.
 			if reply := leader.readPinned(id, read); reply != nil {
+				if isRecovering && leader.fetches[id] == nil {
+					leader.startFetch(id, read, getReader(request), request.Class)
+				}
 				return reply
 			}
 		}
@@ -142,6 +148,9 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 	if inFlight := leader.fetches[id]; len(read.Extras) > 0 || len(original.Extras) == 0 && (inFlight == nil || !inFlight.hasExtras) {
 		read.ExtraBytes = original.ExtraBytes
 	}
+	if fragment.IsDirectory(id) && original.ExtraBytes > 0 && class < pb.Class_CLASS_PREFETCH {
+		read.PushBytes = maxPushBytes
+	}
 	started := &fetch{class: max(class, pb.Class_CLASS_DEMAND), hasExtras: read.ExtraBytes > 0}
 	ids := append([]uint64{id}, read.Extras...)
 	for _, fetched := range ids {
@@ -167,9 +176,6 @@ func (leader *Leader) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Re
 			return &pb.Reply{Code: reply.Code, Errno: reply.Errno, Detail: reply.Detail}
 		}
 		leader.acceptReply(site, reply)
-		for _, grant := range reply.Grants {
-			leader.changed.Notify(grant.Inode.Id)
-		}
 		if grant := reply.Grants[0]; leader.cache.Complete(grant, read) {
 			grant.Stamp = 0
 			return &pb.Reply{Grants: []*pb.Grant{grant}}
@@ -232,7 +238,7 @@ func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
 	frozen := leader.freezeFragments(affected, func(id uint64) *lease.Session { return leader.getKeptSession(request, id) })
 	frozen.wait()
 	mutation := &pb.Mutation{
-		Mount: original.Mount, Site: original.Site, Sequence: original.Sequence, Floor: original.Floor,
+		Mount: original.Mount, Site: original.Site, Sequence: original.Sequence, Floor: original.Floor, Abandoned: original.Abandoned,
 		Credentials: original.Credentials, Kind: original.Kind,
 	}
 	mutation.Kept = leader.cache.BeginMutation(mutation, leader.env.Now())

@@ -58,6 +58,9 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 		reply.Pointer = &pb.Pointer{Fragment: id, Site: leader.config.Site, Epoch: inode.Epoch, SourceSite: inode.LastMove.GetSourceSite()}
 	}
 	leader.addExtras(reply, request, session, entries)
+	if holder.Mount == 0 && read.PushBytes > 0 {
+		leader.startPush(grant, read, holder.Site)
+	}
 	return leader.attachSession(reply, session, request)
 }
 

@@ -44,7 +44,6 @@ func (leader *Leader) warmDirectory(directory uint64, read *pb.Read, reply *pb.R
 		}
 		return nil
 	}
-	leader.waitForFetch(directory)
 	if leader.describeCached(directory) == nil {
 		reply.Sequence = uint64(leader.runFetch(directory, read).byteCount)
 	}
@@ -62,9 +61,14 @@ func (leader *Leader) warmDirectory(directory uint64, read *pb.Read, reply *pb.R
 	})
 }
 
+// runFetch waits for the fetch of id that is in flight, or for a new one.
 func (leader *Leader) runFetch(id uint64, read *pb.Read) *fetch {
-	started := leader.startFetch(id, read, 0, pb.Class_CLASS_PREFETCH)
-	for started.reply == nil {
+	started := leader.fetches[id]
+	if started == nil {
+		started = leader.startFetch(id, read, 0, pb.Class_CLASS_PREFETCH)
+	}
+	// A push may bring a directory first.
+	for started.reply == nil && (!fragment.IsDirectory(id) || leader.describeCached(id) == nil) {
 		leader.waitForChange(id, livenessPollInterval)
 	}
 	return started

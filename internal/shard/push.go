@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/lease"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+const (
+	// maxPushBytes is the budget of one miss: 33 ms of a 1 Gbit/s link.
+	maxPushBytes = 4 << 20
+	// minPushBytes is the least budget that a subdirectory is given.
+	minPushBytes = 4 << 10
+	// A pushed directory brings up to maxPushedFileBytes of files, with content up to maxPushedContent.
+	maxPushedFileBytes = 96 << 10
+	maxPushedContent   = 1 << 10
+	expectedEntryBytes = 48
+)
+
+// startPush walks, at LAN speed, the directories below one that the peer at site has missed. Its
+// path walk would otherwise cost a WAN round trip per component.
+func (leader *Leader) startPush(missed *pb.Grant, read *pb.Read, site uint32) {
+	entries := missed.Entries
+	if missed.Inode.Id == fragment.RootID {
+		// The subtrees of the root belong to unrelated users.
+		entries = slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool { return !bytes.Equal(entry.Name, read.Name) })
+	}
+	leader.pushSubdirectories(entries, site, int(min(read.PushBytes, maxPushBytes)))
+}
+
+func (leader *Leader) pushSubdirectories(entries []*pb.Entry, site uint32, budget int) {
+	subdirectories := slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool { return !fragment.IsDirectory(entry.Child) })
+	subdirectories = subdirectories[:min(len(subdirectories), max(budget, 0)/minPushBytes)]
+	for _, entry := range subdirectories {
+		push := &pb.Push{Directory: entry.Child, Site: site, ByteBudget: uint32(budget / len(subdirectories))}
+		leader.sendOneWay(leader.getLocalAddress(entry.Child), &pb.Message{Body: &pb.Message_Push{Push: push}})
+	}
+}
+
+// servePush never waits: it skips a directory that is elsewhere, busy, too large or already leased.
+//
+// The reply is addressed to the peer's current term. A later leader there has not seen the recalls
+// that may overtake it, and drops it.
+func (leader *Leader) servePush(push *pb.Push) {
+	id, peer, session := push.Directory, leader.getPeer(push.Site), leader.table.GetSession(lease.Holder{Site: push.Site})
+	if peer == nil || session == nil || session.GetStamp(id) != 0 || !leader.env.HasLeaderLease() {
+		return
+	}
+	inode, budget := leader.view.GetInode(id), int(push.ByteBudget)
+	if inode == nil || int(inode.EntryCount)*expectedEntryBytes > budget || len(leader.view.GetIntents(id)) > 0 {
+		return
+	}
+	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site, Entries: leader.view.ListEntries(id), HasAllEntries: true}
+	if leader.stampGrant(grant, session, 0); grant.Stamp != 0 {
+		reply := &pb.Reply{Session: session.Number, Grants: []*pb.Grant{grant}}
+		read := &pb.Read{ExtraBytes: uint32(min(budget/2, maxPushedFileBytes)), MaxExtraContent: maxPushedContent}
+		origin := leader.getPeerAddress(peer.site)
+		leader.addExtras(reply, &pb.Message{From: origin, Fragment: id, Body: &pb.Message_Read{Read: read}}, session, grant.Entries)
+		leader.sendOneWay(origin, &pb.Message{RequestId: getPushID(peer.term), Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Reply{Reply: reply}})
+		budget -= reply.SizeVT()
+	}
+	leader.pushSubdirectories(grant.Entries, peer.site, budget)
+}
