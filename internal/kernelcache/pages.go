@@ -107,14 +107,19 @@ func (cache *Cache) BeginWrite(file uint64) {
 	cache.updateNode(file, func(node *node) { node.pages.writeCount++ })
 }
 
-// FinishWrite drops the pages of the length bytes that were written at offset. kernelOffset is the
+// FinishWrite drops the pages of data, which was written at offset. kernelOffset is the
 // offset of the request, which differs if another mount has appended since the kernel saw the size.
-func (cache *Cache) FinishWrite(file, offset, kernelOffset uint64, length int) {
-	var mustDrop, mustSettle bool
+func (cache *Cache) FinishWrite(file, offset, kernelOffset uint64, data []byte) {
+	var mustDrop, mustSettle, mustStore bool
+	length := len(data)
 	kernelEnd := kernelOffset + uint64(length)
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		mustDrop = pages.mayExist && length > 0
+		// kernelEnd is then a size that the file never had, at which a concurrent read(2) would stop.
+		if mustStore = pages.cachedHandleCount > 0 && length > 0 && offset > kernelOffset; mustStore {
+			kernelEnd, pages.mayExist = offset+uint64(length), true
+		}
 		if mustSettle = pages.cachedHandleCount > 0 && pages.size.hasLastPage && kernelEnd > pages.size.lowerBound; mustSettle {
 			pages.size.hasLastPage = false
 		}
@@ -124,6 +129,9 @@ func (cache *Cache) FinishWrite(file, offset, kernelOffset uint64, length int) {
 	}
 	if mustSettle {
 		time.Sleep(localSettleDuration)
+	}
+	if mustStore && !cache.checkNotification(cache.kernel.StoreBytes(file, kernelEnd-1, data[length-1:])) {
+		kernelEnd = 0
 	}
 	cache.updateNode(file, func(node *node) {
 		if node.pages.writeCount--; length > 0 {

@@ -45,7 +45,7 @@ func (fs *fileSystem) writeFile(request request) error {
 	if err != nil {
 		data = nil
 	}
-	fs.cache.FinishWrite(request.id, offset, input.Offset, len(data))
+	fs.cache.FinishWrite(request.id, offset, input.Offset, data)
 	return err
 }
 
