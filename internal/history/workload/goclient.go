@@ -12,6 +12,9 @@ import (
 	roamfs "github.com/guhl-pictures/roamfs/client"
 )
 
+// cacheBytes lets one process run hundreds of clients, and makes each evict and wait for uploads.
+const cacheBytes = 8 << 20
+
 // goClient is a FileSystem that uses the public Go client. Its calls have no deadline, so that
 // the record shows how long the client itself waits.
 type goClient struct{ *roamfs.Client }
@@ -25,7 +28,7 @@ func ConnectGoClients(clusterPath, certificatePath, name string, count int) (tar
 		return nil, nil, err
 	}
 	for index := range count {
-		instance := goClient{connection.NewClient(roamfs.Options{})}
+		instance := goClient{connection.NewClient(roamfs.Options{MetadataCacheBytes: cacheBytes, BlockCacheBytes: cacheBytes, DirtyBytes: cacheBytes})}
 		targets = append(targets, Target{FileSystem: instance, Name: fmt.Sprintf("%s-%d", name, index+1), IsGoClient: true})
 	}
 	return targets, func() error {
