@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/posixtest"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/test/harness"
@@ -38,18 +37,7 @@ var semanticsTests = map[string]func(t *testing.T, local, remote string){
 
 func TestFileSemantics(t *testing.T) {
 	cluster := harness.StartCluster(t, buildTopology(1, 2))
-	makeDirectory := func(t *testing.T, name string) string {
-		harness.RequireNoError(t, os.Mkdir(cluster.GetPath("vancouver-1", name), 0o755))
-		return cluster.GetPath("vancouver-1", name)
-	}
-	for name, test := range posixtest.All {
-		if excludedPosixTests[name] == "" {
-			t.Run(name, func(t *testing.T) { test(t, makeDirectory(t, name)) })
-		}
-	}
-	for name, test := range semanticsTests {
-		t.Run(name, func(t *testing.T) { test(t, makeDirectory(t, name), cluster.GetPath("vancouver-2", name)) })
-	}
+	runSemanticsTests(t, cluster.GetPath("vancouver-1"), cluster.GetPath("vancouver-2"))
 }
 
 func openTestFile(t *testing.T, path string, flags int) *os.File {

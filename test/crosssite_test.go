@@ -1,0 +1,216 @@
+package test
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/posixtest"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/test/harness"
+)
+
+// startNearbySites starts vancouver and tokyo with a link that allows thousands of round trips.
+func startNearbySites(t *testing.T) *harness.Cluster {
+	topology := buildTopology(2, 2)
+	topology.SetRTT(2 * time.Millisecond)
+	return harness.StartCluster(t, topology)
+}
+
+// startMoves moves the directory name between the two sites until the test ends. It does not wait
+// for a move, because a file stays where it is locked or being written.
+func startMoves(t *testing.T, cluster *harness.Cluster, name string) {
+	path := cluster.GetPath("vancouver-2", name)
+	finished := make(chan error)
+	go func() {
+		sites := []string{"tokyo", "vancouver"}
+		finished <- runDuring(func() error { <-t.Context().Done(); return nil }, func(ctx context.Context) error {
+			_, err := harness.Program.RunCommand(context.WithoutCancel(ctx), "move", path, "--to", sites[0])
+			slices.Reverse(sites)
+			time.Sleep(100 * time.Millisecond)
+			return err
+		})
+	}()
+	t.Cleanup(func() {
+		if err := <-finished; err != nil {
+			t.Error(err)
+		}
+	})
+	harness.WaitUntil(t, path+" moves", func() error {
+		location, err := harness.Program.LocateFragment(t.Context(), path)
+		if err == nil && location.Epoch < 2 {
+			err = fmt.Errorf("its epoch is %d", location.Epoch)
+		}
+		return err
+	})
+}
+
+// crossSiteTests get the same empty directory through a mount at each of two sites.
+var crossSiteTests = map[string]func(t *testing.T, local, remote string){
+	"RecordLocksCoverRanges": checkRecordLockRanges,
+	"LocksProtectACounter":   checkLockedCounter,
+	"LocksEndWithTheProcess": checkLocksEndWithProcess,
+	"XattrChanges":           checkXattrChanges,
+}
+
+func TestFileSemanticsAcrossSites(t *testing.T) {
+	cluster := startNearbySites(t)
+	for condition, prepare := range map[string]func(t *testing.T, name string){
+		"remote": func(_ *testing.T, name string) {
+			cluster.RunCommand("hold", cluster.GetPath("vancouver-1", name), "--at", "vancouver")
+		},
+		"moving": func(t *testing.T, name string) { startMoves(t, cluster, name) },
+	} {
+		t.Run(condition, func(t *testing.T) {
+			harness.RequireNoError(t, os.Mkdir(cluster.GetPath("vancouver-1", condition), 0o755))
+			prepare(t, condition)
+			runSemanticsTests(t, cluster.GetPath("tokyo-1", condition), cluster.GetPath("vancouver-1", condition))
+		})
+	}
+	t.Run("RenameFlagsBetweenOwners", func(t *testing.T) { checkRenameFlagsBetweenOwners(t, cluster) })
+	cluster.RequireCleanAudit("tokyo-1")
+}
+
+// runSemanticsTests runs each test in a new subdirectory of localRoot, which is also remoteRoot.
+func runSemanticsTests(t *testing.T, localRoot, remoteRoot string) {
+	makeDirectory := func(t *testing.T, name string) string {
+		harness.RequireNoError(t, os.Mkdir(localRoot+"/"+name, 0o755))
+		return localRoot + "/" + name
+	}
+	for name, test := range posixtest.All {
+		if excludedPosixTests[name] == "" {
+			t.Run(name, func(t *testing.T) { test(t, makeDirectory(t, name)) })
+		}
+	}
+	for _, tests := range []map[string]func(*testing.T, string, string){semanticsTests, crossSiteTests} {
+		for name, test := range tests {
+			t.Run(name, func(t *testing.T) { test(t, makeDirectory(t, name), remoteRoot+"/"+name) })
+		}
+	}
+}
+
+func checkRecordLockRanges(t *testing.T, local, remote string) {
+	holder, contender := openTestFile(t, local+"/file", os.O_CREATE|os.O_RDWR), openTestFile(t, remote+"/file", os.O_RDWR)
+	setLock := func(file *os.File, lockType int16, start, length int64) error {
+		return unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType, Start: start, Len: length})
+	}
+	harness.RequireNoError(t, errors.Join(setLock(holder, unix.F_WRLCK, 0, 30), setLock(holder, unix.F_UNLCK, 10, 10), setLock(holder, unix.F_RDLCK, 20, 5)))
+	harness.RequireNoError(t, errors.Join(setLock(contender, unix.F_WRLCK, 10, 10), setLock(contender, unix.F_RDLCK, 20, 5), unix.Flock(int(contender.Fd()), unix.LOCK_EX|unix.LOCK_NB)))
+	expectErrno(t, "a shared lock on an exclusive range", setLock(contender, unix.F_RDLCK, 9, 1), syscall.EAGAIN)
+	expectErrno(t, "an upgrade of a shared range", setLock(holder, unix.F_WRLCK, 20, 1), syscall.EAGAIN)
+	conflict := unix.Flock_t{Type: unix.F_RDLCK, Start: 10}
+	harness.RequireNoError(t, unix.FcntlFlock(contender.Fd(), unix.F_GETLK, &conflict))
+	if expected := (unix.Flock_t{Type: unix.F_WRLCK, Start: 25, Len: 5}); conflict != expected {
+		t.Errorf("F_GETLK returned %+v, expected %+v", conflict, expected)
+	}
+}
+
+// checkLockedCounter never closes or syncs the file, so only the locks order the increments.
+func checkLockedCounter(t *testing.T, local, remote string) {
+	const incrementCount = 30
+	harness.RequireNoError(t, os.WriteFile(local+"/counter", []byte("0"), 0o644))
+	var workers []func() error
+	for _, directory := range []string{local, local, remote} {
+		file := openTestFile(t, directory+"/counter", os.O_RDWR)
+		workers = append(workers, func() (err error) {
+			for index := 0; index < incrementCount && err == nil; index++ {
+				err = incrementCounter(file)
+			}
+			return err
+		})
+	}
+	harness.RequireNoError(t, runConcurrently(workers...))
+	harness.RequireNoError(t, harness.CheckContent(remote+"/counter", fmt.Append(nil, len(workers)*incrementCount)))
+}
+
+func incrementCounter(file *os.File) error {
+	if err := waitForFlock(file); err != nil {
+		return err
+	}
+	content, readErr := io.ReadAll(io.NewSectionReader(file, 0, 16))
+	value, parseErr := strconv.Atoi(string(content))
+	return errors.Join(readErr, parseErr, writeAt(file, fmt.Append(nil, value+1), 0), unix.Flock(int(file.Fd()), unix.LOCK_UN))
+}
+
+// waitForFlock repeats the call after EINTR, which the Go runtime's preemption signal causes.
+func waitForFlock(file *os.File) error {
+	for {
+		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); !errors.Is(err, syscall.EINTR) {
+			return err
+		}
+	}
+}
+
+func checkLocksEndWithProcess(t *testing.T, local, remote string) {
+	const script = "import fcntl, sys; f = open(sys.argv[1], 'w'); fcntl.flock(f, fcntl.LOCK_EX); fcntl.lockf(f, fcntl.LOCK_EX); print(flush=True); input()"
+	holder := exec.CommandContext(t.Context(), "python3", "-c", script, local+"/file")
+	_, inputErr := holder.StdinPipe()
+	output, outputErr := holder.StdoutPipe()
+	harness.RequireNoError(t, errors.Join(inputErr, outputErr, holder.Start()))
+	_, err := bufio.NewReader(output).ReadString('\n')
+	harness.RequireNoError(t, err)
+
+	file := openTestFile(t, remote+"/file", os.O_RDWR)
+	setRecordLock := func() error { return unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}) }
+	expectErrno(t, "flock", unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
+	expectErrno(t, "F_SETLK", setRecordLock(), syscall.EAGAIN)
+	harness.RequireNoError(t, holder.Process.Kill())
+	_ = holder.Wait() // It reports the signal.
+	harness.RequireNoError(t, errors.Join(setRecordLock(), waitForFlock(file)))
+}
+
+func checkXattrChanges(t *testing.T, local, remote string) {
+	buffer := make([]byte, 64<<10)
+	expectValue := func(root, name string, expected []byte) {
+		t.Helper()
+		if length, err := unix.Getxattr(root, name, buffer); err != nil || !bytes.Equal(buffer[:length], expected) {
+			t.Errorf("%s of %s has %d bytes (error %v), expected %.8q of %d bytes", name, root, length, err, expected, len(expected))
+		}
+	}
+	harness.RequireNoError(t, os.WriteFile(local+"/file", nil, 0o644))
+	for _, suffix := range []string{"", "/file"} {
+		writer, reader := local+suffix, remote+suffix
+		expectErrno(t, "XATTR_REPLACE", unix.Setxattr(reader, "user.a", nil, unix.XATTR_REPLACE), syscall.ENODATA)
+		for _, value := range [][]byte{[]byte("first"), nil, generateContent(1, 60<<10)} {
+			harness.RequireNoError(t, unix.Setxattr(writer, "user.a", value, 0))
+			expectValue(reader, "user.a", value)
+		}
+		expectErrno(t, "setxattr above 64 KiB in total", unix.Setxattr(writer, "user.b", buffer[:8<<10], 0), syscall.ENOSPC)
+		harness.RequireNoError(t, errors.Join(unix.Setxattr(reader, "user.c", []byte("c"), 0), unix.Removexattr(reader, "user.a")))
+		if length, err := unix.Listxattr(writer, buffer); err != nil || string(buffer[:length]) != "user.c\x00" {
+			t.Errorf("listxattr returned %q and error %v, expected only user.c", buffer[:max(0, length)], err)
+		}
+	}
+}
+
+func checkRenameFlagsBetweenOwners(t *testing.T, cluster *harness.Cluster) {
+	getPath := func(name string) string { return cluster.GetPath("tokyo-1", name) }
+	harness.RequireNoError(t, errors.Join(
+		os.Mkdir(getPath("west"), 0o755), os.WriteFile(getPath("west/entry"), []byte("file"), 0o644),
+		os.MkdirAll(getPath("east/entry"), 0o755), os.WriteFile(getPath("east/entry/child"), []byte("child"), 0o644)))
+	cluster.RunCommand("hold", getPath("west"), "--at", "vancouver")
+	cluster.RunCommand("hold", getPath("east"), "--at", "tokyo")
+	rename := func(source, target string, flags uint) error {
+		return unix.Renameat2(unix.AT_FDCWD, getPath(source), unix.AT_FDCWD, getPath(target), flags)
+	}
+	expectErrno(t, "RENAME_NOREPLACE", rename("west/entry", "east/entry/child", unix.RENAME_NOREPLACE), syscall.EEXIST)
+	expectErrno(t, "RENAME_EXCHANGE with a missing name", rename("west/entry", "east/missing", unix.RENAME_EXCHANGE), syscall.ENOENT)
+	expectErrno(t, "RENAME_WHITEOUT", rename("west/entry", "east/missing", unix.RENAME_WHITEOUT), syscall.EINVAL)
+	harness.RequireNoError(t, errors.Join(rename("west/entry", "east/entry", unix.RENAME_EXCHANGE), rename("east/entry", "west/entry/moved", unix.RENAME_NOREPLACE)))
+	for _, mountID := range []string{"vancouver-1", "tokyo-2"} {
+		harness.RequireNoError(t, errors.Join(
+			harness.CheckContent(cluster.GetPath(mountID, "west/entry/child"), []byte("child")),
+			harness.CheckContent(cluster.GetPath(mountID, "west/entry/moved"), []byte("file")), os.Remove(cluster.GetPath(mountID, "east")), os.Mkdir(getPath("east"), 0o755)))
+	}
+}
