@@ -24,6 +24,8 @@ const (
 	// backlogFactor is the number of handoffs in flight for each that is held after the staging: a
 	// source admits only a thirteenth of its handoffs to the later steps, and some finish early.
 	backlogFactor = 17
+	// batchMargin allows for the next batch being smaller than the current one.
+	batchMargin = 1.15
 	// contactExpiry exceeds the age of a round trip after which the source still releases.
 	contactExpiry = time.Second
 )
@@ -180,6 +182,13 @@ func (r *splitRun) holdBeforeRelease(ctx context.Context) error {
 func holdByOneWayCut(from, to string) func(*splitRun, context.Context) error {
 	return func(r *splitRun, ctx context.Context) error {
 		if err := r.startMoves(ctx); err != nil {
+			return err
+		}
+		_, err := r.waitForStatus(ctx, "the batches have grown with the backlog", func(status clusterStatus) bool {
+			source := status.getMobility(sourceSite)
+			return float64(source.MovesRecalling+source.MovesInTransfer) >= batchMargin*float64(r.options.HandoffCount)
+		})
+		if err != nil {
 			return err
 		}
 		return r.cutDirection(from, to)

@@ -14,6 +14,10 @@ import (
 const (
 	// maxMovesPerPull keeps a reply near 150 KB.
 	maxMovesPerPull = 8192
+	// maxMovesPerUpdate keeps one log entry of a repair from delaying the shard's other requests.
+	maxMovesPerUpdate = 128
+	// pullPause lets the shard serve requests between two parts of a move log that change no row.
+	pullPause = time.Millisecond
 	// installTimeout bounds the wait for a transfer from a reachable site.
 	installTimeout = time.Minute
 	// searchValidity is how long a failed search for an owner answers later requests.
@@ -249,18 +253,29 @@ func (leader *Leader) pullMoves(peer *peer, end uint64) {
 		if reply.Code != pb.Code_CODE_OK || len(reply.Moves) == 0 {
 			return
 		}
-		update := &pb.UpdatePointers{PeerSite: peer.site, Sequence: reply.Sequence}
-		for _, move := range reply.Moves {
-			leader.learnPointer(move)
-			if stored := leader.view.GetPointer(move.Fragment); stored != nil && stored.Epoch < move.Epoch {
-				update.Moves = append(update.Moves, move)
-			}
+		sequence := reply.Sequence - uint64(len(reply.Moves))
+		for moves := range slices.Chunk(reply.Moves, maxMovesPerUpdate) {
+			sequence += uint64(len(moves))
+			leader.repairPointers(peer.site, moves, sequence)
+			peer.pulledMoves = sequence
 		}
-		if len(update.Moves) > 0 {
-			leader.propose(&pb.Command{Kind: &pb.Command_UpdatePointers{UpdatePointers: update}})
-		}
-		peer.pulledMoves = reply.Sequence
 	}
+}
+
+// repairPointers applies a part of the move log of site, which ends at sequence.
+func (leader *Leader) repairPointers(site uint32, moves []*pb.Pointer, sequence uint64) {
+	update := &pb.UpdatePointers{PeerSite: site, Sequence: sequence}
+	for _, move := range moves {
+		leader.learnPointer(move)
+		if stored := leader.view.GetPointer(move.Fragment); stored != nil && stored.Epoch < move.Epoch {
+			update.Moves = append(update.Moves, move)
+		}
+	}
+	if len(update.Moves) == 0 {
+		leader.scheduler.Sleep(pullPause)
+		return
+	}
+	leader.propose(&pb.Command{Kind: &pb.Command_UpdatePointers{UpdatePointers: update}})
 }
 
 func (leader *Leader) servePullMoves(pull *pb.PullMoves) *pb.Reply {

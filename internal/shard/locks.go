@@ -9,6 +9,7 @@ const (
 	lockRecoverTransactions lockKind = iota
 	lockRequestedAnchors
 	lockCollectPins
+	lockProbeSuspects
 	lockCollectOrphans
 	lockGatherExtents
 	// Locks on one subject.

@@ -17,6 +17,11 @@ const (
 	suspicionTimeout = 1500 * time.Millisecond
 	// electionAllowance is the part of fragment.RefusalTimeout that a new leader counts as spent.
 	electionAllowance = time.Second
+	// suspectProbeInterval bounds the time from a heal to the first heartbeat that crosses the link.
+	suspectProbeInterval = 100 * time.Millisecond
+	// recoveryRoundTrips is how long after a suspicion path pins still answer, so that paths to the
+	// site's own fragments do not wait for the leases that replace them.
+	recoveryRoundTrips = 3
 )
 
 // peer is the shard with the same number at another site.
@@ -28,6 +33,8 @@ type peer struct {
 	roundTripTime               time.Duration
 	term                        uint64
 	lastExtraHeartbeat          clock.Instant
+	// recoveryEnd is recoveryRoundTrips after the end of the last suspicion.
+	recoveryEnd clock.Instant
 	// pulledMoves is how much of the peer's move log the hints reflect.
 	pulledMoves uint64
 	channel
@@ -69,6 +76,11 @@ func (leader *Leader) getSilence(site uint32) time.Duration {
 
 func (leader *Leader) isSuspect(site uint32) bool { return leader.getSilence(site) >= suspicionTimeout }
 
+func (leader *Leader) isRecovering(site uint32) bool {
+	peer := leader.getPeer(site)
+	return peer != nil && leader.env.Now() < peer.recoveryEnd
+}
+
 func (leader *Leader) isUnreachable(site uint32) bool {
 	return leader.getSilence(site) >= fragment.RefusalTimeout
 }
@@ -78,6 +90,22 @@ func (leader *Leader) sendHeartbeat(peer *peer, usage []*pb.Usage) {
 		RequestId: getHeartbeatID(leader.config.Term), SentAtNs: int64(leader.env.Now()),
 		Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: usage}},
 	})
+}
+
+// probeSuspects sends extra heartbeats for as long as a peer is suspect.
+func (leader *Leader) probeSuspects() {
+	for hasSuspect := true; hasSuspect; {
+		hasSuspect = false
+		for _, peer := range leader.peers {
+			if leader.isSuspect(peer.site) {
+				hasSuspect = true
+				leader.sendHeartbeat(peer, nil)
+			}
+		}
+		if hasSuspect {
+			leader.scheduler.Sleep(suspectProbeInterval)
+		}
+	}
 }
 
 // noticePeer is called for each heartbeat of a peer. One that was silent is asked at once, so that
@@ -96,7 +124,7 @@ func (leader *Leader) receiveHeartbeatReply(message *pb.Message) {
 	}
 	wasSuspect := leader.isSuspect(peer.site)
 	if wasSuspect {
-		peer.reachableSince = now
+		peer.reachableSince, peer.recoveryEnd = now, now.Add(recoveryRoundTrips*peer.roundTripTime)
 	}
 	if wasSuspect || reply.Term > peer.term {
 		leader.retryCalls()

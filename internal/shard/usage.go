@@ -92,6 +92,7 @@ func (leader *Leader) reportUsage() {
 	for _, peer := range leader.peers {
 		leader.sendHeartbeat(peer, leader.usage.take(peer.site))
 	}
+	leader.startOnce(lockProbeSuspects, leader.probeSuspects)
 }
 
 func (leader *Leader) observeUsage(site uint32, report []*pb.Usage) {
