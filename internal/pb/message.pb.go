@@ -1203,8 +1203,8 @@ type Grant struct {
 	// is_patch states that the holder's lease with this stamp survived its own mutation, and that
 	// entries lists the names which the mutation changed.
 	IsPatch bool `protobuf:"varint,7,opt,name=is_patch,json=isPatch,proto3" json:"is_patch,omitempty"`
-	// is_pinned states that the owner is unreachable and a path pin answered: the permissions and
-	// the entry are current, the times and counts may not be.
+	// is_pinned states that the owner is or just was unreachable, and a path pin answered: the
+	// permissions and the entry are current, the times and counts may not be.
 	IsPinned      bool `protobuf:"varint,8,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
