@@ -117,6 +117,9 @@ func (cache *Cache) storeLastByte(ctx context.Context, attributes *volume.Attrib
 	cache.checkNotification(cache.kernel.InvalidatePages(file, int64(offset), 1))
 	length, _, err := read(ctx, lastByte, offset)
 	isStored := length == 1 && cache.checkNotification(cache.kernel.StoreBytes(file, offset, lastByte))
+	// The incomplete page would split the next read-ahead. If the kernel's size is too large, the
+	// reply to the part past the end could then set it to that page's end, which reads as zeros.
+	cache.checkNotification(cache.kernel.InvalidatePages(file, int64(offset), 1))
 	cache.updateNode(file, func(node *node) {
 		if node.pages.mayExist, node.pages.size.hasLastPage = true, true; !isStored {
 			node.pages.size.lowerBound = 0
