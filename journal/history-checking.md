@@ -1,0 +1,71 @@
+# History checking
+
+## Problem
+
+The promises are about what applications see through the kernel, on real processes, while files
+migrate and things fail. Unit tests and the protocol simulation model the mount; nothing checked the
+real one together with real nodes. `roamfs bench promises` records every call and checks the record.
+It was written against POSIX and the command line before the first mount existed.
+
+## Choices
+
+- **Content names its writer.** Every 512-byte block holds the ID of its write and its index, and the
+  rest is derived from both. A read is recorded as a few runs, so a 1 MiB read costs one line and a
+  file's model state is a short list. 512 is less than a page, so calls start and end inside pages.
+- **Unsaved writes are in the model.** Treating them as "may not have happened" is wrong: the writing
+  mount can read one that is lost later. The state is a stack of versions whose top can be dropped
+  until another mount observes it. A write is revocable only if its descriptor's next `fsync` or
+  `close` did not succeed, so lost saved writes need no separate checker.
+- **Failed mutations get a bounded interval:** until the same mount's next saved mutation, and at most
+  30 s. A client also only reads an object for 5 s after a failure. Each open-ended operation doubles
+  the search, and a cut refuses thousands of calls.
+- **Renames use porcupine too.** The state is the object's position among five paths. "Both" and
+  "neither", for two `stat` calls or one listing, are then just histories without a linearization.
+- **Logs have their own checker.** The final content gives the order, so no search is needed.
+- **Errors are judged against recorded faults.** The loss of one node per site, and a cut with a relay,
+  excuse nothing. A partition lasts 11 s and no call may take 10 s, so waiting for the heal fails.
+- **Many clients form many groups** with separate files, since the search is exponential in the
+  concurrent calls on one file. Records of several machines are merged by wall clock, with each
+  interval widened by `--clock-error`. Neither was run beyond 36 clients on one machine.
+- **Wall-clock jumps are not injected.** Time namespaces shift only the monotonic clocks, and Go reads
+  the vDSO, so `libfaketime` does not apply. It needs separate machines.
+
+## Bugs found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With no fault, every call on a file hung within 10 s of load | A remote writer's read joined its site's fetch for another mount, which the owner held until that writer released | A recalled writer's reads join nothing |
+| The same, after that fix | A second writer's acquisition froze the file at the proxy; the first waited for a read lease before it would write and release | Without a read lease, the write is committed before it returns |
+| ESTALE on a path through a directory that another mount had moved | The kernel only tries the rename locks to move its old dentry | A new node ID under each parent ([kernel-cache.md](kernel-cache.md)) |
+| A read ended inside another mount's record (1 in 67,724 operations) | After an append the kernel adds the length to its own outdated size | The mount stores the last byte, which gives the kernel the true size |
+| A read returned zeros from the end of a truncated file to the end of that page (1 in 43,432) | Inferred from the record, not reproduced: the stored last byte split the read-ahead, and the reply past the end set the size | The page is dropped after the store. The scheme still depends on timing |
+| `sim mount pause` never returned | A thread in a page invalidation takes no signal while the kernel waits for that process's own reply | The simulator's wait is bounded, and a kill aborts the connection |
+
+The first two need two writers on different mounts of one site that does not own the file.
+
+## Where the first checker was wrong
+
+- It required every read to be atomic. A read through the page cache returned two pages from before a
+  concurrent write and the rest from after it. Linux copies cached pages without a lock, so only
+  direct I/O on all descriptors would prevent that. This is a limit of the product, and the checker
+  states it: such a read, if a mutation is concurrent, is checked as reads of up to four sampled pages
+  and of the end of the file. Other reads stay atomic.
+- It expected tokyo to reach london's files while vancouver was cut off. The path led through
+  vancouver's directories, which only the owner of the files has pinned. Open descriptors and a site's
+  own files must still work.
+- It timed a refusal from the call. One took 5.4 s, of which 1.5 s passed before the fault began. The
+  limit now counts from whichever is later.
+
+## The checks can fail
+
+Each change was compiled in with `go build -overlay`, and run once with `--rtt 20ms`.
+
+| Change | Faults | Result |
+|---|---|---|
+| `waitForRecalls` does not wait | none, 10 s | 2 `linearizable`, 2 `append_once`, 1 `atomic_name` in 12,339 operations |
+| `FindOutcome` finds no earlier result | node-kill, link-cut | 5 `available` (EEXIST from a repeated create, EIO from repeated commits) in 12,906 |
+| `fsync` and `close` do not commit | mount-kill | 2 `linearizable` (empty saved files) in 5,785 |
+| A release leaves the fragment's rows at the source, so it still passes the ownership check | none | The first `hold` never ends, and the run fails before the load |
+
+A node's own `fsync` cannot be tested this way, because SIGKILL keeps the page cache. That takes the
+simulated disks, or a power cut with `bench promises run` on separate machines.
