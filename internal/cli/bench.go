@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,8 @@ import (
 func newBenchCommand() *cobra.Command {
 	return newGroupCommand("bench", "Measure a scenario on a new simulated cluster", "  roamfs bench handover --json",
 		newBenchHandoverCommand(),
+		newBenchShapesCommand(),
+		newBenchToolsCommand(),
 		newBenchPromisesCommand(),
 		newBenchPingPongCommand(),
 		newBenchPointerStormCommand(),
@@ -53,13 +56,18 @@ against those of a shot born at tokyo. The workloads are shotbench's, and verify
 
 // addShotFlags takes the defaults of --files and --duration from options.
 func addShotFlags(command *cobra.Command, options *bench.ShotOptions) {
+	addLinkFlags(command, options)
+	command.Flags().IntVar(&options.FileCount, "files", options.FileCount, "number of files in the shot, besides two of 64 MiB")
+	command.Flags().DurationVar(&options.Duration, "duration", options.Duration, "length of each timed workload")
+}
+
+func addLinkFlags(command *cobra.Command, options *bench.ShotOptions) {
 	flags := command.Flags()
 	flags.IntVar(&options.SiteCount, "sites", sim.DefaultSiteCount, "number of sites")
 	flags.DurationVar(&options.Link.RTT, "rtt", 150*time.Millisecond, "round-trip time between vancouver and tokyo")
 	flags.Float64Var(&options.Link.Mbit, "mbit", sim.DefaultMbit, "bandwidth between vancouver and tokyo in Mbit/s")
-	flags.IntVar(&options.FileCount, "files", options.FileCount, "number of files in the shot, besides two of 64 MiB")
-	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the shot's layout, content and access order")
-	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of each timed workload")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the layout, the content and the access order")
+	flags.String("program", "", "another roamfs binary to measure (default: this one)")
 	flags.String("dir", "", "new directory for the simulation, which is kept (default: a temporary directory)")
 }
 
@@ -69,6 +77,11 @@ func runWithLauncher(run func(*cobra.Command, bench.Launcher) error) func(*cobra
 		executable, err := os.Executable()
 		if err != nil {
 			return err
+		}
+		if program := command.Flag("program"); program != nil && program.Changed {
+			if executable, err = filepath.Abs(program.Value.String()); err != nil {
+				return err
+			}
 		}
 		return run(command, bench.Launcher{
 			Program:   operator.Program(executable),

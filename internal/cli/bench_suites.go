@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/guhl-pictures/roamfs/internal/bench"
+)
+
+func newBenchShapesCommand() *cobra.Command {
+	return newSuiteCommand("shapes", "Measure cold reads of other trees and access patterns", `Write trees at vancouver and read each once at tokyo, verifying every byte.
+
+  scatter    one thread reads 5,000 of 100,000 tiny files, with failed lookups between them
+  deep, wide, flat
+             16 threads read a whole tree: 10 levels, 256 small directories, or one directory
+  frames     one thread reads 100 frames in order
+  huge       one thread reads one file of 1 GiB
+  mmap       16 threads read a whole tree through mmap
+  tenth      16 threads read a tenth of the directories
+  heads, tiles
+             16 threads read 3% of each large file: its start, or random tiles of 64 KiB
+  published  every site reads a library that vancouver publishes to five times a second`,
+		bench.ListShapeNames(), bench.Launcher.RunShapes)
+}
+
+func newBenchToolsCommand() *cobra.Command {
+	return newSuiteCommand("tools", "Time tar, find, ls, git, cp, rm and move on 100,000 files",
+		`Write a tree of 100,000 small files at vancouver, and run each program on it at vancouver and
+at tokyo. The programs must be installed.`, bench.ListToolNames(), bench.Launcher.RunTools)
+}
+
+type suiteFunction func(bench.Launcher, context.Context, bench.SuiteOptions) (*bench.SuiteReport, error)
+
+func newSuiteCommand(name, short, long string, caseNames []string, run suiteFunction) *cobra.Command {
+	var options bench.SuiteOptions
+	var asJSON bool
+	command := &cobra.Command{
+		Use: fmt.Sprintf("%s [%s]...", name, strings.Join(caseNames, "|")), Short: short, Long: long, ValidArgs: caseNames,
+		Example: fmt.Sprintf("  roamfs bench %s --json\n  roamfs bench %[1]s %s --scale 0.1 --seed 7", name, caseNames[0]),
+		RunE: runWithLauncher(func(command *cobra.Command, launcher bench.Launcher) error {
+			options.Names = command.Flags().Args()
+			report, err := run(launcher, command.Context(), options)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return printJSON(command.OutOrStdout(), report)
+			}
+			return report.PrintTable(command.OutOrStdout())
+		}),
+	}
+	addLinkFlags(command, &options.ShotOptions)
+	command.Flags().Float64Var(&options.Scale, "scale", 1, "factor for the number of files")
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return command
+}
