@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"syscall"
 
@@ -29,9 +30,12 @@ type fetchKey struct {
 type fetch struct {
 	number uint64
 	read   *pb.Read
-	keys   []fetchKey
-	// grant is set before done is closed. It is nil after a failure.
+	// subject is what the sender asked for. keys may be broader.
+	subject fetchKey
+	keys    []fetchKey
+	// grant and err are set before done is closed. grant is nil after a failure.
 	grant *pb.Grant
+	err   error
 	done  chan struct{}
 }
 
@@ -87,8 +91,8 @@ func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View
 	shard.missCount++
 	lastEarlierNumber := shard.fetches.lastNumber
 	shard.mutex.Unlock()
-	for {
-		view, current, isSender := shard.joinFetch(id, query)
+	for isRepeated := false; ; isRepeated = true {
+		view, current, isSender := shard.joinFetch(id, query, isRepeated)
 		var err error
 		switch {
 		case current == nil:
@@ -96,7 +100,7 @@ func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View
 		case isSender:
 			err = shard.runFetch(ctx, id, query, current)
 		default:
-			err = WaitForChannel(ctx, current.done)
+			err = current.waitForResult(ctx, fetchKey{id, query.Name, query.List})
 		}
 		if err != nil {
 			return View{}, err
@@ -115,26 +119,40 @@ func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View
 	}
 }
 
+// waitForResult returns the fetch's refusal if it applies to subject too. Otherwise the waiting
+// callers would be refused one after the other.
+func (current *fetch) waitForResult(ctx context.Context, subject fetchKey) error {
+	if err := WaitForChannel(ctx, current.done); err != nil {
+		return err
+	}
+	if current.subject == subject && errors.Is(current.err, syscall.EHOSTUNREACH) {
+		return current.err
+	}
+	return nil
+}
+
 // joinFetch returns a cached view and no fetch, a running fetch, or a new one that the caller must run.
-func (shard *shard) joinFetch(id uint64, query Query) (view View, current *fetch, isSender bool) {
+// With isRepeated, a fetch has already failed to answer the caller, so only one for its subject is joined.
+func (shard *shard) joinFetch(id uint64, query Query, isRepeated bool) (view View, current *fetch, isSender bool) {
 	now := clock.Now()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	table := &shard.fetches
-	key := fetchKey{id, query.Name, query.List}
-	if retained, _ := shard.cache.GetRetained(id); retained == nil {
+	subject := fetchKey{id, query.Name, query.List}
+	key := subject
+	if retained, _ := shard.cache.GetRetained(id); retained == nil && !isRepeated {
 		key = fetchKey{id: id} // The first reply is likely to answer every query.
 	}
 	if !query.Uncached {
 		if view, isCached := shard.peekLocked(id, query, now); isCached {
 			return view, nil, false
 		}
-		if running := table.running[key]; running != nil {
+		if running := table.running[key]; running != nil && (!isRepeated || running.subject == subject) {
 			return View{}, running, false
 		}
 	}
 	table.lastNumber++
-	current = &fetch{number: table.lastNumber, read: shard.buildReadLocked(id, query, now), done: make(chan struct{})}
+	current = &fetch{number: table.lastNumber, subject: subject, read: shard.buildReadLocked(id, query, now), done: make(chan struct{})}
 	if !query.Uncached {
 		current.keys = []fetchKey{key}
 		for _, extra := range current.read.Extras {
@@ -165,6 +183,7 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 	for _, key := range current.keys {
 		delete(shard.fetches.running, key)
 	}
+	current.err = err
 	close(current.done)
 	return err
 }

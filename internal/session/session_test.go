@@ -174,3 +174,17 @@ func TestProbeIsAnsweredAndMalformedMessagesAreIgnored(t *testing.T) {
 		t.Errorf("got fence %d, expected 5", fence)
 	}
 }
+
+func TestJoinedReadsShareARefusal(t *testing.T) {
+	site := startFakeSite(t)
+	outcomes := []<-chan readOutcome{site.startRead(testFile)}
+	request := site.receiveAfter(receivedMessage{})
+	outcomes = append(outcomes, site.startRead(testFile), site.startRead(testFile))
+	time.Sleep(quietPeriod)
+	site.sendReply(request, &pb.Reply{Code: pb.Code_CODE_UNREACHABLE})
+	for _, outcome := range outcomes {
+		if err := receiveValue(t, outcome).err; !errors.Is(err, syscall.EHOSTUNREACH) {
+			t.Errorf("got error %v, expected EHOSTUNREACH without another request", err)
+		}
+	}
+}
