@@ -54,7 +54,9 @@ The first two need two writers on different mounts of one site that does not own
   vancouver's directories, which only the owner of the files has pinned. Open descriptors and a site's
   own files must still work.
 - It timed a refusal from the call. One took 5.4 s, of which 1.5 s passed before the fault began. The
-  limit now counts from whichever is later.
+  limit now counts from whichever is later. Likewise, a flapping partition was recorded as one fault,
+  and refusals came 6.7 s after its first cut, because each short heal is a new contact with the owner.
+  Each cut is now a fault. A call can wait through all of them: the longest took 12.0 s.
 
 ## The checks can fail
 

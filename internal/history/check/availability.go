@@ -76,8 +76,7 @@ func (c *checker) checkError(operation *history.Operation, hasUnsavedWrites bool
 	// These operations may report the loss of what they have just written.
 	hasUnsavedWrites = hasUnsavedWrites || slices.Contains(
 		[]history.Kind{history.KindWrite, history.KindAppend, history.KindReplace, history.KindCreate}, operation.Kind)
-	// refusalTime counts from the call or from the start of the fault, whichever is later.
-	canBeRefused, refusalTime := false, time.Duration(0)
+	canBeRefused := false
 	for _, fault := range c.Faults {
 		if !canSeparateFromOwner(fault, operation) || !isDuringFault(fault, openNs, operation.ReturnNs) {
 			continue
@@ -90,7 +89,7 @@ func (c *checker) checkError(operation *history.Operation, hasUnsavedWrites bool
 		case operation.Errno == syscall.EIO && hasUnsavedWrites:
 			return // The descriptor reports that its writes are lost.
 		case fault.Kind != history.FaultMountPause && isDuringFault(fault, operation.CallNs, operation.ReturnNs):
-			canBeRefused, refusalTime = true, max(refusalTime, min(operation.LongestCall, time.Duration(operation.ReturnNs-fault.StartNs)))
+			canBeRefused = true
 		}
 	}
 	switch {
@@ -101,11 +100,28 @@ func (c *checker) checkError(operation *history.Operation, hasUnsavedWrites bool
 	case operation.Errno != syscall.EHOSTUNREACH:
 		c.addViolation(RuleRefusal, operation.Path, "a refusal has an error other than EHOSTUNREACH", operation)
 	default:
+		refusalTime := c.getWaitTime(operation)
 		c.verdict.LongestRefusal = max(c.verdict.LongestRefusal, refusalTime.Seconds())
 		if refusalTime > RefusalLimit {
 			c.addViolation(RuleRefusal, operation.Path, fmt.Sprintf("a refusal takes %s, more than %s", refusalTime, RefusalLimit), operation)
 		}
 	}
+}
+
+// getWaitTime returns the duration of the operation's longest call. If the client lost the owner
+// during that call, it counts from the latest such fault, unless the call had already stalled.
+func (c *checker) getWaitTime(operation *history.Operation) time.Duration {
+	var longest time.Duration
+	startNs := operation.ReturnNs - int64(operation.LongestCall)
+	for _, fault := range c.Faults {
+		if startNs < fault.StartNs && fault.StartNs < operation.ReturnNs && canSeparateFromOwner(fault, operation) {
+			longest, startNs = max(longest, time.Duration(fault.StartNs-startNs)), fault.StartNs
+		}
+	}
+	if longest <= StallLimit {
+		longest = 0
+	}
+	return max(longest, time.Duration(operation.ReturnNs-startNs))
 }
 
 func (c *checker) checkDuration(operation *history.Operation) {
@@ -123,7 +139,7 @@ func (c *checker) checkDuration(operation *history.Operation) {
 	c.verdict.LongestCalls[faultName] = max(c.verdict.LongestCalls[faultName], operation.LongestCall.Seconds())
 	if operation.IsPending() {
 		c.addViolation(RuleProgress, operation.Path, "a call never returns", operation)
-	} else if operation.LongestCall > StallLimit {
+	} else if c.getWaitTime(operation) > StallLimit {
 		c.addViolation(RuleProgress, operation.Path, fmt.Sprintf("a call takes %s, more than %s", operation.LongestCall, StallLimit), operation)
 	}
 }

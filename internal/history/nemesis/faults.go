@@ -23,20 +23,20 @@ const (
 )
 
 var definitions = []definition{
-	{"node-kill", history.FaultTolerated, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionKill)},
-	{"node-pause", history.FaultTolerated, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionPause)},
-	{"node-isolate", history.FaultTolerated, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionIsolate)},
-	{"node-wipe", history.FaultTolerated, (*Nemesis).chooseNodes, (*Nemesis).wipeNodes},
-	{"node-rollback", history.FaultTolerated, (*Nemesis).chooseNodes, (*Nemesis).rollBackNodes},
-	{"link-cut", history.FaultTolerated, (*Nemesis).chooseLink, (*Nemesis).cutLink},
-	{"link-flap", history.FaultTolerated, (*Nemesis).chooseLink, buildFlapping((*Nemesis).cutLinkFor)},
-	{"partition", history.FaultPartition, (*Nemesis).chooseSite, (*Nemesis).partitionSite},
-	{"partition-one-way", history.FaultPartition, (*Nemesis).chooseSite, (*Nemesis).partitionSiteOneWay},
-	{"partition-flap", history.FaultPartition, (*Nemesis).chooseSite, buildFlapping((*Nemesis).partitionSiteFor)},
-	{"site-restart", history.FaultSiteDown, (*Nemesis).chooseSite, (*Nemesis).restartSite},
-	{"mount-kill", history.FaultMountKill, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionKill)},
-	{"mount-pause", history.FaultMountPause, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionPause)},
-	{"mount-isolate", history.FaultMountIsolate, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionIsolate)},
+	{"node-kill", history.FaultTolerated, 1, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionKill)},
+	{"node-pause", history.FaultTolerated, 1, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionPause)},
+	{"node-isolate", history.FaultTolerated, 1, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionIsolate)},
+	{"node-wipe", history.FaultTolerated, 1, (*Nemesis).chooseNodes, (*Nemesis).wipeNodes},
+	{"node-rollback", history.FaultTolerated, 1, (*Nemesis).chooseNodes, (*Nemesis).rollBackNodes},
+	{"link-cut", history.FaultTolerated, 1, (*Nemesis).chooseLink, (*Nemesis).cutLink},
+	{"link-flap", history.FaultTolerated, flapCount, (*Nemesis).chooseLink, (*Nemesis).cutLinkBriefly},
+	{"partition", history.FaultPartition, 1, (*Nemesis).chooseSite, (*Nemesis).partitionSite},
+	{"partition-one-way", history.FaultPartition, 1, (*Nemesis).chooseSite, (*Nemesis).partitionSiteOneWay},
+	{"partition-flap", history.FaultPartition, flapCount, (*Nemesis).chooseSite, (*Nemesis).partitionSiteBriefly},
+	{"site-restart", history.FaultSiteDown, 1, (*Nemesis).chooseSite, (*Nemesis).restartSite},
+	{"mount-kill", history.FaultMountKill, 1, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionKill)},
+	{"mount-pause", history.FaultMountPause, 1, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionPause)},
+	{"mount-isolate", history.FaultMountIsolate, 1, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionIsolate)},
 }
 
 // drawOutage favours long outages, which pass through the states of the short ones.
@@ -48,16 +48,8 @@ func buildOutage(kind sim.ProcessKind, action sim.Action) func(*Nemesis, []strin
 	return func(n *Nemesis, ids []string) error { return n.interruptProcesses(kind, ids, action, n.drawOutage()) }
 }
 
-func buildFlapping(cut func(*Nemesis, []string, time.Duration) error) func(*Nemesis, []string) error {
-	return func(n *Nemesis, sites []string) error {
-		for range flapCount {
-			if err := cut(n, sites, n.drawDuration(100*time.Millisecond, 2500*time.Millisecond)); err != nil {
-				return err
-			}
-			time.Sleep(n.drawDuration(100*time.Millisecond, time.Second))
-		}
-		return nil
-	}
+func (n *Nemesis) drawFlap() time.Duration {
+	return n.drawDuration(100*time.Millisecond, 2500*time.Millisecond)
 }
 
 func (n *Nemesis) controlProcesses(kind sim.ProcessKind, ids []string, action sim.Action) error {
@@ -129,10 +121,12 @@ func (n *Nemesis) cutLinks(links [][]string, isOneWay bool, length time.Duration
 	return n.Simulation.HealNetwork()
 }
 
-func (n *Nemesis) cutLink(link []string) error { return n.cutLinkFor(link, n.drawOutage()) }
+func (n *Nemesis) cutLink(link []string) error {
+	return n.cutLinks([][]string{link}, n.random.IntN(2) == 0, n.drawOutage())
+}
 
-func (n *Nemesis) cutLinkFor(link []string, length time.Duration) error {
-	return n.cutLinks([][]string{link}, n.random.IntN(2) == 0, length)
+func (n *Nemesis) cutLinkBriefly(link []string) error {
+	return n.cutLinks([][]string{link}, n.random.IntN(2) == 0, n.drawFlap())
 }
 
 func (n *Nemesis) listLinks(site string) (links [][]string) {
@@ -145,11 +139,11 @@ func (n *Nemesis) listLinks(site string) (links [][]string) {
 }
 
 func (n *Nemesis) partitionSite(sites []string) error {
-	return n.partitionSiteFor(sites, partitionLength)
+	return n.cutLinks(n.listLinks(sites[0]), false, partitionLength)
 }
 
-func (n *Nemesis) partitionSiteFor(sites []string, length time.Duration) error {
-	return n.cutLinks(n.listLinks(sites[0]), false, length)
+func (n *Nemesis) partitionSiteBriefly(sites []string) error {
+	return n.cutLinks(n.listLinks(sites[0]), false, n.drawFlap())
 }
 
 // partitionSiteOneWay drops either all that the site sends or all that it receives.

@@ -36,10 +36,12 @@ type Nemesis struct {
 
 // definition describes one fault. inject applies it, waits, and undoes it.
 type definition struct {
-	name          string
-	kind          history.FaultKind
-	chooseTargets func(*Nemesis) []string
-	inject        func(n *Nemesis, targets []string) error
+	name string
+	kind history.FaultKind
+	// repetitionCount is above 1 for a fault that flaps. Each repetition is recorded by itself.
+	repetitionCount int
+	chooseTargets   func(*Nemesis) []string
+	inject          func(n *Nemesis, targets []string) error
 }
 
 // ListFaultNames returns the names of all faults.
@@ -92,17 +94,24 @@ func (n *Nemesis) InjectFaults(ctx context.Context, names []string, duration tim
 
 // RestartAllSites kills every node at once and starts it again, so that only stored state remains.
 func (n *Nemesis) RestartAllSites() error {
-	return n.injectFault(definition{"cluster-restart", history.FaultSiteDown, (*Nemesis).listSiteNames, func(n *Nemesis, sites []string) error {
+	return n.injectFault(definition{"cluster-restart", history.FaultSiteDown, 1, (*Nemesis).listSiteNames, func(n *Nemesis, sites []string) error {
 		return n.interruptProcesses(sim.KindNode, n.listNodes(sites), sim.ActionKill, 0)
 	}})
 }
 
 func (n *Nemesis) injectFault(d definition) error {
-	fault := &history.Fault{Kind: d.kind, Name: d.name, Targets: d.chooseTargets(n), StartNs: history.GetTimeNs()}
-	fmt.Fprintf(n.Progress, "%s Injecting %s into %v\n", history.FormatTime(time.Now().UnixNano()), fault.Name, fault.Targets)
-	err := d.inject(n, fault.Targets)
-	fault.EndNs = history.GetTimeNs()
-	n.Recorder.RecordFault(fault)
+	targets := d.chooseTargets(n)
+	fmt.Fprintf(n.Progress, "%s Injecting %s into %v\n", history.FormatTime(time.Now().UnixNano()), d.name, targets)
+	var err error
+	for repetition := 0; repetition < d.repetitionCount && err == nil; repetition++ {
+		if repetition > 0 {
+			time.Sleep(n.drawDuration(100*time.Millisecond, time.Second))
+		}
+		fault := &history.Fault{Kind: d.kind, Name: d.name, Targets: targets, StartNs: history.GetTimeNs()}
+		err = d.inject(n, targets)
+		fault.EndNs = history.GetTimeNs()
+		n.Recorder.RecordFault(fault)
+	}
 	if err == nil && (d.kind == history.FaultPartition || d.kind == history.FaultSiteDown) {
 		time.Sleep(check.RecoveryLimit) // Otherwise this fault would excuse errors during the next.
 	}
@@ -110,7 +119,7 @@ func (n *Nemesis) injectFault(d definition) error {
 		err = n.WaitUntilReplicated()
 	}
 	if err != nil {
-		return fmt.Errorf("fault %s of %v: %w", fault.Name, fault.Targets, err)
+		return fmt.Errorf("fault %s of %v: %w", d.name, targets, err)
 	}
 	return nil
 }
