@@ -1313,6 +1313,9 @@ type Mutation struct {
 	Kept []*LeaseStamp `protobuf:"bytes,6,rep,name=kept,proto3" json:"kept,omitempty"`
 	// abandoned is present if the mount gave up on a mutation above floor.
 	Abandoned *Abandoned `protobuf:"bytes,7,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	// kept_elsewhere is like kept, for the mount's leases from the other shards of its site. They get
+	// no patch: the mount stops using them, and they stay registered for the sake of its kernel.
+	KeptElsewhere []*LeaseStamp `protobuf:"bytes,13,rep,name=kept_elsewhere,json=keptElsewhere,proto3" json:"kept_elsewhere,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Mutation_Create
@@ -1400,6 +1403,13 @@ func (x *Mutation) GetKept() []*LeaseStamp {
 func (x *Mutation) GetAbandoned() *Abandoned {
 	if x != nil {
 		return x.Abandoned
+	}
+	return nil
+}
+
+func (x *Mutation) GetKeptElsewhere() []*LeaseStamp {
+	if x != nil {
+		return x.KeptElsewhere
 	}
 	return nil
 }
@@ -1951,7 +1961,7 @@ type LeaseStamp struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	Stamp    uint64                 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// session is set only in Mutation.kept.
+	// session is set only for a lease that a mutation keeps.
 	Session       uint64 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2373,7 +2383,10 @@ type Probe struct {
 	Fragment uint64                 `protobuf:"fixed64,2,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	// release_fence, if not 0, asks the mount to commit and release that write lease, even if it
 	// has no record of it.
-	ReleaseFence  uint64 `protobuf:"varint,3,opt,name=release_fence,json=releaseFence,proto3" json:"release_fence,omitempty"`
+	ReleaseFence uint64 `protobuf:"varint,3,opt,name=release_fence,json=releaseFence,proto3" json:"release_fence,omitempty"`
+	// awaits_closes asks the mount to answer once it has released the locks of the descriptors of
+	// fragment that were closed before.
+	AwaitsCloses  bool `protobuf:"varint,4,opt,name=awaits_closes,json=awaitsCloses,proto3" json:"awaits_closes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2429,11 +2442,20 @@ func (x *Probe) GetReleaseFence() uint64 {
 	return 0
 }
 
+func (x *Probe) GetAwaitsCloses() bool {
+	if x != nil {
+		return x.AwaitsCloses
+	}
+	return false
+}
+
 // Inspect returns the stored Inodes of those fragments that the owner of Message.fragment owns.
 // It grants and recalls nothing, and does not count as use.
 type Inspect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fragments     []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Fragments []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
+	// tested_lock has the holders of conflicting locks on Message.fragment finish their closes first.
+	TestedLock    *Lock `protobuf:"bytes,2,opt,name=tested_lock,json=testedLock,proto3" json:"tested_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2471,6 +2493,13 @@ func (*Inspect) Descriptor() ([]byte, []int) {
 func (x *Inspect) GetFragments() []uint64 {
 	if x != nil {
 		return x.Fragments
+	}
+	return nil
+}
+
+func (x *Inspect) GetTestedLock() *Lock {
+	if x != nil {
+		return x.TestedLock
 	}
 	return nil
 }
@@ -2808,11 +2837,13 @@ func (x *Origin) GetAbandoned() *Abandoned {
 
 // Prepare validates operations, which are all on one fragment, and stores them as an intent.
 type Prepare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   *TransactionID         `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Origin        *Origin                `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
-	TimeNs        int64                  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	Operations    []*Operation           `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction *TransactionID         `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Origin      *Origin                `protobuf:"bytes,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	TimeNs      int64                  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Operations  []*Operation           `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
+	// kept is Mutation.kept_elsewhere. It is not stored.
+	Kept          []*LeaseStamp `protobuf:"bytes,5,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2871,6 +2902,13 @@ func (x *Prepare) GetTimeNs() int64 {
 func (x *Prepare) GetOperations() []*Operation {
 	if x != nil {
 		return x.Operations
+	}
+	return nil
+}
+
+func (x *Prepare) GetKept() []*LeaseStamp {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -3529,7 +3567,7 @@ const file_message_proto_rawDesc = "" +
 	"\x0fhas_all_entries\x18\x06 \x01(\bR\rhasAllEntries\x12\x19\n" +
 	"\bis_patch\x18\a \x01(\bR\aisPatch\x12\x1b\n" +
 	"\tis_pinned\x18\b \x01(\bR\bisPinnedB\x11\n" +
-	"\x0f_inline_content\"\xcd\x03\n" +
+	"\x0f_inline_content\"\x88\x04\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -3537,7 +3575,8 @@ const file_message_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x125\n" +
 	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12&\n" +
 	"\x04kept\x18\x06 \x03(\v2\x12.roamfs.LeaseStampR\x04kept\x12/\n" +
-	"\tabandoned\x18\a \x01(\v2\x11.roamfs.AbandonedR\tabandoned\x12(\n" +
+	"\tabandoned\x18\a \x01(\v2\x11.roamfs.AbandonedR\tabandoned\x129\n" +
+	"\x0ekept_elsewhere\x18\r \x03(\v2\x12.roamfs.LeaseStampR\rkeptElsewhere\x12(\n" +
 	"\x06create\x18\b \x01(\v2\x0e.roamfs.CreateH\x00R\x06create\x12\"\n" +
 	"\x04link\x18\t \x01(\v2\f.roamfs.LinkH\x00R\x04link\x12(\n" +
 	"\x06remove\x18\n" +
@@ -3613,13 +3652,16 @@ const file_message_proto_rawDesc = "" +
 	"\arecalls\x18\x02 \x03(\v2\x12.roamfs.LeaseStampR\arecalls\"S\n" +
 	"\tRecallAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12,\n" +
-	"\arecalls\x18\x02 \x03(\v2\x12.roamfs.LeaseStampR\arecalls\"^\n" +
+	"\arecalls\x18\x02 \x03(\v2\x12.roamfs.LeaseStampR\arecalls\"\x83\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12#\n" +
-	"\rrelease_fence\x18\x03 \x01(\x04R\freleaseFence\"'\n" +
+	"\rrelease_fence\x18\x03 \x01(\x04R\freleaseFence\x12#\n" +
+	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"V\n" +
 	"\aInspect\x12\x1c\n" +
-	"\tfragments\x18\x01 \x03(\x06R\tfragments\"c\n" +
+	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
+	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
+	"testedLock\"c\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
@@ -3642,14 +3684,15 @@ const file_message_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x125\n" +
 	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12/\n" +
-	"\tabandoned\x18\x06 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\"\xb6\x01\n" +
+	"\tabandoned\x18\x06 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\"\xde\x01\n" +
 	"\aPrepare\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12&\n" +
 	"\x06origin\x18\x02 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x121\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x11.roamfs.OperationR\n" +
-	"operations\"t\n" +
+	"operations\x12&\n" +
+	"\x04kept\x18\x05 \x03(\v2\x12.roamfs.LeaseStampR\x04kept\"t\n" +
 	"\aResolve\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12\x14\n" +
@@ -3766,8 +3809,9 @@ var file_message_proto_goTypes = []any{
 	(*Entry)(nil),         // 46: roamfs.Entry
 	(*Operation)(nil),     // 47: roamfs.Operation
 	(*CommitWrite)(nil),   // 48: roamfs.CommitWrite
-	(*Extent)(nil),        // 49: roamfs.Extent
-	(*ParentLink)(nil),    // 50: roamfs.ParentLink
+	(*Lock)(nil),          // 49: roamfs.Lock
+	(*Extent)(nil),        // 50: roamfs.Extent
+	(*ParentLink)(nil),    // 51: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
@@ -3808,39 +3852,42 @@ var file_message_proto_depIdxs = []int32{
 	12, // 35: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
 	17, // 36: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
 	11, // 37: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	13, // 38: roamfs.Mutation.create:type_name -> roamfs.Create
-	14, // 39: roamfs.Mutation.link:type_name -> roamfs.Link
-	15, // 40: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	16, // 41: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	47, // 42: roamfs.Mutation.update:type_name -> roamfs.Operation
-	48, // 43: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	46, // 44: roamfs.Link.entry:type_name -> roamfs.Entry
-	46, // 45: roamfs.Remove.entry:type_name -> roamfs.Entry
-	46, // 46: roamfs.Rename.source:type_name -> roamfs.Entry
-	46, // 47: roamfs.Rename.target:type_name -> roamfs.Entry
-	19, // 48: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	21, // 49: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	17, // 50: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	17, // 51: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	17, // 52: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	28, // 53: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	49, // 54: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	12, // 55: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	11, // 56: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	29, // 57: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	30, // 58: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	47, // 59: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	29, // 60: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	29, // 61: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	28, // 62: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	37, // 63: roamfs.Transfer.rows:type_name -> roamfs.Row
-	50, // 64: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	46, // 65: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	17, // 38: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
+	13, // 39: roamfs.Mutation.create:type_name -> roamfs.Create
+	14, // 40: roamfs.Mutation.link:type_name -> roamfs.Link
+	15, // 41: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	16, // 42: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	47, // 43: roamfs.Mutation.update:type_name -> roamfs.Operation
+	48, // 44: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	46, // 45: roamfs.Link.entry:type_name -> roamfs.Entry
+	46, // 46: roamfs.Remove.entry:type_name -> roamfs.Entry
+	46, // 47: roamfs.Rename.source:type_name -> roamfs.Entry
+	46, // 48: roamfs.Rename.target:type_name -> roamfs.Entry
+	19, // 49: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	21, // 50: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	17, // 51: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	17, // 52: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	17, // 53: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	49, // 54: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	28, // 55: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	50, // 56: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	12, // 57: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	11, // 58: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	29, // 59: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	30, // 60: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	47, // 61: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	17, // 62: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	29, // 63: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	29, // 64: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	28, // 65: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	37, // 66: roamfs.Transfer.rows:type_name -> roamfs.Row
+	51, // 67: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	46, // 68: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }

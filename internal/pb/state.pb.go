@@ -693,8 +693,9 @@ type MountHistory struct {
 	// outcomes has the mutations from floor on that this fragment coordinated.
 	Outcomes []*Outcome `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// time_ns and version are those of the fragment at the last mutation.
-	TimeNs        int64  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	TimeNs        int64      `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Version       uint64     `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Abandoned     *Abandoned `protobuf:"bytes,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +756,13 @@ func (x *MountHistory) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *MountHistory) GetAbandoned() *Abandoned {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
 }
 
 type Outcome struct {
@@ -1296,12 +1304,13 @@ const file_state_proto_rawDesc = "" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\"6\n" +
 	"\n" +
 	"IntentList\x12(\n" +
-	"\aintents\x18\x01 \x03(\v2\x0e.roamfs.IntentR\aintents\"\x84\x01\n" +
+	"\aintents\x18\x01 \x03(\v2\x0e.roamfs.IntentR\aintents\"\xb5\x01\n" +
 	"\fMountHistory\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12+\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x0f.roamfs.OutcomeR\boutcomes\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"w\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12/\n" +
+	"\tabandoned\x18\x05 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\"w\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12 \n" +
 	"\x04code\x18\x02 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
@@ -1377,10 +1386,11 @@ var file_state_proto_goTypes = []any{
 	(*RevokePin)(nil),        // 21: roamfs.RevokePin
 	(*Origin)(nil),           // 22: roamfs.Origin
 	(*Operation)(nil),        // 23: roamfs.Operation
-	(Code)(0),                // 24: roamfs.Code
-	(*Extent)(nil),           // 25: roamfs.Extent
-	(*Deliver)(nil),          // 26: roamfs.Deliver
-	(*Pointer)(nil),          // 27: roamfs.Pointer
+	(*Abandoned)(nil),        // 24: roamfs.Abandoned
+	(Code)(0),                // 25: roamfs.Code
+	(*Extent)(nil),           // 26: roamfs.Extent
+	(*Deliver)(nil),          // 27: roamfs.Deliver
+	(*Pointer)(nil),          // 28: roamfs.Pointer
 }
 var file_state_proto_depIdxs = []int32{
 	2,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
@@ -1406,17 +1416,18 @@ var file_state_proto_depIdxs = []int32{
 	17, // 20: roamfs.Intent.prepare:type_name -> roamfs.Prepare
 	6,  // 21: roamfs.IntentList.intents:type_name -> roamfs.Intent
 	9,  // 22: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	24, // 23: roamfs.Outcome.code:type_name -> roamfs.Code
-	11, // 24: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	25, // 25: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	26, // 26: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	27, // 27: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	20, // 28: roamfs.Pin.inode:type_name -> roamfs.Inode
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 23: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	25, // 24: roamfs.Outcome.code:type_name -> roamfs.Code
+	11, // 25: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	26, // 26: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	27, // 27: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	28, // 28: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	20, // 29: roamfs.Pin.inode:type_name -> roamfs.Inode
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

@@ -14,6 +14,8 @@ import (
 type mutationTable struct {
 	mutex        sync.Mutex
 	lastSequence uint64
+	// lastAbandoned is the highest sequence that ended with an unknown outcome.
+	lastAbandoned uint64
 	// byFragment lists the unresolved mutations that affect each fragment, by increasing sequence.
 	byFragment map[uint64][]*unresolvedMutation
 }
@@ -24,7 +26,7 @@ type unresolvedMutation struct {
 	done     chan struct{}
 }
 
-// addMutation sets the sequence and the floor of mutation.
+// addMutation sets the sequence, the floor and the abandoned field of mutation.
 func (table *mutationTable) addMutation(mutation *pb.Mutation) *unresolvedMutation {
 	added := &unresolvedMutation{affected: fragment.ListAffected(mutation), done: make(chan struct{})}
 	table.mutex.Lock()
@@ -36,12 +38,25 @@ func (table *mutationTable) addMutation(mutation *pb.Mutation) *unresolvedMutati
 		table.byFragment[id] = append(table.byFragment[id], added)
 		mutation.Floor = min(mutation.Floor, table.byFragment[id][0].sequence)
 	}
+	if table.lastAbandoned > mutation.Floor {
+		mutation.Abandoned = &pb.Abandoned{ThroughSequence: table.lastAbandoned}
+		for _, id := range added.affected {
+			for _, other := range table.byFragment[id] {
+				if other.sequence < table.lastAbandoned {
+					mutation.Abandoned.Unresolved = append(mutation.Abandoned.Unresolved, other.sequence)
+				}
+			}
+		}
+	}
 	return added
 }
 
-func (table *mutationTable) removeMutation(resolved *unresolvedMutation) {
+func (table *mutationTable) removeMutation(resolved *unresolvedMutation, isAbandoned bool) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
+	if isAbandoned {
+		table.lastAbandoned = max(table.lastAbandoned, resolved.sequence)
+	}
 	for _, id := range resolved.affected {
 		table.byFragment[id] = slices.DeleteFunc(table.byFragment[id], func(other *unresolvedMutation) bool { return other == resolved })
 		if len(table.byFragment[id]) == 0 {
@@ -73,17 +88,46 @@ func (session *Session) Mutate(ctx context.Context, mutation *pb.Mutation, prepa
 	}
 	mutation.Mount, mutation.Site = session.address.Mount, session.address.Site
 	unresolved := session.mutations.addMutation(mutation)
-	defer session.mutations.removeMutation(unresolved)
 	coordinator := unresolved.affected[0]
 	shard := session.getShard(coordinator)
-	shard.mutex.Lock()
-	mutation.Kept = shard.cache.BeginMutation(mutation, clock.Now())
-	shard.mutex.Unlock()
+	session.keepLeases(mutation, unresolved.affected)
 	prepare(unresolved.affected)
 	reply, err := shard.exchangeMessages(ctx, &pb.Message{
 		Fragment: coordinator, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Mutation{Mutation: mutation},
 	})
-	return session.checkReply(coordinator, reply, err)
+	session.dropLeasesKeptElsewhere(mutation)
+	reply, err = session.checkReply(coordinator, reply, err)
+	session.mutations.removeMutation(unresolved, IsOutcomeUnknown(err))
+	return reply, err
+}
+
+// keepLeases sets the kept and kept_elsewhere fields of mutation. A recall of those leases would have
+// to wait for the directory locks that the kernel holds during the mutation.
+func (session *Session) keepLeases(mutation *pb.Mutation, affected []uint64) {
+	mutation.Kept, mutation.KeptElsewhere = nil, nil
+	for index, id := range affected {
+		shard := session.getShard(id)
+		if slices.ContainsFunc(affected[:index], func(earlier uint64) bool { return session.getShard(earlier) == shard }) {
+			continue
+		}
+		shard.mutex.Lock()
+		kept := shard.cache.BeginMutation(mutation, clock.Now())
+		shard.mutex.Unlock()
+		if index == 0 {
+			mutation.Kept = kept
+		} else {
+			mutation.KeptElsewhere = append(mutation.KeptElsewhere, kept...)
+		}
+	}
+}
+
+func (session *Session) dropLeasesKeptElsewhere(mutation *pb.Mutation) {
+	for _, kept := range mutation.KeptElsewhere {
+		shard := session.getShard(kept.Fragment)
+		shard.mutex.Lock()
+		shard.cache.DropKeptLease(mutation, kept)
+		shard.mutex.Unlock()
+	}
 }
 
 // FindGrant returns the grant of reply for id, or nil.

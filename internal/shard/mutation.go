@@ -22,6 +22,8 @@ type execution struct {
 	operations []*pb.Operation
 	timeNs     int64
 	getExempt  func(id uint64) *lease.Session
+	// keptElsewhere is Mutation.kept_elsewhere.
+	keptElsewhere []*pb.LeaseStamp
 }
 
 func (leader *Leader) serveMutation(request *pb.Message, mutation *pb.Mutation) *pb.Reply {
@@ -42,6 +44,7 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	if mutation.GetUpdate().GetAcquireWrite() != nil && leader.view.GetInode(request.Fragment).GetWriter().GetMount() != mutation.Mount {
 		defer leader.acquireLock(lockKey{lockAcquire, request.Fragment, 0})()
 	}
+	leader.waitForClosedLocks(request.Fragment, mutation.GetUpdate().GetSetLock(), mutation.Mount)
 	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
@@ -51,9 +54,10 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	}
 	run := &execution{
 		origin: &pb.Origin{
-			Mount: mutation.Mount, Site: mutation.Site, Sequence: mutation.Sequence, Floor: mutation.Floor, Credentials: mutation.Credentials,
+			Mount: mutation.Mount, Site: mutation.Site, Sequence: mutation.Sequence, Floor: mutation.Floor,
+			Abandoned: mutation.Abandoned, Credentials: mutation.Credentials,
 		},
-		operations: operations, timeNs: leader.env.GetWallTime(),
+		operations: operations, timeNs: leader.env.GetWallTime(), keptElsewhere: mutation.KeptElsewhere,
 		getExempt: func(id uint64) *lease.Session { return leader.getKeptSession(request, id) },
 	}
 	if create := mutation.GetCreate(); create.GetFile() != 0 {

@@ -239,7 +239,7 @@ func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
 	frozen.wait()
 	mutation := &pb.Mutation{
 		Mount: original.Mount, Site: original.Site, Sequence: original.Sequence, Floor: original.Floor, Abandoned: original.Abandoned,
-		Credentials: original.Credentials, Kind: original.Kind,
+		Credentials: original.Credentials, Kind: original.Kind, KeptElsewhere: original.KeptElsewhere,
 	}
 	mutation.Kept = leader.cache.BeginMutation(mutation, leader.env.Now())
 	reply, site := leader.callOwner(&pb.Message{Class: request.Class, Fragment: request.Fragment, Body: &pb.Message_Mutation{Mutation: mutation}})

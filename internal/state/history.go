@@ -33,16 +33,22 @@ func (view View) FindOutcome(id uint64, origin *pb.Origin) *Result {
 			return &Result{Code: outcome.Code, Errno: syscall.Errno(outcome.Errno), Created: outcome.Created, IsDuplicate: true}
 		}
 	}
-	if origin.Sequence < history.GetFloor() {
+	if isOutdated(history, origin.Sequence) {
 		return makeFailure(errOutdated)
 	}
 	return nil
 }
 
+// isOutdated reports whether the mount no longer waits for its mutation with sequence.
+func isOutdated(history *pb.MountHistory, sequence uint64) bool {
+	abandoned := history.GetAbandoned()
+	return sequence < history.GetFloor() || abandoned != nil && sequence <= abandoned.ThroughSequence && !slices.Contains(abandoned.Unresolved, sequence)
+}
+
 // checkFloors fails if the mount has given up on the mutation and made a later one on any of its fragments.
 func (edit *change) checkFloors() error {
 	for _, inode := range edit.inodes {
-		if edit.origin != nil && inode.isAffected && edit.origin.Sequence < edit.state.getHistory(inode.Id, edit.origin.Mount).GetFloor() {
+		if edit.origin != nil && inode.isAffected && isOutdated(edit.state.getHistory(inode.Id, edit.origin.Mount), edit.origin.Sequence) {
 			return errOutdated
 		}
 	}
@@ -58,6 +64,12 @@ func (edit *change) recordHistory(inode *pb.Inode, outcome *pb.Outcome) {
 		edit.trimHistories(inode)
 	}
 	history.Floor, history.TimeNs, history.Version = max(history.Floor, origin.Floor), edit.timeNs, inode.Version
+	if origin.Abandoned.GetThroughSequence() > history.Abandoned.GetThroughSequence() {
+		history.Abandoned = origin.Abandoned
+	}
+	if history.Abandoned.GetThroughSequence() < history.Floor {
+		history.Abandoned = nil
+	}
 	history.Outcomes = slices.DeleteFunc(history.Outcomes, func(old *pb.Outcome) bool { return old.Sequence < history.Floor })
 	if outcome != nil {
 		history.Outcomes = append(history.Outcomes, outcome)
