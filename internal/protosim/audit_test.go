@@ -240,7 +240,7 @@ func (sim *simulation) waitForNoError(timeout time.Duration, find func() error) 
 
 // waitForIdleMounts waits until every call has returned.
 func (sim *simulation) waitForIdleMounts() {
-	sim.waitForNoError(30*time.Second, func() error {
+	sim.waitForNoError(30*time.Second+fragment.OrphanTimeout, func() error {
 		for _, mount := range sim.mounts {
 			if mount.taskCount > 0 {
 				return errors.New(formatTrace("mount %d has %d stuck tasks; its unresolved mutations are %v", []any{mount.id, mount.taskCount, mount.unresolved}))
@@ -314,4 +314,11 @@ func (sim *simulation) findDivergentReplica() error {
 		}
 	}
 	return nil
+}
+
+func (sim *simulation) countMountTasks() (taskCount int) {
+	for _, mount := range sim.mounts {
+		taskCount += mount.taskCount
+	}
+	return taskCount
 }

@@ -167,11 +167,11 @@ func (load *workload) crashMount(site *site) (undo func()) {
 }
 
 // degradeLinks makes all links lose, repeat and delay messages.
-func (sim *simulation) degradeLinks() (undo func()) {
+func (sim *simulation) degradeLinks(maxDelay time.Duration) (undo func()) {
 	drawQuality := func(usual time.Duration) linkQuality {
 		return linkQuality{
 			latency: raftsim.Latency{
-				Usual: usual, Tail: drawElement(sim, []time.Duration{200, 1000, 6000}) * time.Millisecond, TailRate: drawElement(sim, []float64{0, 0.01, 0.1}),
+				Usual: usual, Tail: drawElement(sim, []time.Duration{200 * time.Millisecond, time.Second, maxDelay}), TailRate: drawElement(sim, []float64{0, 0.01, 0.1}),
 			},
 			lossRate: drawElement(sim, []float64{0.001, 0.01, 0.08}), duplicateRate: drawElement(sim, []float64{0, 0.02, 0.3}),
 		}

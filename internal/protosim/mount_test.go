@@ -3,6 +3,7 @@ package protosim
 import (
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
@@ -35,12 +36,14 @@ type mount struct {
 	// taskCount counts the tasks of startTask.
 	taskCount int
 
-	lastRequestID, lastSequence uint64
-	unresolved                  []*pb.Mutation
+	lastRequestID, lastSequence, lastAbandoned uint64
+	unresolved                                 []*pb.Mutation
 	// lockedSubjects has what a task is changing. changed is notified when it shrinks, or a release is requested.
 	lockedSubjects map[subject]bool
 	changed        task.Signal
-	writeLeases    map[uint64]*writeLease
+	// isOpen is true for an open file, and false for one that a removal has declared closed.
+	isOpen      map[uint64]bool
+	writeLeases map[uint64]*writeLease
 }
 
 type mountShard struct {
@@ -63,7 +66,7 @@ func (sim *simulation) startMount(siteNumber uint32, cacheBytes int) *mount {
 	sim.counts["mount"]++
 	created := &mount{
 		machineClock: sim.newClock(), sim: sim, site: sim.getSite(siteNumber), id: uint64(100*sim.counts["mount"]) + uint64(siteNumber),
-		lockedSubjects: map[subject]bool{}, writeLeases: map[uint64]*writeLease{},
+		lockedSubjects: map[subject]bool{}, isOpen: map[uint64]bool{}, writeLeases: map[uint64]*writeLease{},
 	}
 	created.scheduler = task.NewScheduler(created.Now)
 	created.timer = timer{clock: &created.machineClock, schedule: created.scheduleEvent, run: func() {}}
@@ -180,6 +183,9 @@ func (mount *mount) callShard(message *pb.Message) *pb.Reply {
 	}
 	reply, duration := pending.reply, sim.loop.GetElapsedTime()-max(startTime, sim.partitionTime)
 	sim.counts[reply.Code.String()]++
+	if reply.Code == pb.Code_CODE_UNREACHABLE || reply.Errno == uint32(syscall.ENOSPC) {
+		mount.getWriteLease(message.Fragment).isUncertain = true
+	}
 	switch {
 	case reply.Code == pb.Code_CODE_GONE && sim.model.isLinked(message.Fragment):
 		sim.reportViolation("mount %d was told that the linked %s is deleted", mount.id, fragment.Format(message.Fragment))

@@ -3,6 +3,7 @@ package protosim
 import (
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
@@ -130,22 +131,44 @@ func (mount *mount) lockSubjects(subjects ...subject) (unlock func()) {
 	}
 }
 
+// numberMutation sets the fields of mutation that make it apply at most once and in order.
+func (mount *mount) numberMutation(mutation *pb.Mutation) {
+	affected := fragment.ListAffected(mutation)
+	mount.lastSequence++
+	mutation.Mount, mutation.Site, mutation.Sequence, mutation.Floor = mount.id, mount.site.number, mount.lastSequence, mount.lastSequence
+	abandoned := &pb.Abandoned{ThroughSequence: mount.lastAbandoned}
+	for _, other := range mount.unresolved {
+		if slices.ContainsFunc(fragment.ListAffected(other), func(id uint64) bool { return slices.Contains(affected, id) }) {
+			mutation.Floor, abandoned.Unresolved = min(mutation.Floor, other.Sequence), append(abandoned.Unresolved, other.Sequence)
+		}
+	}
+	if mount.lastAbandoned > mutation.Floor {
+		mutation.Abandoned = abandoned
+	}
+}
+
 // sendMutation numbers and sends record.mutation, and checks its outcome.
 func (mount *mount) sendMutation(record *mutationRecord) *pb.Reply {
 	sim, mutation := mount.sim, record.mutation
 	affected := fragment.ListAffected(mutation)
-	mount.lastSequence++
-	mutation.Mount, mutation.Site, mutation.Sequence, mutation.Floor = mount.id, mount.site.number, mount.lastSequence, mount.lastSequence
-	for _, other := range mount.unresolved {
-		if slices.ContainsFunc(fragment.ListAffected(other), func(id uint64) bool { return slices.Contains(affected, id) }) {
-			mutation.Floor = min(mutation.Floor, other.Sequence)
-		}
-	}
+	mount.numberMutation(mutation)
 	mount.unresolved = append(mount.unresolved, mutation)
 	record.startTick, sim.model.mutations[mutationID{mount.id, mutation.Sequence}] = sim.takeTick(), record
 	mutation.Kept = mount.getShard(affected[0]).cache.BeginMutation(mutation, mount.Now())
+	mutation.KeptElsewhere = nil
+	for index, id := range affected {
+		if !slices.ContainsFunc(affected[:index], func(earlier uint64) bool { return mount.getShard(earlier) == mount.getShard(id) }) && index > 0 {
+			mutation.KeptElsewhere = append(mutation.KeptElsewhere, mount.getShard(id).cache.BeginMutation(mutation, mount.Now())...)
+		}
+	}
 	reply := mount.callShard(&pb.Message{Fragment: affected[0], Body: &pb.Message_Mutation{Mutation: mutation}})
+	for _, kept := range mutation.KeptElsewhere {
+		mount.getShard(kept.Fragment).cache.DropKeptLease(mutation, kept)
+	}
 	mount.unresolved = slices.DeleteFunc(mount.unresolved, func(other *pb.Mutation) bool { return other == mutation })
+	if reply.Code == pb.Code_CODE_UNREACHABLE {
+		mount.lastAbandoned = max(mount.lastAbandoned, mutation.Sequence)
+	}
 	sim.model.checkOutcome(record, reply)
 	for _, id := range affected {
 		sim.checkCaches(id)
@@ -156,7 +179,43 @@ func (mount *mount) sendMutation(record *mutationRecord) *pb.Reply {
 // applyMutation sends mutation while it holds the locks on its subjects and on others.
 func (mount *mount) applyMutation(mutation *pb.Mutation, others ...subject) *pb.Reply {
 	defer mount.lockSubjects(append(listSubjects(mutation), others...)...)()
+	if remove := mutation.GetRemove(); remove != nil {
+		remove.IsClosed = mount.declareClosed(remove.Entry.Child)
+	} else if rename := mutation.GetRename(); rename != nil {
+		rename.IsClosed = mount.declareClosed(rename.Target.Child)
+	}
 	return mount.sendMutation(&mutationRecord{mutation: mutation})
+}
+
+// declareClosed reports whether file is closed. The mount then does not open it again.
+func (mount *mount) declareClosed(file uint64) bool {
+	if !mount.isOpen[file] {
+		mount.isOpen[file] = false
+	}
+	return !mount.isOpen[file]
+}
+
+// holdOpen keeps file open for duration. It must outlive its links while the mount refreshes it in time.
+func (mount *mount) holdOpen(file uint64, duration time.Duration) {
+	if _, isKnown := mount.isOpen[file]; isKnown {
+		return
+	}
+	mount.isOpen[file] = true
+	defer delete(mount.isOpen, file)
+	loop := mount.sim.loop
+	refreshTime, end := loop.GetElapsedTime(), loop.GetElapsedTime()+duration
+	if result, _ := mount.readFragment(file, query{}); len(result.inode.GetLinks()) == 0 {
+		return
+	}
+	for loop.GetElapsedTime() < end {
+		mount.scheduler.Sleep(fragment.OrphanRefreshInterval)
+		startTime := loop.GetElapsedTime()
+		if _, failure := mount.readFragment(file, query{isUncached: true}); failure == nil {
+			refreshTime = startTime
+		} else if failure.Code == pb.Code_CODE_GONE && loop.GetElapsedTime()-refreshTime < fragment.OrphanTimeout-time.Second {
+			mount.sim.reportViolation("%s was deleted while mount %d had it open", fragment.Format(file), mount.id)
+		}
+	}
 }
 
 func makeUpdate(operation *pb.Operation) *pb.Mutation {
@@ -201,12 +260,12 @@ func listReplaced(entry *pb.Entry) []subject {
 	if entry.Child == 0 {
 		return nil
 	}
-	return []subject{{entry.Child, subjectContent}, {entry.Child, subjectOpen}}
+	return []subject{{entry.Child, subjectContent}}
 }
 
 func (mount *mount) removeEntry(name subject) {
 	if entry := mount.lookUpEntry(name); entry.GetChild() != 0 {
-		mount.applyMutation(&pb.Mutation{Kind: &pb.Mutation_Remove{Remove: &pb.Remove{Directory: name.id, Entry: entry, IsClosed: true}}}, listReplaced(entry)...)
+		mount.applyMutation(&pb.Mutation{Kind: &pb.Mutation_Remove{Remove: &pb.Remove{Directory: name.id, Entry: entry}}}, listReplaced(entry)...)
 	}
 }
 
@@ -217,7 +276,7 @@ func (mount *mount) renameEntry(from, to subject, exchange bool) *pb.Reply {
 		return nil
 	}
 	rename := &pb.Rename{
-		SourceDirectory: from.id, Source: source, TargetDirectory: to.id, Target: target, Exchange: exchange && target.Child != 0, IsClosed: true,
+		SourceDirectory: from.id, Source: source, TargetDirectory: to.id, Target: target, Exchange: exchange && target.Child != 0,
 	}
 	if !rename.Exchange && target.Child != 0 && source.FileType != target.FileType {
 		return nil

@@ -23,12 +23,8 @@ var (
 	isTraced  = flag.Bool("trace-events", false, "print every message, command and fault; use it with -seeds 1")
 )
 
-const (
-	// refusalLimit is the promised time within which a request that needs an unreachable site fails.
-	refusalLimit = 5 * time.Second
-	// maxLinkDelay bounds how long a degraded link holds a message.
-	maxLinkDelay = 7 * time.Second
-)
+// refusalLimit is the promised time within which a request that needs an unreachable site fails.
+const refusalLimit = 5 * time.Second
 
 // profile is one kind of random run. Seeds use the profiles in turn.
 type profile struct {
@@ -116,13 +112,18 @@ func runAllFaults(sim *simulation, load *workload) {
 		jumpWallClock, flapLinks, pauseMount, isolateMount, load.crashMount,
 	})
 	sim.runFor(time.Second)
-	restoreLinks := sim.degradeLinks()
+	// maxOutage bounds each fault and the delay of a message. The longer one outlasts fragment.OrphanTimeout.
+	maxOutage := drawElement(sim, []time.Duration{2, 7, 7, 30}) * time.Second
+	restoreLinks := sim.degradeLinks(maxOutage)
 	activeCount, meanGap := 0, drawElement(sim, []time.Duration{500, 1500, 4000})*time.Millisecond
 	for end := sim.loop.GetElapsedTime() + 20*time.Second; sim.loop.GetElapsedTime() < end; {
 		sim.runFor(sim.drawDuration(2 * meanGap))
+		if sim.drawChance(0.5) {
+			sim.runUntilStep(1, time.Second) // The fault hits between two steps of some operation.
+		}
 		undo := drawElement(sim, faults)(drawElement(sim, sim.sites))
 		activeCount++
-		sim.loop.Schedule(sim.drawDuration(drawElement(sim, []time.Duration{time.Second, 7 * time.Second})), func() {
+		sim.loop.Schedule(sim.drawDuration(drawElement(sim, []time.Duration{time.Second, maxOutage})), func() {
 			undo()
 			activeCount--
 		})
@@ -130,7 +131,7 @@ func runAllFaults(sim *simulation, load *workload) {
 	sim.waitUntil("the faults end", time.Minute, func() bool { return activeCount == 0 })
 	restoreLinks()
 	load.isStopped = true
-	sim.runFor(maxLinkDelay)
+	sim.runFor(maxOutage)
 }
 
 func getTraceOutput() io.Writer {
@@ -147,9 +148,11 @@ func runSeed(seed uint64) (*simulation, error) {
 		sim.startCluster(topology{
 			siteCount: drawElement(sim, []uint32{2, 3, 3, 4}), shardCount: drawElement(sim, []uint32{1, 2, 2, 3}),
 			movesOnAccess: sim.drawChance(0.1) && getProfile(seed).mayMoveOnAccess,
+			oneWayDelay:   drawElement(sim, []time.Duration{0, 0, 4 * time.Millisecond}),
 		})
 		sim.extents.runSweeps()
 		load := newWorkload(sim)
+		load.populateTree()
 		for _, site := range sim.sites {
 			for range 1 + sim.random.IntN(2) {
 				load.startMount(site.number)

@@ -38,8 +38,9 @@ type simulation struct {
 	mounts  []*mount
 	model   *model
 	extents extentModel
-	// onStep, if set, runs at each send, proposal, apply and staging, except for heartbeats.
-	onStep func()
+	// stepCount counts the instants with a send, a proposal, an apply or a staging, except for heartbeats.
+	stepCount    int
+	lastStepTime time.Duration
 	// forbidsErrors makes every refusal and every fence a violation.
 	forbidsErrors bool
 	// partitionTime, if not 0, is the start of the only fault, during which refusalLimit applies.
@@ -120,9 +121,15 @@ func (sim *simulation) writeTrace(format string, arguments ...any) {
 }
 
 func (sim *simulation) noteStep() {
-	if sim.onStep != nil {
-		sim.onStep()
+	if now := sim.loop.GetElapsedTime(); now != sim.lastStepTime {
+		sim.stepCount, sim.lastStepTime = sim.stepCount+1, now
 	}
+}
+
+// runUntilStep reports whether count more steps happened within timeout.
+func (sim *simulation) runUntilStep(count int, timeout time.Duration) bool {
+	target := sim.stepCount + count
+	return sim.loop.RunUntil(timeout, func() bool { return sim.stepCount >= target })
 }
 
 func (sim *simulation) runFor(duration time.Duration) { sim.loop.RunFor(duration) }

@@ -15,8 +15,6 @@ var workloadNames = []string{"a", "b", "c", "d"}
 const (
 	maxDirectoryCount = 7
 	workersPerMount   = 2
-	// subjectOpen is held while a task has a file open.
-	subjectOpen = "/open"
 )
 
 // workload is the random load of one run. Each run has its own mix.
@@ -36,7 +34,7 @@ func newWorkload(sim *simulation) *workload {
 	}{
 		{8, load.readRandomly}, {1, load.walkRandomPath}, {3, load.writeRandomFile}, {2, load.createRandomly}, {1, load.createBufferedFiles},
 		{1, load.linkRandomFile}, {2, load.removeRandomEntry}, {3, load.renameRandomEntry}, {1, load.changeAttributes},
-		{1, load.lockRandomFile}, {3, load.moveRandomFragments}, {1, load.reportUsage},
+		{1, load.lockRandomFile}, {3, load.moveRandomFragments}, {1, load.reportUsage}, {1, load.openRandomFile}, {1, load.warmRandomFragments},
 	} {
 		load.operations = append(load.operations, slices.Repeat([]func(*mount){kind.run}, kind.weight*drawElement(sim, []int{0, 1, 1, 1, 3}))...)
 	}
@@ -56,6 +54,16 @@ func (load *workload) startMount(site uint32) {
 			}
 		})
 	}
+}
+
+// populateTree creates a few directories and files.
+func (load *workload) populateTree() {
+	creator := load.sim.startMount(1, largeCacheBytes)
+	creator.runTask(func() {
+		for range 12 {
+			load.createRandomly(creator)
+		}
+	})
 }
 
 func (load *workload) listLinked(isDirectory bool) []uint64 {
@@ -104,6 +112,19 @@ func (load *workload) writeRandomFile(mount *mount) {
 	if file := load.drawFragment(false); file != 0 {
 		mount.writeFile(file, load.sim.drawChance(0.1), mount.writeRandomly)
 	}
+}
+
+func (load *workload) openRandomFile(mount *mount) {
+	if file := load.drawFragment(false); file != 0 && load.sim.drawChance(0.3) {
+		duration := load.sim.drawDuration(drawElement(load.sim, []time.Duration{1, 1, 1, fragment.OrphanTimeout + 4*time.Second}))
+		mount.startTask(func() { mount.holdOpen(file, duration+1) })
+	}
+}
+
+func (load *workload) warmRandomFragments(mount *mount) {
+	ids := load.drawShardFragments()
+	warm := &pb.Warm{Files: slices.DeleteFunc(ids[1:], fragment.IsDirectory), MaxBytes: 1 << 10}
+	mount.callShard(&pb.Message{Fragment: ids[0], Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Warm{Warm: warm}})
 }
 
 func (load *workload) createRandomly(mount *mount) {
@@ -158,14 +179,19 @@ func (load *workload) lockRandomFile(mount *mount) {
 	}
 }
 
-func (load *workload) moveRandomFragments(mount *mount) {
-	sim, ids := load.sim, []uint64{load.drawAnyFragment()}
-	for range sim.random.IntN(4) {
+// drawShardFragments returns distinct fragments of one shard.
+func (load *workload) drawShardFragments() []uint64 {
+	ids := []uint64{load.drawAnyFragment()}
+	for range load.sim.random.IntN(4) {
 		if id := load.drawAnyFragment(); fragment.GetShard(id) == fragment.GetShard(ids[0]) && !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
 	}
-	mount.requestMove(ids, drawElement(sim, sim.sites).number, sim.drawChance(0.2))
+	return ids
+}
+
+func (load *workload) moveRandomFragments(mount *mount) {
+	mount.requestMove(load.drawShardFragments(), drawElement(load.sim, load.sim.sites).number, load.sim.drawChance(0.2))
 }
 
 // reportUsage makes each site dominate the use of some directories.

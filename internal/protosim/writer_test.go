@@ -31,8 +31,11 @@ type writeLease struct {
 	// recalledFence is the highest that a probe named, and abandonedFence the highest that was
 	// released without a task.
 	recalledFence, abandonedFence uint64
-	isAcquiring, isReleasing      bool
-	deferredProbeCount            int
+	// isUncertain is set once a failure may have left a lease that no task releases. Until then, a
+	// task that waits while it holds a lease is not rescued, so a deadlock shows.
+	isUncertain              bool
+	isAcquiring, isReleasing bool
+	deferredProbeCount       int
 }
 
 func (mount *mount) getWriteLease(id uint64) *writeLease {
@@ -47,7 +50,8 @@ func (mount *mount) requestRelease(id, fence uint64) {
 	held := mount.getWriteLease(id)
 	held.recalledFence = max(held.recalledFence, fence)
 	mount.changed.Notify()
-	if held.deferredProbeCount++; held.activeFence == fence || held.isReleasing || held.isAcquiring && held.deferredProbeCount <= maxDeferredProbes {
+	held.deferredProbeCount++
+	if !held.isUncertain || held.activeFence == fence || held.isReleasing || held.isAcquiring && held.deferredProbeCount <= maxDeferredProbes {
 		return
 	}
 	held.isReleasing, held.abandonedFence = true, max(held.abandonedFence, fence)
@@ -166,6 +170,7 @@ func (mount *mount) writeRandomly(pending *buffer) (failure *pb.Reply) {
 			break
 		}
 		if !isBuffered || sim.drawChance(0.3) {
+			mount.readFragment(pending.file, query{}) // A client needs the stored state to build a commit.
 			if reply := mount.commitBuffer(pending, false); reply.Code != pb.Code_CODE_OK {
 				return reply
 			}

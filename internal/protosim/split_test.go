@@ -1,0 +1,152 @@
+package protosim
+
+import (
+	"fmt"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+const (
+	handoffCount = 3000
+	// healLimit is the time after a heal within which every fragment must serve.
+	healLimit = 2 * time.Second
+)
+
+// handoffs has handoffCount files that move from site 1 to site 2. Site 3 has leases on them.
+type handoffs struct {
+	sim   *simulation
+	files []uint64
+	mover *mount
+}
+
+func newHandoffs(sim *simulation) *handoffs {
+	sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: 75 * time.Millisecond})
+	created := &handoffs{sim: sim, files: make([]uint64, handoffCount), mover: sim.startMount(1, largeCacheBytes)}
+	mover, reader := created.mover, sim.startMount(3, largeCacheBytes)
+	const filesPerDirectory = 50
+	for first := 0; first < handoffCount; first += filesPerDirectory {
+		mover.runTask(func() {
+			directory := mover.createFragment(subject{fragment.RootID, strconv.Itoa(first)}, syscall.S_IFDIR)
+			mover.scheduler.RunAll(filesPerDirectory, func(index int) {
+				created.files[first+index] = mover.createFragment(subject{directory, strconv.Itoa(index)}, syscall.S_IFREG)
+				mover.saveFile(created.files[first+index], false)
+			})
+		})
+	}
+	reader.runTask(func() { created.readAll(reader, make([]int, handoffCount)) })
+	return created
+}
+
+// readAll increments the element of successCounts for each file that reader can read.
+func (moves *handoffs) readAll(reader *mount, successCounts []int) {
+	reader.scheduler.RunAll(handoffCount, func(index int) {
+		if _, failure := reader.readFragment(moves.files[index], query{isUncached: true}); failure == nil {
+			successCounts[index]++
+		}
+	})
+}
+
+func (moves *handoffs) startMoves() {
+	moves.mover.startTask(func() { moves.mover.requestMove(moves.files, 2, false) })
+}
+
+func (moves *handoffs) getSourceStatus() (inFlightCount, releasedCount int) {
+	status := moves.sim.getSite(1).groups[0].leader.leader.GetStatus()
+	return status.MovesInFlight, int(status.ReleasedCount)
+}
+
+// readFromBothSides returns, for each file, how many of sites 1 and 2 can read it.
+func (moves *handoffs) readFromBothSides() (successCounts []int) {
+	sim, successCounts := moves.sim, make([]int, handoffCount)
+	for site := uint32(1); site <= 2; site++ {
+		reader := sim.startMount(site, largeCacheBytes)
+		reader.startTask(func() { moves.readAll(reader, successCounts) })
+	}
+	sim.waitUntil("the reads return", time.Minute, func() bool { return sim.countMountTasks() == 0 })
+	return successCounts
+}
+
+// runCut cuts site 2 off, audits the owners, heals, and returns the number of files that stayed usable.
+func (moves *handoffs) runCut() (usableCount int) {
+	sim := moves.sim
+	heal := sim.network.cutSite(2)
+	sim.network.isDropped, sim.partitionTime = nil, sim.loop.GetElapsedTime()
+	for index, successCount := range moves.readFromBothSides() {
+		if usableCount += successCount; successCount > 1 {
+			sim.reportViolation("both sides of the cut serve %s", fragment.Format(moves.files[index]))
+		}
+	}
+	sim.checkOwners(0, moves.files)
+	heal()
+	sim.runFor(healLimit)
+	sim.forbidsErrors = true
+	moves.readFromBothSides()
+	moves.mover.runTask(func() { moves.mover.moveFragments(2, moves.files...) })
+	sim.waitForSettlement()
+	return usableCount
+}
+
+// Each case loses the message that ends one step, so that every handoff waits in that step or, because
+// releases are paced, behind those that do.
+func TestCutWithHandoffsHeldAtEachStep(t *testing.T) {
+	isAnswerTo := func(isRequest func(*pb.Message) bool) func(*pb.Message) bool {
+		requestIDs := map[uint64]bool{}
+		return func(message *pb.Message) bool {
+			if isRequest(message) {
+				requestIDs[message.RequestId] = true
+			}
+			return message.GetReply() != nil && message.From.Site == 2 && message.To.Site == 1 && requestIDs[message.RequestId]
+		}
+	}
+	isStage := func(message *pb.Message) bool { return message.GetStage() != nil }
+	isDeliver := func(message *pb.Message) bool { return message.GetDeliver() != nil }
+	steps := []struct {
+		name      string
+		isDropped func(*pb.Message) bool
+	}{
+		{"before staging", isStage},
+		{"staged", isAnswerTo(isStage)},
+		{"recalling", func(message *pb.Message) bool { return message.GetRecallAck() != nil }},
+		{"released", isDeliver},
+		{"installed", isAnswerTo(isDeliver)},
+	}
+	runInParallel(t, uint64(len(steps)), func(index uint64) error {
+		_, err := runSimulation(*firstSeed, nil, func(sim *simulation) {
+			moves := newHandoffs(sim)
+			sim.network.isDropped = steps[index].isDropped
+			moves.startMoves()
+			sim.runFor(2 * time.Second)
+			if inFlightCount, _ := moves.getSourceStatus(); inFlightCount != handoffCount {
+				sim.reportViolation("%d handoffs are in flight, expected %d", inFlightCount, handoffCount)
+			}
+			moves.checkUsableShare(t, steps[index].name)
+		})
+		return err
+	})
+}
+
+func TestCutWithHandoffsSpreadOverAllSteps(t *testing.T) {
+	delays := []time.Duration{450, 600, 750, 900, 1500}
+	runInParallel(t, uint64(len(delays)), func(index uint64) error {
+		_, err := runSimulation(*firstSeed, nil, func(sim *simulation) {
+			moves := newHandoffs(sim)
+			moves.startMoves()
+			sim.runFor(delays[index] * time.Millisecond)
+			inFlightCount, releasedCount := moves.getSourceStatus()
+			moves.checkUsableShare(t, fmt.Sprintf("%d in flight, %d released", inFlightCount, releasedCount))
+		})
+		return err
+	})
+}
+
+func (moves *handoffs) checkUsableShare(t *testing.T, description string) {
+	usableCount := moves.runCut()
+	if t.Logf("%s: %d of %d files stayed usable", description, usableCount, handoffCount); usableCount < handoffCount*9/10 {
+		moves.sim.reportViolation("%s: only %d of %d files stayed usable", description, usableCount, handoffCount)
+	}
+}
