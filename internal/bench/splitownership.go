@@ -151,10 +151,15 @@ func (r *splitRun) prepareFiles(ctx context.Context) error {
 	inlineCount, extentCount := r.round.getFileCounts(r.options.HandoffCount)
 	addSet("inline", inlineCount, drawTinyLength)
 	addSet("extents", extentCount, drawExtentLength)
-	if err := r.createSets(ctx, sourceSite, r.sets...); err != nil || !r.round.hasLeases {
+	if err := r.createSets(ctx, sourceSite, r.sets...); err != nil || r.round.leaseStride == 0 {
 		return err
 	}
-	return r.newClient(thirdSite).Prefetch(ctx, r.sets[0].root, nil)
+	holder, inline := r.newClient(thirdSite), r.sets[0]
+	var group errgroup.Group
+	for directory := 0; directory < inline.getDirectoryCount(); directory += r.round.leaseStride {
+		group.Go(func() error { return holder.Prefetch(ctx, inline.getDirectoryPath(directory), nil) })
+	}
+	return group.Wait()
 }
 
 // cutHandoffs cuts as soon as the handoffs are at the round's steps, and restores the links' shapes.

@@ -14,7 +14,9 @@ import (
 // The source's links are slow until the cut, so that the steps last long enough to be observed.
 const (
 	slowRTT = 400 * time.Millisecond
-	// slowMbit needs minutes for the extents of a round.
+	// slowRecallRTT is no multiple of the other steps' lengths, so the shards' steps drift apart.
+	slowRecallRTT = 300 * time.Millisecond
+	// slowMbit stages 16 extents a second.
 	slowMbit = 10.0
 )
 
@@ -35,8 +37,8 @@ type splitRound struct {
 	name string
 	// isRelayed cuts only the direct link, instead of all links of the destination.
 	isRelayed bool
-	// hasLeases gives thirdSite leases, which the source must recall.
-	hasLeases bool
+	// leaseStride, if not 0, gives thirdSite leases on the inline files of one in this many directories.
+	leaseStride int
 	// getFileCounts returns the numbers of inline files and of files with an extent.
 	getFileCounts func(handoffCount int) (inlineCount, extentCount int)
 	// holdHandoffs starts the moves and keeps them from finishing.
@@ -67,8 +69,8 @@ func (s clusterStatus) countSteps() StepCounts {
 }
 
 var splitRounds = []splitRound{
-	{name: "link", isRelayed: true, hasLeases: true, getFileCounts: getSpreadCounts, holdHandoffs: (*splitRun).startMoves},
-	{name: "site", hasLeases: true, getFileCounts: getSpreadCounts, holdHandoffs: (*splitRun).startMoves},
+	{name: "link", isRelayed: true, leaseStride: 2, getFileCounts: getSpreadCounts, holdHandoffs: (*splitRun).startMoves},
+	{name: "site", leaseStride: 2, getFileCounts: getSpreadCounts, holdHandoffs: (*splitRun).startMoves},
 	{
 		name: "staging", getFileCounts: func(count int) (int, int) { return 0, count },
 		holdHandoffs: (*splitRun).startMoves, countHeld: func(s StepCounts) int { return s.Staging },
@@ -78,7 +80,7 @@ var splitRounds = []splitRound{
 		holdHandoffs: (*splitRun).holdBeforeRelease, countHeld: func(s StepCounts) int { return s.Staged },
 	},
 	{
-		name: "recalling", hasLeases: true, getFileCounts: getBacklogCounts,
+		name: "recalling", leaseStride: 1, getFileCounts: getBacklogCounts,
 		holdHandoffs: holdByOneWayCut(thirdSite, sourceSite), countHeld: func(s StepCounts) int { return s.Recalling },
 	},
 	{
@@ -100,7 +102,8 @@ func ListSplitRounds() (names []string) {
 }
 
 func getSpreadCounts(count int) (inlineCount, extentCount int) {
-	return count - count/4 + spreadSurplus, count / 4
+	total := count + spreadSurplus
+	return total - total/6, total / 6
 }
 
 func getBacklogCounts(count int) (inlineCount, extentCount int) {
@@ -123,7 +126,7 @@ func (r *splitRun) slowLinks() error {
 	if _, extentCount := r.round.getFileCounts(r.options.HandoffCount); extentCount > 0 {
 		direct.Mbit = new(slowMbit)
 	}
-	return r.changeLinks(direct, sim.LinkTopology{A: sourceSite, B: thirdSite, RTT: direct.RTT})
+	return r.changeLinks(direct, sim.LinkTopology{A: sourceSite, B: thirdSite, RTT: &tomlfile.Duration{Duration: slowRecallRTT}})
 }
 
 func (r *splitRun) changeLinks(links ...sim.LinkTopology) error {
