@@ -61,6 +61,9 @@ var crossSiteTests = map[string]func(t *testing.T, local, remote string){
 	"RecordLocksCoverRanges": checkRecordLockRanges,
 	"LocksProtectACounter":   checkLockedCounter,
 	"LocksEndWithTheProcess": checkLocksEndWithProcess,
+	"LocksEndWithClose":      checkLocksEndWithClose,
+	"FlockConversions":       checkFlockConversions,
+	"TimesSurviveClose":      checkTimesSurviveClose,
 	"XattrChanges":           checkXattrChanges,
 }
 
@@ -116,6 +119,27 @@ func checkRecordLockRanges(t *testing.T, local, remote string) {
 	}
 }
 
+// checkLocksEndWithClose uses read-only descriptors, whose close(2) waits for no request.
+func checkLocksEndWithClose(t *testing.T, local, remote string) {
+	syscall.ForkLock.RLock() // A child process would share the descriptors, with their locks, until its exec.
+	defer syscall.ForkLock.RUnlock()
+	for index := range 10 {
+		name := fmt.Sprint("/", index)
+		harness.RequireNoError(t, os.WriteFile(remote+name, nil, 0o644))
+		contender := openTestFile(t, remote+name, os.O_RDWR)
+		holder := openTestFile(t, local+name, os.O_RDONLY)
+		harness.RequireNoError(t, errors.Join(unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}), holder.Close()))
+		conflict := unix.Flock_t{Type: unix.F_WRLCK}
+		if harness.RequireNoError(t, unix.FcntlFlock(contender.Fd(), unix.F_GETLK, &conflict)); conflict.Type != unix.F_UNLCK {
+			t.Errorf("F_GETLK returned %+v after the holder's close", conflict)
+		}
+		for _, directory := range []string{local, local, remote, local} {
+			file := openTestFile(t, directory+name, os.O_RDONLY)
+			harness.RequireNoError(t, errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), file.Close()))
+		}
+	}
+}
+
 // checkLockedCounter never closes or syncs the file, so only the locks order the increments.
 func checkLockedCounter(t *testing.T, local, remote string) {
 	const incrementCount = 30
@@ -148,6 +172,29 @@ func waitForFlock(file *os.File) error {
 	for {
 		if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); !errors.Is(err, syscall.EINTR) {
 			return err
+		}
+	}
+}
+
+// checkFlockConversions converts two shared locks to exclusive ones at once.
+func checkFlockConversions(t *testing.T, local, remote string) {
+	var conversions []func() error
+	for _, directory := range []string{local, remote} {
+		file := openTestFile(t, directory+"/file", os.O_CREATE|os.O_RDWR)
+		harness.RequireNoError(t, unix.Flock(int(file.Fd()), unix.LOCK_SH))
+		conversions = append(conversions, func() error { return errors.Join(waitForFlock(file), file.Close()) })
+	}
+	harness.RequireNoError(t, runConcurrently(conversions...))
+}
+
+// checkTimesSurviveClose writes enough files for the later creations to be buffered too.
+func checkTimesSurviveClose(t *testing.T, local, _ string) {
+	for index := range 20 {
+		var before, after unix.Stat_t
+		file := openTestFile(t, fmt.Sprint(local, "/", index), os.O_CREATE|os.O_WRONLY)
+		harness.RequireNoError(t, errors.Join(writeAt(file, []byte("content"), 0), unix.Fstat(int(file.Fd()), &before), file.Close(), unix.Stat(file.Name(), &after)))
+		if before.Mtim != after.Mtim || before.Ctim != after.Ctim {
+			t.Errorf("close changed mtime from %v to %v and ctime from %v to %v", before.Mtim, after.Mtim, before.Ctim, after.Ctim)
 		}
 	}
 }

@@ -27,7 +27,7 @@ type mountOptions struct {
 	clusterPath, certificatePath, logPath string
 	logLevel                              slog.Level
 	metadataCacheMiB, blockCacheMiB       uint32
-	isBackground                          bool
+	isBackground, hasDirectReads          bool
 	// optionList holds the values of -o.
 	optionList []string
 	fuse       fusedev.Options
@@ -68,6 +68,7 @@ On SIGTERM, unmount, save the buffered writes and exit.
 	flags.BoolVar(&options.fuse.AllowOther, "allow-other", fusedev.MayAllowOther(), "let all users use the mount; needs root, or user_allow_other in /etc/fuse.conf")
 	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", volume.DefaultMetadataCacheBytes>>20, "memory for cached directories, attributes and small files")
 	flags.Uint32Var(&options.blockCacheMiB, "block-cache-mib", volume.DefaultBlockCacheBytes>>20, "memory for cached and read-ahead bytes of large files")
+	flags.BoolVar(&options.hasDirectReads, "direct-reads", false, "keep read(2) out of the page cache: slower, but exact while a file's size changes")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
@@ -88,8 +89,9 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if err != nil {
 		return err
 	}
+	attached.HasDirectReads = o.hasDirectReads
 	mounted := volume.New(volume.Config{
-		Connection: connection, Invalidator: attached.GetInvalidator(),
+		Connection: connection, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses,
 		MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: int(o.blockCacheMiB) << 20,
 	})
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -48,6 +49,8 @@ type Device struct {
 	// kernelMinorVersion and capabilities are the result of the INIT exchange.
 	kernelMinorVersion uint32
 	capabilities       uint64
+	// releaseStates has the *releaseState of each worker as a key.
+	releaseStates sync.Map
 }
 
 // Mount mounts an empty FUSE file system whose permissions the kernel checks. Calls on it block until Serve.
@@ -126,11 +129,19 @@ func (device *Device) writeMessage(status int32, unique uint64, parts ...[]byte)
 	for _, part := range parts {
 		header.Length += uint32(len(part))
 	}
+	return device.useDescriptor(func(descriptor int) error {
+		_, err := unix.Writev(descriptor, parts)
+		return err
+	})
+}
+
+// useDescriptor keeps the descriptor open during use. After Close, it returns os.ErrClosed.
+func (device *Device) useDescriptor(use func(descriptor int) error) error {
 	raw, err := device.file.SyscallConn()
 	if err != nil {
 		return err
 	}
-	if raw.Control(func(descriptor uintptr) { _, err = unix.Writev(int(descriptor), parts) }) != nil {
+	if raw.Control(func(descriptor uintptr) { err = use(int(descriptor)) }) != nil {
 		return os.ErrClosed
 	}
 	return err

@@ -38,6 +38,7 @@ const (
 	OpOpendir     = 27
 	OpReaddir     = 28
 	OpReleasedir  = 29
+	OpFsyncdir    = 30
 	OpGetlk       = 31
 	OpSetlk       = 32
 	OpSetlkw      = 33

@@ -62,6 +62,7 @@ type worker struct {
 	// backlog counts the consecutive requests that needed no wait.
 	backlog  int
 	lastWait time.Duration
+	release  releaseState
 }
 
 // Serve passes requests to handle, concurrently, until the file system is unmounted or ctx ends.
@@ -122,6 +123,8 @@ func (server *server) checkReply(err error) {
 }
 
 func (worker *worker) serveRequests() {
+	worker.device.releaseStates.Store(&worker.release, nil)
+	defer worker.device.releaseStates.Delete(&worker.release)
 	for worker.parkIfAbove(worker.readerLimit) && worker.receiveRequest() {
 		switch request := &worker.request; request.Opcode {
 		case opInterrupt:
@@ -139,6 +142,10 @@ func (worker *worker) serveRequest(request *Request) {
 	request.output, request.isDetached, request.onLate = request.output[:outHeaderSize], false, nil
 	worker.stopReading()
 	errno := worker.handle(request)
+	if request.Opcode == OpRelease {
+		worker.release.nodeID.Store(0)
+		worker.release.phase.Add(1)
+	}
 	if errno != 0 {
 		request.TruncateOutput(0)
 	}
@@ -220,7 +227,13 @@ func (worker *worker) tryRead() bool {
 		return false
 	}
 	buffer := worker.request.input[:inputBufferSize]
+	worker.release.phase.Add(1)
 	length, err := unix.Read(worker.device.descriptor, buffer)
+	if err == nil && worker.request.Opcode == OpRelease {
+		worker.release.nodeID.Store(worker.request.NodeId)
+	} else {
+		worker.release.phase.Add(1)
+	}
 	if err == nil {
 		worker.request.input = buffer[:length]
 		return true

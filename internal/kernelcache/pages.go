@@ -45,12 +45,14 @@ const (
 	CacheNever CachePolicy = iota
 	CacheUnlessContended
 	CacheAlways
+	// CacheTruncated is CacheNever for an open with O_TRUNC, at which the kernel drops all pages.
+	CacheTruncated
 )
 
 // Open records a new handle, and drops the pages that are older than attributes.
 func (cache *Cache) Open(attributes *volume.Attributes, policy CachePolicy) (isCached bool) {
 	pages := cache.updatePages(attributes.ID, func(node *node) { node.openCount++ })
-	if pages == nil {
+	if pages == nil || policy == CacheTruncated {
 		return false
 	}
 	pages.changeMutex.Lock()
@@ -96,6 +98,9 @@ func (cache *Cache) FillPages(ctx context.Context, file uint64, read ReadFunc, b
 			time.AfterFunc(unleasedPageLifetime, func() { cache.dropUnleasedPages(file) })
 		}
 	})
+	if length < len(buffer) {
+		cache.waitForTruncations(file)
+	}
 	if offset > attributes.Size {
 		cache.orderReadPastEnd(file, offset)
 	}

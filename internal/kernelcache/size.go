@@ -34,6 +34,9 @@ type sizeState struct {
 	announcedAt instant
 	// droppedAt is when pages that a read(2) may still hold were last dropped.
 	droppedAt instant
+	// truncationCount counts this mount's truncations in progress. The latest ended at truncatedAt.
+	truncationCount int
+	truncatedAt     instant
 	// recallCount is the Cache.invalidationCount at which the latest recall expired the attributes.
 	recallCount uint64
 	// hasLastPage states that a page padded with zeros was read since the latest local write past it.
@@ -54,9 +57,34 @@ func (size *sizeState) recordEndOfFile(value uint64) {
 	}
 }
 
-// SetSize records that the kernel will set its size of file on the reply to a truncation.
-func (cache *Cache) SetSize(file, size uint64) {
-	cache.updateNode(file, func(node *node) { node.pages.size.lowerBound = size })
+// BeginTruncation precedes a change of the size of file that the kernel requests and applies itself.
+// FinishTruncation must follow.
+func (cache *Cache) BeginTruncation(file, size uint64) {
+	cache.updateNode(file, func(node *node) {
+		node.pages.size.truncationCount++
+		node.pages.size.lowerBound = min(node.pages.size.lowerBound, size)
+	})
+}
+
+// FinishTruncation must be followed by the reply without a wait for the pages of file.
+func (cache *Cache) FinishTruncation(file uint64) {
+	cache.updateNode(file, func(node *node) {
+		node.pages.size.truncationCount--
+		node.pages.size.truncatedAt = getNow()
+	})
+}
+
+// waitForTruncations delays a short reply to a READ until the kernel has the size of a concurrent
+// truncation. Until then the kernel ignores the reply's size, and reads its padding as data.
+func (cache *Cache) waitForTruncations(file uint64) {
+	for {
+		var isRunning bool
+		if cache.updateNode(file, func(node *node) { isRunning = node.pages.size.truncationCount > 0 }); !isRunning {
+			break
+		}
+		time.Sleep(localSettleDuration)
+	}
+	cache.waitForSettling(file, func(size *sizeState) instant { return size.truncatedAt })
 }
 
 // FetchAttributes calls fetch, perhaps repeatedly, and prepares the kernel's pages and file size for

@@ -43,33 +43,43 @@ func (cache *Cache) BeginMutation(mutation *pb.Mutation, now clock.Instant) []*p
 func (cache *Cache) EndMutation(mutation *pb.Mutation, reply *pb.Reply) {
 	var patched []uint64
 	for _, kept := range mutation.Kept {
-		cached := cache.objects[kept.Fragment]
-		cached.mutationCount--
-		for _, name := range fragment.ListChangedNames(mutation, kept.Fragment) {
-			if cached.changingNames[name]--; cached.changingNames[name] == 0 {
-				delete(cached.changingNames, name)
-			}
-		}
-		isIntact := cached.isLeased() && cached.session.number == kept.Session && cached.stamp == kept.Stamp
-		index := slices.IndexFunc(reply.GetGrants(), func(grant *pb.Grant) bool {
-			return grant.IsPatch && grant.Inode.Id == kept.Fragment && grant.Stamp == kept.Stamp
-		})
-		switch {
-		case isIntact && index >= 0 && reply.Session == kept.Session:
-			cached.applyPatch(reply.Grants[index])
+		if cache.endKeptLease(mutation, kept, reply) {
 			patched = append(patched, kept.Fragment)
-		case isIntact || !cached.isLeased():
-			// Patches of other mutations may have advanced data_version past this one's change.
-			cached.stamp = 0
-			cached.discardData()
 		}
-		cache.updateUsage(cached)
 	}
 	for _, grant := range reply.GetGrants() {
 		if grant.IsPatch && !slices.Contains(patched, grant.Inode.Id) {
 			grant.Stamp = 0
 		}
 	}
+}
+
+// DropKeptLease resolves mutation for a lease that BeginMutation returned and that gets no patch.
+func (cache *Cache) DropKeptLease(mutation *pb.Mutation, kept *pb.LeaseStamp) {
+	cache.endKeptLease(mutation, kept, nil)
+}
+
+func (cache *Cache) endKeptLease(mutation *pb.Mutation, kept *pb.LeaseStamp, reply *pb.Reply) (isPatched bool) {
+	cached := cache.objects[kept.Fragment]
+	cached.mutationCount--
+	for _, name := range fragment.ListChangedNames(mutation, kept.Fragment) {
+		if cached.changingNames[name]--; cached.changingNames[name] == 0 {
+			delete(cached.changingNames, name)
+		}
+	}
+	isIntact := cached.isLeased() && cached.session.number == kept.Session && cached.stamp == kept.Stamp
+	index := slices.IndexFunc(reply.GetGrants(), func(grant *pb.Grant) bool {
+		return grant.IsPatch && grant.Inode.Id == kept.Fragment && grant.Stamp == kept.Stamp
+	})
+	if isPatched = isIntact && index >= 0 && reply.Session == kept.Session; isPatched {
+		cached.applyPatch(reply.Grants[index])
+	} else if isIntact || !cached.isLeased() {
+		// Patches of other mutations may have advanced data_version past this one's change.
+		cached.stamp = 0
+		cached.discardData()
+	}
+	cache.updateUsage(cached)
+	return isPatched
 }
 
 func (cached *object) applyPatch(grant *pb.Grant) {

@@ -177,3 +177,10 @@ func (table *Table) evictLeases() {
 func (table *Table) GetCounts() (sessionCount, leaseCount int) {
 	return len(table.sessions), table.leaseCount
 }
+
+// HasKeptLease reports whether kept names the lease that session, which may be nil, has on id.
+func (session *Session) HasKeptLease(id uint64, kept []*pb.LeaseStamp) bool {
+	return session != nil && slices.ContainsFunc(kept, func(named *pb.LeaseStamp) bool {
+		return named.Fragment == id && named.Session == session.Number && named.Stamp != 0 && named.Stamp == session.GetStamp(id)
+	})
+}

@@ -75,12 +75,13 @@ func (request request) replyAttributes(grant *kernelcache.Grant, attributes *vol
 func (fs *fileSystem) setAttributes(request request) error {
 	input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request)
 	change := convertChange(input)
+	if change.Size != nil {
+		fs.cache.BeginTruncation(request.id, *change.Size)
+		defer fs.cache.FinishTruncation(request.id)
+	}
 	attributes, err := fs.backend.SetAttributes(uninterruptible, request.getCaller(), request.id, change)
 	if err != nil {
 		return err
-	}
-	if change.Size != nil {
-		fs.cache.SetSize(request.id, attributes.Size)
 	}
 	// Older kernels apply this reply even if it raced with an invalidation.
 	attributes.Horizon = 0

@@ -34,6 +34,10 @@ func (fs *fileSystem) releaseDirectory(request request) error {
 	return nil
 }
 
+func (fs *fileSystem) syncDirectory(request request) error {
+	return fs.backend.SyncDirectory(request.id)
+}
+
 // readDirectory serves READDIR and READDIRPLUS.
 func (fs *fileSystem) readDirectory(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -16,14 +14,15 @@ import (
 // fileSystem has one method per FUSE operation.
 type fileSystem struct {
 	backend Backend
+	device  *fusedev.Device
 	cache   *kernelcache.Cache
 	logger  *slog.Logger
-	// mayMapDirect states that the kernel permits shared mappings of handles that bypass the page cache.
-	mayMapDirect bool
-	files        handleTable[openFile]
-	directories  handleTable[openDirectory]
-	locks        lockTracker
-	retries      retryTracker
+	// readPolicy is the policy of read-only handles.
+	readPolicy  kernelcache.CachePolicy
+	files       handleTable[openFile]
+	directories handleTable[openDirectory]
+	locks       lockTracker
+	retries     retryTracker
 }
 
 // request is a FUSE request with the fragment that it addresses.
@@ -75,14 +74,15 @@ var operations = [fusedev.OpcodeCount]struct {
 	fusedev.OpSetlk:       {serve: (*fileSystem).setLock},
 	fusedev.OpSetlkw:      {serve: (*fileSystem).waitForLock},
 	fusedev.OpOpendir:     {serve: (*fileSystem).openDirectory},
+	fusedev.OpFsyncdir:    {serve: (*fileSystem).syncDirectory},
 	fusedev.OpReleasedir:  {serve: (*fileSystem).releaseDirectory},
 }
 
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	return &fileSystem{
-		backend: backend, cache: mount.cache, logger: mount.logger,
-		retries:      retryTracker{retries: map[uint32]retry{}},
-		mayMapDirect: mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP),
+		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger,
+		retries:    retryTracker{retries: map[uint32]retry{}},
+		readPolicy: mount.chooseReadPolicy(),
 	}
 }
 

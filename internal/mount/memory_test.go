@@ -106,10 +106,33 @@ func (backend *memoryBackend) ListDirectory(_ context.Context, directory uint64)
 	return listing, nil
 }
 
-func (backend *memoryBackend) Open(_ context.Context, _ *pb.Credentials, id uint64, _ int) (Handle, volume.Attributes, error) {
+func (backend *memoryBackend) Open(_ context.Context, _ *pb.Credentials, id uint64, flags int) (Handle, volume.Attributes, error) {
+	if flags&syscall.O_TRUNC != 0 {
+		backend.truncateFile(id, 0)
+	}
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	return backend.files[id], backend.getAttributesLocked(id), nil
+}
+
+func (backend *memoryBackend) SetAttributes(ctx context.Context, _ *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error) {
+	if change.Size != nil {
+		backend.truncateFile(id, int(*change.Size))
+	}
+	return backend.GetAttributes(ctx, id)
+}
+
+// truncateFile takes effect some time before it returns, as a mutation does.
+func (backend *memoryBackend) truncateFile(id uint64, size int) {
+	backend.invalidator.PrepareMutation([]uint64{id}, nil)
+	backend.mutex.Lock()
+	backend.files[id].writeLocked(nil, 0, size)
+	backend.mutex.Unlock()
+	time.Sleep(time.Millisecond)
+}
+
+func (*memoryBackend) GetXattr(context.Context, uint64, string) ([]byte, error) {
+	return nil, syscall.ENODATA
 }
 
 func (backend *memoryBackend) Create(_ context.Context, _ *pb.Credentials, directory uint64, name string, _ uint32, _ int) (volume.Entry, Handle, error) {

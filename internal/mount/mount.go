@@ -36,6 +36,11 @@ const drainTimeout = time.Second
 
 // Mount is a mounted file system.
 type Mount struct {
+	// HasDirectReads, if set before Serve, keeps read(2) out of the page cache. That rules out zeros from a
+	// read that stalls while the file's size changes. It is off because each read then costs a request.
+	// Set it where programs follow files that others extend or truncate (journal/kernel-cache.md).
+	HasDirectReads bool
+
 	device *fusedev.Device
 	cache  *kernelcache.Cache
 	logger *slog.Logger
@@ -56,6 +61,23 @@ func (mount *Mount) GetInvalidator() volume.Invalidator { return mount.cache }
 
 // GetDeviceNumber returns the device number of the mount, as in stat(2).
 func (mount *Mount) GetDeviceNumber() (major, minor int) { return mount.device.GetNumber() }
+
+// WaitForCloses is the value of volume.Config.WaitForCloses.
+func (mount *Mount) WaitForCloses(file uint64) {
+	mount.device.WaitForEmptyQueue()
+	mount.device.WaitForReleases(file)
+}
+
+func (mount *Mount) chooseReadPolicy() kernelcache.CachePolicy {
+	switch {
+	case mount.HasDirectReads:
+		return kernelcache.CacheNever
+	case mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
+		return kernelcache.CacheUnlessContended
+	default: // The kernel refuses shared mappings of handles that bypass the page cache.
+		return kernelcache.CacheAlways
+	}
+}
 
 // Serve answers the kernel's requests until the file system is unmounted, or until ctx ends, when it
 // unmounts. After it returns, the kernel serves nothing from its caches but memory mappings.

@@ -31,6 +31,10 @@ func isReadOnly(flags uint32) bool {
 
 func (fs *fileSystem) openFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.OpenIn](request.Request)
+	if input.Flags&syscall.O_TRUNC != 0 {
+		fs.cache.BeginTruncation(request.id, 0)
+		defer fs.cache.FinishTruncation(request.id)
+	}
 	handle, attributes, err := fs.openInode(request, request.id, input.Flags)
 	if err == nil {
 		*fusedev.NewOutput[fuse.OpenOut](request.Request) = fs.registerHandle(request, handle, &attributes, input.Flags)
@@ -43,12 +47,9 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 	if !isReadOnly(flags) {
 		caller = request.getCaller()
 	}
-	if flags&syscall.O_TRUNC != 0 {
-		fs.cache.SetSize(file, 0)
-		if request.Uid != 0 {
-			if err := fs.clearPrivileges(request, file); err != nil {
-				return nil, volume.Attributes{}, err
-			}
+	if flags&syscall.O_TRUNC != 0 && request.Uid != 0 {
+		if err := fs.clearPrivileges(request, file); err != nil {
+			return nil, volume.Attributes{}, err
 		}
 	}
 	return fs.backend.Open(uninterruptible, caller, file, int(flags))
@@ -57,11 +58,11 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 // registerHandle chooses how the kernel caches a new handle. A cached read-only handle costs two
 // requests, OPEN and RELEASE.
 func (fs *fileSystem) registerHandle(request request, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
-	policy := kernelcache.CacheUnlessContended
-	if !isReadOnly(flags) {
-		policy = kernelcache.CacheNever
-	} else if !fs.mayMapDirect {
-		policy = kernelcache.CacheAlways
+	policy := kernelcache.CacheNever
+	if isReadOnly(flags) {
+		policy = fs.readPolicy
+	} else if flags&syscall.O_TRUNC != 0 && request.Opcode == fusedev.OpOpen {
+		policy = kernelcache.CacheTruncated
 	}
 	number, file := fs.files.addHandle(request.Unique)
 	*file = openFile{handle: handle, isCached: fs.cache.Open(attributes, policy)}
@@ -138,7 +139,6 @@ func (fs *fileSystem) flushFile(request request) error {
 // releaseFile logs its error, because close(2) has already returned.
 func (fs *fileSystem) releaseFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ReleaseIn](request.Request)
-	defer fs.locks.finishRelease(fs.locks.beginRelease(request.id))
 	file := fs.files.getState(input.Fh)
 	if err := file.handle.Release(uninterruptible); err != nil {
 		fs.logger.Warn("cannot release a closed file", "file", fragment.Format(request.id), "error", err)

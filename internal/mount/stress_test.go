@@ -153,3 +153,22 @@ func TestOpenDescriptorsSeeLocalWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestOpenDescriptorsSeeLocalTruncations(t *testing.T) {
+	mount := startMount(t)
+	runStress(t, mount, stressCases["shrink"], func(write RemoteWrite) { checkError(t, os.Truncate(mount.getPath("file"), int64(write.Size))) })
+}
+
+func TestOpenDescriptorsSeeLocalRewrites(t *testing.T) {
+	mount, content := startMount(t), bytes.Repeat([]byte{1}, 1000*recordSize)
+	runStress(t, mount, stressCase{
+		func(int) RemoteWrite { return RemoteWrite{Data: content, Size: len(content)} },
+		func(file *os.File, _ int) error {
+			data, err := readOnce(file, len(content), 0)
+			if bytes.IndexByte(data, 0) >= 0 {
+				return errors.New("zero-filled")
+			}
+			return err
+		},
+	}, func(write RemoteWrite) { checkError(t, os.WriteFile(mount.getPath("file"), write.Data, 0o666)) })
+}

@@ -15,6 +15,7 @@ type nullHandler struct{}
 
 func (nullHandler) InvalidateFragments([]uint64) {}
 func (nullHandler) InvalidateShard(uint32)       {}
+func (nullHandler) WaitForCloses(uint64)         {}
 func (nullHandler) RequestRelease(_, _ uint64)   {}
 func (nullHandler) RunMaintenance()              {}
 

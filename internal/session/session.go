@@ -29,6 +29,8 @@ type Handler interface {
 	InvalidateShard(shard uint32)
 	// RequestRelease asks for the commit and release of a write lease. It must not block.
 	RequestRelease(id, fence uint64)
+	// WaitForCloses returns once the locks of the closed descriptors of file are released, or after a timeout.
+	WaitForCloses(file uint64)
 	// RunMaintenance runs before each round of heartbeats. It must not block.
 	RunMaintenance()
 }
@@ -203,10 +205,15 @@ func (session *Session) receiveMessage(node uint32, message *pb.Message) {
 	case *pb.Message_Recalls:
 		session.getShardByNumber(message.From.GetShard()).receiveRecalls(node, body.Recalls)
 	case *pb.Message_Probe:
-		session.connection.sendMessage(node, &pb.Message{
-			From: session.address, To: message.From, RequestId: message.RequestId,
-			Body: &pb.Message_Reply{Reply: new(pb.Reply)},
-		})
+		answer := &pb.Message{From: session.address, To: message.From, RequestId: message.RequestId, Body: &pb.Message_Reply{Reply: new(pb.Reply)}}
+		if body.Probe.AwaitsCloses {
+			go func() {
+				session.handler.WaitForCloses(body.Probe.Fragment)
+				session.connection.sendMessage(node, answer)
+			}()
+			return
+		}
+		session.connection.sendMessage(node, answer)
 		if body.Probe.ReleaseFence != 0 {
 			session.handler.RequestRelease(body.Probe.Fragment, body.Probe.ReleaseFence)
 		}

@@ -90,7 +90,7 @@ func (leader *Leader) coordinate(run *execution, command *pb.Execute, participan
 		part := participants[index]
 		part.reply = leader.callShard(part.address, &pb.Message{
 			Class: pb.Class_CLASS_DEMAND, Fragment: part.operations[0].Fragment,
-			Body: &pb.Message_Prepare{Prepare: &pb.Prepare{Transaction: id, Origin: run.origin, TimeNs: run.timeNs, Operations: part.operations}},
+			Body: &pb.Message_Prepare{Prepare: &pb.Prepare{Transaction: id, Origin: run.origin, TimeNs: run.timeNs, Operations: part.operations, Kept: run.keptElsewhere}},
 		})
 	})
 	decision := &pb.Decision{Transaction: id}

@@ -291,11 +291,13 @@ func (leader *Leader) waitForRecalls(ids []uint64) {
 
 // getKeptSession returns the sender's session if it still has the lease on id that mutation keeps.
 func (leader *Leader) getKeptSession(request *pb.Message, id uint64) *lease.Session {
-	session := leader.table.GetSession(getHolder(request.From))
-	for _, kept := range request.GetMutation().GetKept() {
-		if session != nil && kept.Fragment == id && kept.Session == session.Number && kept.Stamp != 0 && kept.Stamp == session.GetStamp(id) {
-			return session
-		}
+	return leader.findKeepingSession(getHolder(request.From), id, request.GetMutation().GetKept())
+}
+
+// findKeepingSession returns the session of holder if kept names its lease on id.
+func (leader *Leader) findKeepingSession(holder lease.Holder, id uint64, kept []*pb.LeaseStamp) *lease.Session {
+	if session := leader.table.GetSession(holder); session.HasKeptLease(id, kept) {
+		return session
 	}
 	return nil
 }

@@ -285,6 +285,8 @@ func (leader *Leader) servePullMoves(pull *pb.PullMoves) *pb.Reply {
 }
 
 func (leader *Leader) serveInspect(request *pb.Message) *pb.Reply {
+	tested := request.GetInspect().GetTestedLock()
+	leader.waitForClosedLocks(request.Fragment, tested, tested.GetMount())
 	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/state"
 )
@@ -21,6 +22,8 @@ type doubt struct {
 
 func (leader *Leader) servePrepare(request *pb.Message) *pb.Reply {
 	prepare, id := request.GetPrepare().CloneVT(), request.Fragment
+	kept, mount := prepare.Kept, lease.Holder{Site: prepare.Origin.GetSite(), Mount: prepare.Origin.GetMount()}
+	prepare.Kept = nil
 	if index := state.IndexIntent(leader.view.GetIntents(id), prepare.Transaction); index >= 0 {
 		return leader.makePrepareReply(id, &state.Result{Stamp: leader.view.GetIntents(id)[index].Stamp})
 	}
@@ -30,7 +33,7 @@ func (leader *Leader) servePrepare(request *pb.Message) *pb.Reply {
 	if failure := leader.clearObstacles(prepare.Operations, prepare.Origin, false); failure != nil {
 		return failure
 	}
-	frozen := leader.freezeFragments(listLeasedFragments(prepare.Operations), exemptNobody)
+	frozen := leader.freezeFragments(listLeasedFragments(prepare.Operations), func(id uint64) *lease.Session { return leader.findKeepingSession(mount, id, kept) })
 	defer frozen.thaw()
 	unmark, failure := leader.revokePins(prepare.Operations)
 	defer unmark()
@@ -48,7 +51,7 @@ func (leader *Leader) makePrepareReply(id uint64, result *state.Result) *pb.Repl
 	}
 }
 
-// serveResolve needs no recall: the leases ended before the prepare, and none is granted on an intent.
+// serveResolve needs no recall: the leases in use ended before the prepare, and none is granted on an intent.
 func (leader *Leader) serveResolve(resolve *pb.Resolve) *pb.Reply {
 	if state.IndexIntent(leader.view.GetIntents(resolve.Fragment), resolve.Transaction) >= 0 {
 		leader.propose(&pb.Command{Kind: &pb.Command_Resolve{Resolve: resolve}})

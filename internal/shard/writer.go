@@ -14,6 +14,8 @@ const (
 	probeInterval = 250 * time.Millisecond
 	// minProbeCount probes precede every fence.
 	minProbeCount = 2
+	// maxCloseProbeCount bounds the wait of a lock request for a silent holder.
+	maxCloseProbeCount = 6
 	// idleFenceTimeout is the silence after which a mount is fenced although no caller waits for it.
 	idleFenceTimeout = 10 * time.Minute
 	// releaseTimeout fences a mount that answers probes but does not release its write lease.
@@ -41,15 +43,52 @@ func (leader *Leader) recallWriter(id uint64, writer *pb.Writer) {
 	}
 }
 
-// watchLockHolders fences the holders of locks that conflict with requested if they are dead.
-func (leader *Leader) watchLockHolders(file uint64, requested *pb.Lock, mount uint64) {
+// listLockHolders returns the other mounts whose locks on file conflict with the one that mount requests.
+func (leader *Leader) listLockHolders(file uint64, requested *pb.Lock, mount uint64) (holders []lease.Holder) {
 	requested = requested.CloneVT()
 	requested.Mount = mount
 	for _, lock := range state.ListConflictingLocks(leader.view.GetInode(file).GetLocks(), requested) {
-		if lock.Mount != mount {
-			leader.startWatch(watchKey{file, lease.Holder{Site: lock.Site, Mount: lock.Mount}, 0, lease.Duration})
+		if holder := (lease.Holder{Site: lock.Site, Mount: lock.Mount}); lock.Mount != mount && !slices.Contains(holders, holder) {
+			holders = append(holders, holder)
 		}
 	}
+	return holders
+}
+
+// watchLockHolders fences the holders of locks that conflict with requested if they are dead.
+func (leader *Leader) watchLockHolders(file uint64, requested *pb.Lock, mount uint64) {
+	for _, holder := range leader.listLockHolders(file, requested, mount) {
+		leader.startWatch(watchKey{file, holder, 0, lease.Duration})
+	}
+}
+
+// waitForClosedLocks has the holders of locks that conflict with requested, which may be nil, release
+// those of closed descriptors. Their kernels report a close only after close(2) has returned.
+func (leader *Leader) waitForClosedLocks(file uint64, requested *pb.Lock, mount uint64) {
+	if requested.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
+		return
+	}
+	holders := leader.listLockHolders(file, requested, mount)
+	if len(holders) == 0 {
+		return
+	}
+	leader.scheduler.RunAll(len(holders), func(index int) {
+		holder := holders[index]
+		open := leader.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: &pb.Probe{Mount: holder.Mount, Fragment: file, AwaitsCloses: true}}})
+		defer leader.closeCall(open)
+		for probeCount := 0; probeCount < maxCloseProbeCount && len(open.replies) == 0 && !leader.isUnreachable(holder.Site); probeCount++ {
+			leader.sendOneWay(leader.getProbeAddress(holder), leader.makeCopy(open))
+			leader.scheduler.Wait(&open.signal, leader.env.Now().Add(probeInterval))
+		}
+	})
+	leader.waitForLeaderLease()
+}
+
+func (leader *Leader) getProbeAddress(mount lease.Holder) *pb.Address {
+	if mount.Site == leader.config.Site {
+		return leader.getHolderAddress(mount)
+	}
+	return leader.getPeerAddress(mount.Site)
 }
 
 // watchIdleHolders eventually fences the dead mounts that keep inode from moving or its extents from being freed.
@@ -94,10 +133,6 @@ func (leader *Leader) probeMount(key watchKey) bool {
 		Mount: key.holder.Mount, Fragment: key.fragment, ReleaseFence: key.releaseFence,
 	}}})
 	defer leader.closeCall(open)
-	address := leader.getPeerAddress(key.holder.Site)
-	if key.holder.Site == leader.config.Site {
-		address = leader.getHolderAddress(key.holder)
-	}
 	// Counting probes, not time, keeps a pause of this process from fencing a live mount.
 	interval := max(probeInterval, key.timeout/20)
 	for probeCount, unansweredCount := 0, 0; leader.isWatchNeeded(key); probeCount++ {
@@ -106,7 +141,7 @@ func (leader *Leader) probeMount(key watchKey) bool {
 		if isCutOff || time.Duration(unansweredCount)*interval >= key.timeout || key.releaseFence != 0 && time.Duration(probeCount)*interval > releaseTimeout {
 			return false
 		}
-		leader.sendOneWay(address, leader.makeCopy(open))
+		leader.sendOneWay(leader.getProbeAddress(key.holder), leader.makeCopy(open))
 		leader.scheduler.Sleep(interval)
 		if unansweredCount++; len(open.replies) > 0 {
 			if key.releaseFence == 0 {

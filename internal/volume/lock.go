@@ -47,6 +47,12 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 		if err := handle.attemptLock(lock); !wait || !errors.Is(err, syscall.EAGAIN) {
 			return err
 		}
+		if lock.IsFlock && attempt == 0 {
+			// As on a local disk, a conversion gives up the old lock, or two of them would deadlock.
+			if err := handle.attemptLock(newUnlock(lockOwner{lock.Owner, true})); err != nil {
+				return err
+			}
+		}
 		if err := waitBeforeRetry(ctx, attempt); err != nil {
 			return err
 		}
@@ -126,12 +132,12 @@ func (volume *Volume) releaseLocks(file *inodeState, isSelected func(lockOwner, 
 // FindConflictingLock is F_GETLK. It returns nil if lock could be taken. The pid of another mount's lock is 0.
 func (handle *Handle) FindConflictingLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
 	volume := handle.volume
-	grant, err := volume.inspectFragment(ctx, handle.state.id)
+	requested := lock.CloneVT()
+	requested.Mount = volume.session.GetMountID()
+	grant, err := volume.inspectWithLock(ctx, handle.state.id, requested)
 	if err != nil {
 		return nil, err
 	}
-	requested := lock.CloneVT()
-	requested.Mount = volume.session.GetMountID()
 	conflicting := state.ListConflictingLocks(grant.Inode.Locks, requested)
 	if len(conflicting) == 0 {
 		return nil, nil

@@ -41,6 +41,8 @@ type Config struct {
 	// Connection may be shared by many volumes. The caller closes it after them.
 	Connection  *session.Connection
 	Invalidator Invalidator
+	// WaitForCloses returns once Release has returned for each handle of file that the application has closed.
+	WaitForCloses func(file uint64)
 	// MetadataCacheBytes bounds the cached inodes, entries and inline content.
 	MetadataCacheBytes int
 	// BlockCacheBytes bounds the cached and read-ahead bytes of extents.
@@ -99,6 +101,12 @@ type sessionHandler struct {
 
 func (handler sessionHandler) RequestRelease(id, fence uint64) {
 	handler.volume.startRelease(id, fence)
+}
+
+func (handler sessionHandler) WaitForCloses(file uint64) {
+	if wait := handler.volume.config.WaitForCloses; wait != nil {
+		wait(file)
+	}
 }
 
 func (handler sessionHandler) RunMaintenance() {

@@ -3,6 +3,7 @@ package volume
 import (
 	"math"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -73,6 +74,37 @@ func TestInvalidatorSeesRecallsAndOwnNames(t *testing.T) {
 		t.Errorf("a buffered create invalidated the names %v", names)
 	}
 	requireErrno(t, handle.Release(t.Context()), 0)
+}
+
+func TestRenameBetweenShardsKeepsOwnLeasesRegistered(t *testing.T) {
+	t.Parallel()
+	cluster, recorder := testcluster.Start(t, testcluster.Options{}), new(recordingInvalidator)
+	own, other := startVolume(t, cluster, 1, Config{Invalidator: recorder}), startVolume(t, cluster, 1, Config{})
+	directories := []uint64{other.makeDirectory("source"), other.makeDirectory("target")}
+	for index := 0; fragment.GetShard(directories[0]) == fragment.GetShard(directories[1]); index++ {
+		directories[1] = other.makeDirectory(strconv.Itoa(index))
+	}
+	requireErrno(t, other.createFile(directories[0], "name", nil).Release(t.Context()), 0)
+	for _, directory := range directories {
+		cluster.WaitUntil("the directory is leased", func() bool {
+			entry, err := own.Lookup(t.Context(), directory, "name")
+			return err == nil && entry.Horizon != 0
+		})
+	}
+	recorder.takeCalls()
+	requireErrno(t, own.Rename(t.Context(), nil, Name{directories[0], "name"}, Name{directories[1], "name"}, 0), 0)
+	if recalled, _ := recorder.takeCalls(); len(recalled) > 0 {
+		t.Errorf("the mount's own rename recalled %v", recalled)
+	}
+	for _, directory := range directories {
+		requireErrno(t, other.createFile(directory, "later", nil).Release(t.Context()), 0)
+		if recalled, _ := recorder.takeCalls(); !slices.Contains(recalled, directory) {
+			t.Errorf("another mount's create in %d returned after the invalidation of only %v", directory, recalled)
+		}
+	}
+	if own.lookUpName(directories[0], "name").ID != 0 || own.lookUpName(directories[1], "name").ID == 0 {
+		t.Error("the mount does not see its rename")
+	}
 }
 
 func TestBufferedCreate(t *testing.T) {

@@ -129,7 +129,7 @@ func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) err
 // processChildren inspects fragments of one shard, with one request per owner.
 func (walk *walk) processChildren(ctx context.Context, remaining []uint64) error {
 	for len(remaining) > 0 {
-		grants, err := walk.volume.inspectBatch(ctx, remaining)
+		grants, err := walk.volume.inspectBatch(ctx, &pb.Inspect{Fragments: remaining})
 		if err != nil && !errors.Is(err, syscall.ESTALE) {
 			return err
 		}
@@ -179,19 +179,24 @@ func (volume *Volume) formatInodePath(inode *pb.Inode) string {
 	return volume.session.FormatChildPath(inode.Links[0].Directory, string(inode.Links[0].Name))
 }
 
-// inspectBatch returns the stored state of those ids that the owner of the first one owns.
-func (volume *Volume) inspectBatch(ctx context.Context, ids []uint64) ([]*pb.Grant, error) {
+// inspectBatch returns the stored state of those fragments that the owner of the first one owns.
+func (volume *Volume) inspectBatch(ctx context.Context, inspect *pb.Inspect) ([]*pb.Grant, error) {
 	reply, err := volume.session.Call(ctx, &pb.Message{
-		Fragment: ids[0], Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Inspect{Inspect: &pb.Inspect{Fragments: ids}},
+		Fragment: inspect.Fragments[0], Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Inspect{Inspect: inspect},
 	})
 	return reply.GetGrants(), err
 }
 
 func (volume *Volume) inspectFragment(ctx context.Context, id uint64) (*pb.Grant, error) {
+	return volume.inspectWithLock(ctx, id, nil)
+}
+
+// inspectWithLock takes the value of Inspect.tested_lock.
+func (volume *Volume) inspectWithLock(ctx context.Context, id uint64, tested *pb.Lock) (*pb.Grant, error) {
 	if err := volume.commitCreates(id); err != nil {
 		return nil, err
 	}
-	grants, err := volume.inspectBatch(ctx, []uint64{id})
+	grants, err := volume.inspectBatch(ctx, &pb.Inspect{Fragments: []uint64{id}, TestedLock: tested})
 	if err == nil && len(grants) == 0 {
 		err = syscall.ESTALE
 	}
