@@ -69,6 +69,7 @@ type Config struct {
 	Network        Network
 	NewApplication func(*Group) Application
 	IsReadyToVote  func(group uint32) bool
+	GetLogLimit    func() int64
 	Logger         *slog.Logger
 }
 
@@ -120,6 +121,7 @@ func (host *Host) recoverNode(config Config) error {
 	}
 	host.node, err = core.NewNode(core.Config{
 		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
+		GetLogLimit:    config.GetLogLimit,
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {
@@ -205,6 +207,9 @@ func (host *Host) ViewState(group uint32, view func(kv.Reader)) {
 	defer host.tasks.Done()
 	host.store.ViewGroup(group, func(_ *pb.RaftReplicaState, rows kv.Reader) { view(rows) })
 }
+
+// StartFlush starts to write the database's memory table, after which compactions can free deleted rows.
+func (host *Host) StartFlush() { host.store.StartFlush() }
 
 // coreNetwork implements core.Network.
 type coreNetwork struct{ host *Host }

@@ -112,6 +112,7 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 		update.Map = nil
 	}
 	announcer.node.watcher.SetLeaderships(sender, update.Leaderships)
+	announcer.node.space.recordCapacity(sender, update.Capacity)
 	announcer.mutex.Lock()
 	announcer.peers[sender] = peerRecord{update: update, heardAt: clock.Now()}
 	announcer.mutex.Unlock()

@@ -78,6 +78,7 @@ type Node struct {
 	auditor   *auditor
 	learners  *learners
 	metrics   *metrics
+	space     spaceMonitor
 
 	// replicas is indexed by shard. An element is set when the node first holds that replica.
 	replicas   []atomic.Pointer[shardReplica]
@@ -197,7 +198,7 @@ func (node *Node) openHost(config *Config) (err error) {
 	}
 	node.host, err = multiraft.Open(multiraft.Config{
 		Node: node.number, Directory: filepath.Join(config.DataDirectory, raftDirectoryName),
-		Peers: node.listSiteNodes(), InitialGroups: initialGroups, Network: node.lan,
+		Peers: node.listSiteNodes(), InitialGroups: initialGroups, Network: node.lan, GetLogLimit: node.getLogLimit,
 		NewApplication: node.startApplication, IsReadyToVote: node.learners.isReadyToVote, Logger: node.logger,
 	})
 	if err == nil {

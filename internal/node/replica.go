@@ -147,7 +147,7 @@ func (environment *leaderEnvironment) HasLeaderLease() bool {
 }
 
 func (environment *leaderEnvironment) HasFreeSpace() bool {
-	return environment.replica.node.extents.HasFreeSpace()
+	return environment.replica.node.hasFreeSpace(environment.replica.number)
 }
 
 func (environment *leaderEnvironment) Send(message *pb.Message) {

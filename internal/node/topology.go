@@ -63,6 +63,7 @@ func (node *Node) runMaintenance(ctx context.Context) {
 		}
 		node.learners.updateCatchUps(ctx, node.watcher.GetMap(), node.host.GetStatus())
 		node.router.dropExpired()
+		node.checkSpace()
 		select {
 		case <-node.mapOffered:
 		case <-ticker.C:

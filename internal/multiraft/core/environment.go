@@ -41,7 +41,10 @@ type Config struct {
 	// IsReadyToVote delays the promotion of a local learner. It must be cheap and must not call
 	// methods of Node or Group. nil means true.
 	IsReadyToVote func(group uint32) bool
-	Logger        *slog.Logger
+	// GetLogLimit returns the bytes that the log should not exceed. The rules of IsReadyToVote
+	// apply. nil means no limit but the default ones.
+	GetLogLimit func() int64
+	Logger      *slog.Logger
 }
 
 // Environment is the I/O of a Node. The Node calls it while holding its lock, so no method may block

@@ -52,6 +52,8 @@ const (
 	maxBatchSize = 16 << 20
 	// maxSnapshotCount limits the snapshots that a node sends at once.
 	maxSnapshotCount = 4
+	// SegmentSize is the usual size of a log segment.
+	SegmentSize = 16 << 20
 	// trimSegmentCount is the number of log segments that a node writes between flushes of the Store.
 	trimSegmentCount = 8
 	// retainedSegmentCount limits the log segments that a node keeps for lagging followers.

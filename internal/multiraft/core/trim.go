@@ -15,6 +15,17 @@ type logTrimmer struct {
 	checkpointGeneration uint64
 }
 
+// limitSegments returns segmentCount, or the given share of Config.GetLogLimit if that is less.
+// The log holds at most the retained segments, those of one round and those written during its flush.
+func (node *Node) limitSegments(segmentCount uint64, divisor int64) uint64 {
+	if node.config.GetLogLimit == nil {
+		return segmentCount
+	}
+	return min(segmentCount, uint64(max(1, node.config.GetLogLimit()/SegmentSize/divisor)))
+}
+
+func (node *Node) getRoundLength() uint64 { return node.limitSegments(trimSegmentCount, 4) }
+
 // advanceTrim runs after each batch, which went to segment.
 func (node *Node) advanceTrim(segment uint64) {
 	trimmer := &node.trimmer
@@ -23,7 +34,7 @@ func (node *Node) advanceTrim(segment uint64) {
 	case trimmer.isFlushing:
 	case trimmer.checkpointGeneration != 0:
 		node.releaseSegments()
-	case segment >= trimmer.roundSegment+trimSegmentCount:
+	case segment >= trimmer.roundSegment+node.getRoundLength():
 		node.flushStore()
 	}
 }
@@ -48,7 +59,7 @@ func (node *Node) writeCheckpoint(flushedIndexes map[*replica]uint64) {
 	for local := range node.iterateReplicas {
 		local.truncateLog(flushedIndexes[local])
 		// Entries that stay uncommitted, as in a group without a majority, must not pin their segments.
-		local.write.needsRewrite = len(local.log.slots) > 0 && local.log.slots[0].location.Segment+trimSegmentCount/2 < trimmer.roundSegment
+		local.write.needsRewrite = len(local.log.slots) > 0 && local.log.slots[0].location.Segment+(node.getRoundLength()+1)/2 < trimmer.roundSegment
 		local.queueEntries(nil)
 	}
 	for _, remote := range node.peers {
@@ -64,6 +75,7 @@ func (local *replica) truncateLog(flushedIndex uint64) {
 	if local.leader != nil && local.leader.hasFollowerCatchingUp() {
 		segmentCount = catchUpSegmentCount
 	}
+	segmentCount = local.node.limitSegments(segmentCount, 2)
 	index := max(min(flushedIndex, max(local.replicatedIndex, log.unreadableIndex)), log.truncatedIndex)
 	for index < flushedIndex && log.getSlot(index+1).location.Segment+segmentCount < local.node.trimmer.currentSegment {
 		index++

@@ -56,7 +56,9 @@ type Store struct {
 	// incomingDirectory holds the tables of snapshots that are not ingested yet.
 	incomingDirectory string
 	ingestionCount    atomic.Uint64
-	tasks             sync.WaitGroup
+	// isFlushing states that a flush of StartFlush is in progress.
+	isFlushing atomic.Bool
+	tasks      sync.WaitGroup
 }
 
 // Open opens or creates the database in directory, and locks it against other processes.
@@ -84,6 +86,7 @@ func buildOptions(files vfs.FS, logger *slog.Logger) *pebble.Options {
 		CacheSize:                   cacheSize,
 		MemTableSize:                memtableSize,
 		MemTableStopWritesThreshold: 3,
+		L0CompactionThreshold:       2, // With more, the last deletions of an idle node stay in level 0 and free nothing.
 		L0StopWritesThreshold:       24,
 		LBaseMaxBytes:               4 * memtableSize,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
@@ -168,6 +171,13 @@ func (store *Store) Flush(done func()) {
 		stopOnError(store.database.Flush())
 		done()
 	})
+}
+
+// StartFlush is Flush without a callback. Calls do not accumulate goroutines while the disk fails.
+func (store *Store) StartFlush() {
+	if !store.isFlushing.Swap(true) {
+		store.Flush(func() { store.isFlushing.Store(false) })
+	}
 }
 
 // OpenGroup implements core.Store.

@@ -9,12 +9,14 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
 )
 
 const (
 	// Segments grow from minSegmentSize, so that a new node starts quickly and an idle one stays small.
 	minSegmentSize = 1 << 20
-	maxSegmentSize = 16 << 20
+	maxSegmentSize = core.SegmentSize
 	// maxSpareCount covers the segments that one trim of the log releases.
 	maxSpareCount = 10
 

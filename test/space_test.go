@@ -1,0 +1,178 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/sim"
+	"github.com/guhl-pictures/roamfs/test/harness"
+)
+
+const smallDiskMiB = 600
+
+// attachSmallDisk puts the data directory of node on a new tmpfs, and returns a path of its root.
+// The tmpfs is in no mount table, so it ends with the test process.
+func attachSmallDisk(t *testing.T, cluster *harness.Cluster, node string) string {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can create a tmpfs")
+	}
+	configuration, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	harness.RequireNoError(t, err)
+	defer unix.Close(configuration) //nolint:errcheck // Nothing is written through it.
+	harness.RequireNoError(t, errors.Join(unix.FsconfigSetString(configuration, "size", fmt.Sprint(smallDiskMiB, "m")), unix.FsconfigCreate(configuration)))
+	descriptor, err := unix.Fsmount(configuration, unix.FSMOUNT_CLOEXEC, 0)
+	harness.RequireNoError(t, err)
+	t.Cleanup(func() { _ = unix.Close(descriptor) })
+	root := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), descriptor)
+	harness.RequireNoError(t, errors.Join(
+		os.Mkdir(root+"/node", 0o700), os.MkdirAll(cluster.Directory.GetDataDirectory(""), 0o755), os.Symlink(root+"/node", cluster.Directory.GetDataDirectory(node))))
+	return root
+}
+
+// diskFiller writes files of one length, and knows which of them were saved.
+type diskFiller struct {
+	directory string
+	// content is incompressible. Each file replaces its start by the file's name.
+	content []byte
+
+	mutex      sync.Mutex
+	savedNames []string
+}
+
+func (filler *diskFiller) getFile(name string) (path string, content []byte) {
+	content = bytes.Clone(filler.content)
+	copy(content, name)
+	return filler.directory + "/" + name, content
+}
+
+// fillDisk writes in subdirectories, and so to several shards, until each write fails with ENOSPC.
+func (filler *diskFiller) fillDisk() error {
+	var group errgroup.Group
+	for writerIndex := range 8 {
+		if err := os.MkdirAll(fmt.Sprint(filler.directory, "/", writerIndex), 0o755); err != nil {
+			return err
+		}
+	}
+	for writerIndex := range 8 {
+		group.Go(func() error {
+			for fileIndex := range smallDiskMiB << 20 / len(filler.content) {
+				name := fmt.Sprint(writerIndex, "/", fileIndex)
+				path, content := filler.getFile(name)
+				if err := os.WriteFile(path, content, 0o644); errors.Is(err, syscall.ENOSPC) {
+					return nil
+				} else if err != nil {
+					return err
+				}
+				filler.mutex.Lock()
+				filler.savedNames = append(filler.savedNames, name)
+				filler.mutex.Unlock()
+			}
+			return fmt.Errorf("%d MiB were written without ENOSPC", smallDiskMiB)
+		})
+	}
+	return group.Wait()
+}
+
+func (filler *diskFiller) verifyFiles() error {
+	var group errgroup.Group
+	group.SetLimit(8)
+	for _, name := range filler.savedNames {
+		group.Go(func() error { return harness.CheckContent(filler.getFile(name)) })
+	}
+	return group.Wait()
+}
+
+func waitForFreeMiB(t *testing.T, path string, minimumMiB uint64) {
+	t.Helper()
+	harness.WaitUntil(t, "space is reclaimed", func() error {
+		var status unix.Statfs_t
+		harness.RequireNoError(t, unix.Statfs(path, &status))
+		if freeMiB := status.Bavail * uint64(status.Frsize) >> 20; freeMiB < minimumMiB {
+			return fmt.Errorf("%s has %d MiB free, expected at least %d", path, freeMiB, minimumMiB)
+		}
+		return nil
+	})
+}
+
+// TestFullDisksRefuseWritesAndRecover fills real file systems. Inline files are stored in the
+// shards' databases, and others in extents.
+func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
+	for name, test := range map[string]struct {
+		fileLength int
+		fullNodes  []string
+	}{
+		"extents":      {3 << 20, firstSiteNodes},
+		"inline files": {60 << 10, firstSiteNodes},
+		"one node":     {60 << 10, firstSiteNodes[:1]},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.NewCluster(t)
+			for _, node := range test.fullNodes {
+				attachSmallDisk(t, cluster, node)
+			}
+			cluster.StartProcesses(sim.NewTopology(1))
+			pids := cluster.ReadStatus().ListPIDs()
+			filler := &diskFiller{directory: cluster.GetPath("vancouver-1", "files"), content: generateContent(1, test.fileLength)}
+			harness.RequireNoError(t, filler.fillDisk())
+			if savedMiB := len(filler.savedNames) * test.fileLength >> 20; savedMiB < smallDiskMiB/4 {
+				t.Errorf("a disk of %d MiB was full after %d MiB", smallDiskMiB, savedMiB)
+			}
+			if actual := cluster.ReadStatus().ListPIDs(); !slices.Equal(actual, pids) {
+				t.Fatalf("the processes are %v, expected %v", actual, pids)
+			}
+
+			cluster.RunSimCommand("down")
+			cluster.StartProcesses(sim.NewTopology(1))
+			harness.RequireNoError(t, errors.Join(filler.verifyFiles(), os.RemoveAll(filler.directory)))
+			const refillMiB = smallDiskMiB / 6
+			for _, node := range test.fullNodes {
+				waitForFreeMiB(t, cluster.Directory.GetDataDirectory(node), smallDiskMiB/2+refillMiB)
+			}
+			waitUntilWritable(t, cluster, generateContent(2, refillMiB<<20/2))
+		})
+	}
+}
+
+func waitUntilWritable(t *testing.T, cluster *harness.Cluster, content []byte) {
+	t.Helper()
+	path := cluster.GetPath("vancouver-1", "new")
+	harness.WaitUntil(t, "a write succeeds", func() error { return os.WriteFile(path, content, 0o644) })
+	harness.RequireNoError(t, harness.CheckContent(path, content))
+	cluster.RequireCleanAudit("vancouver-1")
+}
+
+// TestDisksFilledByAnotherProgram leaves the nodes no free byte, not even their reserve.
+func TestDisksFilledByAnotherProgram(t *testing.T) {
+	cluster := harness.NewCluster(t)
+	var foreignPaths []string
+	for _, node := range firstSiteNodes {
+		foreignPaths = append(foreignPaths, attachSmallDisk(t, cluster, node)+"/foreign")
+	}
+	cluster.StartProcesses(sim.NewTopology(1))
+	savedPath, savedContent := cluster.GetPath("vancouver-1", "saved"), generateContent(1, 1<<20)
+	harness.RequireNoError(t, os.WriteFile(savedPath, savedContent, 0o644))
+	cluster.RequireCleanAudit("vancouver-1")
+	for _, path := range foreignPaths {
+		expectErrno(t, "filling the disk", os.WriteFile(path, make([]byte, smallDiskMiB<<20), 0o644), syscall.ENOSPC)
+	}
+	for index, length := range []int{100, 1 << 20} {
+		expectErrno(t, "write", os.WriteFile(cluster.GetPath("vancouver-1", fmt.Sprint(index)), generateContent(2, length), 0o644), syscall.ENOSPC)
+	}
+	restartMounts(t, cluster, "vancouver-1")
+	harness.RequireNoError(t, harness.CheckContent(savedPath, savedContent))
+	for _, path := range foreignPaths {
+		harness.RequireNoError(t, os.Remove(path))
+	}
+	waitUntilWritable(t, cluster, savedContent)
+}
