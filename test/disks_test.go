@@ -94,6 +94,22 @@ func TestDeadNodesAreReplaced(t *testing.T) {
 	verifyAllSaves(t, cluster, savers)
 }
 
+// TestDirectorySyncSavesNames creates enough files for the mount to buffer their creation.
+func TestDirectorySyncSavesNames(t *testing.T) {
+	const fileCount = 50
+	cluster := harness.StartCluster(t, buildTopology(1, 2))
+	directory := cluster.GetPath("vancouver-1", "directory")
+	harness.RequireNoError(t, os.Mkdir(directory, 0o755))
+	for index := range fileCount {
+		openTestFile(t, fmt.Sprint(directory, "/", index), os.O_CREATE|os.O_WRONLY)
+	}
+	harness.RequireNoError(t, openTestFile(t, directory, os.O_RDONLY).Sync())
+	harness.RequireNoError(t, cluster.ControlProcess(sim.KindMount, "vancouver-1", sim.ActionKill))
+	if entries, err := os.ReadDir(cluster.GetPath("vancouver-2", "directory")); err != nil || len(entries) != fileCount {
+		t.Errorf("the directory has %d entries (error %v), expected %d", len(entries), err, fileCount)
+	}
+}
+
 // findStoredBytes returns the segment file of node that contains pattern, and the offset in it.
 func findStoredBytes(cluster *harness.Cluster, node string, pattern []byte) (path string, offset int, err error) {
 	paths, err := filepath.Glob(cluster.Directory.GetDataDirectory(node) + "/extents/segments/*")
