@@ -149,7 +149,8 @@ func (edit *change) changeContent(inode *pb.Inode, content *pb.ContentChange) er
 		return syscall.EFBIG
 	}
 	edit.unreferenced = append(edit.unreferenced, listClaims(inode.Id, subtractExtents(previous, inode.Slices))...)
-	inode.Size, inode.MtimeNs, inode.CtimeNs = content.Size, content.MtimeNs, max(edit.timeNs, content.MtimeNs)
+	// The writer has already shown this ctime, and git, which records it before close(2), relies on it.
+	inode.Size, inode.MtimeNs, inode.CtimeNs = content.Size, content.MtimeNs, max(inode.CtimeNs+1, content.MtimeNs)
 	inode.DataVersion++
 	return nil
 }
