@@ -53,6 +53,8 @@ The first two need two writers on different mounts of one site that does not own
 - It expected tokyo to reach london's files while vancouver was cut off. The path led through
   vancouver's directories, which only the owner of the files has pinned. Open descriptors and a site's
   own files must still work.
+- It took every short read for the end of the file. On a killed mount, Linux returned the cached pages
+  and kept the error for the next call. The workload now makes that call, and uses only its error.
 - It timed a refusal from the call. One took 5.4 s, of which 1.5 s passed before the fault began. The
   limit now counts from whichever is later. Likewise, a flapping partition was recorded as one fault,
   and refusals came 6.7 s after its first cut, because each short heal is a new contact with the owner.

@@ -166,6 +166,10 @@ func readRuns(file File, offset, count int64) (runs history.Runs, err error) {
 	err = useBuffer(count, func(buffer []byte) error {
 		length, err := file.ReadAt(buffer, offset*history.BlockSize)
 		runs = history.DecodeBlocks(buffer[:max(0, length)])
+		if end := offset*history.BlockSize + int64(length); err == nil && length > 0 && length < len(buffer) && end%int64(os.Getpagesize()) == 0 {
+			// If a page cannot be read, Linux returns the pages before it, and the error to the next call.
+			_, err = file.ReadAt(buffer[:history.BlockSize], end)
+		}
 		return err
 	})
 	return runs, err
