@@ -37,7 +37,8 @@ func TestContendedFilesStayUntilOneSiteStops(t *testing.T) {
 
 func TestStalePointersAreRepairedInBulk(t *testing.T) {
 	const fileCount = 2000
-	report := runFailureScenario[bench.PointerStormReport](t, "pointer-storm", "--pointers", strconv.Itoa(fileCount), "--rate", "100")
+	report := runFailureScenario[bench.PointerStormReport](t, "pointer-storm",
+		"--pointers", strconv.Itoa(fileCount), "--rate", "100", "--unrelated-rate", "50")
 	for moveCount := uint64(1); moveCount <= 3; moveCount++ {
 		if staleCount := report.StaleByMoveCount[moveCount]; staleCount < fileCount/4 {
 			t.Errorf("%d pointers lacked %d moves, expected at least %d", staleCount, moveCount, fileCount/4)

@@ -19,9 +19,8 @@ const (
 	// maxExtraHopCount is two round trips.
 	maxExtraHopCount  = 4
 	maxUnrelatedRatio = 2
-	// An unrelated set has one file, and its load one operation per second, for this many of the main load.
+	// unrelatedFileDivisor relates the number of moved files to the size of each unrelated set.
 	unrelatedFileDivisor = 100
-	unrelatedRateDivisor = 2
 )
 
 // stormRoute lists the owners of the files while destinationSite, their home, is cut off. Half of
@@ -31,9 +30,10 @@ var stormRoute = []string{sourceSite, thirdSite, fourthSite, fifthSite}
 // PointerStormOptions configures RunPointerStorm.
 type PointerStormOptions struct {
 	FileCount int
-	// Rate is the reads per second of the files with stale pointers.
-	Rate float64
-	Seed uint64
+	// Rate is the reads per second of the files with stale pointers, and UnrelatedRate the operations
+	// per second of each site that works on other files.
+	Rate, UnrelatedRate float64
+	Seed                uint64
 }
 
 // PointerStormReport is the output of "bench pointer-storm --json".
@@ -64,8 +64,9 @@ type UnrelatedResult struct {
 
 // RunPointerStorm makes the pointers of a site stale behind a partition, and heals it under load.
 func (l Launcher) RunPointerStorm(ctx context.Context, options PointerStormOptions) (*PointerStormReport, error) {
-	if options.FileCount < unrelatedFileDivisor || options.Rate <= 0 {
-		return nil, fmt.Errorf("--pointers must be at least %d and --rate positive, got %d and %g", unrelatedFileDivisor, options.FileCount, options.Rate)
+	if options.FileCount < unrelatedFileDivisor || min(options.Rate, options.UnrelatedRate) <= 0 {
+		return nil, fmt.Errorf("--pointers must be at least %d, and --rate and --unrelated-rate positive, got %d, %g and %g",
+			unrelatedFileDivisor, options.FileCount, options.Rate, options.UnrelatedRate)
 	}
 	report := &PointerStormReport{Verdicts: Verdicts{Scenario: "pointer-storm"}}
 	err := l.runWithClients(ctx, "", sim.NewTopology(len(stormRoute)+1), func(c *clientCluster) error {
@@ -140,7 +141,7 @@ func (r *pointerStormRun) startLoads(ctx context.Context) (stale, unrelated []*p
 	for index, set := range r.unrelatedSets {
 		site := r.report.Unrelated[index].Site
 		user := set.newUser(0, r.newClient(site), r.newClient(site))
-		unrelated = append(unrelated, startPacedLoad(ctx, r.options.Rate/unrelatedRateDivisor, user.drawOperation))
+		unrelated = append(unrelated, startPacedLoad(ctx, r.options.UnrelatedRate, user.drawOperation))
 	}
 	return stale, unrelated
 }

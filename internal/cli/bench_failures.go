@@ -76,7 +76,8 @@ pointers are audited from tokyo's stored state before and after.`,
 		Example: "  roamfs bench pointer-storm --json",
 	}
 	command.Flags().IntVar(&options.FileCount, "pointers", 200_000, "number of files that move")
-	command.Flags().Float64Var(&options.Rate, "rate", 2000, "reads per second of the moved files; each unrelated load has half this rate")
+	command.Flags().Float64Var(&options.Rate, "rate", 2000, "reads per second of the moved files")
+	command.Flags().Float64Var(&options.UnrelatedRate, "unrelated-rate", 1000, "operations per second of each site on other files, of which a fifth are saves")
 	return completeFailureCommand(command, &options, &options.Seed, bench.Launcher.RunPointerStorm)
 }
 
