@@ -13,7 +13,7 @@ const (
 	// activeTimeout is how long after the last new data was read the planner still makes requests.
 	activeTimeout = time.Second
 	// burstTimeout is the pause after which the planner forgets its evidence and its credit.
-	burstTimeout = 20 * time.Second
+	burstTimeout = 5 * time.Second
 	// maxTrackedCount bounds the files and directories of one burst.
 	maxTrackedCount = 1 << 19
 
@@ -41,6 +41,7 @@ const (
 	// that large files are read in parts.
 	jumpDistance = 4 << 20
 	jumpInterval = 4 << 20
+	maxJumpDebt  = 16 * jumpInterval
 )
 
 // planner decides what to request during one burst of activity.
@@ -62,8 +63,9 @@ type planner struct {
 	// spentBytes is what the requests and the reads outside of them have cost or are expected to cost.
 	spentBytes, readBytes int64
 	scatterCount          int
-	jumpCount             int64
-	hasBulkVisit          bool
+	// jumpDebt rises by jumpInterval with each jump and falls with the bytes read.
+	jumpDebt     int64
+	hasBulkVisit bool
 	window
 }
 
@@ -80,6 +82,17 @@ func (planner *planner) isActive(now clock.Instant) bool {
 	return now.Sub(planner.lastActivity) < activeTimeout
 }
 
+// recordActivity notes that new data is being read. After a pause the access pattern may be another
+// one, so unspent credit and unfinished guesses are dropped.
+func (planner *planner) recordActivity(now clock.Instant) {
+	if !planner.isActive(now) {
+		planner.spentBytes = max(planner.spentBytes, planner.getEarnedBytes())
+		planner.roots, planner.scatterCount, planner.jumpDebt = nil, 0, 0
+		planner.reading = slices.DeleteFunc(planner.reading, func(dir *directory) bool { return dir != planner.lastOpened })
+	}
+	planner.lastActivity = now
+}
+
 // pushRecent moves dir to the end of recent.
 func pushRecent(recent []*directory, dir *directory) []*directory {
 	recent = append(slices.DeleteFunc(recent, func(other *directory) bool { return other == dir }), dir)
@@ -92,7 +105,8 @@ func (planner *planner) observeDirectory(id uint64, now clock.Instant) {
 		return
 	}
 	if dir := planner.getDirectory(id); !dir.isEntered {
-		dir.isEntered, planner.lastActivity = true, now
+		dir.isEntered = true
+		planner.recordActivity(now)
 		planner.entered = pushRecent(planner.entered, dir)
 	}
 }
@@ -103,7 +117,8 @@ func (planner *planner) observeOpen(inode *pb.Inode, now clock.Instant) {
 	if opened.isOpened || len(inode.Links) == 0 {
 		return
 	}
-	opened.isOpened, opened.inode, planner.lastActivity = true, inode, now
+	opened.isOpened, opened.inode = true, inode
+	planner.recordActivity(now)
 	dir := planner.getDirectory(inode.Links[0].Directory)
 	if dir.openCount++; dir.openCount == 1 {
 		dir.firstFile = max(slices.Index(dir.files, opened), 0)
@@ -149,7 +164,7 @@ func (planner *planner) observeRead(id, offset uint64, length int, now clock.Ins
 	}
 	end := offset + uint64(length)
 	if max(offset, read.readEnd)-min(offset, read.readEnd) > jumpDistance {
-		planner.jumpCount++
+		planner.jumpDebt = min(planner.jumpDebt+jumpInterval, maxJumpDebt)
 	}
 	// Rereading a file earns nothing.
 	newBytes := min(int64(length), int64(read.inode.Size)-read.creditedBytes)
@@ -158,7 +173,8 @@ func (planner *planner) observeRead(id, offset uint64, length int, now clock.Ins
 		return
 	}
 	read.creditedBytes += newBytes
-	planner.readBytes, planner.lastActivity = planner.readBytes+newBytes, now
+	planner.recordActivity(now)
+	planner.readBytes, planner.jumpDebt = planner.readBytes+newBytes, max(planner.jumpDebt-newBytes, 0)
 	if end > read.warmedEnd && len(read.inode.Slices) > 0 {
 		planner.spentBytes += newBytes
 		if offset <= read.warmedEnd {
@@ -168,11 +184,15 @@ func (planner *planner) observeRead(id, offset uint64, length int, now clock.Ins
 }
 
 func (planner *planner) readsPartsOfFiles() bool {
-	return planner.jumpCount*jumpInterval > planner.readBytes
+	return planner.jumpDebt > jumpInterval
+}
+
+func (planner *planner) getEarnedBytes() int64 {
+	return int64(creditPerByte * float64(planner.readBytes))
 }
 
 func (planner *planner) getBudget(allowance int64) int64 {
-	return allowance + int64(creditPerByte*float64(planner.readBytes)) - planner.spentBytes
+	return allowance + planner.getEarnedBytes() - planner.spentBytes
 }
 
 func (planner *planner) getScatterBudget() int64 {

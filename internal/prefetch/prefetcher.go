@@ -90,7 +90,7 @@ func (prefetcher *Prefetcher) startBurstLocked(now clock.Instant) {
 			select {
 			case <-wakeup:
 			case <-ctx.Done():
-			case <-time.After(burstTimeout / 2):
+			case <-time.After(burstTimeout / 4):
 			}
 		}
 	})

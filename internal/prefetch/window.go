@@ -53,7 +53,9 @@ func (window *window) recordStart(expectedBytes int64) {
 func (window *window) recordEnd(expectedBytes, wanBytes int64, now clock.Instant) {
 	window.inFlightBytes -= expectedBytes
 	window.requestCount--
-	window.deliveredBytes += wanBytes
+	if wanBytes > 0 {
+		window.deliveredBytes += expectedBytes // The limit is in expected bytes too.
+	}
 	if elapsed := now.Sub(window.intervalStart); elapsed >= rateInterval {
 		if window.wasLimiting && window.intervalStart != 0 && elapsed < 2*rateInterval {
 			// Demand reads share the link, so one slow interval only halves the window.

@@ -21,7 +21,7 @@ func (leader *Leader) serveWarm(request *pb.Message, warm *pb.Warm) *pb.Reply {
 	if fragment.IsDirectory(id) {
 		files = leader.warmDirectory(id, read, reply)
 	} else if missing := leader.listMissing(files); len(missing) > 0 {
-		read.Extras, read.Content = missing[1:], warm.MaxContent == 0
+		read.Extras, read.Content = missing[1:], true
 		if len(read.Extras) == 0 {
 			read.ExtraBytes = 0
 		}
