@@ -39,6 +39,7 @@ It was written against POSIX and the command line before the first mount existed
 | ESTALE on a path through a directory that another mount had moved | The kernel only tries the rename locks to move its old dentry | A new node ID under each parent ([kernel-cache.md](kernel-cache.md)) |
 | A read ended inside another mount's record (1 in 67,724 operations) | After an append the kernel adds the length to its own outdated size | The mount stores the last byte, which gives the kernel the true size |
 | A read returned zeros from the end of a truncated file to the end of that page (1 in 43,432) | Inferred from the record, not reproduced: the stored last byte split the read-ahead, and the reply past the end set the size | The page is dropped after the store. The scheme still depends on timing |
+| A read on an isolated mount was refused after 5.4 s (once) | Inferred from the code: the extent client tries replicas 600 ms apart, and counted the silence from the last | The silence of all counts from the first |
 | `sim mount pause` never returned | A thread in a page invalidation takes no signal while the kernel waits for that process's own reply | The simulator's wait is bounded, and a kill aborts the connection |
 
 The first two need two writers on different mounts of one site that does not own the file.

@@ -128,6 +128,7 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 			return response{}, ctx.Err()
 		}
 	}
+	client.health.extendSilence(nodes, time.Duration(tickCount)*probeInterval)
 	err := combineReadFailures(set, failures)
 	if isUnavailable(err) {
 		client.config.Shards.RequestRefresh()

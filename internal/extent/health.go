@@ -66,6 +66,25 @@ func (table *healthTable) recordFailure(peer uint32, start time.Time, cause erro
 	return &unavailableError{health.silentSince, cause}
 }
 
+// extendSilence dates the silence of peers, which have all just failed, back by waitDuration, but
+// not past a round trip with any of them. A failover tries them in turn, and the refusal timeout
+// must not count from the last.
+func (table *healthTable) extendSilence(peers []uint32, waitDuration time.Duration) {
+	since := time.Now().Add(-waitDuration)
+	for _, peer := range peers {
+		if health := table.lockPeer(peer); health.lastSuccess.After(since) {
+			since = health.lastSuccess
+		}
+		table.mutex.Unlock()
+	}
+	for _, peer := range peers {
+		if health := table.lockPeer(peer); health.silentSince.After(since) {
+			health.silentSince = since
+		}
+		table.mutex.Unlock()
+	}
+}
+
 // isSuspect reports whether the last call to peer failed, or a ping is unanswered after pingTimeout.
 func (table *healthTable) isSuspect(peer uint32, pingTimeout time.Duration) bool {
 	health := table.lockPeer(peer)
