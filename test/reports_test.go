@@ -101,6 +101,7 @@ func TestReportedBugsAreAbsent(t *testing.T) {
 	cluster := harness.StartCluster(t, topology)
 	var durableFiles sync.Map
 	for _, condition := range []string{atRest, duringMigration, acrossPartition} {
+		cluster.ResetHangTimeout()
 		t.Run(condition, func(t *testing.T) {
 			for _, scenarios := range scenarioWaves {
 				w := &wave{cluster: cluster, condition: condition, started: make(chan struct{}), healed: make(chan struct{}), durableFiles: &durableFiles}

@@ -22,7 +22,8 @@ const hangTimeout = 6 * time.Minute
 // goroutine may call them; other goroutines use Simulation and Program.
 type Cluster struct {
 	*sim.Simulation
-	t *testing.T
+	t        *testing.T
+	watchdog *time.Timer
 }
 
 // NewCluster prepares a directory for a simulation that the test starts itself.
@@ -33,9 +34,9 @@ func NewCluster(t *testing.T) *Cluster {
 	simulation, err := sim.Open(directory)
 	RequireNoError(t, err)
 	c := &Cluster{Simulation: simulation, t: t}
-	watchdog := time.AfterFunc(hangTimeout, c.abortProcesses)
+	c.watchdog = time.AfterFunc(hangTimeout, c.abortProcesses)
 	t.Cleanup(func() {
-		watchdog.Stop()
+		c.watchdog.Stop()
 		c.cleanUpDirectory()
 	})
 	return c
@@ -60,6 +61,9 @@ func (c *Cluster) StartProcesses(topology *sim.Topology) {
 		}
 	})
 }
+
+// ResetHangTimeout lets subtests that share the cluster each have the whole timeout.
+func (c *Cluster) ResetHangTimeout() { c.watchdog.Reset(hangTimeout) }
 
 // abortProcesses makes every process log its goroutines and exit, which fails the blocked calls.
 func (c *Cluster) abortProcesses() {
