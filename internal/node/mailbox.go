@@ -13,6 +13,8 @@ type priority int
 const (
 	priorityControl priority = iota
 	priorityRead
+	// priorityPrefetch has requests and replies that each cover hundreds of files, and that no caller waits for.
+	priorityPrefetch
 	// priorityMutation waits while the group's log is congested.
 	priorityMutation
 	priorityCount
@@ -21,9 +23,14 @@ const (
 const (
 	maxQueuedMessages = 16384
 	maxQueuedBytes    = 64 << 20
+	// maxPrefetchBatchLength bounds how long other messages and applies wait for a burst of prefetching.
+	maxPrefetchBatchLength = 1
 )
 
 func getPriority(message *pb.Message) priority {
+	if message.Class == pb.Class_CLASS_PREFETCH {
+		return priorityPrefetch
+	}
 	switch message.Body.(type) {
 	case *pb.Message_Read, *pb.Message_Warm, *pb.Message_Inspect, *pb.Message_AuditExtents:
 		return priorityRead
@@ -117,10 +124,13 @@ func (box *mailbox) takeMessages(batch []*pb.Message, end priority, limit int) (
 	box.mutex.Lock()
 	defer box.mutex.Unlock()
 	for index := range priorityCount {
-		queue := &box.queues[index]
+		queue, queueLimit := &box.queues[index], limit
+		if index == priorityPrefetch {
+			queueLimit = maxPrefetchBatchLength
+		}
 		if index >= end {
 			hasSkipped = hasSkipped || queue.getLength() > 0
-		} else if batch = queue.take(batch, limit); queue.getLength() > 0 {
+		} else if batch = queue.take(batch, queueLimit); queue.getLength() > 0 {
 			signal(box.wake)
 		}
 	}

@@ -164,3 +164,15 @@ func FuzzMessageParsers(f *testing.F) {
 		}
 	})
 }
+
+func TestDemandReadOvertakesPrefetching(t *testing.T) {
+	box := newMailbox()
+	for _, class := range []pb.Class{pb.Class_CLASS_PREFETCH, pb.Class_CLASS_PREFETCH, pb.Class_CLASS_DEMAND} {
+		box.addMessage(&pb.Message{Class: class, Body: &pb.Message_Read{Read: new(pb.Read)}}, 1)
+	}
+	<-box.wake
+	batch, _ := box.takeMessages(nil, priorityCount, 100)
+	if len(batch) != 2 || batch[0].Class != pb.Class_CLASS_DEMAND || len(box.wake) == 0 {
+		t.Errorf("got %v and %d wake signals, expected the demand read, one prefetch and a signal for the other", batch, len(box.wake))
+	}
+}
