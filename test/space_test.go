@@ -112,8 +112,7 @@ func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
 		fullNodes  []string
 	}{
 		"extents":      {3 << 20, firstSiteNodes},
-		"inline files": {60 << 10, firstSiteNodes},
-		"one node":     {60 << 10, firstSiteNodes[:1]},
+		"inline files": {60 << 10, firstSiteNodes[:2]}, // The third node leads shards whose followers are full.
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

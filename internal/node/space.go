@@ -27,6 +27,8 @@ type spaceMonitor struct {
 	// Only the maintenance goroutine uses these.
 	wasFull   bool
 	flushedAt clock.Instant
+	// fastFlushEnd outlasts the full state, because the deletions that ended it may still be arriving.
+	fastFlushEnd clock.Instant
 }
 
 func (monitor *spaceMonitor) recordCapacity(node uint32, capacity *pb.Capacity) {
@@ -39,7 +41,7 @@ func (monitor *spaceMonitor) recordCapacity(node uint32, capacity *pb.Capacity) 
 
 func (monitor *spaceMonitor) isFull(node uint32) bool {
 	deadline, isReported := monitor.fullUntil.Load(node)
-	return isReported && clock.Now().Sub(deadline.(clock.Instant)) < 0
+	return isReported && clock.Now() < deadline.(clock.Instant)
 }
 
 // hasFreeSpace reports whether this node and all voters of shard have space.
@@ -62,8 +64,12 @@ func (node *Node) checkSpace() {
 			node.logger.Info("the disk has space again")
 		}
 	}
-	if elapsed := clock.Now().Sub(monitor.flushedAt); elapsed >= flushInterval || isFull && elapsed >= fullFlushInterval {
-		monitor.flushedAt = clock.Now()
+	now := clock.Now()
+	if isFull {
+		monitor.fastFlushEnd = now.Add(flushInterval)
+	}
+	if elapsed := now.Sub(monitor.flushedAt); elapsed >= flushInterval || elapsed >= fullFlushInterval && now < monitor.fastFlushEnd {
+		monitor.flushedAt = now
 		node.host.StartFlush()
 	}
 }
