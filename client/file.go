@@ -209,11 +209,12 @@ func (file *File) Truncate(size int64) error {
 	return file.useHandle("truncate", file.isWritable(), func(ctx context.Context) error { return file.client.setSize(ctx, file.id, size) })
 }
 
-// Sync saves the file's writes. After syscall.EHOSTUNREACH they are kept, and Sync can be called again.
+// Sync saves the file's writes, or the names created in a directory. After syscall.EHOSTUNREACH they
+// are kept, and Sync can be called again.
 func (file *File) Sync() error {
 	return file.useOpen("sync", func(ctx context.Context) error {
 		if file.handle == nil {
-			return nil // A change of a directory is saved when its call returns.
+			return file.client.volume.SyncDirectory(file.id)
 		}
 		return file.handle.Sync(ctx)
 	})

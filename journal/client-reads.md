@@ -44,5 +44,4 @@ The walk has 256 concurrent tasks and 1,024 fragments per request.
 | Move and wait | 22.5 s |
 | Hold at the owner's site | 19.2 s |
 
-A hold is one mutation per fragment. Neither it nor the move was profiled. Creating the files took 56 s
-with 256 threads, which is slower per file than the 16-thread create benchmark; the cause is not known.
+A hold is one mutation per fragment. Neither it nor the move was profiled.

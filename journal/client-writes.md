@@ -39,6 +39,22 @@ lock, so this does not include the gain from shortening the kernel's. The compar
 The lease costs two log entries, and a recall for each reader. It is therefore taken only for the third
 create in a row, and not for 2 s to 2 min after a recall.
 
+### Many concurrent creators
+
+256 threads created 70,000 files, one directory after another, and missed the cache 38,000 to 81,000
+times. A directory that loses its read lease under continuous creates does not get it back, so each
+further create costs a lookup and is unbuffered.
+
+- First guess: the listing after the acquisition replaced the lease that unbuffered creates kept. Creators
+  now wait for the acquisition. That alone left 24,000 and 68,000 misses.
+- A trace showed the cause. A thread that had joined the directory's first fetch woke up after another
+  thread had begun a mutation, missed, and sent a read that replaced the kept lease. Whether to wait for own
+  mutations is now decided under the lock that starts a fetch: 4,400 and 4,200 misses.
+
+The time did not improve: 38 s in both runs, against 34 and 39 s. In a profile before these changes,
+the client's calls had 7% of the CPU time and garbage collection 28%. The shards spent 11% on reading the
+mount's history of the directory, which lists an outcome for each mutation in flight.
+
 ## Deferred release
 
 After fsync, close has nothing to commit, and its release would be queued before the rename that follows.

@@ -46,9 +46,6 @@ func (session *Session) Read(ctx context.Context, id uint64, query Query) (View,
 	shard.queryCount++
 	view, isCached := shard.peekLocked(id, query, now)
 	shard.mutex.Unlock()
-	if !isCached && !query.Uncached {
-		view, isCached = session.peekAfterMutations(ctx, id, query)
-	}
 	if isCached && !query.Uncached {
 		return view, nil
 	}
@@ -71,10 +68,7 @@ func (session *Session) GetCacheCounts() (hitCount, missCount uint64) {
 // mutations. A request would replace the lease that they keep, and have the listing sent again.
 // A read of a file must not wait like this: the mutation's recalls may be waiting for that read.
 func (session *Session) peekAfterMutations(ctx context.Context, id uint64, query Query) (View, bool) {
-	if !fragment.IsDirectory(id) {
-		return View{}, false
-	}
-	if _, isKept := session.PeekKept(id, false); !isKept || session.mutations.waitForMutations(ctx, id) != nil {
+	if session.mutations.waitForMutations(ctx, id) != nil {
 		return View{}, false
 	}
 	if view, isCached := session.Peek(id, query); isCached || query.Name != "" || query.List {
@@ -91,12 +85,19 @@ func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View
 	shard.missCount++
 	lastEarlierNumber := shard.fetches.lastNumber
 	shard.mutex.Unlock()
+	mayWaitForMutations := fragment.IsDirectory(id)
 	for isRepeated := false; ; isRepeated = true {
-		view, current, isSender := shard.joinFetch(id, query, isRepeated)
+		view, current, isSender := shard.joinFetch(id, query, isRepeated, mayWaitForMutations)
 		var err error
 		switch {
-		case current == nil:
+		case current == nil && view.Horizon != 0:
 			return view, nil
+		case current == nil:
+			if view, isCached := shard.session.peekAfterMutations(ctx, id, query); isCached {
+				return view, nil
+			}
+			mayWaitForMutations = false
+			continue
 		case isSender:
 			err = shard.runFetch(ctx, id, query, current)
 		default:
@@ -133,7 +134,8 @@ func (current *fetch) waitForResult(ctx context.Context, subject fetchKey) error
 
 // joinFetch returns a cached view and no fetch, a running fetch, or a new one that the caller must run.
 // With isRepeated, a fetch has already failed to answer the caller, so only one for its subject is joined.
-func (shard *shard) joinFetch(id uint64, query Query, isRepeated bool) (view View, current *fetch, isSender bool) {
+// With mayWaitForMutations, it returns neither view nor fetch while own mutations keep the lease on id.
+func (shard *shard) joinFetch(id uint64, query Query, isRepeated, mayWaitForMutations bool) (view View, current *fetch, isSender bool) {
 	now := clock.Now()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -146,6 +148,9 @@ func (shard *shard) joinFetch(id uint64, query Query, isRepeated bool) (view Vie
 	if !query.Uncached {
 		if view, isCached := shard.peekLocked(id, query, now); isCached {
 			return view, nil, false
+		}
+		if mayWaitForMutations && shard.isKeptLocked(id, now) {
+			return View{}, nil, false
 		}
 		if running := table.running[key]; running != nil && (!isRepeated || running.subject == subject) {
 			return View{}, running, false
@@ -166,6 +171,12 @@ func (shard *shard) joinFetch(id uint64, query Query, isRepeated bool) (view Vie
 		table.running[key] = current
 	}
 	return View{}, current, true
+}
+
+func (shard *shard) isKeptLocked(id uint64, now clock.Instant) bool {
+	_, _, keptHorizon := shard.cache.GetKeptInode(id, now)
+	_, _, settledHorizon := shard.cache.GetInode(id, now)
+	return keptHorizon != settledHorizon
 }
 
 func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, current *fetch) error {

@@ -188,3 +188,22 @@ func TestJoinedReadsShareARefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestDirectoryReadWaitsForOwnMutationInsteadOfReplacingItsLease(t *testing.T) {
+	site := startFakeSite(t)
+	outcome := site.startRead(fragment.RootID)
+	request := site.receiveAfter(receivedMessage{})
+	site.sendGrant(request, 1, 7)
+	site.requireVersion(outcome, 1)
+	go func() {
+		mutation := &pb.Mutation{Kind: &pb.Mutation_Create{Create: &pb.Create{Directory: fragment.RootID, Name: []byte("name")}}}
+		_, _ = site.session.Mutate(t.Context(), mutation, func([]uint64) {})
+	}()
+	request = site.receiveAfter(request)
+	outcome = site.startRead(fragment.RootID)
+	time.Sleep(quietPeriod)
+	site.sendReply(request, &pb.Reply{Session: testSession, Grants: []*pb.Grant{
+		{Inode: &pb.Inode{Id: fragment.RootID, Version: 2}, Stamp: 7, IsPatch: true, OwnerSite: testSite},
+	}})
+	site.requireVersion(outcome, 2) // A request would never be answered.
+}

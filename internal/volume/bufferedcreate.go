@@ -70,6 +70,12 @@ func (history *createHistory) recordCreate(directory uint64, now clock.Instant) 
 	return record.streakLength >= minCreateStreak && now >= record.backoffEnd
 }
 
+func (history *createHistory) isInBackoff(directory uint64) bool {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	return clock.Now() < history.getRecordLocked(directory).backoffEnd
+}
+
 func (history *createHistory) recordRecall(directory uint64) {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
@@ -142,13 +148,14 @@ func (volume *Volume) createBuffered(ctx context.Context, caller *pb.Credentials
 
 // acquireIfUncontended acquires the lease if this mount has a read lease on the directory, which the
 // owner withholds while other mounts change it. A failure only leaves creates unbuffered.
+//
+// Concurrent creates wait here. Unbuffered, they would make the listing below miss, and its request
+// would replace the read lease that they keep.
 func (writer *directoryWriter) acquireIfUncontended(ctx context.Context, caller *pb.Credentials) {
-	if !writer.operation.TryLock() {
-		return
-	}
+	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	view, isLeased := writer.volume.session.PeekKept(writer.state.id, false)
-	if writer.fence != 0 || !isLeased {
+	if writer.fence != 0 || !isLeased || writer.volume.creates.isInBackoff(writer.state.id) {
 		return
 	}
 	granted, _ := writer.acquireLease(ctx, caller, new(pb.AcquireWrite))
