@@ -44,6 +44,14 @@ It was written against POSIX and the command line before the first mount existed
 
 The first two need two writers on different mounts of one site that does not own the file.
 
+## Open
+
+`fstat` that overlaps an `ftruncate` of the same file on the same mount can return a size that another
+mount replaced earlier (1 in 64,847 operations). To reproduce: B truncates to 106, A to 576, and while a
+second thread at B truncates again, B's `fstat` returns 106, in 6 of 8 attempts. Its modification time is
+current, so the kernel apparently puts its own size in the reply during a truncation. Holding GETATTR
+until that SETATTR has been processed should close it. The checker still reports it.
+
 ## Where the first checker was wrong
 
 - It required every read to be atomic. A read through the page cache returned two pages from before a
