@@ -67,6 +67,16 @@ type groupStore struct {
 	rowReader
 	database *pebble.DB
 	batch    *pebble.Batch
+	cache    rowCache
+}
+
+func (store *groupStore) Get(key []byte) ([]byte, bool) {
+	if row, isCached := store.cache.getRow(key); isCached {
+		return row.value, row.isFound
+	}
+	value, isFound := store.rowReader.Get(key)
+	store.cache.setRow(key, value, isFound)
+	return value, isFound
 }
 
 func (store *groupStore) openBatch() *pebble.Batch {
@@ -79,10 +89,12 @@ func (store *groupStore) openBatch() *pebble.Batch {
 
 func (store *groupStore) Set(key, value []byte) {
 	stopOnError(store.openBatch().Set(buildKey(store.group, kindRow, key), value, nil))
+	store.cache.setRow(key, value, true)
 }
 
 func (store *groupStore) Delete(key []byte) {
 	stopOnError(store.openBatch().Delete(buildKey(store.group, kindRow, key), nil))
+	store.cache.setRow(key, nil, false)
 }
 
 func (store *groupStore) Commit(state *pb.RaftReplicaState) {
@@ -93,6 +105,7 @@ func (store *groupStore) Commit(state *pb.RaftReplicaState) {
 
 func (store *groupStore) Destroy(tombstone *pb.RaftReplicaState) {
 	stopOnError(store.openBatch().DeleteRange(buildKey(store.group, kindRow, nil), buildKey(store.group, kindEnd, nil), nil))
+	store.cache.rows.Purge()
 	store.Commit(tombstone)
 	stopOnError(store.database.Flush())
 }

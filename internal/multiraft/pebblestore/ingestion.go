@@ -91,6 +91,7 @@ func (ingestion *Ingestion) Commit(state *pb.RaftReplicaState) {
 	span := pebble.KeyRange{Start: buildKey(ingestion.group, kindState, nil), End: buildKey(ingestion.group, kindEnd, nil)}
 	_, err := ingestion.store.database.IngestAndExcise(context.Background(), ingestion.paths, nil, nil, span)
 	stopOnError(err)
+	ingestion.store.generation.Add(1)
 }
 
 // Close deletes the files that Commit has not moved into the database.

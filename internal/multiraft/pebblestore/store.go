@@ -56,6 +56,8 @@ type Store struct {
 	// incomingDirectory holds the tables of snapshots that are not ingested yet.
 	incomingDirectory string
 	ingestionCount    atomic.Uint64
+	// generation increases when an Ingestion has replaced rows, which bypasses the row caches.
+	generation atomic.Uint64
 	// isFlushing states that a flush of StartFlush is in progress.
 	isFlushing atomic.Bool
 	tasks      sync.WaitGroup
@@ -182,7 +184,7 @@ func (store *Store) StartFlush() {
 
 // OpenGroup implements core.Store.
 func (store *Store) OpenGroup(group uint32) core.GroupStore {
-	return &groupStore{rowReader: rowReader{group, store.database}, database: store.database}
+	return &groupStore{rowReader: rowReader{group, store.database}, database: store.database, cache: newRowCache(&store.generation)}
 }
 
 // ViewGroup calls view with a consistent snapshot of a group. state is nil if none is stored.
