@@ -17,7 +17,7 @@ type commitMode int
 const (
 	// commitCreateOnly commits a buffered create, without the file's bytes.
 	commitCreateOnly commitMode = iota
-	// commitAndKeep commits the bytes too.
+	// commitAndKeep commits the bytes too. It releases the lease only together with a buffered create.
 	commitAndKeep
 	// commitAndRelease also releases the write lease. It gives up bytes that the owner rejects.
 	commitAndRelease
@@ -63,8 +63,10 @@ func (writer *fileWriter) commit(mode commitMode) error {
 	if err != nil {
 		return writer.handleFailure(mode, err, false)
 	}
-	commit := &pb.CommitWrite{Fence: writer.fence, Change: change, Release: mode == commitAndRelease}
+	// The first fsync of a new file is nearly always its last write, so a separate release would cost
+	// most saves another log entry. A further write acquires the lease again.
 	isCreate := writer.pending != nil
+	commit := &pb.CommitWrite{Fence: writer.fence, Change: change, Release: mode == commitAndRelease || isCreate && change != nil}
 	if isCreate {
 		err = writer.pending.sendCreate(writer.volume, commit)
 	} else {
