@@ -58,22 +58,31 @@ func NewClient(config ClientConfig) *Client {
 // claim.Extent.Length must equal len(data). The caller must never modify data again, because the
 // transfer to the slowest replica continues after Put returns.
 func (client *Client) Put(ctx context.Context, claim *pb.ExtentClaim, data []byte) error {
+	_, err := client.PutReusable(ctx, claim, data)
+	return err
+}
+
+// PutReusable is Put for a caller that reuses data. It may do so after an error, or once
+// waitForTransfers has returned.
+func (client *Client) PutReusable(ctx context.Context, claim *pb.ExtentClaim, data []byte) (waitForTransfers func(), err error) {
 	if err := validateExtent(claim.GetExtent()); err != nil {
-		return err
+		return nil, err
 	}
 	id := block.GetID(claim.Extent)
 	if len(data) != int(claim.Extent.Length) {
-		return fmt.Errorf("%w: extent %v has length %d, but data has %d bytes", ErrInvalid, id, claim.Extent.Length, len(data))
+		return nil, fmt.Errorf("%w: extent %v has length %d, but data has %d bytes", ErrInvalid, id, claim.Extent.Length, len(data))
 	}
 	return client.putRun(ctx, claim, block.NewRun(id, data), pb.Class_CLASS_DEMAND)
 }
 
-func (client *Client) putRun(ctx context.Context, claim *pb.ExtentClaim, run block.Run, class pb.Class) error {
+func (client *Client) putRun(ctx context.Context, claim *pb.ExtentClaim, run block.Run, class pb.Class) (waitForTransfers func(), err error) {
 	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Put{Put: &pb.ExtentPut{Claim: claim, Checksums: run.Checksums, Class: class}}}
-	if _, err := client.callQuorum(ctx, GetShard(claim.Extent, client.config.ShardCount), request, run.Data); err != nil {
-		return fmt.Errorf("put extent %v: %w", block.GetID(claim.Extent), err)
+	call, err := client.callQuorum(ctx, GetShard(claim.Extent, client.config.ShardCount), request, run.Data)
+	if err != nil {
+		call.transfers.Wait() // They have been cancelled.
+		return nil, fmt.Errorf("put extent %v: %w", block.GetID(claim.Extent), err)
 	}
-	return nil
+	return call.transfers.Wait, nil
 }
 
 // ReadAt fills buffer with the extent's bytes from offset. Only claim.Extent is used. The whole

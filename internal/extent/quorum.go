@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
@@ -24,6 +25,8 @@ type quorumCall struct {
 	data    []byte
 	// responses holds the successes for request.ReplicaSet.
 	responses map[uint32]response
+	// transfers counts the calls that still read data.
+	transfers sync.WaitGroup
 }
 
 // callQuorum returns once a write quorum of the current replica set of shard has executed request.
@@ -71,10 +74,10 @@ func (client *Client) callMembers(ctx context.Context, call *quorumCall) error {
 	parts, results, failures := encodeMessage(request, call.data), make(chan nodeResult, len(nodes)), map[uint32]error{}
 	callContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	for _, node := range nodes {
-		go func() {
+		call.transfers.Go(func() {
 			received, err := client.callNode(callContext, node, laneWrite, request, parts)
 			results <- nodeResult{node, received, err}
-		}()
+		})
 	}
 	pendingCount := len(nodes)
 	for ; !isWriteQuorum(set, call.hasResponse); pendingCount-- {

@@ -39,7 +39,7 @@ func (service *Service) Stage(ctx context.Context, claims []*pb.ExtentClaim, cla
 			if err := service.client.readBlocks(ctx, claim.Extent, run.GetRange(), class, run.CopyFrom); err != nil {
 				return err
 			}
-			if err := service.client.putRun(ctx, claim, run, class); err != nil {
+			if _, err := service.client.putRun(ctx, claim, run, class); err != nil {
 				return err
 			}
 			service.counters.stagedBytes.Add(int64(len(run.Data)))

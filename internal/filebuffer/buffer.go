@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - The buffer is an overlay on the committed inode. Applying it twice equals applying it once.
-//   - A pb.Slice is immutable, and so are a sealed extent and its bytes.
+//   - A pb.Slice is immutable, and so are a sealed extent and its resident bytes.
 //
 // journal/client-writes.md explains the design.
 package filebuffer
@@ -17,6 +17,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
 const (
@@ -31,7 +32,8 @@ const (
 // Upload is a sealed extent with its bytes.
 type Upload struct {
 	Extent *pb.Extent
-	Data   []byte
+	// Data may be passed to transport.PutBuffer after MarkStored.
+	Data []byte
 }
 
 // Buffer is the overlay of one file. The zero Buffer is empty.
@@ -120,7 +122,7 @@ func (buffer *Buffer) appendToOpenExtent(data []byte, offset uint64) {
 		}
 	}
 	if added.Length >= streamLength && len(stored)+len(data) > cap(stored) {
-		stored = append(make([]byte, 0, buffer.openLimit), stored...)
+		stored = append(transport.GetBuffer(buffer.openLimit)[:0], stored...)
 	}
 	if buffer.resident == nil {
 		buffer.resident = map[*pb.Extent][]byte{}

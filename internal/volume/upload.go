@@ -6,6 +6,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
 // maxFileDirtyBytes is the depth of one file's upload pipeline.
@@ -48,8 +49,15 @@ func (writer *fileWriter) startUploadsLocked(uploads []filebuffer.Upload) {
 func (writer *fileWriter) runUpload(buffer *filebuffer.Buffer, upload filebuffer.Upload, fence uint64) {
 	volume, file := writer.volume, writer.state.id
 	claim := &pb.ExtentClaim{Extent: upload.Extent, File: file, Fence: fence}
-	err := volume.convertExtentError(volume.background, file, volume.config.Connection.GetExtentClient().Put(volume.background, claim, upload.Data))
+	waitForTransfers, err := volume.config.Connection.GetExtentClient().PutReusable(volume.background, claim, upload.Data)
+	writer.finishUpload(buffer, upload, volume.convertExtentError(volume.background, file, err))
+	if err == nil {
+		waitForTransfers()
+		transport.PutBuffer(upload.Data)
+	}
+}
 
+func (writer *fileWriter) finishUpload(buffer *filebuffer.Buffer, upload filebuffer.Upload, err error) {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	if err == nil {
