@@ -1632,7 +1632,9 @@ type Create struct {
 	DirectoryFence uint64 `protobuf:"varint,8,opt,name=directory_fence,json=directoryFence,proto3" json:"directory_fence,omitempty"`
 	TimeNs         int64  `protobuf:"fixed64,9,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// commit is applied to file in the same log entry. It requires acquire_write.
-	Commit        *CommitWrite `protobuf:"bytes,10,opt,name=commit,proto3" json:"commit,omitempty"`
+	Commit *CommitWrite `protobuf:"bytes,10,opt,name=commit,proto3" json:"commit,omitempty"`
+	// attributes is applied to file after commit. It requires acquire_write, and excludes a size and slices.
+	Attributes    *SetAttributes `protobuf:"bytes,11,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1735,13 @@ func (x *Create) GetTimeNs() int64 {
 func (x *Create) GetCommit() *CommitWrite {
 	if x != nil {
 		return x.Commit
+	}
+	return nil
+}
+
+func (x *Create) GetAttributes() *SetAttributes {
+	if x != nil {
+		return x.Attributes
 	}
 	return nil
 }
@@ -3592,7 +3601,7 @@ const file_message_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xb1\x02\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xe8\x02\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -3604,7 +3613,10 @@ const file_message_proto_rawDesc = "" +
 	"\x0fdirectory_fence\x18\b \x01(\x04R\x0edirectoryFence\x12\x17\n" +
 	"\atime_ns\x18\t \x01(\x10R\x06timeNs\x12+\n" +
 	"\x06commit\x18\n" +
-	" \x01(\v2\x13.roamfs.CommitWriteR\x06commit\"I\n" +
+	" \x01(\v2\x13.roamfs.CommitWriteR\x06commit\x125\n" +
+	"\n" +
+	"attributes\x18\v \x01(\v2\x15.roamfs.SetAttributesR\n" +
+	"attributes\"I\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\"h\n" +
@@ -3809,9 +3821,10 @@ var file_message_proto_goTypes = []any{
 	(*Entry)(nil),         // 46: roamfs.Entry
 	(*Operation)(nil),     // 47: roamfs.Operation
 	(*CommitWrite)(nil),   // 48: roamfs.CommitWrite
-	(*Lock)(nil),          // 49: roamfs.Lock
-	(*Extent)(nil),        // 50: roamfs.Extent
-	(*ParentLink)(nil),    // 51: roamfs.ParentLink
+	(*SetAttributes)(nil), // 49: roamfs.SetAttributes
+	(*Lock)(nil),          // 50: roamfs.Lock
+	(*Extent)(nil),        // 51: roamfs.Extent
+	(*ParentLink)(nil),    // 52: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
@@ -3859,35 +3872,36 @@ var file_message_proto_depIdxs = []int32{
 	16, // 42: roamfs.Mutation.rename:type_name -> roamfs.Rename
 	47, // 43: roamfs.Mutation.update:type_name -> roamfs.Operation
 	48, // 44: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	46, // 45: roamfs.Link.entry:type_name -> roamfs.Entry
-	46, // 46: roamfs.Remove.entry:type_name -> roamfs.Entry
-	46, // 47: roamfs.Rename.source:type_name -> roamfs.Entry
-	46, // 48: roamfs.Rename.target:type_name -> roamfs.Entry
-	19, // 49: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	21, // 50: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	17, // 51: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	17, // 52: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	17, // 53: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	49, // 54: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	28, // 55: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	50, // 56: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	12, // 57: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	11, // 58: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	29, // 59: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	30, // 60: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	47, // 61: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	17, // 62: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	29, // 63: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	29, // 64: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	28, // 65: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	37, // 66: roamfs.Transfer.rows:type_name -> roamfs.Row
-	51, // 67: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	46, // 68: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	49, // 45: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	46, // 46: roamfs.Link.entry:type_name -> roamfs.Entry
+	46, // 47: roamfs.Remove.entry:type_name -> roamfs.Entry
+	46, // 48: roamfs.Rename.source:type_name -> roamfs.Entry
+	46, // 49: roamfs.Rename.target:type_name -> roamfs.Entry
+	19, // 50: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	21, // 51: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	17, // 52: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	17, // 53: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	17, // 54: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	50, // 55: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	28, // 56: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	51, // 57: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	12, // 58: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	11, // 59: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	29, // 60: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	30, // 61: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	47, // 62: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	17, // 63: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	29, // 64: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	29, // 65: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	28, // 66: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	37, // 67: roamfs.Transfer.rows:type_name -> roamfs.Row
+	52, // 68: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	46, // 69: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }

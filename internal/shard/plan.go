@@ -96,7 +96,8 @@ func planCreate(create *pb.Create, credentials *pb.Credentials, parent *pb.Inode
 		create.AcquireWrite && fileType != syscall.S_IFREG,
 		(create.File != 0) != (create.DirectoryFence != 0),
 		create.File != 0 && (fileType == syscall.S_IFDIR || fragment.GetShard(create.File) != fragment.GetShard(parent.Id)),
-		create.Commit != nil && (create.File == 0 || !create.AcquireWrite):
+		(create.Commit != nil || create.Attributes != nil) && (create.File == 0 || !create.AcquireWrite),
+		create.Attributes != nil && (create.Attributes.Size != nil || len(create.Commit.GetChange().GetSlices()) > 0):
 		return nil, syscall.EINVAL
 	}
 	inode := &pb.Inode{
@@ -118,6 +119,9 @@ func planCreate(create *pb.Create, credentials *pb.Credentials, parent *pb.Inode
 	}
 	if create.Commit != nil {
 		operations = append(operations, &pb.Operation{Fragment: create.File, Kind: &pb.Operation_CommitWrite{CommitWrite: create.Commit}})
+	}
+	if create.Attributes != nil {
+		operations = append(operations, &pb.Operation{Fragment: create.File, Kind: &pb.Operation_SetAttributes{SetAttributes: create.Attributes}})
 	}
 	return operations, checkContent(create.Commit.GetChange())
 }

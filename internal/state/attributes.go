@@ -18,6 +18,12 @@ func (edit *change) setAttributes(inode *pb.Inode, operation *pb.SetAttributes) 
 			return err
 		}
 	}
+	AssignAttributes(inode, operation, edit.timeNs)
+	return nil
+}
+
+// AssignAttributes applies all fields of operation except the size.
+func AssignAttributes(inode *pb.Inode, operation *pb.SetAttributes, timeNs int64) {
 	if operation.Mode != nil {
 		inode.Mode = inode.Mode&syscall.S_IFMT | operation.GetMode()&0o7777
 	}
@@ -25,8 +31,7 @@ func (edit *change) setAttributes(inode *pb.Inode, operation *pb.SetAttributes) 
 	assignIfPresent(&inode.Gid, operation.Gid)
 	assignIfPresent(&inode.AtimeNs, operation.AtimeNs)
 	assignIfPresent(&inode.MtimeNs, operation.MtimeNs)
-	inode.CtimeNs = edit.timeNs
-	return nil
+	inode.CtimeNs = timeNs
 }
 
 func assignIfPresent[T any](field, value *T) {

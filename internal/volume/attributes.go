@@ -111,6 +111,9 @@ func (volume *Volume) getResultAttributes(ctx context.Context, reply *pb.Reply, 
 
 // SetAttributes is chmod, chown, truncate and utimens.
 func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetAttributes) (Attributes, error) {
+	if volume.bufferAttributes(caller, id, change) {
+		return volume.GetAttributes(ctx, id)
+	}
 	mutation := newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetAttributes{SetAttributes: change}})
 	var reply *pb.Reply
 	var err error

@@ -95,7 +95,10 @@ type pendingCreate struct {
 	directory *directoryWriter
 	caller    *pb.Credentials
 	create    *pb.Create
-	// inode is what the owner will make of create.
+	// content is nil, or the inline content that create.Attributes follows. The file's buffer is empty
+	// while create has Attributes.
+	content *pb.ContentChange
+	// inode is what the owner will make of create and content.
 	inode *pb.Inode
 }
 
@@ -123,11 +126,15 @@ func (writer *fileWriter) clearPending() {
 	delete(pending.directory.pending, string(pending.create.Name))
 }
 
+// isSquashed reports whether the owner's node changes caller, which an overlay would not show.
+func (volume *Volume) isSquashed(caller *pb.Credentials) bool {
+	return volume.config.Connection.GetIdentity().RootSquash && (caller.GetUid() == 0 || caller.GetGid() == 0)
+}
+
 // createBuffered creates a file without a request. It returns no handle if that is not possible,
 // and the owner must decide. The caller has locked the name.
 func (volume *Volume) createBuffered(ctx context.Context, caller *pb.Credentials, create *pb.Create, flags int) (Entry, *Handle) {
-	// The owner's node changes the credentials of a squashed user, which the overlay would not show.
-	if volume.config.Connection.GetIdentity().RootSquash && (caller.GetUid() == 0 || caller.GetGid() == 0) {
+	if volume.isSquashed(caller) {
 		return Entry{}, nil
 	}
 	state := volume.states.retainState(create.Directory)

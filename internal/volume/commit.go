@@ -15,7 +15,7 @@ import (
 type commitMode int
 
 const (
-	// commitCreateOnly commits a buffered create, without the file's bytes.
+	// commitCreateOnly commits a buffered create, without the bytes in the file's buffer.
 	commitCreateOnly commitMode = iota
 	// commitAndKeep commits the bytes too. It releases the lease only together with a buffered create.
 	commitAndKeep
@@ -67,6 +67,9 @@ func (writer *fileWriter) commit(mode commitMode) error {
 	// most saves another log entry. A further write acquires the lease again.
 	isCreate := writer.pending != nil
 	commit := &pb.CommitWrite{Fence: writer.fence, Change: change, Release: mode == commitAndRelease || isCreate && change != nil}
+	if isCreate && change == nil {
+		commit.Change = writer.pending.content
+	}
 	if isCreate {
 		err = writer.pending.sendCreate(writer.volume, commit)
 	} else {
@@ -76,12 +79,12 @@ func (writer *fileWriter) commit(mode commitMode) error {
 		writer.isUncertain = writer.isUncertain || session.IsOutcomeUnknown(err)
 		return writer.handleFailure(mode, err, isCreate)
 	}
-	if change.GetInlineContent() != nil && !writer.isUncertain {
-		writer.volume.session.SetContent(writer.state.id, base.DataVersion+1, change.InlineContent)
+	if content := commit.Change.GetInlineContent(); content != nil && !writer.isUncertain {
+		writer.volume.session.SetContent(writer.state.id, max(base.GetDataVersion(), firstDataVersion)+1, content)
 	}
 	writer.isUncertain = false
 	writer.clearPending()
-	if change != nil {
+	if commit.Change != nil {
 		writer.resetBuffer()
 	}
 	if commit.Release {

@@ -88,7 +88,7 @@ func (writer *fileWriter) resolveView(authority session.View) (view session.View
 	_, fence := writer.getAuthority()
 	isHeld = writer.volume.isWriterOf(authority.Inode, fence)
 	if writer.pending != nil {
-		authority.Inode = writer.pending.inode
+		authority.Inode, authority.Content = writer.pending.inode, writer.pending.content.GetInlineContent()
 	}
 	return authority, isHeld
 }
@@ -162,6 +162,8 @@ func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle) err
 	case err != nil:
 	case writer.isUncertain:
 		err = writer.commit(commitAndRelease)
+	case writer.pending != nil && writer.pending.create.Attributes != nil:
+		err = writer.commit(commitCreateOnly)
 	case writer.getSliceCount() >= maxBufferedSlices:
 		err = writer.commit(commitAndKeep)
 	default:

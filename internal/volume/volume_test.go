@@ -140,6 +140,42 @@ func TestBufferedCreate(t *testing.T) {
 		}
 	})
 
+	t.Run("includes the attributes that are set before close", func(t *testing.T) {
+		directory := own.makeDirectory("attributes")
+		for _, ending := range []string{"close", "fsync", "recall", "write"} {
+			name, handle := own.createPending(cluster, directory, content[:100])
+			file, expectedContent := handle.GetFile(), content[:100]
+			var predicted Attributes
+			for _, change := range []*pb.SetAttributes{{MtimeNs: new(int64(0))}, {Uid: new(uint32(3))}, {Mode: new(uint32(0o400))}} {
+				var err error
+				predicted, err = own.SetAttributes(ctx, nil, file, change)
+				requireErrno(t, err, 0)
+			}
+			own.requireContent(file, expectedContent)
+			if count := recorder.countMutations(file); count != 0 || predicted.MtimeNs != 0 || predicted.UID != 3 || predicted.Mode != syscall.S_IFREG|0o400 {
+				t.Errorf("%s: got %+v after %d mutations", ending, predicted, count)
+			}
+			switch ending {
+			case "close":
+				requireErrno(t, handle.Flush(ctx, 0), 0)
+			case "fsync":
+				requireErrno(t, handle.Sync(ctx), 0)
+			case "write":
+				requireErrno(t, handle.Write(ctx, content[100:], 100), 0)
+				if expectedContent, predicted = content, own.lookUpName(directory, name); predicted.MtimeNs == 0 {
+					t.Error("a write kept the modification time")
+				}
+			}
+			ignored := cmpopts.IgnoreFields(Attributes{}, "DataVersion", "IsBuffered", "Horizon")
+			if difference := cmp.Diff(predicted, other.lookUpName(directory, name), ignored); difference != "" {
+				t.Errorf("%s: %s", ending, difference)
+			}
+			other.requireContent(file, expectedContent)
+			requireErrno(t, handle.Release(ctx), 0)
+			directory = own.makeDirectory("after " + ending)
+		}
+	})
+
 	t.Run("precedes later mutations and listings", func(t *testing.T) {
 		directory := own.makeDirectory("ordered")
 		for _, use := range []func(name string, file uint64){

@@ -1,0 +1,58 @@
+package volume
+
+import (
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/state"
+)
+
+// bufferAttributes adds change to the buffered create of a small file, so that the times, owner and
+// mode that tar, cp and rsync set before close cost no log entries. It returns false if the owner
+// must apply change.
+func (volume *Volume) bufferAttributes(caller *pb.Credentials, file uint64, change *pb.SetAttributes) bool {
+	writer := volume.states.findState(file).fileWriter.Load()
+	if writer == nil || change.Size != nil || volume.isSquashed(caller) || !writer.isPending() {
+		return false
+	}
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	if writer.pending == nil || writer.isUncertain || writer.buffer.GetSize(writer.pending.inode) > fragment.MaxInlineLength {
+		return false
+	}
+	next := *writer.pending
+	next.create, next.inode = next.create.CloneVT(), next.inode.CloneVT()
+	// The bytes move into the create too, because a later commit of them would set the modification time.
+	if writer.buffer.IsDirty() {
+		content, _, err := writer.buildChange()
+		if err != nil {
+			return false
+		}
+		next.content = content
+		next.inode.Size, next.inode.InlineLength, next.inode.MtimeNs = content.Size, uint32(content.Size), content.MtimeNs
+		next.inode.DataVersion++
+	}
+	next.create.TimeNs = time.Now().UnixNano()
+	inode := next.inode
+	state.AssignAttributes(inode, change, next.create.TimeNs)
+	next.create.Attributes = &pb.SetAttributes{Mode: &inode.Mode, Uid: &inode.Uid, Gid: &inode.Gid, AtimeNs: &inode.AtimeNs, MtimeNs: &inode.MtimeNs}
+
+	return writer.replacePending(&next)
+}
+
+// replacePending also empties the buffer. Like a write, it needs a read lease that shows the write lease.
+func (writer *fileWriter) replacePending(next *pendingCreate) bool {
+	authority, isCached := writer.volume.session.PeekKept(next.create.Directory, false)
+	if _, isHeld := writer.resolveView(authority); !isCached || !isHeld {
+		return false
+	}
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.pending, writer.buffer = next, new(filebuffer.Buffer)
+	writer.uploads.failed, writer.uploads.err = nil, nil
+	writer.generation++
+	writer.updateDirtyBytesLocked()
+	return true
+}
