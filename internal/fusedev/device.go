@@ -17,6 +17,11 @@ const (
 	// maxBackgroundCount limits the read-ahead and RELEASE requests in flight.
 	maxBackgroundCount = 256
 
+	// cloneCount is prime, and high enough that few workers share a descriptor.
+	cloneCount = 31
+	// ioctlClone is FUSE_DEV_IOC_CLONE.
+	ioctlClone = 0x8004e500
+
 	majorVersion = 7
 	// minMinorVersion is that of Linux 4.20, the first with requests of MaxTransferSize.
 	minMinorVersion = 28
@@ -43,6 +48,8 @@ type Device struct {
 	// file keeps descriptor open during a notification that races with Close.
 	file       *os.File
 	descriptor int
+	// clones are further descriptors of the connection. Each has its own lock in the kernel.
+	clones     []int
 	mountPoint string
 	// major and minor are the device number of the mount.
 	major, minor int
@@ -99,7 +106,21 @@ func (device *Device) initialize(capabilities uint64) error {
 	if err != nil {
 		return fmt.Errorf("answer FUSE_INIT: %w", err)
 	}
-	return unix.SetNonblock(device.descriptor, true)
+	return device.openClones()
+}
+
+func (device *Device) openClones() error {
+	for range cloneCount {
+		clone, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+		if err != nil {
+			return fmt.Errorf("open %s: %w", devicePath, err)
+		}
+		device.clones = append(device.clones, clone)
+		if err := unix.IoctlSetPointerInt(clone, ioctlClone, device.descriptor); err != nil {
+			return fmt.Errorf("FUSE_DEV_IOC_CLONE: %w", err)
+		}
+	}
+	return nil
 }
 
 // GetNumber returns the device number of the mount, as in stat(2).
@@ -120,7 +141,14 @@ func (device *Device) Unmount() error {
 }
 
 // Close ends the connection, after which the kernel fails requests with ENOTCONN. Serve must have returned.
-func (device *Device) Close() error { return device.file.Close() }
+func (device *Device) Close() error {
+	err := device.file.Close()
+	for _, clone := range device.clones {
+		err = errors.Join(err, unix.Close(clone))
+	}
+	device.clones = nil
+	return err
+}
 
 // writeMessage sends a reply or, if unique is 0, a notification. After Close, it returns os.ErrClosed.
 func (device *Device) writeMessage(status int32, unique uint64, parts ...[]byte) error {

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 type Request struct {
 	*fuse.InHeader
 	server *server
+	// descriptor is the one that returned the request, and the only one that accepts its reply.
+	descriptor int
 	// input is the whole message, with its header.
 	input []byte
 	// output is the reply so far, with room for its header.
@@ -74,14 +77,15 @@ func (request *Request) SetDeadline(deadline time.Time, onLate func()) {
 // not use request. Its context ends when the caller is interrupted or Serve stops.
 func (request *Request) Detach(wait func(context.Context) syscall.Errno) {
 	request.isDetached = true
-	server, unique := request.server, request.Unique
+	server, descriptor, unique := request.server, request.descriptor, request.Unique
 	ctx, cancel := context.WithCancel(server.ctx)
 	server.interrupts.register(unique, cancel)
 	server.goroutines.Go(func() {
 		defer cancel()
 		errno := wait(ctx)
 		server.interrupts.unregister(unique)
-		server.checkReply(server.device.writeMessage(-int32(errno), unique))
+		_, err := unix.Write(descriptor, getBytes(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(errno), Unique: unique}))
+		server.checkReply(err)
 	})
 }
 

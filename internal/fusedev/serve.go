@@ -54,6 +54,8 @@ type server struct {
 	// unpark hands a count in readerCount to a parked worker.
 	unpark                   chan struct{}
 	readerCount, workerCount atomic.Int32
+	// parkedCount is the part of workerCount that is parked. startCount numbers the workers.
+	parkedCount, startCount atomic.Int32
 }
 
 type worker struct {
@@ -110,7 +112,8 @@ func (server *server) addReader() {
 		input := make([]byte, inputBufferSize)
 		(&worker{server: server, request: Request{
 			InHeader: (*fuse.InHeader)(unsafe.Pointer(&input[0])), server: server,
-			input: input, output: make([]byte, outHeaderSize, smallReplySize),
+			descriptor: server.device.clones[uint32(server.startCount.Add(1))%cloneCount],
+			input:      input, output: make([]byte, outHeaderSize, smallReplySize),
 		}}).serveRequests()
 	})
 }
@@ -155,7 +158,7 @@ func (worker *worker) serveRequest(request *Request) {
 	}
 	if !request.isDetached {
 		*(*fuse.OutHeader)(unsafe.Pointer(&request.output[0])) = fuse.OutHeader{Length: uint32(len(request.output)), Status: -int32(errno), Unique: request.Unique}
-		_, err := unix.Write(worker.device.descriptor, request.output)
+		_, err := unix.Write(request.descriptor, request.output)
 		worker.checkReply(err)
 	}
 	if !isSmall {
@@ -180,22 +183,29 @@ func (worker *worker) stopReading() {
 func (worker *worker) parkIfAbove(limit int32) bool {
 	for count := worker.readerCount.Load(); count > limit; count = worker.readerCount.Load() {
 		if worker.readerCount.CompareAndSwap(count, count-1) {
-			select {
-			case <-worker.unpark:
-				return true
-			case <-worker.ctx.Done():
-			case <-time.After(parkTimeout):
-			}
-			return false
+			return worker.waitUntilUnparked()
 		}
 	}
 	return true
 }
 
+func (worker *worker) waitUntilUnparked() bool {
+	worker.parkedCount.Add(1)
+	defer worker.parkedCount.Add(-1)
+	select {
+	case <-worker.unpark:
+		return true
+	case <-worker.ctx.Done():
+	case <-time.After(parkTimeout):
+	}
+	return false
+}
+
 // receiveRequest fills worker.request. It returns false if the worker must exit.
 func (worker *worker) receiveRequest() bool {
 	if worker.tryRead() {
-		if worker.backlog++; worker.backlog%backlogThreshold == 0 && worker.readerCount.Load() < worker.readerLimit {
+		// Workers in handlers count too. Most are readers again before another could be woken.
+		if worker.backlog++; worker.backlog%backlogThreshold == 0 && worker.workerCount.Load()-worker.parkedCount.Load() < worker.readerLimit {
 			worker.addReader()
 		}
 		return true
@@ -228,7 +238,7 @@ func (worker *worker) tryRead() bool {
 	}
 	buffer := worker.request.input[:inputBufferSize]
 	worker.release.phase.Add(1)
-	length, err := unix.Read(worker.device.descriptor, buffer)
+	length, err := unix.Read(worker.request.descriptor, buffer)
 	if err == nil && worker.request.Opcode == OpRelease {
 		worker.release.nodeID.Store(worker.request.NodeId)
 	} else {
