@@ -32,7 +32,7 @@ func getPriority(message *pb.Message) priority {
 		return priorityPrefetch
 	}
 	switch message.Body.(type) {
-	case *pb.Message_Read, *pb.Message_Warm, *pb.Message_Inspect, *pb.Message_AuditExtents:
+	case *pb.Message_Read, *pb.Message_Warm, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren:
 		return priorityRead
 	case *pb.Message_Mutation, *pb.Message_Move:
 		return priorityMutation

@@ -33,7 +33,7 @@ type peer struct {
 	roundTripTime               time.Duration
 	term                        uint64
 	lastExtraHeartbeat          clock.Instant
-	// recoveryEnd is recoveryRoundTrips after the end of the last suspicion.
+	// recoveryEnd is recoveryRoundTrips, and at most suspicionTimeout, after the end of the last suspicion.
 	recoveryEnd clock.Instant
 	// pulledMoves is how much of the peer's move log the hints reflect.
 	pulledMoves uint64
@@ -124,7 +124,7 @@ func (leader *Leader) receiveHeartbeatReply(message *pb.Message) {
 	}
 	wasSuspect := leader.isSuspect(peer.site)
 	if wasSuspect {
-		peer.reachableSince, peer.recoveryEnd = now, now.Add(recoveryRoundTrips*peer.roundTripTime)
+		peer.reachableSince, peer.recoveryEnd = now, now.Add(min(recoveryRoundTrips*peer.roundTripTime, suspicionTimeout))
 	}
 	if wasSuspect || reply.Term > peer.term {
 		leader.retryCalls()

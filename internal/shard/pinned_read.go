@@ -30,6 +30,20 @@ func (leader *Leader) readPinned(directory uint64, read *pb.Read) *pb.Reply {
 	return &pb.Reply{Grants: []*pb.Grant{grant}}
 }
 
+// readPinnedAndFetch is readPinned just after a heal, and starts the fetch of a lease for later reads.
+// It skips the names that no pin has answered before, whose search would ask every shard.
+func (leader *Leader) readPinnedAndFetch(request *pb.Message) *pb.Reply {
+	directory, read := request.Fragment, request.GetRead()
+	if read.Uncached || len(read.Name) > 0 && !leader.childShards.Contains(linkKey{directory, string(read.Name)}) {
+		return nil
+	}
+	reply := leader.readPinned(directory, read)
+	if reply != nil && leader.fetches[directory] == nil {
+		leader.startFetch(directory, read, getReader(request), request.Class)
+	}
+	return reply
+}
+
 func (leader *Leader) findPinnedEntry(link *pb.ParentLink) *pb.Entry {
 	key := linkKey{link.Directory, string(link.Name)}
 	likelyShard, found := leader.childShards.Get(key)

@@ -103,13 +103,13 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 			}
 		}
 		ownerSite := leader.locate(id).Site
-		isRecovering := !isAnswered && !read.Uncached && leader.isRecovering(ownerSite)
-		if !hasTriedPin && (leader.isSuspect(ownerSite) || isRecovering || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
-			hasTriedPin = !isRecovering // The owner may yet refuse.
+		if !hasTriedPin && (leader.isSuspect(ownerSite) || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
+			hasTriedPin = true
 			if reply := leader.readPinned(id, read); reply != nil {
-				if isRecovering && leader.fetches[id] == nil {
-					leader.startFetch(id, read, getReader(request), request.Class)
-				}
+				return reply
+			}
+		} else if own == nil && joined == nil && leader.isRecovering(ownerSite) {
+			if reply := leader.readPinnedAndFetch(request); reply != nil {
 				return reply
 			}
 		}
