@@ -261,3 +261,21 @@ func checkRenameFlagsBetweenOwners(t *testing.T, cluster *harness.Cluster) {
 			harness.CheckContent(cluster.GetPath(mountID, "west/entry/moved"), []byte("file")), os.Remove(cluster.GetPath(mountID, "east")), os.Mkdir(getPath("east"), 0o755)))
 	}
 }
+
+func TestStatThatOverlapsALocalTruncationSeesRemoteSize(t *testing.T) {
+	cluster := harness.StartCluster(t, buildTopology(2, 1))
+	remote := openTestFile(t, cluster.GetPath("vancouver-1", "file"), os.O_CREATE|os.O_RDWR)
+	cluster.RunCommand("hold", remote.Name(), "--at", "vancouver")
+	local := openTestFile(t, cluster.GetPath("tokyo-1", "file"), os.O_RDWR)
+	for range 3 {
+		harness.RequireNoError(t, errors.Join(local.Truncate(100), remote.Truncate(300)))
+		harness.RequireNoError(t, runConcurrently(func() error { return local.Truncate(200) }, func() error {
+			time.Sleep(10 * time.Millisecond)
+			status, err := local.Stat()
+			if err == nil && status.Size() != 200 && status.Size() != 300 {
+				err = fmt.Errorf("size is %d, expected 200 or 300", status.Size())
+			}
+			return err
+		}))
+	}
+}

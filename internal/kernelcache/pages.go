@@ -34,6 +34,14 @@ type dataVersion struct {
 	isBuffered bool
 }
 
+func getDataVersion(attributes *volume.Attributes) dataVersion {
+	return dataVersion{attributes.DataVersion, attributes.IsBuffered}
+}
+
+func (pages *pageState) isOutdated(attributes *volume.Attributes) bool {
+	return pages.mayExist && (pages.version != getDataVersion(attributes) || pages.writeCount > 0)
+}
+
 // ReadFunc is volume.Handle.Read.
 type ReadFunc func(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
 
@@ -51,19 +59,32 @@ const (
 
 // Open records a new handle, and drops the pages that are older than attributes.
 func (cache *Cache) Open(attributes *volume.Attributes, policy CachePolicy) (isCached bool) {
-	pages := cache.updatePages(attributes.ID, func(node *node) { node.openCount++ })
-	if pages == nil || policy == CacheTruncated {
-		return false
+	var isFinished bool
+	pages := cache.updatePages(attributes.ID, func(node *node) {
+		node.openCount++
+		// Nearly every open finds the pages current and unchanging, and needs only this step.
+		if pages := &node.pages; policy != CacheTruncated && pages.changeMutex.TryLock() {
+			defer pages.changeMutex.Unlock()
+			if isFinished = !pages.isOutdated(attributes); isFinished {
+				pages.version, isCached = getDataVersion(attributes), node.addHandle(attributes, policy)
+			}
+		}
+	})
+	if pages == nil || isFinished || policy == CacheTruncated {
+		return isCached
 	}
 	pages.changeMutex.Lock()
 	defer pages.changeMutex.Unlock()
 	cache.dropOutdatedPages(attributes)
-	cache.updateNode(attributes.ID, func(node *node) {
-		isContended := attributes.Horizon == 0 || node.contendedUntil != 0 && getNow() < node.contendedUntil
-		if isCached = policy == CacheAlways || policy == CacheUnlessContended && !isContended; isCached {
-			pages.cachedHandleCount++
-		}
-	})
+	cache.updateNode(attributes.ID, func(node *node) { isCached = node.addHandle(attributes, policy) })
+	return isCached
+}
+
+func (file *node) addHandle(attributes *volume.Attributes, policy CachePolicy) (isCached bool) {
+	isContended := attributes.Horizon == 0 || file.contendedUntil != 0 && getNow() < file.contendedUntil
+	if isCached = policy == CacheAlways || policy == CacheUnlessContended && !isContended; isCached {
+		file.pages.cachedHandleCount++
+	}
 	return isCached
 }
 
@@ -160,9 +181,7 @@ func (cache *Cache) updatePages(file uint64, update func(*node)) (pages *pageSta
 func (cache *Cache) dropOutdatedPages(attributes *volume.Attributes) {
 	var isOutdated bool
 	cache.updateNode(attributes.ID, func(node *node) {
-		pages, version := &node.pages, dataVersion{attributes.DataVersion, attributes.IsBuffered}
-		isOutdated = pages.mayExist && (pages.version != version || pages.writeCount > 0)
-		pages.version = version
+		isOutdated, node.pages.version = node.pages.isOutdated(attributes), getDataVersion(attributes)
 	})
 	if isOutdated {
 		cache.dropPages(attributes.ID)

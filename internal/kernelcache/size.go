@@ -77,14 +77,23 @@ func (cache *Cache) FinishTruncation(file uint64) {
 // waitForTruncations delays a short reply to a READ until the kernel has the size of a concurrent
 // truncation. Until then the kernel ignores the reply's size, and reads its padding as data.
 func (cache *Cache) waitForTruncations(file uint64) {
+	cache.waitForRunningTruncation(file, getNow())
+	cache.waitForSettling(file, func(size *sizeState) instant { return size.truncatedAt })
+}
+
+// waitForRunningTruncation reports whether a truncation of file has ended after since. If none has,
+// it first waits for one that is in progress.
+func (cache *Cache) waitForRunningTruncation(file uint64, since instant) bool {
 	for {
-		var isRunning bool
-		if cache.updateNode(file, func(node *node) { isRunning = node.pages.size.truncationCount > 0 }); !isRunning {
-			break
+		var isRunning, hasEnded bool
+		cache.updateNode(file, func(node *node) {
+			isRunning, hasEnded = node.pages.size.truncationCount > 0, node.pages.size.truncatedAt > since
+		})
+		if hasEnded || !isRunning {
+			return hasEnded
 		}
 		time.Sleep(localSettleDuration)
 	}
-	cache.waitForSettling(file, func(size *sizeState) instant { return size.truncatedAt })
 }
 
 // FetchAttributes calls fetch, perhaps repeatedly, and prepares the kernel's pages and file size for
@@ -92,12 +101,17 @@ func (cache *Cache) waitForTruncations(file uint64) {
 // the kernel's file size, as read(2) and SEEK_END do.
 func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.Attributes, error), read ReadFunc) (Grant, error) {
 	for start, pause := getNow(), time.Millisecond; ; pause = min(2*pause, settleDuration) {
-		grant := cache.BeginGrant()
+		grant, fetchedAt := cache.BeginGrant(), getNow()
 		attributes, err := fetch()
 		if err != nil {
 			return grant, err
 		}
 		mayRefuse := getNow() < start.add(leaseWaitTimeout)
+		// Until it has processed a truncation, the kernel reports its own, possibly outdated, size instead.
+		if mayRefuse && cache.waitForRunningTruncation(attributes.ID, fetchedAt) {
+			time.Sleep(settleDuration)
+			continue
+		}
 		if isAdmitted, err := grant.admitAttributes(ctx, &attributes, read, mayRefuse); isAdmitted || err != nil {
 			return grant, err
 		}
