@@ -70,6 +70,8 @@ func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentReque
 	}
 	if isBackground(read.Class) || request.GetWarm() != nil {
 		call.lane = laneBackground
+	} else if stripe := read.FirstBlock / maxReadBlockCount % stripeCount; stripe > 0 {
+		call.lane = laneFirstStripe + transport.Lane(stripe-1)
 	}
 	err = retryUntilRefusal(ctx, func() (err error) {
 		received, err = client.callAnyVoter(ctx, call)
