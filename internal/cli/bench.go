@@ -21,6 +21,9 @@ func newBenchCommand() *cobra.Command {
 		newBenchPingPongCommand(),
 		newBenchPointerStormCommand(),
 		newBenchSplitOwnershipCommand(),
+		newBenchSharedDirectoryCommand(),
+		newBenchNodeKillCommand(),
+		newBenchInterferenceCommand(),
 	)
 }
 
