@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 )
+
+// releaseVersion is set by packaging/build.sh. Other builds report their module version.
+var releaseVersion string
 
 func newVersionCommand() *cobra.Command {
 	var asJSON bool
@@ -20,10 +24,11 @@ func newVersionCommand() *cobra.Command {
 			if !ok {
 				return errors.New("the binary has no build information")
 			}
+			version := cmp.Or(releaseVersion, build.Main.Version)
 			if asJSON {
-				return printJSON(command.OutOrStdout(), map[string]string{"version": build.Main.Version, "go_version": build.GoVersion})
+				return printJSON(command.OutOrStdout(), map[string]string{"version": version, "go_version": build.GoVersion})
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "roamfs %s, built with %s\n", build.Main.Version, build.GoVersion)
+			_, err := fmt.Fprintf(command.OutOrStdout(), "roamfs %s, built with %s\n", version, build.GoVersion)
 			return err
 		},
 	}
