@@ -39,12 +39,21 @@ func newProxy() proxy {
 func (leader *Leader) acceptReply(site uint32, reply *pb.Reply) {
 	for _, grant := range reply.Grants {
 		// The sender released the fragment to this site, without a recall, after it made the grant.
-		if id := grant.Inode.Id; grant.Stamp != 0 && (leader.view.IsOwned(id) || leader.view.GetPointer(id).GetEpoch() > grant.Inode.Epoch) {
+		if grant.Stamp != 0 && leader.hasMovedSince(grant.Inode) {
 			grant.Stamp = 0
 		}
 		leader.changed.Notify(grant.Inode.Id)
 	}
 	leader.propagateRecalls(site, reply.Session, leader.cache.Accept(site, reply), false)
+}
+
+// hasMovedSince reports whether the fragment is known to have moved, or been deleted, since it was inode.
+func (leader *Leader) hasMovedSince(inode *pb.Inode) bool {
+	if leader.view.IsOwned(inode.Id) {
+		return true
+	}
+	pointer := leader.locate(inode.Id)
+	return pointer.Site == 0 || pointer.Epoch > inode.Epoch
 }
 
 func (leader *Leader) receiveRecalls(site uint32, recalls *pb.Recalls) {
