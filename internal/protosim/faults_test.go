@@ -92,6 +92,16 @@ func slowDisks(site *site) (undo func()) {
 	return func() { setLatency(3 * time.Millisecond) }
 }
 
+// crashSiteAfterCommit cuts the power just after a commit, while slow disks are still writing.
+func crashSiteAfterCommit(site *site) (undo func()) {
+	defer slowDisks(site)()
+	sim, group := site.sim, drawElement(site.sim, site.groups)
+	sim.runFor(200 * time.Millisecond)
+	publishedCount := group.publishedCount
+	sim.loop.RunUntil(time.Second, func() bool { return group.publishedCount > publishedCount })
+	return crashSite(site)
+}
+
 func fillDisks(site *site) (undo func()) {
 	site.isFull = true
 	return func() { site.isFull = false }

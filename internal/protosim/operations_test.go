@@ -154,11 +154,11 @@ func (mount *mount) sendMutation(record *mutationRecord) *pb.Reply {
 	mount.numberMutation(mutation)
 	mount.unresolved = append(mount.unresolved, mutation)
 	record.startTick, sim.model.mutations[mutationID{mount.id, mutation.Sequence}] = sim.takeTick(), record
-	mutation.Kept = mount.getShard(affected[0]).cache.BeginMutation(mutation, mount.Now())
-	mutation.KeptElsewhere = nil
-	for index, id := range affected {
-		if !slices.ContainsFunc(affected[:index], func(earlier uint64) bool { return mount.getShard(earlier) == mount.getShard(id) }) && index > 0 {
-			mutation.KeptElsewhere = append(mutation.KeptElsewhere, mount.getShard(id).cache.BeginMutation(mutation, mount.Now())...)
+	for _, shard := range mount.shards {
+		if kept := shard.cache.BeginMutation(mutation, mount.Now()); shard == mount.getShard(affected[0]) {
+			mutation.Kept = kept
+		} else {
+			mutation.KeptElsewhere = append(mutation.KeptElsewhere, kept...)
 		}
 	}
 	reply := mount.callShard(&pb.Message{Fragment: affected[0], Body: &pb.Message_Mutation{Mutation: mutation}})

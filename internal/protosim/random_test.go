@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -18,9 +19,10 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 200, "number of seeds that TestRandomRuns runs")
-	firstSeed = flag.Uint64("seed", 1, "first seed")
-	isTraced  = flag.Bool("trace-events", false, "print every message, command and fault; use it with -seeds 1")
+	seedCount        = flag.Uint64("seeds", 200, "number of seeds that TestRandomRuns runs")
+	firstSeed        = flag.Uint64("seed", 1, "first seed")
+	stopsAtViolation = flag.Bool("stop-at-violation", false, "start no further run of a test after a violation")
+	isTraced         = flag.Bool("trace-events", false, "print every message, command and fault; use it with -seeds 1")
 )
 
 // refusalLimit is the promised time within which a request that needs an unreachable site fails.
@@ -109,13 +111,13 @@ func (mount *mount) useByPath(id uint64) {
 func runAllFaults(sim *simulation, load *workload) {
 	faults := slices.Concat(partitions, []fault{
 		crashRandomNode, crashRandomNode, pauseRandomNode, pauseRandomNode, isolateRandomNode, transferLeadership, slowDisks, fillDisks,
-		jumpWallClock, flapLinks, pauseMount, isolateMount, load.crashMount,
+		crashSiteAfterCommit, jumpWallClock, flapLinks, pauseMount, isolateMount, load.crashMount,
 	})
 	sim.runFor(time.Second)
 	// maxOutage bounds each fault and the delay of a message. The longer one outlasts fragment.OrphanTimeout.
-	maxOutage := drawElement(sim, []time.Duration{2, 7, 7, 30}) * time.Second
+	maxOutage := sim.drawMilliseconds(2000, 7000, 7000, 30000)
 	restoreLinks := sim.degradeLinks(maxOutage)
-	activeCount, meanGap := 0, drawElement(sim, []time.Duration{500, 1500, 4000})*time.Millisecond
+	activeCount, meanGap := 0, sim.drawMilliseconds(500, 1500, 4000)
 	for end := sim.loop.GetElapsedTime() + 20*time.Second; sim.loop.GetElapsedTime() < end; {
 		sim.runFor(sim.drawDuration(2 * meanGap))
 		if sim.drawChance(0.5) {
@@ -134,6 +136,11 @@ func runAllFaults(sim *simulation, load *workload) {
 	sim.runFor(maxOutage)
 }
 
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400) // Runs allocate much and keep little.
+	m.Run()
+}
+
 func getTraceOutput() io.Writer {
 	if *isTraced {
 		return os.Stdout
@@ -148,7 +155,7 @@ func runSeed(seed uint64) (*simulation, error) {
 		sim.startCluster(topology{
 			siteCount: drawElement(sim, []uint32{2, 3, 3, 4}), shardCount: drawElement(sim, []uint32{1, 2, 2, 3}),
 			movesOnAccess: sim.drawChance(0.1) && getProfile(seed).mayMoveOnAccess,
-			oneWayDelay:   drawElement(sim, []time.Duration{0, 0, 4 * time.Millisecond}),
+			oneWayDelay:   sim.drawMilliseconds(0, 0, 4),
 		})
 		sim.extents.runSweeps()
 		load := newWorkload(sim)
@@ -168,12 +175,14 @@ func runSeed(seed uint64) (*simulation, error) {
 func runInParallel(t *testing.T, count uint64, run func(index uint64) error) {
 	t.Helper()
 	errs := make([]error, count)
-	var runs errgroup.Group
+	runs, failed := errgroup.WithContext(t.Context())
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range count {
 		runs.Go(func() error {
-			errs[index] = run(index)
-			return nil
+			if failed.Err() == nil || !*stopsAtViolation {
+				errs[index] = run(index)
+			}
+			return errs[index]
 		})
 	}
 	_ = runs.Wait() // The errors are in errs.

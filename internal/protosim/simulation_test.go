@@ -144,6 +144,10 @@ func (sim *simulation) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(sim.random.Int64N(int64(limit) + 1))
 }
 
+func (sim *simulation) drawMilliseconds(choices ...int) time.Duration {
+	return time.Duration(drawElement(sim, choices)) * time.Millisecond
+}
+
 func (sim *simulation) drawChance(probability float64) bool {
 	return sim.random.Float64() < probability
 }

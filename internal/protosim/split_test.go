@@ -131,12 +131,12 @@ func TestCutWithHandoffsHeldAtEachStep(t *testing.T) {
 }
 
 func TestCutWithHandoffsSpreadOverAllSteps(t *testing.T) {
-	delays := []time.Duration{450, 600, 750, 900, 1500}
-	runInParallel(t, uint64(len(delays)), func(index uint64) error {
+	delaysMs := []int{450, 600, 750, 900, 1500}
+	runInParallel(t, uint64(len(delaysMs)), func(index uint64) error {
 		_, err := runSimulation(*firstSeed, nil, func(sim *simulation) {
 			moves := newHandoffs(sim)
 			moves.startMoves()
-			sim.runFor(delays[index] * time.Millisecond)
+			sim.runFor(time.Duration(delaysMs[index]) * time.Millisecond)
 			inFlightCount, releasedCount := moves.getSourceStatus()
 			moves.checkUsableShare(t, fmt.Sprintf("%d in flight, %d released", inFlightCount, releasedCount))
 		})

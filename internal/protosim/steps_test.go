@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
-	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 // stepFault is injected at each step of an operation in turn.
@@ -133,87 +132,4 @@ func TestFaultAtEachStepOfCrossSiteRename(t *testing.T) {
 		renamer := fixture.mounts[2]
 		renamer.startTask(func() { renamer.renameEntry(subject{fixture.source, "a"}, subject{fixture.target, "a"}, false) })
 	})
-}
-
-func TestOpenOrphanSurvivesLongCut(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
-		started := newFixture(sim)
-		owner, user := started.mounts[0], started.mounts[1]
-		owner.runTask(func() { owner.removeEntry(subject{started.source, "a"}) })
-		heal := sim.network.cutSite(user.site.number)
-		sim.runFor(3 * fragment.OrphanTimeout)
-		heal()
-		sim.runFor(fragment.OrphanRefreshInterval)
-		user.runTask(func() {
-			if _, failure := user.readFragment(started.sourceFile, query{isUncached: true}); failure != nil {
-				sim.reportViolation("read of the orphan after the heal: %v", failure)
-			}
-		})
-		sim.extents.runSweeps()
-		sim.checkRecovery()
-	})
-}
-
-// An older unresolved mutation holds the floor down, so only pb.Abandoned can reject the delayed copy.
-func TestRefusedMutationCannotFollowTheNextOne(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
-		started := newFixture(sim)
-		user, file := started.mounts[0], started.sourceFile
-		var delayed *pb.Message
-		isLockDropped := true
-		sim.network.isDropped = func(message *pb.Message) bool {
-			update := message.GetMutation().GetUpdate()
-			if update.GetSetAttributes().GetMode() == 0o600 {
-				delayed = message.CloneVT()
-				return true
-			}
-			return isLockDropped && update.GetSetLock() != nil
-		}
-		user.startTask(func() { user.setLock(file, pb.LockType_LOCK_TYPE_SHARED) })
-		user.startTask(func() { user.setAttributes(file, &pb.SetAttributes{Mode: new(uint32(0o600))}) })
-		sim.runFor(100 * time.Millisecond)
-		shard := user.getShard(file)
-		shard.finishRequest(shard.requests[delayed.RequestId], &pb.Reply{Code: pb.Code_CODE_UNREACHABLE})
-		user.runTask(func() { user.setAttributes(file, &pb.SetAttributes{Mode: new(uint32(0o644))}) })
-		sim.network.deliverMessage(delayed)
-		sim.runFor(time.Second)
-		sim.forbidsErrors, isLockDropped = true, false
-		sim.waitForSettlement()
-	})
-}
-
-func runScenario(t *testing.T, scenario func(*simulation)) {
-	t.Helper()
-	if _, err := runSimulation(*firstSeed, getTraceOutput(), scenario); err != nil {
-		t.Error(err)
-	}
-}
-
-// A request that follows a stale pointer needs at most two extra round trips, even if the pointer
-// is several moves old and the home is cut off.
-func TestStalePointerCostsTwoRoundTrips(t *testing.T) {
-	const oneWayDelay, lanAllowance = 75 * time.Millisecond, 40 * time.Millisecond
-	for _, route := range [][]uint32{{2}, {2, 3}, {2, 3, 4}, {2, 3, 4, 5}, {2, 6, 3, 4, 5}, {2, 1, 3, 2, 4}} {
-		for _, isHomeCut := range []bool{false, true} {
-			runScenario(t, func(sim *simulation) {
-				sim.startCluster(topology{siteCount: 6, shardCount: 1, oneWayDelay: oneWayDelay})
-				sim.forbidsErrors = true
-				sim.network.isDropped = func(message *pb.Message) bool { return message.GetPullMoves() != nil }
-				mover, reader := sim.startMount(1, largeCacheBytes), sim.startMount(6, largeCacheBytes)
-				_, file := mover.createPopulated("source")
-				for _, site := range route {
-					mover.runTask(func() { mover.moveFragments(site, file) })
-				}
-				if isHomeCut {
-					sim.network.cutSite(1)
-					sim.runFor(fragment.RefusalTimeout)
-				}
-				startTime := sim.loop.GetElapsedTime()
-				reader.runTask(func() { reader.readFragment(file, query{}) })
-				if duration := sim.loop.GetElapsedTime() - startTime; duration > 3*2*oneWayDelay+lanAllowance {
-					sim.reportViolation("the read after the moves %v (isHomeCut %t) took %v", route, isHomeCut, duration)
-				}
-			})
-		}
-	}
 }

@@ -27,7 +27,7 @@ type workload struct {
 }
 
 func newWorkload(sim *simulation) *workload {
-	load := &workload{sim: sim, thinkTime: drawElement(sim, []time.Duration{50, 200, 600}) * time.Millisecond}
+	load := &workload{sim: sim, thinkTime: sim.drawMilliseconds(50, 200, 600)}
 	for _, kind := range []struct {
 		weight int
 		run    func(*mount)
@@ -45,7 +45,7 @@ func newWorkload(sim *simulation) *workload {
 func (load *workload) startMount(site uint32) {
 	sim := load.sim
 	mount := sim.startMount(site, drawElement(sim, []int{2000, largeCacheBytes, largeCacheBytes}))
-	mount.invalidationDelay = drawElement(sim, []time.Duration{0, 2, 50}) * time.Millisecond
+	mount.invalidationDelay = sim.drawMilliseconds(0, 2, 50)
 	for range workersPerMount {
 		mount.startTask(func() {
 			for !load.isStopped {

@@ -1,0 +1,72 @@
+#!/usr/bin/env bash
+# Shows that the simulation's checks can fail. Each mutant removes one safeguard from the product
+# through `go test -overlay`, and the named test must then report the expected kind of violation.
+# With arguments, it checks only those mutants.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+selected=" $* "
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+
+# write_overlay FILE OLD NEW [FILE OLD NEW]... replaces the text OLD by NEW in each FILE under internal/.
+write_overlay() {
+  local replacements="" source
+  while (($# > 0)); do
+    source=$(<"internal/$1")
+    [[ $source == *"$2"* ]] || { printf 'internal/%s no longer contains: %s\n' "$1" "$2" >&2; return 1; }
+    printf '%s\n' "${source/"$2"/"$3"}" >"$work_directory/$#.go"
+    replacements+="\"$PWD/internal/$1\": \"$work_directory/$#.go\","
+    shift 3
+  done
+  printf '{"Replace": {%s}}\n' "${replacements%,}" >"$work_directory/overlay.json"
+}
+
+# check_mutant NAME TEST EXPECTED_PATTERN FILE OLD NEW [FILE OLD NEW]...
+check_mutant() {
+  local name=$1 test=$2 pattern=$3 output violation
+  [[ $selected == "  " || $selected == *" $name "* ]] || return 0
+  write_overlay "${@:4}"
+  output=$(go test -overlay "$work_directory/overlay.json" -vet=off ./internal/protosim -run "$test" -seeds 2000 -stop-at-violation 2>&1) || true
+  if ! violation=$(grep -m 1 -E "$pattern" <<<"$output"); then
+    printf '%s: %s did not report /%s/:\n%s\n' "$name" "$test" "$pattern" "$output" >&2
+    return 1
+  fi
+  printf '%s: caught:%.150s\n' "$name" "${violation#*_test.go:*:}"
+}
+
+check_mutant ownership-check-at-apply RandomRuns 'stale or wrong read|was confirmed|stale pin|; expected|assigned twice' \
+  state/transaction.go 'return makeFailure(errNotOwner)' 'return new(Result)'
+
+check_mutant pointer-epoch-check RandomRuns 'stored pointer|is deleted|stuck tasks|CODE_UNREACHABLE' \
+  state/movelog.go 'stored == nil || stored.Epoch >= move.Epoch' 'stored == nil' \
+  shard/locate.go 'stored != nil && stored.Epoch < move.Epoch' 'stored != nil'
+
+check_mutant receive-cursor RandomRuns 'two owners|has no owner|stale or wrong read' \
+  state/handoff.go 'command.Deliver.FirstSequence+uint64(index) != received+1' 'index < 0' \
+  shard/channel.go 'deliver.FirstSequence+uint64(len(deliver.Transfers)) > leader.view.GetReceived(source)+1' 'true'
+
+check_mutant recall-wait RandomRuns 'stale or wrong read' \
+  shard/grantor.go 'deadline > leader.env.Now();' 'false;'
+
+check_mutant recovery-wait RandomRuns 'stale or wrong read' \
+  shard/grantor.go 'for len(leader.unreset) > 0 {' 'for false {'
+
+# A follower acknowledges entries before its log write is durable.
+check_mutant raft-fsync RandomRuns 'committed command lost' \
+  multiraft/core/writer.go 'switch write := &local.write; {' \
+  'for len(responses) > 0 && responses[0].GetType() == raftpb.MsgAppResp && responses[0].GetTo() != local.id {
+     local.routeMessage(takeFirst(&responses))
+   }
+   switch write := &local.write; {'
+
+check_mutant deduplication RandomRuns 'applied twice|was applied but reported' \
+  state/history.go 'outcome.Sequence == origin.Sequence' 'false'
+
+check_mutant abandoned-mutations RefusedMutation 'after its mount' \
+  state/history.go 'abandoned != nil &&' 'false &&'
+
+check_mutant pin-revocation RandomRuns 'stale pin' \
+  state/obstacle.go '(changesPermissions || operation.GetChangeLink() != nil)' 'changesPermissions'
+
+check_mutant extent-claim-of-handoff RandomRuns 'missing or detached extent' \
+  shard/extents.go 'leader.moves[file] != nil || ' ''
