@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -135,8 +136,15 @@ func runForSets(ctx context.Context, sets []*fileSet, run func(context.Context, 
 	return group.Wait()
 }
 
+// fileReader is a Go client or a mount.
+type fileReader interface {
+	ReadFile(ctx context.Context, path string) ([]byte, error)
+	Stat(ctx context.Context, path string) (fs.FileInfo, error)
+	GetSite() string
+}
+
 // readFile fails unless the file has its body and current version numbers.
-func (s *fileSet) readFile(ctx context.Context, reader *client.Client, index int) error {
+func (s *fileSet) readFile(ctx context.Context, reader fileReader, index int) error {
 	slots, path := &s.files[index].slots, s.getFilePath(index)
 	var minVersions [slotCount]uint64
 	for slot := range slots {

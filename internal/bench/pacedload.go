@@ -82,16 +82,24 @@ type pacedLoad struct {
 	group  sync.WaitGroup
 
 	mutex   sync.Mutex
+	record  func(loadSample)
 	samples []loadSample
 }
 
 // startPacedLoad calls drawOperation about rate times a second, on one goroutine, and runs each
 // operation that is not nil.
 func startPacedLoad(ctx context.Context, rate float64, drawOperation func() loadOperation) *pacedLoad {
+	load := &pacedLoad{}
+	load.startArrivals(ctx, rate, drawOperation, func(sample loadSample) { load.samples = append(load.samples, sample) })
+	return load
+}
+
+// startArrivals is startPacedLoad that passes each sample to record, serially, instead of keeping it.
+func (l *pacedLoad) startArrivals(ctx context.Context, rate float64, drawOperation func() loadOperation, record func(loadSample)) {
 	arrivalContext, cancel := context.WithCancel(ctx)
-	load := &pacedLoad{cancel: cancel}
+	l.cancel, l.record = cancel, record
 	pending := make(chan struct{}, maxPendingCount)
-	load.group.Go(func() {
+	l.group.Go(func() {
 		for arrival := time.Now(); sleepUntil(arrivalContext, arrival); arrival = arrival.Add(time.Duration(rand.ExpFloat64() / rate * 1e9)) {
 			operation, scheduled := drawOperation(), arrival
 			if operation == nil {
@@ -99,23 +107,22 @@ func startPacedLoad(ctx context.Context, rate float64, drawOperation func() load
 			}
 			select {
 			case pending <- struct{}{}:
-				load.group.Go(func() {
-					load.addSample(scheduled, operation(ctx))
+				l.group.Go(func() {
+					l.addSample(scheduled, operation(ctx))
 					<-pending
 				})
 			default:
-				load.addSample(scheduled, errSkipped)
+				l.addSample(scheduled, errSkipped)
 			}
 		}
 	})
-	return load
 }
 
 func (l *pacedLoad) addSample(arrival time.Time, err error) {
 	sample := loadSample{arrival, time.Since(arrival), err}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.samples = append(l.samples, sample)
+	l.record(sample)
 }
 
 // stopLoads returns when the operations in progress have ended. It may be called again.

@@ -18,6 +18,14 @@ type failureReport interface {
 	GetError() error
 }
 
+// printReport also returns the report's error.
+func printReport(command *cobra.Command, report failureReport, asJSON bool) error {
+	if asJSON {
+		return errors.Join(printJSON(command.OutOrStdout(), report), report.GetError())
+	}
+	return errors.Join(report.PrintTable(command.OutOrStdout()), report.GetError())
+}
+
 // completeFailureCommand makes command run a scenario with options, whose seed is given too.
 func completeFailureCommand[Options any, Report failureReport](
 	command *cobra.Command, options *Options, seed *uint64, run func(bench.Launcher, context.Context, Options) (Report, error),
@@ -33,10 +41,7 @@ on the speed of the machine or on the size, is only reported.`
 		if err != nil {
 			return err
 		}
-		if asJSON {
-			return errors.Join(printJSON(command.OutOrStdout(), report), report.GetError())
-		}
-		return errors.Join(report.PrintTable(command.OutOrStdout()), report.GetError())
+		return printReport(command, report, asJSON)
 	})
 	command.Flags().Uint64Var(seed, "seed", 1, "seed of the files' sizes, content and access order")
 	command.Flags().String("dir", "", "new directory for the simulations, which is kept (default: temporary directories)")

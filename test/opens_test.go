@@ -1,0 +1,27 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/bench"
+)
+
+func TestOpensAreVerifiedWhileShotsMove(t *testing.T) {
+	report := runFailureScenario[bench.OpensReport](t, "opens", "--sites", "2", "--files", "200", "--library-files", "100", "--clients", "5",
+		"--rates", "400", "--lookup-rate", "400", "--save-rate", "50", "--duration", "8s", "--move-interval", "100ms", "--readers", "20")
+	stage := report.Stages[0]
+	if report.ClientCount != 10 || report.MountCount != 2 || stage.Rate != 800 {
+		t.Errorf("got %d clients, %d mounts and %g opens/s, expected the sums of two generators", report.ClientCount, report.MountCount, stage.Rate)
+	}
+	if len(stage.Classes) != 8 || stage.Moves.Succeeded == 0 || stage.CacheHits == 0 || stage.CacheMisses == 0 {
+		t.Errorf("got %+v, expected 8 classes, moves, cache hits and cache misses", stage)
+	}
+	for name, record := range stage.Classes {
+		if record.Succeeded == 0 || record.Refused != 0 || record.P50Millis > record.P99Millis || record.P99Millis == 0 {
+			t.Errorf("%s has %+v, expected only successes and ordered percentiles", name, record.LoadSummary)
+		}
+	}
+	if copyCount := report.Replacement.MaxCopiesPerLink; copyCount < 0.9 || copyCount > 1.5 {
+		t.Errorf("%g copies of the replacing file crossed the link, expected 1", copyCount)
+	}
+}
