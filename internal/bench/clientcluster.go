@@ -38,7 +38,10 @@ const (
 // admin certificate, which reaches every site also during a cut.
 type clientCluster struct {
 	*environment
-	admin       *admin.Client
+	admin *admin.Client
+	// configs has the files of each site's mount.
+	configs map[string]client.Config
+	// connections has one connection per site, which the clients of newClient share.
 	connections map[string]*client.Connection
 	clients     []*client.Client
 }
@@ -58,7 +61,7 @@ func (l Launcher) runWithClients(ctx context.Context, name string, topology *sim
 		if err != nil {
 			return err
 		}
-		c := &clientCluster{environment: e, connections: map[string]*client.Connection{}}
+		c := &clientCluster{environment: e, configs: map[string]client.Config{}, connections: map[string]*client.Connection{}}
 		return errors.Join(c.runConnected(ctx, status, slog.New(slog.NewTextHandler(logFile, nil)), scenario), logFile.Close())
 	})
 }
@@ -77,7 +80,8 @@ func (c *clientCluster) runConnected(ctx context.Context, status *sim.Status, lo
 	c.admin = admin.NewClient(endpoint, config)
 	for _, site := range status.Sites {
 		mount := site.Mounts[0]
-		connection, err := client.Connect(client.Config{ClusterFile: mount.ClusterPath, CertificateFile: mount.CertificatePath, Logger: logger})
+		c.configs[site.Name] = client.Config{ClusterFile: mount.ClusterPath, CertificateFile: mount.CertificatePath, Logger: logger}
+		connection, err := client.Connect(c.configs[site.Name])
 		if err != nil {
 			return err
 		}
@@ -100,6 +104,15 @@ func (c *clientCluster) newClient(site string) *client.Client {
 	created := c.connections[site].NewClient(client.Options{})
 	c.clients = append(c.clients, created)
 	return created
+}
+
+// dialClient is newClient with its own sockets, like a client on another machine.
+func (c *clientCluster) dialClient(site string) (*client.Client, error) {
+	dialed, err := client.Dial(c.configs[site], client.Options{})
+	if err == nil {
+		c.clients = append(c.clients, dialed)
+	}
+	return dialed, err
 }
 
 // closeClients ends the leases of all clients.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/admin"
 	"github.com/guhl-pictures/roamfs/internal/sim"
 )
@@ -132,18 +133,26 @@ func (r *pointerStormRun) makePointersStale(ctx context.Context) error {
 	return nil
 }
 
-func (r *pointerStormRun) startLoads(ctx context.Context) (stale, unrelated []*pacedLoad) {
+func (r *pointerStormRun) startLoads(ctx context.Context) (stale, unrelated []*pacedLoad, err error) {
+	var users []*fileUser
+	for index, set := range r.unrelatedSets {
+		var clients [2]*client.Client // The saves of each make the other's reads miss its cache.
+		for clientIndex := range clients {
+			if clients[clientIndex], err = r.dialClient(r.report.Unrelated[index].Site); err != nil {
+				return nil, nil, err
+			}
+		}
+		users = append(users, set.newUser(0, clients[:]...))
+	}
 	first, second := r.newClient(destinationSite), r.newClient(destinationSite)
 	for _, set := range r.movedSets {
 		rate := r.options.Rate * float64(len(set.files)) / float64(r.options.FileCount)
 		stale = append(stale, startPacedLoad(ctx, rate, set.newUser(0, first, second).drawRead))
 	}
-	for index, set := range r.unrelatedSets {
-		site := r.report.Unrelated[index].Site
-		user := set.newUser(0, r.newClient(site), r.newClient(site))
+	for _, user := range users {
 		unrelated = append(unrelated, startPacedLoad(ctx, r.options.UnrelatedRate, user.drawOperation))
 	}
-	return stale, unrelated
+	return stale, unrelated, nil
 }
 
 func (r *pointerStormRun) measureRepair(ctx context.Context) error {
@@ -155,7 +164,10 @@ func (r *pointerStormRun) measureRepair(ctx context.Context) error {
 		return err
 	}
 	r.reportProgress("Stale pointers by the moves that they lack: %v", r.report.StaleByMoveCount)
-	stale, unrelated := r.startLoads(ctx)
+	stale, unrelated, err := r.startLoads(ctx)
+	if err != nil {
+		return err
+	}
 	loads := slices.Concat(stale, unrelated)
 	defer stopLoads(loads...)
 	sleepUntil(ctx, time.Now().Add(2*repairLimit)) // The first half fills the caches.

@@ -253,6 +253,9 @@ func (leader *Leader) pullMoves(peer *peer, end uint64) {
 		if reply.Code != pb.Code_CODE_OK || len(reply.Moves) == 0 {
 			return
 		}
+		for _, move := range reply.Moves {
+			leader.learnPointer(move)
+		}
 		sequence := reply.Sequence - uint64(len(reply.Moves))
 		for moves := range slices.Chunk(reply.Moves, maxMovesPerUpdate) {
 			sequence += uint64(len(moves))
@@ -262,11 +265,14 @@ func (leader *Leader) pullMoves(peer *peer, end uint64) {
 	}
 }
 
-// repairPointers applies a part of the move log of site, which ends at sequence.
+// repairPointers stores a part of the move log of site, which ends at sequence. It skips a move that
+// a hint has superseded, because the later move is in a log too.
 func (leader *Leader) repairPointers(site uint32, moves []*pb.Pointer, sequence uint64) {
 	update := &pb.UpdatePointers{PeerSite: site, Sequence: sequence}
 	for _, move := range moves {
-		leader.learnPointer(move)
+		if known, found := leader.hints.Peek(move.Fragment); found && known.pointer.Epoch > move.Epoch {
+			continue
+		}
 		if stored := leader.view.GetPointer(move.Fragment); stored != nil && stored.Epoch < move.Epoch {
 			update.Moves = append(update.Moves, move)
 		}
