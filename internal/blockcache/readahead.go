@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// windowFactor is the read-ahead per byte that was read sequentially. It bounds the waste.
-	windowFactor = 2
 	// maxMemoryWindow is read into this cache. It covers the latency of a LAN.
 	maxMemoryWindow = 8 << 20
 	// maxSiteWindow is copied from another site into the site cache. It is more than twice the
@@ -33,6 +31,10 @@ type Stream struct {
 
 type byteRange struct{ start, end uint64 }
 
+// GetReadAhead returns how far a remote file is fetched beyond length bytes that were read
+// sequentially. The factor bounds the waste.
+func GetReadAhead(length uint64) uint64 { return min(length+length/2, maxSiteWindow) }
+
 // recordRead returns the ranges to read into memory and to copy into the site cache.
 func (stream *Stream) recordRead(offset, length, memoryWindowLimit uint64) (memory, site byteRange) {
 	stream.mutex.Lock()
@@ -42,9 +44,9 @@ func (stream *Stream) recordRead(offset, length, memoryWindowLimit uint64) (memo
 		return memory, site
 	}
 	stream.end, stream.length = max(stream.end, offset+length), stream.length+length
-	window := windowFactor * stream.length
+	window := GetReadAhead(stream.length)
 	memory = advanceWindow(&stream.memoryEnd, stream.end, min(window, memoryWindowLimit))
-	site = advanceWindow(&stream.siteEnd, stream.end, min(window, maxSiteWindow))
+	site = advanceWindow(&stream.siteEnd, stream.end, window)
 	site.start = max(site.start, stream.memoryEnd)
 	return memory, site
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/blockcache"
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -175,11 +176,14 @@ func (planner *planner) observeRead(id, offset uint64, length int, now clock.Ins
 	read.creditedBytes += newBytes
 	planner.recordActivity(now)
 	planner.readBytes, planner.jumpDebt = planner.readBytes+newBytes, max(planner.jumpDebt-newBytes, 0)
-	if end > read.warmedEnd && len(read.inode.Slices) > 0 {
+	switch readAheadEnd := min(end+blockcache.GetReadAhead(end), read.inode.Size); {
+	case len(read.inode.Slices) == 0:
+	case offset > read.warmedEnd:
 		planner.spentBytes += newBytes
-		if offset <= read.warmedEnd {
-			read.warmedEnd = end
-		}
+	case readAheadEnd > read.warmedEnd:
+		// The mount's read-ahead fetches this, from the same credit.
+		planner.spentBytes += int64(readAheadEnd - read.warmedEnd)
+		read.warmedEnd = readAheadEnd
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/blockcache"
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -175,6 +176,7 @@ func (m *model) read(id, start, end uint64) {
 		length := min(mebibyte, end-offset)
 		m.planner.observeRead(id, offset, int(length), m.now)
 		m.demand(func(done *completion) { m.transferRange(done, inode, offset, offset+length) })
+		m.transferRange(new(completion), inode, offset, min(offset+length+blockcache.GetReadAhead(offset+length-start), inode.Size))
 		m.readBytes += int64(length)
 		m.runUntil(m.now + clock.Instant(length) + 50_000)
 	}
