@@ -21,7 +21,10 @@ const (
 	shotFileCount = 200
 )
 
-func TestMain(m *testing.M) { os.Exit(harness.RunTests(m)) }
+// TestMain names the longest tests, longest first, so that none of them runs alone at the end.
+func TestMain(m *testing.M) {
+	os.Exit(harness.RunTests(m, "TestPromisesHoldUnderEveryFault", "TestCutHandoffsKeepOneOwner", "TestReportedBugsAreAbsent"))
+}
 
 func buildTopology(siteCount int, mountCount uint32) *sim.Topology {
 	topology := sim.NewTopology(siteCount)

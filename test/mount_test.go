@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/sim"
 	"github.com/guhl-pictures/roamfs/internal/testcluster"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
@@ -35,12 +36,7 @@ func newMountFixture(t *testing.T) *mountFixture {
 	return fixture
 }
 
-func (fixture *mountFixture) unmount() error {
-	if os.Geteuid() == 0 {
-		return unix.Unmount(fixture.mountPoint, unix.MNT_DETACH)
-	}
-	return exec.Command("fusermount3", "-uz", fixture.mountPoint).Run()
-}
+func (fixture *mountFixture) unmount() error { return sim.DetachMounts(fixture.mountPoint) }
 
 func (fixture *mountFixture) isMounted() bool {
 	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(fixture.mountPoint))

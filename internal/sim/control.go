@@ -172,7 +172,7 @@ func (c controlService) isolateProcess(p *process) error {
 
 func (c controlService) restartProcess(p *process) error {
 	if p.kind == KindMount {
-		if err := detachMounts(p.getPath()); err != nil {
+		if err := DetachMounts(p.getPath()); err != nil {
 			return err
 		}
 	}

@@ -36,9 +36,9 @@ func checkFUSE(devicePath string) error {
 	return nil
 }
 
-// detachMounts lazily unmounts everything at or below path. It never accesses a mount, so it also
+// DetachMounts lazily unmounts everything at or below path. It never accesses a mount, so it also
 // works when the mount's process is dead.
-func detachMounts(path string) error {
+func DetachMounts(path string) error {
 	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(path))
 	for index := range mounts {
 		err = errors.Join(err, detachMount(mounts[len(mounts)-1-index].Mountpoint))

@@ -42,7 +42,7 @@ func (s *Simulation) Stop() error {
 		return err
 	}
 	defer lock.Close()
-	return detachMounts(s.Directory.GetMountPath(""))
+	return DetachMounts(s.Directory.GetMountPath(""))
 }
 
 // findSupervisor returns the process that listens on the control socket, or nil. The kernel names

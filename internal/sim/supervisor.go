@@ -120,7 +120,7 @@ func (s *supervisor) claimDirectory(ctx context.Context) (err error) {
 	if s.listener, err = s.directory.listenForControl(); err != nil {
 		return err
 	}
-	if err := detachMounts(s.directory.GetMountPath("")); err != nil {
+	if err := DetachMounts(s.directory.GetMountPath("")); err != nil {
 		return err
 	}
 	return s.directory.saveTopology(s.topology)
@@ -191,7 +191,7 @@ func (s *supervisor) stopCluster() error {
 	}
 	terminateProcesses(s.getProcesses(KindMount))
 	terminateProcesses(s.getProcesses(KindNode))
-	return detachMounts(s.directory.GetMountPath(""))
+	return DetachMounts(s.directory.GetMountPath(""))
 }
 
 func terminateProcesses(processes []*process) {

@@ -29,7 +29,7 @@ type Cluster struct {
 // NewCluster prepares a directory for a simulation that the test starts itself.
 func NewCluster(t *testing.T) *Cluster {
 	t.Helper()
-	directory, err := os.MkdirTemp("", "roamfs-test-") //nolint:usetesting // The logs of a failed test must outlive it.
+	directory, err := os.MkdirTemp("", "cluster-") //nolint:usetesting // The logs of a failed test must outlive it.
 	RequireNoError(t, err)
 	simulation, err := sim.Open(directory)
 	RequireNoError(t, err)
