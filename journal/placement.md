@@ -1,0 +1,41 @@
+# When ownership follows use
+
+## Problem
+Two sites read and write the same 50,000 fragments. If a fragment follows each access, it bounces. If it
+never moves, a site that has taken over a shot pays a WAN round trip for each save.
+
+## Options
+`roamfs bench ping-pong` at d39a4b2, on 32 shared cores with a load average of 100 to 180. The link has
+1 Gbit/s and 150 ms. Five sets of 10,000 files, 15 KiB on average, are used at once and in turns of 1,
+10, 30 and 60 s. A site in its turn makes 400 operations a second on a set, a fifth of them saves, with
+Zipf popularity. Percentages compare both directions together with the capacity of one.
+
+| 120 s of | Handoffs | Migration | All traffic | p50 and p99 at tokyo, at once | The same at vancouver |
+|---|---|---|---|---|---|
+| Move on every access | 124,255 | 7.5% | 21.2% | 148 ms, 2,242 ms | 133 ms, 1,489 ms |
+| Dominance, settling | 47,570 | 3.0% | 14.3% | | |
+| Dominance, settled (chosen) | 2,125 | 0.13% | 5.2% | 0.8 ms, 483 ms | 0.7 ms, 176 ms |
+
+Moving on every access did not saturate the link at this rate and file size: the traffic is bounded by
+the accesses, and the release window delays each move. Its cost is latency. Most reads wait for the WAN,
+because a handoff recalls the other site's lease, and the slowest operation took 9 s.
+
+## Choice
+A site must have 85% of a directory's decaying score for a dwell time, which starts at 5 s and is
+multiplied by 4 at each move.
+
+- At once and in turns of 1 s, a site seldom dominates. 99% of the fragments or more were still at vancouver
+  at the end.
+- Turns of 30 and 60 s move each fragment twice, and then the dwell time of 80 s exceeds the turn.
+- The old site's score takes about 5 s to decay, so turns of 10 s are the borderline: 9% of that set was
+  at the other site when the turns ended.
+
+The price is the takeover. When the owner stopped for good, the other site owned everything after 22 to
+29 s with short turns, and after 97 s with turns of 30 and 60 s. A third bounce makes that 320 s.
+
+## Running the turn lengths concurrently
+Scores are per directory and dwell times per fragment, so the sets share no placement state. They do share
+the byte counters, so the scenario multiplies the settled migration by the number of sets before it
+compares it with 1%: 0.65% here. `--turns 60s` runs one length on all the files.
+
+The on-access run has no settling interval, because that policy has no state.
