@@ -41,7 +41,8 @@ extra one-way hops.
    requests fell from 454 to 12.
 
 ## The target that is missed
-The p99 of unrelated traffic should stay within 2x. It is 11x to 24x at tokyo and 3x to 5x at london.
+The p99 of unrelated traffic should stay within 2x. Without the second row, it is 11x to 24x at tokyo and
+3x to 5x at london.
 At tokyo it is above 100 ms from 0.8 s to 2.2 s after the heal, while the median stays under 2 ms.
 
 The first guess was the repair's log entries. But london stores no pointers, and in a profile of tokyo
