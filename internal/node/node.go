@@ -11,6 +11,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/shard"
 	"github.com/guhl-pictures/roamfs/internal/sitemap"
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
@@ -39,6 +41,9 @@ const (
 	leadershipTransferTimeout = time.Second
 	leadershipPollInterval    = 20 * time.Millisecond
 )
+
+// DefaultMetadataCacheBytes holds about 500,000 files of 1 KiB.
+const DefaultMetadataCacheBytes = 1 << 30
 
 // Config configures a Node.
 type Config struct {
@@ -52,6 +57,9 @@ type Config struct {
 	Listener net.Listener
 	// CapacityBytes and CacheBytes are those of extent.ServiceConfig.
 	CapacityBytes, CacheBytes int64
+	// MetadataCacheBytes bounds the memory for other sites' directories, attributes and small files.
+	// 0 means DefaultMetadataCacheBytes.
+	MetadataCacheBytes int
 }
 
 // Node is a running storage node.
@@ -61,6 +69,7 @@ type Node struct {
 	logger       *slog.Logger
 	startedAt    clock.Instant
 	directory    *os.File
+	cacheBudget  shard.CacheBudget
 
 	topology atomic.Pointer[topology]
 	watcher  *sitemap.Watcher
@@ -77,7 +86,7 @@ type Node struct {
 	announcer *announcer
 	auditor   *auditor
 	learners  *learners
-	metrics   *metrics
+	metrics   *counters
 	space     spaceMonitor
 
 	// replicas is indexed by shard. An element is set when the node first holds that replica.
@@ -98,6 +107,7 @@ func Start(config Config) (_ *Node, err error) {
 	node := &Node{
 		clusterFile: config.Cluster, logger: config.Logger, startedAt: clock.Now(), mapOffered: make(chan struct{}, 1),
 		replicas: make([]atomic.Pointer[shardReplica], config.Cluster.ShardCount), failure: make(chan error, 1),
+		cacheBudget: shard.CacheBudget{MaxBytes: cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes)},
 	}
 	defer func() {
 		if err != nil {
@@ -157,7 +167,7 @@ func (node *Node) openNetwork(config *Config) (err error) {
 	}
 	listener := config.Listener
 	node.addCloser(func() { _ = listener.Close() }) // The endpoint has closed it, unless Start failed.
-	node.metrics = newMetrics(node)
+	node.metrics = newCounters(node, config.Credentials)
 	node.announcer = newAnnouncer(node)
 	node.auditor = newAuditor(node.site, node.number, node.router.sendMessage)
 	node.learners = &learners{node: node, catchUps: map[uint32]*catchUp{}, isVoter: map[uint32]bool{}}

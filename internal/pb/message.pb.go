@@ -789,7 +789,9 @@ type Reply struct {
 	// links answers FindChildren.
 	Links []*ChildLink `protobuf:"bytes,14,rep,name=links,proto3" json:"links,omitempty"`
 	// term answers Heartbeat.
-	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
+	// placement answers Inspect: why Message.fragment is staying or moving, as text for people.
+	Placement     string `protobuf:"bytes,30,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +931,13 @@ func (x *Reply) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Reply) GetPlacement() string {
+	if x != nil {
+		return x.Placement
+	}
+	return ""
+}
+
 // Read asks for a fragment's Inode. The first grant of the reply is for Message.fragment.
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -955,9 +964,11 @@ type Read struct {
 	// max_extra_content, if not 0, is the longest inline content that an optional grant includes.
 	MaxExtraContent uint32 `protobuf:"varint,9,opt,name=max_extra_content,json=maxExtraContent,proto3" json:"max_extra_content,omitempty"`
 	// push_bytes, set by a peer shard, is a budget for a Push of the directories below this one.
-	PushBytes     uint32 `protobuf:"varint,10,opt,name=push_bytes,json=pushBytes,proto3" json:"push_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PushBytes uint32 `protobuf:"varint,10,opt,name=push_bytes,json=pushBytes,proto3" json:"push_bytes,omitempty"`
+	// is_content_optional lets a site that has the inode without its content answer by itself.
+	IsContentOptional bool `protobuf:"varint,11,opt,name=is_content_optional,json=isContentOptional,proto3" json:"is_content_optional,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -1058,6 +1069,13 @@ func (x *Read) GetPushBytes() uint32 {
 		return x.PushBytes
 	}
 	return 0
+}
+
+func (x *Read) GetIsContentOptional() bool {
+	if x != nil {
+		return x.IsContentOptional
+	}
+	return false
 }
 
 // Push asks a shard of the sender's site to grant leases on a directory and its smallest files to its
@@ -1556,10 +1574,15 @@ func (x *Abandoned) GetUnresolved() []uint64 {
 }
 
 type Credentials struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid           uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
-	Groups        []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Uid    uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid    uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
+	Groups []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// is_squashed makes the owners check permissions. A node sets it for a certificate with root squash.
+	IsSquashed bool `protobuf:"varint,4,opt,name=is_squashed,json=isSquashed,proto3" json:"is_squashed,omitempty"`
+	// owned lists the children of a Remove or Rename that uid owns. With is_squashed, the owner of a
+	// sticky directory requires that claim, and the owner of the child verifies it.
+	Owned         []uint64 `protobuf:"fixed64,5,rep,packed,name=owned,proto3" json:"owned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1611,6 +1634,20 @@ func (x *Credentials) GetGid() uint32 {
 func (x *Credentials) GetGroups() []uint32 {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Credentials) GetIsSquashed() bool {
+	if x != nil {
+		return x.IsSquashed
+	}
+	return false
+}
+
+func (x *Credentials) GetOwned() []uint64 {
+	if x != nil {
+		return x.Owned
 	}
 	return nil
 }
@@ -2464,9 +2501,11 @@ type Inspect struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Fragments []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
 	// tested_lock has the holders of conflicting locks on Message.fragment finish their closes first.
-	TestedLock    *Lock `protobuf:"bytes,2,opt,name=tested_lock,json=testedLock,proto3" json:"tested_lock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TestedLock *Lock `protobuf:"bytes,2,opt,name=tested_lock,json=testedLock,proto3" json:"tested_lock,omitempty"`
+	// explain_placement asks for Reply.placement.
+	ExplainPlacement bool `protobuf:"varint,3,opt,name=explain_placement,json=explainPlacement,proto3" json:"explain_placement,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Inspect) Reset() {
@@ -2511,6 +2550,13 @@ func (x *Inspect) GetTestedLock() *Lock {
 		return x.TestedLock
 	}
 	return nil
+}
+
+func (x *Inspect) GetExplainPlacement() bool {
+	if x != nil {
+		return x.ExplainPlacement
+	}
+	return false
 }
 
 // Move hands those fragments that the owner of Message.fragment owns to destination_site.
@@ -3523,7 +3569,7 @@ const file_message_proto_rawDesc = "" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04pushB\x06\n" +
-	"\x04body\"\xfa\x03\n" +
+	"\x04body\"\x98\x04\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -3541,7 +3587,8 @@ const file_message_proto_rawDesc = "" +
 	"\bsequence\x18\f \x01(\x04R\bsequence\x12%\n" +
 	"\x05moves\x18\r \x03(\v2\x0f.roamfs.PointerR\x05moves\x12'\n" +
 	"\x05links\x18\x0e \x03(\v2\x11.roamfs.ChildLinkR\x05links\x12\x12\n" +
-	"\x04term\x18\x0f \x01(\x04R\x04term\"\xac\x02\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04term\x12\x1c\n" +
+	"\tplacement\x18\x1e \x01(\tR\tplacement\"\xdc\x02\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -3555,7 +3602,8 @@ const file_message_proto_rawDesc = "" +
 	"\x11max_extra_content\x18\t \x01(\rR\x0fmaxExtraContent\x12\x1d\n" +
 	"\n" +
 	"push_bytes\x18\n" +
-	" \x01(\rR\tpushBytes\"Y\n" +
+	" \x01(\rR\tpushBytes\x12.\n" +
+	"\x13is_content_optional\x18\v \x01(\bR\x11isContentOptional\"Y\n" +
 	"\x04Push\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1f\n" +
@@ -3597,11 +3645,14 @@ const file_message_proto_rawDesc = "" +
 	"\x10through_sequence\x18\x01 \x01(\x04R\x0fthroughSequence\x12\x1e\n" +
 	"\n" +
 	"unresolved\x18\x02 \x03(\x04R\n" +
-	"unresolved\"I\n" +
+	"unresolved\"\x80\x01\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xe8\x02\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x1f\n" +
+	"\vis_squashed\x18\x04 \x01(\bR\n" +
+	"isSquashed\x12\x14\n" +
+	"\x05owned\x18\x05 \x03(\x06R\x05owned\"\xe8\x02\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -3669,11 +3720,12 @@ const file_message_proto_rawDesc = "" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12#\n" +
 	"\rrelease_fence\x18\x03 \x01(\x04R\freleaseFence\x12#\n" +
-	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"V\n" +
+	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"\x83\x01\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
-	"testedLock\"c\n" +
+	"testedLock\x12+\n" +
+	"\x11explain_placement\x18\x03 \x01(\bR\x10explainPlacement\"c\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +

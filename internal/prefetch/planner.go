@@ -26,6 +26,9 @@ const (
 	// creditPerScatteredOpen is about half of what a 1 Gbit/s link carries during one miss at 150 ms.
 	creditPerScatteredOpen = 8 << 20
 	maxScatterCredit       = 1 << 30
+	// Files of up to smallFileCredit bytes on average take longer to ask for than to transfer. Each
+	// open of one lets that much more of its own directory be fetched.
+	smallFileCredit = 512 << 10
 
 	// nearOpenCount opens in a directory fetch its other files. bulkOpenCount opens, or half of its
 	// files, mean that it is read whole.
@@ -60,7 +63,13 @@ type planner struct {
 	// roots has the tops of the subtrees with visits, most recent last.
 	roots []*directory
 
+	lastLookup   lookupRecord
 	lastActivity clock.Instant
+	// lastTransfer is when a request last moved bytes over the WAN.
+	lastTransfer clock.Instant
+	// isSiteWarm means that neither a read nor a request has needed the WAN lately. Otherwise each of a
+	// site's mounts would walk the metadata of every shared tree that the site has already cached.
+	isSiteWarm bool
 	// spentBytes is what the requests and the reads outside of them have cost or are expected to cost.
 	spentBytes, readBytes int64
 	scatterCount          int
@@ -121,6 +130,7 @@ func (planner *planner) observeOpen(inode *pb.Inode, now clock.Instant) {
 	opened.isOpened, opened.inode = true, inode
 	planner.recordActivity(now)
 	dir := planner.getDirectory(inode.Links[0].Directory)
+	dir.openedBytes += int64(inode.Size)
 	if dir.openCount++; dir.openCount == 1 {
 		dir.firstFile = max(slices.Index(dir.files, opened), 0)
 		dir.cursors = [modeCount]int{}
@@ -197,6 +207,10 @@ func (planner *planner) getEarnedBytes() int64 {
 
 func (planner *planner) getBudget(allowance int64) int64 {
 	return allowance + planner.getEarnedBytes() - planner.spentBytes
+}
+
+func (dir *directory) getSmallFileCredit() int64 {
+	return max(int64(dir.openCount-bulkOpenCount)*smallFileCredit-dir.openedBytes, 0)
 }
 
 func (planner *planner) getScatterBudget() int64 {

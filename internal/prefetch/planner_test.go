@@ -282,6 +282,17 @@ func TestScatteredSmallFilesNeedFewRoundTrips(t *testing.T) {
 	}
 }
 
+func TestLargeDirectoryInRandomOrderNeedsFewRoundTrips(t *testing.T) {
+	random, m := rand.New(rand.NewPCG(1, 0)), newModel()
+	leaves := m.addTree(fragment.RootID, nil, 10_000, func() uint64 { return 1 << (10 + random.IntN(8)) })
+	for _, id := range shuffle(random, slices.Clone(m.children[leaves[0]])) {
+		m.read(id, 0, fragment.MaxFileSize)
+	}
+	if elapsed := m.finishRun(); elapsed > 500*roundTripTime {
+		t.Errorf("took %s", elapsed)
+	}
+}
+
 func TestOneFileFetchesNoOtherContent(t *testing.T) {
 	m := newModel()
 	leaves := m.addTree(fragment.RootID, []int{4}, 100, func() uint64 { return mebibyte })

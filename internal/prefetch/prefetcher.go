@@ -16,6 +16,8 @@ const planInterval = 2 * time.Millisecond
 type Source interface {
 	// GetParent returns the cached parent of directory, or 0. It must not block.
 	GetParent(directory uint64) uint64
+	// GetLastRemoteFetch returns when a read of the mount last made its site ask another site.
+	GetLastRemoteFetch() clock.Instant
 	// WarmMetadata sends warm to the shard of id.
 	WarmMetadata(ctx context.Context, id uint64, warm *pb.Warm) (*pb.Reply, error)
 	// WarmRange copies the extents of a range of file to the site, and returns the bytes that crossed the WAN.
@@ -44,6 +46,11 @@ func New(source Source, site uint32) *Prefetcher { return &Prefetcher{source: so
 // ObserveDirectory reports that a path walk has entered directory.
 func (prefetcher *Prefetcher) ObserveDirectory(directory uint64) {
 	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeDirectory(directory, now) })
+}
+
+// ObserveLookup reports that the attributes of a file in directory were not cached.
+func (prefetcher *Prefetcher) ObserveLookup(directory uint64) {
+	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeLookup(directory, now) })
 }
 
 // ObserveOpen reports that file was opened for reading.
@@ -98,9 +105,11 @@ func (prefetcher *Prefetcher) startBurstLocked(now clock.Instant) {
 
 // runRound starts the requests that are due. It returns false when the burst has ended.
 func (prefetcher *Prefetcher) runRound(ctx context.Context, current *planner, wakeup chan struct{}) bool {
+	lastRemoteFetch := prefetcher.source.GetLastRemoteFetch()
 	prefetcher.mutex.Lock()
 	defer prefetcher.mutex.Unlock()
 	now := clock.Now()
+	current.isSiteWarm = now.Sub(max(lastRemoteFetch, current.lastTransfer)) > burstTimeout
 	if prefetcher.isClosed || current.isExpired(now) {
 		prefetcher.planner = nil
 		return false

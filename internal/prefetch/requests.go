@@ -47,19 +47,32 @@ type round struct {
 
 // plan returns the requests to start now. Each must be passed to finish.
 func (planner *planner) plan(now clock.Instant) []*request {
+	defer planner.recordRound()
 	if !planner.isActive(now) {
 		return nil
 	}
 	current := &round{planner: planner, getBudget: func() int64 { return planner.getBudget(nearAllowance) }}
-	planner.entered = removeDone(planner.entered, current.listBelow)
-	planner.reading = removeDone(planner.reading, func(dir *directory) bool { return current.fetchFiles(dir, bulkMode) })
+	if !planner.isSiteWarm {
+		planner.entered = removeDone(planner.entered, current.listBelow)
+	}
+	planner.reading = removeDone(planner.reading, func(dir *directory) bool {
+		current.getBudget = func() int64 { return planner.getBudget(nearAllowance + dir.getSmallFileCredit()) }
+		return current.fetchFiles(dir, bulkMode)
+	})
 	current.getBudget = func() int64 { return planner.getBudget(farAllowance) }
 	for _, root := range slices.Backward(planner.roots) {
 		current.fetchSubtree(root, bulkMode, false)
 	}
+	if planner.isSiteWarm {
+		return current.requests
+	}
 	current.getBudget = planner.getScatterBudget
 	for _, root := range slices.Backward(planner.roots) {
 		current.fetchSubtree(root, scatterMode, false)
+	}
+	for _, root := range slices.Backward(planner.roots) {
+		current.getBudget = func() int64 { return planner.getAttributeBudget(root) }
+		current.fetchSubtree(root, attributeMode, false)
 	}
 	return current.requests
 }
@@ -124,6 +137,9 @@ func (current *round) fetchSubtree(dir *directory, fetchMode mode, parentExpects
 func (current *round) fetchFiles(dir *directory, fetchMode mode) bool {
 	if !current.list(dir) {
 		return false
+	}
+	if fetchMode == attributeMode {
+		return current.fetchAttributes(dir)
 	}
 	load := &request{}
 	if fetchMode == scatterMode {
@@ -192,6 +208,9 @@ func (current *round) warmExtents(next *file) bool {
 func (planner *planner) finish(done *request, grants []*pb.Grant, wanBytes int64, now clock.Instant) {
 	planner.recordEnd(done.expectedBytes, wanBytes, now)
 	planner.spentBytes += wanBytes - done.expectedBytes
+	if wanBytes > 0 {
+		planner.lastTransfer = now
+	}
 	for _, loaded := range done.files {
 		loaded.content = finished
 	}

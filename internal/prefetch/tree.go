@@ -13,6 +13,8 @@ const (
 	bulkMode mode = iota
 	// scatterMode fetches small files, because single files of many directories are read.
 	scatterMode
+	// attributeMode fetches inodes, because the files of several directories are looked up but not opened.
+	attributeMode
 	modeCount
 )
 
@@ -32,9 +34,10 @@ type directory struct {
 	// files is in name order. It is empty for a directory that the site owns.
 	files   []*file
 	listing progress
-	// openCount is the number of distinct files opened.
-	openCount int
-	isEntered bool
+	// openCount is the number of distinct files opened, and openedBytes the sum of their sizes.
+	openCount   int
+	openedBytes int64
+	isEntered   bool
 	// isVisited has the modes for which this directory counts in visitCounts.
 	isVisited [modeCount]bool
 	// visitCounts has the visited directories of the subtree. singleCounts has the branches, which are

@@ -25,11 +25,11 @@ type window struct {
 	requestCount  int
 	// limit is 0 until the first measurement.
 	limit int64
-	// deliveredBytes crossed the WAN since intervalStart. wasLimiting means that the window was full
-	// during that time; otherwise the rate says nothing about the link.
+	// deliveredBytes crossed the WAN since intervalStart. wasUnderused means that the window was not
+	// always full during that time, so the rate says nothing about the link.
 	deliveredBytes int64
 	intervalStart  clock.Instant
-	wasLimiting    bool
+	wasUnderused   bool
 }
 
 func (window *window) getLimit() int64 {
@@ -40,9 +40,12 @@ func (window *window) getLimit() int64 {
 }
 
 func (window *window) hasRoom() bool {
-	isFull := window.inFlightBytes >= window.getLimit()
-	window.wasLimiting = window.wasLimiting || isFull
-	return !isFull && window.requestCount < maxRequestCount
+	return window.inFlightBytes < window.getLimit() && window.requestCount < maxRequestCount
+}
+
+// recordRound is called after each round of planning.
+func (window *window) recordRound() {
+	window.wasUnderused = window.wasUnderused || window.inFlightBytes < window.getLimit()
 }
 
 func (window *window) recordStart(expectedBytes int64) {
@@ -57,11 +60,11 @@ func (window *window) recordEnd(expectedBytes, wanBytes int64, now clock.Instant
 		window.deliveredBytes += expectedBytes // The limit is in expected bytes too.
 	}
 	if elapsed := now.Sub(window.intervalStart); elapsed >= rateInterval {
-		if window.wasLimiting && window.intervalStart != 0 && elapsed < 2*rateInterval {
+		if !window.wasUnderused && elapsed < 2*rateInterval {
 			// Demand reads share the link, so one slow interval only halves the window.
 			measured := int64(float64(window.deliveredBytes) * float64(windowDuration) / float64(elapsed))
 			window.limit = min(max(measured, window.getLimit()/2, minWindow), maxWindow)
 		}
-		window.intervalStart, window.deliveredBytes, window.wasLimiting = now, 0, false
+		window.intervalStart, window.deliveredBytes, window.wasUnderused = now, 0, false
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -24,15 +25,16 @@ const refusalLogsPerSecond = 10
 
 // Connection holds the connections to all nodes of one site. It is safe for concurrent use.
 type Connection struct {
-	identity    pki.Identity
-	shardCount  uint32
-	logger      *slog.Logger
-	refusalLogs *rate.Limiter
-	endpoint    *transport.Endpoint
-	pool        *transport.Pool
-	watcher     *sitemap.Watcher
-	extents     *extent.Client
-	admin       *admin.Client
+	identity     pki.Identity
+	shardCount   uint32
+	logger       *slog.Logger
+	refusalLogs  *rate.Limiter
+	refusalCount atomic.Uint64
+	endpoint     *transport.Endpoint
+	pool         *transport.Pool
+	watcher      *sitemap.Watcher
+	extents      *extent.Client
+	admin        *admin.Client
 
 	// configMutex serialises the updates of config, which is the cluster file merged with the site map.
 	configMutex sync.Mutex
@@ -79,6 +81,18 @@ func (connection *Connection) GetIdentity() pki.Identity { return connection.ide
 
 // GetConfig returns the cluster file, with the nodes and sites that were added or removed since.
 func (connection *Connection) GetConfig() *cluster.Config { return connection.config.Load() }
+
+// GetRefusalCount returns the number of requests that have failed with EHOSTUNREACH.
+func (connection *Connection) GetRefusalCount() uint64 { return connection.refusalCount.Load() }
+
+// formatVoters names the nodes of the mount's site that store a shard.
+func (connection *Connection) formatVoters(shard uint32) string {
+	var names []string
+	for _, node := range sitemap.GetReplicaSet(connection.watcher.GetMap(), shard).GetVoters() {
+		names = append(names, connection.admin.GetNodeName(node))
+	}
+	return strings.Join(names, ", ")
+}
 
 // GetLogger returns the logger that was passed to Connect.
 func (connection *Connection) GetLogger() *slog.Logger { return connection.logger }

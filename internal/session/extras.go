@@ -53,6 +53,11 @@ func (shard *shard) buildReadLocked(id uint64, query Query, now clock.Instant) *
 		return read
 	}
 	maxBudget := min(maxExtraBytes, shard.session.cacheBytes/extraCacheDivisor)
+	// Content takes most of the time of a walk. A wrong guess must not cost a round trip to another site.
+	isMetadataOnly := shard.session.isReadingOnlyMetadata(now)
+	if isMetadataOnly && fragment.GetHome(id) == shard.session.address.Site {
+		read.MaxExtraContent = 1 // 0 means no limit.
+	}
 	retained, _ := shard.cache.GetRetained(id)
 	if fragment.IsDirectory(id) {
 		if retained == nil {
@@ -60,7 +65,7 @@ func (shard *shard) buildReadLocked(id uint64, query Query, now clock.Instant) *
 		}
 		return read
 	}
-	read.Content = true
+	read.Content, read.IsContentOptional = true, isMetadataOnly && !query.Content
 	link := query.Link
 	if links := retained.GetLinks(); link.Directory == 0 && len(links) > 0 {
 		link = Link{links[0].Directory, string(links[0].Name)}
@@ -72,6 +77,17 @@ func (shard *shard) buildReadLocked(id uint64, query Query, now clock.Instant) *
 	return read
 }
 
+func (session *Session) isReadingOnlyMetadata(now clock.Instant) bool {
+	return now.Sub(clock.Instant(session.lastContentRead.Load())) > streakTimeout
+}
+
+// recordContentRead rarely writes, so that concurrent reads share the cache line.
+func (session *Session) recordContentRead(now clock.Instant) {
+	if now.Sub(clock.Instant(session.lastContentRead.Load())) > streakTimeout/10 {
+		session.lastContentRead.Store(int64(now))
+	}
+}
+
 func (shard *shard) listMissingSiblingsLocked(file uint64, link Link, maxCount int, now clock.Instant) []uint64 {
 	if maxCount == 0 {
 		return nil
@@ -79,6 +95,7 @@ func (shard *shard) listMissingSiblingsLocked(file uint64, link Link, maxCount i
 	entries, _ := shard.cache.ListEntries(link.Directory, now)
 	start, _ := searchEntries(entries, link.Name)
 	var siblings []uint64
+	needsContent := !shard.session.isReadingOnlyMetadata(now)
 	for step := 0; step < min(len(entries), maxSiblingScan) && len(siblings) < maxCount; step++ {
 		sibling := entries[(start+step)%len(entries)].Child
 		if sibling == file || fragment.IsDirectory(sibling) || fragment.GetShard(sibling) != shard.number ||
@@ -88,7 +105,7 @@ func (shard *shard) listMissingSiblingsLocked(file uint64, link Link, maxCount i
 		var view View
 		view.Inode, _, view.Horizon = shard.cache.GetKeptInode(sibling, now)
 		// A request would replace the lease that a buffering writer relies on.
-		if view.Inode.GetWriter() == nil && !shard.completeViewLocked(&view, true) {
+		if view.Inode.GetWriter() == nil && !shard.completeViewLocked(&view, needsContent) {
 			siblings = append(siblings, sibling)
 		}
 	}

@@ -42,6 +42,9 @@ type fetch struct {
 // Read answers query from a lease or else from the shard.
 func (session *Session) Read(ctx context.Context, id uint64, query Query) (View, error) {
 	shard, now := session.getShard(id), clock.Now()
+	if query.Content {
+		session.recordContentRead(now)
+	}
 	shard.mutex.Lock()
 	shard.queryCount++
 	view, isCached := shard.peekLocked(id, query, now)

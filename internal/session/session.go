@@ -41,6 +41,8 @@ type Session struct {
 	handler    Handler
 	address    *pb.Address
 	cacheBytes int
+	// lastContentRead is about the clock.Instant of the latest read of a file's bytes.
+	lastContentRead atomic.Int64
 	// shards is indexed by shard number. An element is nil until its first use.
 	shards        []atomic.Pointer[shard]
 	lastRequestID atomic.Uint64
@@ -149,6 +151,7 @@ func (session *Session) checkReply(id uint64, reply *pb.Reply, err error) (*pb.R
 // LogRefusal logs, at a limited rate, why a request about id fails with EHOSTUNREACH. ownerSite is
 // 0 if it is unknown.
 func (session *Session) LogRefusal(id uint64, ownerSite uint32, cause string) {
+	session.connection.refusalCount.Add(1)
 	if !session.connection.refusalLogs.Allow() {
 		return
 	}

@@ -35,6 +35,10 @@ type shard struct {
 	// sessionNumber is the highest lease session seen. A node that names a lower one is deposed.
 	sessionNumber uint64
 	requests      map[uint64]*request
+	// lastAnsweredID is the highest request ID, also of a heartbeat, that a node has answered.
+	lastAnsweredID uint64
+	// lastRemoteFetch is when a read last made the site ask another site.
+	lastRemoteFetch clock.Instant
 	// silentSince is the time of the first message that was sent after a leader's latest answer, or 0.
 	silentSince clock.Instant
 	// isUnreachable is true from fragment.RefusalTimeout after silentSince until the next answer.
@@ -56,6 +60,13 @@ type request struct {
 	reply          chan *pb.Reply
 	resendAt       clock.Instant
 	resendInterval time.Duration
+	// barrierID is the session's last request ID at the latest send. Until a later ID is answered, the
+	// request or its reply may be in a queue, where a copy would only add to the overload.
+	barrierID uint64
+}
+
+func (shard *shard) recordSendLocked(pending *request, now clock.Instant) {
+	pending.resendAt, pending.barrierID = now.Add(pending.resendInterval), shard.session.lastRequestID.Load()
 }
 
 func newShard(session *Session, number uint32) *shard {
@@ -114,7 +125,7 @@ func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bo
 		shard.refuseRequestLocked(pending)
 		return 0, false
 	}
-	pending.resendAt = now.Add(pending.resendInterval)
+	shard.recordSendLocked(pending, now)
 	shard.requests[pending.message.RequestId] = pending
 	shard.expectAnswerLocked(now)
 	return shard.leader, true
@@ -137,8 +148,9 @@ func (shard *shard) removeRequestLocked(pending *request, reply *pb.Reply) {
 func (shard *shard) refuseRequestLocked(pending *request) {
 	shard.removeRequestLocked(pending, nil)
 	pending.reply <- &pb.Reply{
-		Code:   pb.Code_CODE_UNREACHABLE,
-		Detail: fmt.Sprintf("no leader of shard %d at the mount's site has answered for %v", shard.number, fragment.RefusalTimeout),
+		Code: pb.Code_CODE_UNREACHABLE,
+		Detail: fmt.Sprintf("no leader of shard %d on the nodes %s has answered for %v",
+			shard.number, shard.session.connection.formatVoters(shard.number), fragment.RefusalTimeout),
 	}
 }
 
@@ -149,11 +161,16 @@ func (shard *shard) receiveReply(node uint32, requestID uint64, reply *pb.Reply)
 	}
 	shard.mutex.Lock()
 	isNewLeader := shard.recordAnswerLocked(node, reply.Session)
+	shard.lastAnsweredID = max(shard.lastAnsweredID, requestID)
 	pending := shard.requests[requestID]
-	if reply.Code == pb.Code_CODE_BUSY {
+	if pending != nil && reply.Code == pb.Code_CODE_BUSY {
+		pending.barrierID = 0
 		pending = nil // The resend timer repeats it.
 	}
 	if pending != nil {
+		if pending.message.GetRead() != nil && reply.Sequence != 0 {
+			shard.lastRemoteFetch = clock.Now()
+		}
 		shard.removeRequestLocked(pending, reply)
 	}
 	shard.startInvalidationLocked(node, reply.Session, shard.cache.Accept(shard.address.Site, reply), false)
@@ -164,6 +181,16 @@ func (shard *shard) receiveReply(node uint32, requestID uint64, reply *pb.Reply)
 	if isNewLeader {
 		shard.switchLeader(node)
 	}
+}
+
+// GetLastRemoteFetch returns when a read of this session last made its site ask another site, or 0.
+func (session *Session) GetLastRemoteFetch() (last clock.Instant) {
+	for shard := range session.iterateShards {
+		shard.mutex.Lock()
+		last = max(last, shard.lastRemoteFetch)
+		shard.mutex.Unlock()
+	}
+	return last
 }
 
 func (shard *shard) receiveRecalls(node uint32, recalls *pb.Recalls) {
@@ -207,7 +234,7 @@ func (shard *shard) switchLeader(node uint32) {
 	var messages []*pb.Message
 	for _, pending := range shard.requests {
 		pending.resendInterval = minResendInterval
-		pending.resendAt = now.Add(minResendInterval)
+		shard.recordSendLocked(pending, now)
 		messages = append(messages, pending.message)
 	}
 	if shard.isActiveLocked(now) {
@@ -225,7 +252,7 @@ func (shard *shard) scheduleResend(node uint32) {
 	defer shard.mutex.Unlock()
 	if shard.leader == node {
 		for _, pending := range shard.requests {
-			pending.resendAt = 0
+			pending.resendAt, pending.barrierID = 0, 0
 		}
 	}
 }

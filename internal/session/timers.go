@@ -154,9 +154,9 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 func (shard *shard) listDueRequestsLocked(now clock.Instant) []*pb.Message {
 	var messages []*pb.Message
 	for _, pending := range shard.requests {
-		if pending.resendAt <= now {
+		if pending.resendAt <= now && (pending.barrierID == 0 || pending.barrierID < shard.lastAnsweredID) {
 			pending.resendInterval = min(2*pending.resendInterval, maxResendInterval)
-			pending.resendAt = now.Add(pending.resendInterval)
+			shard.recordSendLocked(pending, now)
 			messages = append(messages, pending.message)
 		}
 	}

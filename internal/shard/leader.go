@@ -21,7 +21,6 @@ import (
 // Bounds of a leader's tables.
 const (
 	maxLeaseCount   = 1 << 19
-	maxCacheBytes   = 128 << 20
 	maxHintCount    = 1 << 17
 	maxRecentCount  = 1 << 14
 	maxRequestCount = 1 << 14
@@ -59,6 +58,10 @@ type Config struct {
 	Term   uint64
 	Seed   uint64
 	Logger *slog.Logger
+	// GetSiteName names a site in refusals and explanations.
+	GetSiteName func(site uint32) string
+	// CacheBudget bounds the metadata and inline content that is cached from other sites.
+	CacheBudget *CacheBudget
 	// MovesOnAccess hands a fragment to any site that reads or writes it. It exists to measure what
 	// the placement policy prevents, and makes shared fragments bounce between sites, so it is never
 	// right in production. See journal/placement.md.
@@ -141,7 +144,7 @@ func NewLeader(config Config, env Environment) *Leader {
 		changed: task.SignalMap[uint64]{}, locks: newLockSet(),
 		requests: map[requestKey]*pb.Message{}, calls: map[uint64]*call{}, lastCallID: getPushID(config.Term),
 		hints:   newLRU[uint64, *hint](maxHintCount),
-		grantor: newGrantor(config.Term), proxy: newProxy(), transactions: newTransactions(), anchors: newAnchors(),
+		grantor: newGrantor(config.Term), proxy: newProxy(config.CacheBudget.MaxBytes), transactions: newTransactions(), anchors: newAnchors(),
 		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(),
 		moves: map[uint64]*move{}, stagingCounts: counterMap{}, watches: map[watchKey]bool{},
 	}
@@ -170,12 +173,15 @@ func (leader *Leader) runMaintenance() {
 	for {
 		leader.reportUsage()
 		leader.expireSessions()
+		leader.enforceCacheBudget()
 		leader.startOnce(lockRecoverTransactions, leader.recoverTransactions)
 		leader.startOnce(lockRequestedAnchors, leader.ensureRequestedAnchors)
 		leader.startOnce(lockCollectPins, leader.collectPins)
 		leader.startOnce(lockCollectOrphans, leader.collectOrphans)
 		leader.startOnce(lockGatherExtents, leader.gatherExtents)
-		leader.scheduler.Sleep(lease.RenewalInterval)
+		// All shards of a site wake at the same wall time, so their heartbeats share system calls and packets.
+		phase := time.Duration(leader.env.GetWallTime()).Abs() % lease.RenewalInterval
+		leader.scheduler.Sleep(lease.RenewalInterval - phase)
 	}
 }
 
@@ -194,6 +200,7 @@ func (leader *Leader) RunTimers() clock.Instant {
 // Stop abandons all requests. Their senders repeat them at the next leader.
 func (leader *Leader) Stop() {
 	leader.isStopped = true
+	leader.reportCacheUsage(0)
 	leader.scheduler.Stop()
 }
 

@@ -14,6 +14,8 @@ import (
 type proxy struct {
 	// cache is consulted only for fragments that this site does not own.
 	cache *lease.Cache
+	// reportedCacheBytes is this leader's part of the usage in Config.CacheBudget.
+	reportedCacheBytes int
 	// fetches has the read in flight that will bring a fragment.
 	fetches map[uint64]*fetch
 	// recalledWriters has, by fragment, the mount that the owner last asked to release its write
@@ -31,7 +33,7 @@ type fetch struct {
 	reply *pb.Reply
 }
 
-func newProxy() proxy {
+func newProxy(maxCacheBytes int) proxy {
 	return proxy{cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount)}
 }
 
@@ -108,6 +110,9 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 		isAnswered := own != nil && own.reply != nil
 		if isAnswered || !read.Uncached {
 			if reply := leader.readCached(request); reply != nil {
+				if isAnswered {
+					reply.Sequence = uint64(own.byteCount) // It starts the mount's prefetching.
+				}
 				return reply
 			}
 		}
@@ -220,10 +225,11 @@ func (leader *Leader) readCached(request *pb.Message) *pb.Reply {
 		}
 	} else if read.Content && !isKnown {
 		content, found := leader.cache.GetContent(id, inode.DataVersion)
-		if !found && inode.InlineLength > 0 {
+		if found || inode.InlineLength == 0 {
+			grant.InlineContent = append([]byte{}, content...)
+		} else if !read.IsContentOptional {
 			return nil
 		}
-		grant.InlineContent = append([]byte{}, content...)
 	}
 	session := leader.getSession(getHolder(request.From))
 	leader.stampGrant(grant, session, mount)

@@ -28,6 +28,8 @@ func (volume *Volume) Lookup(ctx context.Context, directory uint64, name string)
 		}
 		if err == nil && fragment.IsDirectory(child) && volume.isRemote(view) {
 			volume.prefetcher.ObserveDirectory(child)
+		} else if err == nil && view.IsMiss && volume.isRemote(view) {
+			volume.prefetcher.ObserveLookup(directory)
 		}
 		return Entry{Attributes: attributes, Horizon: found.Horizon}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -22,6 +23,10 @@ func (source prefetchSource) GetParent(directory uint64) uint64 {
 		return inode.Links[0].Directory
 	}
 	return 0
+}
+
+func (source prefetchSource) GetLastRemoteFetch() clock.Instant {
+	return source.volume.session.GetLastRemoteFetch()
 }
 
 func (source prefetchSource) WarmMetadata(ctx context.Context, id uint64, warm *pb.Warm) (*pb.Reply, error) {
