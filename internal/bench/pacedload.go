@@ -81,7 +81,8 @@ type pacedLoad struct {
 	cancel context.CancelFunc
 	group  sync.WaitGroup
 
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// record receives the samples. If it is nil, they are kept in samples.
 	record  func(loadSample)
 	samples []loadSample
 }
@@ -90,7 +91,7 @@ type pacedLoad struct {
 // operation that is not nil.
 func startPacedLoad(ctx context.Context, rate float64, drawOperation func() loadOperation) *pacedLoad {
 	load := &pacedLoad{}
-	load.startArrivals(ctx, rate, drawOperation, func(sample loadSample) { load.samples = append(load.samples, sample) })
+	load.startArrivals(ctx, rate, drawOperation, nil)
 	return load
 }
 
@@ -122,7 +123,11 @@ func (l *pacedLoad) addSample(arrival time.Time, err error) {
 	sample := loadSample{arrival, time.Since(arrival), err}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.record(sample)
+	if l.record != nil {
+		l.record(sample)
+	} else {
+		l.samples = append(l.samples, sample)
+	}
 }
 
 // stopLoads returns when the operations in progress have ended. It may be called again.
