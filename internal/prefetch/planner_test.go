@@ -301,3 +301,21 @@ func TestOneFileFetchesNoOtherContent(t *testing.T) {
 		t.Errorf("%d WAN bytes", m.wanBytes)
 	}
 }
+
+func TestLookupsWithoutOpensFetchOnlyInodes(t *testing.T) {
+	m := newModel()
+	for _, leaf := range m.addTree(fragment.RootID, []int{3, 3, 3}, 1000, func() uint64 { return 32 << 10 }) {
+		m.walk(leaf)
+		// A miss brings the siblings, and a listing only some of them.
+		m.demand(func(done *completion) {
+			for _, id := range m.children[leaf] {
+				m.transferFile(done, id, noContent)
+			}
+		})
+		m.planner.observeLookup(leaf, m.now)
+		m.runUntil(m.now.Add(openDelay))
+	}
+	if elapsed := m.finishRun(); elapsed > 18*roundTripTime || m.wanBytes > 6*mebibyte {
+		t.Errorf("27 directories took %s and %d WAN bytes", elapsed, m.wanBytes)
+	}
+}

@@ -167,6 +167,9 @@ func (dir *directory) expectsNewBranch(fetchMode mode, parentExpects bool) bool 
 	for _, child := range dir.children[:min(len(dir.children), maxCountedChildren)] {
 		visitedCount += min(child.visitCounts[fetchMode], 1)
 	}
+	if fetchMode == attributeMode { // An inode costs far less than the round trip that it may save.
+		return parentExpects || visitedCount > 1
+	}
 	return float64(dir.singleCounts[fetchMode]) >= minDiscoveryRate*float64(dir.visitCounts[fetchMode]) ||
 		visitedCount > 2 && 2*visitedCount >= len(dir.children)
 }
