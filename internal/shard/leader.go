@@ -180,8 +180,8 @@ func (leader *Leader) runMaintenance() {
 		leader.startOnce(lockCollectOrphans, leader.collectOrphans)
 		leader.startOnce(lockGatherExtents, leader.gatherExtents)
 		// All shards of a site wake at the same wall time, so their heartbeats share system calls and packets.
-		phase := time.Duration(leader.env.GetWallTime()).Abs() % lease.RenewalInterval
-		leader.scheduler.Sleep(lease.RenewalInterval - phase)
+		wallTime := time.Duration(leader.env.GetWallTime())
+		leader.scheduler.Sleep((wallTime + lease.RenewalInterval).Round(lease.RenewalInterval) - wallTime)
 	}
 }
 
