@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io/fs"
-	"slices"
 	"syscall"
 	"time"
 
@@ -47,10 +46,8 @@ func (client *Client) changeOwned(ctx context.Context, operation, path string, c
 		if err := client.checkOwnership(inode); err != nil {
 			return err
 		}
-		caller, gid := client.caller, change.GetGid()
-		isGivenAway := change.Uid != nil && *change.Uid != inode.UID ||
-			change.Gid != nil && gid != inode.GID && gid != caller.Gid && !slices.Contains(caller.Groups, gid)
-		if isGivenAway && caller.Uid != 0 {
+		caller := client.caller
+		if caller.Uid != 0 && permission.IsGivenAway(caller, change, inode.UID, inode.GID) {
 			return syscall.EPERM
 		}
 		_, err := client.volume.SetAttributes(ctx, caller, inode.ID, change)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/permission"
 	"github.com/guhl-pictures/roamfs/internal/pki"
 	"github.com/guhl-pictures/roamfs/internal/session"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -79,8 +80,12 @@ func (connection *Connection) NewClient(options Options) *Client {
 	if user == nil {
 		user = getProcessUser()
 	}
+	caller := &pb.Credentials{Uid: user.UID, Gid: user.GID, Groups: user.Groups}
+	if connection.site.GetIdentity().RootSquash {
+		caller = permission.SquashRoot(caller)
+	}
 	return &Client{
-		caller: &pb.Credentials{Uid: user.UID, Gid: user.GID, Groups: user.Groups},
+		caller: caller,
 		volume: volume.New(volume.Config{
 			Connection: connection.site, MetadataCacheBytes: options.MetadataCacheBytes,
 			BlockCacheBytes: options.BlockCacheBytes, DirtyBytes: options.DirtyBytes,

@@ -119,8 +119,5 @@ func (client *Client) GetNodeName(number uint32) string {
 
 // GetSiteName returns the name of site, or its number if the cluster file lacks it.
 func (client *Client) GetSiteName(number uint32) string {
-	if site := client.GetConfig().GetSite(number); site != nil {
-		return site.Name
-	}
-	return fmt.Sprintf("site %d", number)
+	return client.GetConfig().GetSiteName(number)
 }

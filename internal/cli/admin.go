@@ -7,9 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
-	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/control"
-	"github.com/guhl-pictures/roamfs/internal/pki"
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
@@ -25,15 +23,8 @@ func (o *adminOptions) addFlags(command *cobra.Command) {
 
 // runWithCertificate calls run with a client that contacts each site directly.
 func (o *adminOptions) runWithCertificate(run func(*admin.Client) error) error {
-	config, err := cluster.Load(o.clusterPath)
+	config, credentials, err := loadCredentials(o.clusterPath, o.certificatePath)
 	if err != nil {
-		return err
-	}
-	credentials, err := pki.LoadCredentials(o.certificatePath)
-	if err != nil {
-		return err
-	}
-	if err := credentials.SetRevokedSerials(config.RevokedSerials); err != nil {
 		return err
 	}
 	// The errors of calls name the connection failures that matter.

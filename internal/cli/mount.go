@@ -11,11 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/control"
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/metrics"
 	"github.com/guhl-pictures/roamfs/internal/mount"
-	"github.com/guhl-pictures/roamfs/internal/pki"
 	"github.com/guhl-pictures/roamfs/internal/session"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
@@ -24,10 +23,10 @@ import (
 const volumeCloseTimeout = 7 * time.Second
 
 type mountOptions struct {
-	clusterPath, certificatePath, logPath string
-	logLevel                              slog.Level
-	metadataCacheMiB, blockCacheMiB       uint32
-	isBackground, hasDirectReads          bool
+	daemonOptions
+	logPath                         string
+	metadataCacheMiB, blockCacheMiB uint32
+	isBackground, hasDirectReads    bool
 	// optionList holds the values of -o.
 	optionList []string
 	fuse       fusedev.Options
@@ -39,7 +38,8 @@ func newMountCommand() *cobra.Command {
 		Use:   "mount --cluster FILE --cert FILE MOUNTPOINT",
 		Short: "Mount the file system",
 		Long: `Mount the file system at the site that the certificate names, and serve it until it is unmounted.
-On SIGTERM, unmount, save the buffered writes and exit.
+On SIGTERM, unmount, save the buffered writes and exit. On SIGHUP, reread the certificate, and
+revoked_serials from the cluster file.
 
 -o takes ro, suid, dev and noexec, and any flag below with _ for -. A line for /etc/fstab:
 
@@ -56,28 +56,36 @@ On SIGTERM, unmount, save the buffered writes and exit.
 			if options.isBackground && !isBackgroundProcess() {
 				return startBackgroundProcess(command.Context(), options.logPath)
 			}
-			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: options.logLevel}))
-			err := options.runMount(command.Context(), arguments[0], logger.With("mount_point", arguments[0]))
+			err := options.runMount(command.Context(), arguments[0], options.newLogger(command).With("mount_point", arguments[0]))
 			reportStartup(err)
 			return err
 		},
 	}
+	options.addFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&options.clusterPath, "cluster", clusterFileName, "cluster `file`")
-	flags.StringVar(&options.certificatePath, "cert", "", "`file` with the mount's key and certificate")
 	flags.BoolVar(&options.fuse.AllowOther, "allow-other", fusedev.MayAllowOther(), "let all users use the mount; needs root, or user_allow_other in /etc/fuse.conf")
 	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", volume.DefaultMetadataCacheBytes>>20, "memory for cached directories, attributes and small files")
 	flags.Uint32Var(&options.blockCacheMiB, "block-cache-mib", volume.DefaultBlockCacheBytes>>20, "memory for cached and read-ahead bytes of large files")
 	flags.BoolVar(&options.hasDirectReads, "direct-reads", false, "keep read(2) out of the page cache: slower, but exact while a file's size changes")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
-	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	flags.StringSliceVarP(&options.optionList, "options", "o", nil, "comma-separated mount `options`")
 	return command
 }
 
 func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *slog.Logger) error {
-	connection, err := o.connectToSite(logger)
+	config, credentials, err := loadCredentials(o.clusterPath, o.certificatePath)
+	if err != nil {
+		return err
+	}
+	o.reloadOnSignal(ctx, credentials, logger)
+	registry := metrics.NewRegistry(credentials)
+	stopMetrics, err := o.serveMetrics(metrics.NewHandler(registry), logger)
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
+	connection, err := session.Connect(config, credentials, logger)
 	if err != nil {
 		return err
 	}
@@ -94,6 +102,10 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 		Connection: connection, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses,
 		MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: int(o.blockCacheMiB) << 20,
 	})
+	if mounted.HasRootSquash() {
+		attached.CheckSquashedAccess = mounted.CheckSquashedAccess
+	}
+	registry.MustRegister(metrics.Collector(func(sink metrics.Sink) { collectMountMetrics(sink, mounted) }))
 
 	ctx, stop := context.WithCancel(ctx)
 	var controlServer sync.WaitGroup
@@ -103,6 +115,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	} else {
 		controlServer.Go(func() {
 			server := control.NewServer(mounted, logger)
+			server.HasRootSquash = mounted.HasRootSquash()
 			control.RegisterAdmin(server, connection.GetAdminClient())
 			defer control.RegisterPlacement(ctx, server, mounted)()
 			server.Serve(ctx, listener, o.fuse.AllowOther)
@@ -123,17 +136,11 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	return errors.Join(listenErr, serveErr, err)
 }
 
-func (o *mountOptions) connectToSite(logger *slog.Logger) (*session.Connection, error) {
-	config, err := cluster.Load(o.clusterPath)
-	if err != nil {
-		return nil, err
-	}
-	credentials, err := pki.LoadCredentials(o.certificatePath)
-	if err != nil {
-		return nil, err
-	}
-	if err := credentials.SetRevokedSerials(config.RevokedSerials); err != nil {
-		return nil, err
-	}
-	return session.Connect(config, credentials, logger)
+func collectMountMetrics(sink metrics.Sink, mounted *volume.Volume) {
+	counts := mounted.GetCacheCounts()
+	sink.AddCounter("mount_metadata_hits_total", "Reads of fragments that a lease answered.", int64(counts.MetadataHits))
+	sink.AddCounter("mount_metadata_misses_total", "Reads of fragments that needed a request.", int64(counts.MetadataMisses))
+	sink.AddCounter("mount_block_hits_total", "Reads of large files that the mount's cache answered.", int64(counts.BlockHits))
+	sink.AddCounter("mount_block_misses_total", "Reads of large files that needed a request.", int64(counts.BlockMisses))
+	sink.AddCounter("mount_refusals_total", "Requests that failed with EHOSTUNREACH.", int64(mounted.GetConnection().GetRefusalCount()))
 }

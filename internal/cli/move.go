@@ -27,5 +27,7 @@ directory, or be able to write it.`,
 	command.Flags().StringVar(&parameters.Site, "to", "", "destination `site`")
 	command.Flags().BoolVar(&parameters.Wait, "wait", false, "return only when the site owns the subtree")
 	command.MarkFlagsOneRequired("to")
+	addSiteCompletion(command, "to")
+	addTotalsFlag(command)
 	return command
 }

@@ -20,8 +20,9 @@ func newWhereCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "where PATH",
 		Short: "Show which site owns a file or directory, and why",
-		Long: `Show the owner of PATH, which is any path inside a mount, with its replicas and its last move.
-With -r, count the fragments and bytes of the subtree by site. Neither counts as use.`,
+		Long: `Show the owner of PATH, which is any path inside a mount, with its replicas, its last move and why
+it is staying. With -r, count the fragments and bytes of the subtree by site.
+Neither counts as use.`,
 		Example: "  roamfs where /studio/shots/s010/scene.usd\n  roamfs where -r /studio/shots/s010 --json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -38,7 +39,7 @@ With -r, count the fragments and bytes of the subtree by site. Neither counts as
 
 // printResult prints the result of method as JSON, or as the table that writeRows writes.
 func printResult[Result any](command *cobra.Command, method control.Method[struct{}, Result], path string, asJSON bool, writeRows func(io.Writer, Result)) error {
-	result, err := method.Invoke(command.Context(), path, struct{}{}, nil)
+	result, err := method.Invoke(command.Context(), path, struct{}{}, newProgressPrinter(command))
 	if err != nil {
 		return err
 	}
@@ -61,14 +62,7 @@ func writeLocation(table io.Writer, location control.Location) {
 	} else {
 		fmt.Fprintf(table, "last move\tfrom %s at %s: %s\n", move.From, move.Time.Local().Format(time.DateTime), move.Reason)
 	}
-	switch {
-	case location.HeldAt != "":
-		fmt.Fprintf(table, "placement\theld at %s until \"roamfs hold --clear\"\n", location.HeldAt)
-	case move != nil && move.ReversalCount > 0:
-		fmt.Fprintf(table, "placement\tautomatic, slowed by %d recent moves before the last\n", move.ReversalCount)
-	default:
-		fmt.Fprintln(table, "placement\tautomatic: it moves when another site's use dominates")
-	}
+	fmt.Fprintf(table, "placement\t%s\n", location.Placement)
 }
 
 func writeDistribution(table io.Writer, distribution control.Distribution) {

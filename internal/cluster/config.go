@@ -9,6 +9,7 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -144,4 +145,12 @@ func findElement[T any](elements []T, matches func(T) bool) *T {
 		return &elements[index]
 	}
 	return nil
+}
+
+// GetSiteName returns the name of a site, or its number if the cluster lacks it.
+func (c *Config) GetSiteName(number uint32) string {
+	if site := c.GetSite(number); site != nil {
+		return site.Name
+	}
+	return fmt.Sprintf("site %d", number)
 }

@@ -29,7 +29,7 @@ func RegisterAdmin(server *Server, client *admin.Client) {
 			return nil, fmt.Errorf("decode admin request: %w", err)
 		}
 		if _, isQuery := request.Kind.(*pb.AdminRequest_Query); !isQuery && !call.IsPrivileged() {
-			return nil, errors.New("reading stored state reveals every file name, so only root and the user who mounted may do it")
+			return nil, errors.New("reading stored state reveals every file name, so only root and the user who mounted may do it, and not under root squash")
 		}
 		response, err := client.Call(ctx, request)
 		if err != nil {

@@ -33,6 +33,8 @@ type Location struct {
 	Epoch       uint64            `json:"epoch"`
 	Replicas    []string          `json:"replicas"`
 	BytesBySite map[string]uint64 `json:"bytes_by_site"`
+	// Placement says why the fragment is staying or moving.
+	Placement string `json:"placement"`
 	// HeldAt is the site of a hold, if there is one.
 	HeldAt string `json:"held_at,omitempty"`
 	// LastMove is absent if the fragment has never moved.
@@ -122,7 +124,7 @@ func (methods *placement) locateInode(ctx context.Context, call *Call, _ struct{
 		return Location{}, err
 	}
 	names := methods.names
-	location := Location{Owner: names.GetSiteName(found.OwnerSite), Epoch: found.Inode.Epoch, Replicas: found.Replicas, BytesBySite: methods.nameSites(found.BytesBySite)}
+	location := Location{Owner: names.GetSiteName(found.OwnerSite), Epoch: found.Inode.Epoch, Placement: found.Placement, Replicas: found.Replicas, BytesBySite: methods.nameSites(found.BytesBySite)}
 	if site := found.Inode.HoldSite; site != 0 {
 		location.HeldAt = names.GetSiteName(site)
 	}

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/permission"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
@@ -32,6 +33,9 @@ const (
 
 // Server answers the control calls of one mount.
 type Server struct {
+	// HasRootSquash, if set before Serve, applies root squash to each Call.Caller.
+	HasRootSquash bool
+
 	namespace Namespace
 	logger    *slog.Logger
 	handlers  map[string]func(context.Context, *Call, json.RawMessage) (any, error)
@@ -164,6 +168,9 @@ func (server *Server) receiveRequest(connection *net.UnixConn, allowOther bool) 
 		err = fmt.Errorf("the command has control protocol version %d, the mount process has %d", message.Version, protocolVersion)
 	case server.handlers[message.Method] == nil:
 		err = fmt.Errorf("the mount process has no method %q: mount again with this version of roamfs", message.Method)
+	}
+	if server.HasRootSquash {
+		call.Caller = permission.SquashRoot(caller)
 	}
 	return call, message, err
 }

@@ -57,9 +57,11 @@ type CallHandler func(ctx context.Context, sourceSite uint32, request []byte) (t
 
 // Gateway is one node's access to other sites. It is safe for concurrent use.
 type Gateway struct {
-	endpoint   *transport.Endpoint
-	lan        *transport.Pool
-	logger     *slog.Logger
+	endpoint *transport.Endpoint
+	lan      *transport.Pool
+	logger   *slog.Logger
+	// names is the latest argument of SetCluster, for logs.
+	names      atomic.Pointer[cluster.Config]
 	site, node uint32
 	startTime  time.Time
 
@@ -99,6 +101,7 @@ func New(endpoint *transport.Endpoint, config *cluster.Config, logger *slog.Logg
 
 // SetCluster applies a changed list of sites, nodes or addresses. A site is never removed.
 func (g *Gateway) SetCluster(config *cluster.Config) {
+	g.names.Store(config)
 	g.clusterMutex.Lock()
 	defer g.clusterMutex.Unlock()
 	links := map[uint32]*link{}

@@ -200,14 +200,17 @@ func (l *link) selectSession() *session {
 }
 
 func (l *link) logRouteChange(selected *session) {
-	route := "none"
+	route, names := "none", l.gateway.names.Load()
 	if selected != nil {
-		route = fmt.Sprintf("direct to node %d", selected.remote.node)
+		route = "direct"
+		if node, _ := names.GetNode(selected.remote.node); node != nil {
+			route += " to " + node.Name
+		}
 	} else if relay := l.gateway.findRelay(l.site); relay != 0 {
-		route = fmt.Sprintf("relayed by site %d", relay)
+		route = "relayed by " + names.GetSiteName(relay)
 	}
 	if route != l.loggedRoute {
 		l.loggedRoute = route
-		l.gateway.logger.Info("route to site changed", "site", l.site, "route", route)
+		l.gateway.logger.Info("route to site changed", "site", names.GetSiteName(l.site), "route", route)
 	}
 }

@@ -20,14 +20,20 @@ const (
 	maxRetryCount = 4096
 )
 
-// getCaller returns the user and the primary group of the request.
+func (request request) isRoot() bool { return request.Uid == 0 && !request.hasRootSquash }
+
+// getCaller returns the user and the primary group of the request. Under root squash the owners check
+// permissions, so it adds the supplementary groups.
 func (request request) getCaller() *pb.Credentials {
+	if request.hasRootSquash {
+		return request.getCallerWithGroups()
+	}
 	return &pb.Credentials{Uid: request.Uid, Gid: request.Gid}
 }
 
 // getCallerWithGroups also reads the supplementary groups. A thread in another PID namespace has none.
 func (request request) getCallerWithGroups() *pb.Credentials {
-	caller := request.getCaller()
+	caller := &pb.Credentials{Uid: request.Uid, Gid: request.Gid}
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", request.Pid))
 	_, groups, _ := strings.Cut(string(status), "\nGroups:")
 	groups, _, _ = strings.Cut(groups, "\n")

@@ -29,7 +29,7 @@ func (fs *fileSystem) writeFile(request request) error {
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 { // The kernel writes back pages of a shared mapping.
 		return handle.Write(uninterruptible, data, input.Offset)
 	}
-	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 || request.hasRootSquash {
 		if err := fs.clearPrivileges(request, request.id); err != nil {
 			return err
 		}

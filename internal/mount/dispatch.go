@@ -23,12 +23,15 @@ type fileSystem struct {
 	directories handleTable[openDirectory]
 	locks       lockTracker
 	retries     retryTracker
+	// checkSquashedAccess is nil without root squash.
+	checkSquashedAccess AccessCheck
 }
 
 // request is a FUSE request with the fragment that it addresses.
 type request struct {
 	*fusedev.Request
-	id uint64
+	id            uint64
+	hasRootSquash bool
 }
 
 // uninterruptible is the context of all backend calls but blocking locks. The backend bounds its waits.
@@ -82,7 +85,7 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	return &fileSystem{
 		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger,
 		retries:    retryTracker{retries: map[uint32]retry{}},
-		readPolicy: mount.chooseReadPolicy(),
+		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess,
 	}
 }
 
@@ -95,7 +98,14 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		fs.cache.AddLocker(id, 1)
 		defer fs.cache.AddLocker(id, -1)
 	}
-	err := operation.serve(fs, request{message, id})
+	var err error
+	request := request{message, id, fs.checkSquashedAccess != nil}
+	if request.hasRootSquash {
+		err = fs.checkSquashedRequest(request)
+	}
+	if err == nil {
+		err = operation.serve(fs, request)
+	}
 	errno := volume.GetErrno(err)
 	if errno == syscall.ESTALE && !errors.Is(err, errLookUpAgain) {
 		fs.retries.recordRetry(message.Pid, "")

@@ -2,7 +2,7 @@
 // every decision about what the kernel may cache to package kernelcache.
 //
 // Invariants:
-//   - The kernel checks permissions. It caches no writes, except in shared memory mappings.
+//   - The kernel checks permissions; root squash adds checks. The kernel caches no writes, except in shared memory mappings.
 //   - Handles that are writable, or opened on a contended file, bypass the page cache.
 //   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
 //   - The process never uses its own mount.
@@ -40,6 +40,8 @@ type Mount struct {
 	// read that stalls while the file's size changes. It is off because each read then costs a request.
 	// Set it where programs follow files that others extend or truncate (journal/kernel-cache.md).
 	HasDirectReads bool
+	// CheckSquashedAccess must be set before Serve if the certificate has root squash.
+	CheckSquashedAccess AccessCheck
 
 	device *fusedev.Device
 	cache  *kernelcache.Cache

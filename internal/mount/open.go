@@ -47,7 +47,7 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 	if !isReadOnly(flags) {
 		caller = request.getCaller()
 	}
-	if flags&syscall.O_TRUNC != 0 && request.Uid != 0 {
+	if flags&syscall.O_TRUNC != 0 && !request.isRoot() {
 		if err := fs.clearPrivileges(request, file); err != nil {
 			return nil, volume.Attributes{}, err
 		}
@@ -103,7 +103,11 @@ func (fs *fileSystem) createOrOpen(request request, name volume.Name, input *fus
 		if entry.Attributes.ID == 0 {
 			continue
 		}
-		if err := checkOpenAccess(request.getCallerWithGroups(), &entry.Attributes, input.Flags); err != nil {
+		caller := request.getCallerWithGroups()
+		if request.hasRootSquash {
+			caller = permission.SquashRoot(caller)
+		}
+		if err := checkOpenAccess(caller, &entry.Attributes, input.Flags); err != nil {
 			return nil, entry.Attributes, err
 		}
 		if handle, attributes, err := fs.openInode(request, entry.Attributes.ID, input.Flags); !errors.Is(err, syscall.ESTALE) {
@@ -118,14 +122,7 @@ func checkOpenAccess(caller *pb.Credentials, attributes *volume.Attributes, flag
 	if attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return syscall.ESTALE // The kernel looks the name up again and handles its type.
 	}
-	var access permission.Access
-	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
-		access |= permission.Read
-	}
-	if !isReadOnly(flags) {
-		access |= permission.Write
-	}
-	if !permission.IsGranted(caller, access, attributes.Mode, attributes.UID, attributes.GID) {
+	if !permission.IsGranted(caller, getOpenAccess(flags), attributes.Mode, attributes.UID, attributes.GID) {
 		return syscall.EACCES
 	}
 	return nil

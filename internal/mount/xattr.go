@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"math"
 	"strings"
 	"syscall"
 
@@ -39,6 +40,10 @@ func (fs *fileSystem) getXattr(request request) error {
 	if err := checkXattrName(name.Name); err != nil {
 		return err
 	}
+	if name.Name == "security.capability" { // The kernel asks for this right before it starts a truncation.
+		fs.cache.BeginTruncation(request.id, math.MaxUint64)
+		defer fs.cache.FinishTruncation(request.id)
+	}
 	value, err := fs.backend.GetXattr(uninterruptible, request.id, name.Name)
 	if err != nil {
 		return err
@@ -54,7 +59,7 @@ func (fs *fileSystem) listXattrs(request request) error {
 	}
 	var list []byte
 	for _, name := range names {
-		if request.Uid == 0 || !strings.HasPrefix(name, "trusted.") {
+		if request.isRoot() || !strings.HasPrefix(name, "trusted.") {
 			list = append(append(list, name...), 0)
 		}
 	}

@@ -20,13 +20,16 @@ import (
 const leaderTimeout = 5 * time.Second
 
 // handleAdminCall trusts a node to have checked the role of the caller that it forwards for.
-func (node *Node) handleAdminCall(ctx context.Context, role pki.Role, payload []byte) (transport.Payload, error) {
+func (node *Node) handleAdminCall(ctx context.Context, caller pki.Identity, payload []byte) (transport.Payload, error) {
 	request := &pb.AdminRequest{}
 	if err := request.UnmarshalVTUnsafe(payload); err != nil {
 		return transport.Payload{}, fmt.Errorf("decode admin request: %w", err)
 	}
-	if role == pki.RoleMount && request.GetChangeMembership() != nil {
+	if caller.Role == pki.RoleMount && request.GetChangeMembership() != nil {
 		return transport.Payload{}, errors.New("a membership change needs an admin certificate")
+	}
+	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); caller.RootSquash && !isQuery {
+		return transport.Payload{}, errors.New("a certificate with root squash may not read stored state")
 	}
 	response, err := node.routeAdminRequest(ctx, request)
 	if err != nil {

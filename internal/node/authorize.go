@@ -2,14 +2,19 @@ package node
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/permission"
 	"github.com/guhl-pictures/roamfs/internal/pki"
 )
 
-// nobodyID replaces user and group 0 of a certificate with root squash.
-const nobodyID = 65534
+// Limits of what a mount sends to a shard.
+const (
+	// maxMountMessageBytes has room for a commit of fragment.MaxSliceCount slices.
+	maxMountMessageBytes = 32 << 20
+	// maxGroupCount is NGROUPS_MAX.
+	maxGroupCount = 1 << 16
+)
 
 // authorizeMessage checks that the holder of a mount certificate may send message, and applies
 // root squash to it.
@@ -25,8 +30,11 @@ func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 		if body.Mutation.GetMount() != from.Mount || body.Mutation.Site != from.Site {
 			return fmt.Errorf("mount %x sent a mutation of mount %x at site %d", from.Mount, body.Mutation.GetMount(), body.Mutation.GetSite())
 		}
+		if count := len(body.Mutation.Credentials.GetGroups()); count > maxGroupCount {
+			return fmt.Errorf("mount %x sent %d groups, the limit is %d", from.Mount, count, maxGroupCount)
+		}
 		if identity.RootSquash {
-			body.Mutation.Credentials = squashRoot(body.Mutation.Credentials)
+			body.Mutation.Credentials = permission.SquashRoot(body.Mutation.Credentials)
 		}
 	case *pb.Message_Read:
 		if mount := body.Read.GetMount(); mount != 0 && mount != from.Mount {
@@ -43,20 +51,4 @@ func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 		return fmt.Errorf("a mount may not send a pointer {%v}", message.Expected)
 	}
 	return nil
-}
-
-// squashRoot treats absent credentials as those of root, as their zero values do.
-func squashRoot(credentials *pb.Credentials) *pb.Credentials {
-	squashed := &pb.Credentials{
-		Uid:    credentials.GetUid(),
-		Gid:    credentials.GetGid(),
-		Groups: slices.DeleteFunc(credentials.GetGroups(), func(group uint32) bool { return group == 0 }),
-	}
-	if squashed.Uid == 0 {
-		squashed.Uid = nobodyID
-	}
-	if squashed.Gid == 0 {
-		squashed.Gid = nobodyID
-	}
-	return squashed
 }

@@ -38,11 +38,11 @@ func (node *Node) registerHandlers() {
 				return transport.Payload{}, err
 			}
 		}
-		return node.handleAdminCall(ctx, conn.Peer().Role, request)
+		return node.handleAdminCall(ctx, conn.Peer(), request)
 	})
 
 	node.gateway.HandleCalls(transport.ServiceAdmin, func(ctx context.Context, _ uint32, request []byte) (transport.Payload, error) {
-		return node.handleAdminCall(ctx, pki.RoleNode, request)
+		return node.handleAdminCall(ctx, pki.Identity{Role: pki.RoleNode}, request)
 	})
 	node.gateway.HandleMessages(transport.ServiceShard, func(sourceSite uint32, payload []byte) {
 		if err := node.router.receiveFromNode(payload, 0); err != nil {

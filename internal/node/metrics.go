@@ -1,27 +1,31 @@
 package node
 
 import (
+	"context"
 	"net/http"
-	"net/http/pprof"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/guhl-pictures/roamfs/internal/metrics"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/sitemap"
 )
 
-// metrics has the counters of the message path. Everything else is read from the parts when scraped.
-type metrics struct {
+// counters has the metrics of the message path. Everything else is read from the parts when scraped.
+type counters struct {
 	registry                                                                      *prometheus.Registry
 	mountMessages, nodeMessages                                                   prometheus.Counter
 	overloadMessages, leaderlessMessages, undeliverableMessages, rejectedMessages prometheus.Counter
 }
 
-func newMetrics(node *Node) *metrics {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{node})
+func newCounters(node *Node, credentials *pki.Credentials) *counters {
+	registry := metrics.NewRegistry(credentials)
+	for _, collect := range []metrics.Collector{node.collectReplicas, node.collectShards, node.collectExtents, node.collectLinks} {
+		registry.MustRegister(collect)
+	}
 	factory := promauto.With(registry)
 	received := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "roamfs_messages_received_total", Help: "Shard messages received, by the role of the sender.",
@@ -29,7 +33,7 @@ func newMetrics(node *Node) *metrics {
 	dropped := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "roamfs_messages_dropped_total", Help: "Messages dropped, by reason. Senders repeat them.",
 	}, []string{"reason"})
-	return &metrics{
+	return &counters{
 		registry: registry, mountMessages: received.WithLabelValues("mount"), nodeMessages: received.WithLabelValues("node"),
 		overloadMessages: dropped.WithLabelValues("overload"), leaderlessMessages: dropped.WithLabelValues("no_leader"),
 		undeliverableMessages: dropped.WithLabelValues("disconnected"), rejectedMessages: dropped.WithLabelValues("rejected"),
@@ -37,29 +41,9 @@ func newMetrics(node *Node) *metrics {
 }
 
 // NewMetricsHandler returns a handler for /metrics and /debug/pprof/. It has no authentication.
-func (node *Node) NewMetricsHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("/metrics", promhttp.HandlerFor(node.metrics.registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	return mux
-}
+func (node *Node) NewMetricsHandler() http.Handler { return metrics.NewHandler(node.metrics.registry) }
 
-// statusCollector is an unchecked prometheus.Collector of the statuses of a node's parts.
-type statusCollector struct{ node *Node }
-
-func (statusCollector) Describe(chan<- *prometheus.Desc) {}
-
-func (collector statusCollector) Collect(output chan<- prometheus.Metric) {
-	sink := metricSink{output: output}
-	collector.collectReplicas(sink)
-	collector.collectExtents(sink)
-	collector.collectLinks(sink)
-}
-
-func (collector statusCollector) collectReplicas(sink metricSink) {
-	node := collector.node
+func (node *Node) collectReplicas(sink metrics.Sink) {
 	var voterCount, learnerCount, leaderCount, degradedCount, applyLag float64
 	for _, group := range node.host.GetStatus().Groups {
 		voterCount += convertBool(group.HasReplica && !group.IsLearner)
@@ -68,62 +52,78 @@ func (collector statusCollector) collectReplicas(sink metricSink) {
 		degradedCount += convertBool(group.IsLeader && len(listHealthyVoters(group)) < len(group.Members))
 		applyLag += float64(group.CommitIndex - min(group.AppliedIndex, group.CommitIndex))
 	}
-	sink.addGauge("raft_voters", "Local replicas that vote.", voterCount)
-	sink.addGauge("raft_learners", "Local replicas that are catching up.", learnerCount)
-	sink.addGauge("raft_leaders", "Groups that this node leads.", leaderCount)
-	sink.addGauge("raft_degraded_groups", "Led groups with a member that is silent or behind.", degradedCount)
-	sink.addGauge("raft_unapplied_entries", "Committed log entries that are not yet applied.", applyLag)
-	sink.addGauge("site_map_version", "Version of the site map that the node acts on.", float64(node.watcher.GetMap().Version))
-	sink.addGauge("mounts", "Connected mounts.", float64(node.router.mounts.getCount()))
-	sink.addGauge("connections", "Open connections.", float64(node.endpoint.GetConnectionCount()))
+	sink.AddGauge("raft_voters", "Local replicas that vote.", voterCount)
+	sink.AddGauge("raft_learners", "Local replicas that are catching up.", learnerCount)
+	sink.AddGauge("raft_leaders", "Groups that this node leads.", leaderCount)
+	sink.AddGauge("raft_degraded_groups", "Led groups with a member that is silent or behind.", degradedCount)
+	sink.AddGauge("raft_unapplied_entries", "Committed log entries that are not yet applied.", applyLag)
+	sink.AddGauge("site_map_version", "Version of the site map that the node acts on.", float64(node.watcher.GetMap().Version))
+	sink.AddGauge("mounts", "Connected mounts.", float64(node.router.mounts.getCount()))
+	sink.AddGauge("connections", "Open connections.", float64(node.endpoint.GetConnectionCount()))
 }
 
-func (collector statusCollector) collectExtents(sink metricSink) {
-	status := collector.node.extents.GetStatus()
-	sink.addGauge("extent_capacity_bytes", "Space for extents.", float64(status.CapacityBytes))
-	sink.addGauge("extent_available_bytes", "Space for more replicas.", float64(status.AvailableBytes))
-	sink.addGauge("extent_replica_bytes", "Size of the durable replicas.", float64(status.ReplicaBytes))
-	sink.addGauge("extent_replicas", "Durable replicas.", float64(status.ReplicaCount))
-	sink.addGauge("extent_cache_bytes", "Size of the site cache on this node.", float64(status.CacheBytes))
-	sink.addCounter("extent_written_bytes_total", "Bytes written to replicas.", status.WrittenBytes)
-	sink.addCounter("extent_read_bytes_total", "Bytes read from replicas.", status.ReadBytes)
-	sink.addCounter("extent_cache_hit_bytes_total", "Bytes served from the site cache.", status.CacheHitBytes)
-	sink.addCounter("extent_wan_fetched_bytes_total", "Bytes fetched from other sites.", status.WANFetchedBytes)
-	sink.addCounter("extent_scrubbed_bytes_total", "Bytes verified by the scrubber.", status.ScrubbedBytes)
-	sink.addCounter("extent_corrupt_reads_total", "Reads of a replica that failed verification.", status.CorruptReadCount)
-	sink.addCounter("extent_repaired_total", "Missing or damaged replicas that were restored.", status.RepairedCount)
-	sink.addCounter("extent_freed_total", "Replicas that were collected.", status.FreedCount)
+func (node *Node) collectExtents(sink metrics.Sink) {
+	status := node.extents.GetStatus()
+	sink.AddGauge("extent_capacity_bytes", "Space for extents.", float64(status.CapacityBytes))
+	sink.AddGauge("extent_available_bytes", "Space for more replicas.", float64(status.AvailableBytes))
+	sink.AddGauge("extent_replica_bytes", "Size of the durable replicas.", float64(status.ReplicaBytes))
+	sink.AddGauge("extent_replicas", "Durable replicas.", float64(status.ReplicaCount))
+	sink.AddGauge("extent_cache_bytes", "Size of the site cache on this node.", float64(status.CacheBytes))
+	sink.AddCounter("extent_written_bytes_total", "Bytes written to replicas.", status.WrittenBytes)
+	sink.AddCounter("extent_read_bytes_total", "Bytes read from replicas.", status.ReadBytes)
+	sink.AddCounter("extent_cache_hit_bytes_total", "Bytes served from the site cache.", status.CacheHitBytes)
+	sink.AddCounter("extent_wan_fetched_bytes_total", "Bytes fetched from other sites.", status.WANFetchedBytes)
+	sink.AddCounter("extent_scrubbed_bytes_total", "Bytes verified by the scrubber.", status.ScrubbedBytes)
+	sink.AddCounter("extent_corrupt_reads_total", "Reads of a replica that failed verification.", status.CorruptReadCount)
+	sink.AddCounter("extent_repaired_total", "Missing or damaged replicas that were restored.", status.RepairedCount)
+	sink.AddCounter("extent_freed_total", "Replicas that were collected.", status.FreedCount)
 }
 
-func (collector statusCollector) collectLinks(sink metricSink) {
-	config := collector.node.getConfig()
-	for _, link := range collector.node.gateway.GetLinkStatuses() {
+func (node *Node) collectLinks(sink metrics.Sink) {
+	config := node.getConfig()
+	for _, link := range node.gateway.GetLinkStatuses() {
 		site := config.GetSite(link.Site).Name
-		sink.labels = prometheus.Labels{"site": site}
-		sink.addGauge("link_up", "Whether the direct link to a site works.", convertBool(link.IsUp))
-		sink.addGauge("link_round_trip_seconds", "Round trip time of the direct link, with queueing.", link.RoundTripTime.Seconds())
+		sink.Labels = prometheus.Labels{"site": site}
+		sink.AddGauge("link_up", "Whether the direct link to a site works.", convertBool(link.IsUp))
+		sink.AddGauge("link_round_trip_seconds", "Round trip time of the direct link, with queueing.", link.RoundTripTime.Seconds())
 		for class, byteCount := range link.SentBytes {
-			sink.labels = prometheus.Labels{"site": site, "class": pb.Class(class).String()}
-			sink.addCounter("link_sent_bytes_total", "Bytes that this node has put on a link.", byteCount)
+			sink.Labels = prometheus.Labels{"site": site, "class": pb.Class(class).String()}
+			sink.AddCounter("link_sent_bytes_total", "Bytes that this node has put on a link.", byteCount)
 		}
 	}
 }
 
-type metricSink struct {
-	output chan<- prometheus.Metric
-	labels prometheus.Labels
-}
-
-func (sink metricSink) addGauge(name, help string, value float64) {
-	sink.addMetric(name, help, prometheus.GaugeValue, value)
-}
-
-func (sink metricSink) addCounter(name, help string, value int64) {
-	sink.addMetric(name, help, prometheus.CounterValue, float64(value))
-}
-
-func (sink metricSink) addMetric(name, help string, valueType prometheus.ValueType, value float64) {
-	sink.output <- prometheus.MustNewConstMetric(prometheus.NewDesc("roamfs_"+name, help, nil, sink.labels), valueType, value)
+// collectShards labels each value with its shard, because a leader's counters start at 0.
+func (node *Node) collectShards(sink metrics.Sink) {
+	ctx, cancel := context.WithTimeout(context.Background(), nodeStatusTimeout)
+	defer cancel()
+	unreachableCounts := map[uint32]float64{}
+	for _, group := range node.announcer.listLedGroups() {
+		if group == sitemap.MapGroup {
+			continue
+		}
+		status := node.replicas[group].Load().getLeaderStatus(ctx)
+		sink.Labels = prometheus.Labels{"shard": strconv.Itoa(int(group))}
+		sink.AddGauge("shard_sessions", "Mounts and peers with a lease session.", float64(status.SessionCount))
+		sink.AddGauge("shard_leases", "Granted read leases.", float64(status.LeaseCount))
+		sink.AddGauge("shard_requests", "Requests in progress.", float64(status.RequestCount))
+		sink.AddGauge("shard_moves_in_flight", "Fragments that are being staged, released or delivered.", float64(status.MovesInFlight))
+		sink.AddGauge("shard_moves_in_transfer", "Fragments that are released and not yet acknowledged.", float64(status.MovesInTransfer))
+		sink.AddCounter("shard_released_total", "Fragments handed to other sites.", int64(status.ReleasedCount))
+		sink.AddCounter("shard_installed_total", "Fragments received from other sites.", int64(status.InstalledCount))
+		sink.AddCounter("shard_handoff_bytes_total", "Bytes of handoff messages, without extents.", int64(status.HandoffBytes))
+		sink.AddCounter("shard_recalls_total", "Recalls of leases.", int64(status.RecallCount))
+		sink.AddCounter("shard_fences_total", "Write leases and locks taken from silent mounts.", int64(status.FenceCount))
+		sink.AddCounter("shard_refusals_total", "Requests of mounts that were refused because a site did not answer.", int64(status.RefusalCount))
+		sink.AddCounter("shard_location_messages_total", "Messages sent to find owners or to repair pointers.", int64(status.LocationMessageCount))
+		for _, site := range status.UnreachableSites {
+			unreachableCounts[site]++
+		}
+	}
+	for _, site := range node.getConfig().Sites {
+		sink.Labels = prometheus.Labels{"site": site.Name}
+		sink.AddGauge("unreachable_shards", "Led shards whose peer at a site does not answer.", unreachableCounts[site.Number])
+	}
 }
 
 func convertBool(value bool) float64 {

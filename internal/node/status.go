@@ -150,3 +150,5 @@ func (replica *shardReplica) getLeaderStatus(ctx context.Context) shard.Status {
 		return shard.Status{}
 	}
 }
+
+func (node *Node) getSiteName(site uint32) string { return node.getConfig().GetSiteName(site) }

@@ -2,6 +2,7 @@
 package permission
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -17,6 +18,29 @@ const (
 	Read
 )
 
+// NobodyID replaces user and group 0 under root squash.
+const NobodyID = 65534
+
+// SquashRoot returns caller without user and group 0. Absent credentials are those of root.
+func SquashRoot(caller *pb.Credentials) *pb.Credentials {
+	return &pb.Credentials{
+		Uid: cmp.Or(caller.GetUid(), NobodyID), Gid: cmp.Or(caller.GetGid(), NobodyID),
+		Groups:     slices.DeleteFunc(slices.Clone(caller.GetGroups()), func(group uint32) bool { return group == 0 }),
+		IsSquashed: true, Owned: caller.GetOwned(),
+	}
+}
+
+// IsMember reports whether gid is the primary or a supplementary group of caller.
+func IsMember(caller *pb.Credentials, gid uint32) bool {
+	return caller.Gid == gid || slices.Contains(caller.Groups, gid)
+}
+
+// IsGivenAway reports whether change is a chown that needs root: to a user other than uid, or from
+// gid to a group that caller is not in.
+func IsGivenAway(caller *pb.Credentials, change *pb.SetAttributes, uid, gid uint32) bool {
+	return change.Uid != nil && *change.Uid != uid || change.Gid != nil && *change.Gid != gid && !IsMember(caller, *change.Gid)
+}
+
 // IsGranted reports whether caller has all of access to an inode with the given mode, uid and gid.
 // User 0 has every access.
 func IsGranted(caller *pb.Credentials, access Access, mode, uid, gid uint32) bool {
@@ -25,7 +49,7 @@ func IsGranted(caller *pb.Credentials, access Access, mode, uid, gid uint32) boo
 		return true
 	case caller.Uid == uid:
 		mode >>= 6
-	case caller.Gid == gid || slices.Contains(caller.Groups, gid):
+	case IsMember(caller, gid):
 		mode >>= 3
 	}
 	return Access(mode)&access == access

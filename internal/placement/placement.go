@@ -30,6 +30,8 @@ const (
 	scoreHalfLife = 2 * time.Second
 	// dominantShare applies to scores, which are square roots of counts: it is 32 times the use of one other site.
 	dominantShare = 0.85
+	// minRecentScore is what one open scores after five half-lives.
+	minRecentScore = 1.0 / 32
 	// maxDemandGap is the longest pause in a site's use that still continues its demand.
 	maxDemandGap = 30 * time.Minute
 
@@ -99,7 +101,7 @@ func (use *directoryUse) addScore(site uint32, score float64, now clock.Instant)
 	if index < 0 {
 		index, use.scores = len(use.scores), append(use.scores, siteScore{site: site})
 	}
-	decay := math.Exp2(-float64(now.Sub(use.updatedAt)) / float64(scoreHalfLife))
+	decay := use.getDecay(now)
 	use.updatedAt = now
 	total := score
 	for other := range use.scores {
@@ -113,6 +115,25 @@ func (use *directoryUse) addScore(site uint32, score float64, now clock.Instant)
 		}
 	}
 	return 0
+}
+
+// ListUsers returns the sites that have used directory in the last seconds, and the current demand
+// for it, whose Site is 0 if none of them dominates.
+func (tracker *Tracker) ListUsers(directory uint64, now clock.Instant) (sites []uint32, demand Demand) {
+	use, found := tracker.directories.Peek(directory)
+	if !found {
+		return nil, demand
+	}
+	for _, entry := range use.scores {
+		if entry.score*use.getDecay(now) >= minRecentScore {
+			sites = append(sites, entry.site)
+		}
+	}
+	return sites, Demand{directory, use.dominantSite, use.demandEnd.Sub(use.demandStart)}
+}
+
+func (use *directoryUse) getDecay(now clock.Instant) float64 {
+	return math.Exp2(-float64(now.Sub(use.updatedAt)) / float64(scoreHalfLife))
 }
 
 // Postpone keeps Observe from returning the current demand for directory until it lasts duration.

@@ -86,6 +86,11 @@ func (leader *Leader) receiveNext(open *call) *pb.Message {
 }
 
 func (leader *Leader) receiveReply(message *pb.Message) {
+	open := leader.calls[message.RequestId]
+	// A mount may answer only its own probes. Any other reply would speak for a shard.
+	if mount := message.From.Mount; mount != 0 && (open == nil || open.template.GetProbe().GetMount() != mount) {
+		return
+	}
 	if message.RequestId == getHeartbeatID(leader.config.Term) {
 		leader.receiveHeartbeatReply(message)
 		return
@@ -94,7 +99,6 @@ func (leader *Leader) receiveReply(message *pb.Message) {
 		leader.acceptReply(message.From.Site, message.GetReply())
 		return
 	}
-	open := leader.calls[message.RequestId]
 	switch code := message.GetReply().GetCode(); {
 	case open == nil || code == pb.Code_CODE_NOT_LEADER:
 	case code == pb.Code_CODE_PENDING:
@@ -122,7 +126,7 @@ func (leader *Leader) callShard(to *pb.Address, request *pb.Message) *pb.Reply {
 	for {
 		now := leader.env.Now()
 		if leader.isUnreachable(to.Site) || !hasHeartbeats && now.Sub(open.lastAnswer) > fragment.RefusalTimeout {
-			return makeRefusal("shard %d of site %d does not answer", to.Shard, to.Site)
+			return makeRefusal("shard %d of %s does not answer %s", to.Shard, leader.formatSites(to.Site), leader.formatSites(leader.config.Site))
 		}
 		if now >= open.retryAt {
 			leader.sendOneWay(to, leader.makeCopy(open))

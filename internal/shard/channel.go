@@ -80,7 +80,7 @@ func (leader *Leader) releaseMoves(peer *peer, batch []*move) (releasedCount int
 	leader.status.MovesRecalling -= len(batch)
 	for leader.getSilence(peer.site) > freshContactAge {
 		if leader.isUnreachable(peer.site) {
-			return 0, makeRefusal("site %d does not answer", peer.site)
+			return 0, makeRefusal("%s", leader.describeSilence(peer.site))
 		}
 		leader.scheduler.Sleep(livenessPollInterval)
 	}

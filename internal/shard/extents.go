@@ -20,7 +20,7 @@ func (leader *Leader) stageExtents(claims []*pb.ExtentClaim, class pb.Class) (fa
 			if errors.Is(err, syscall.ENOSPC) {
 				failure = makeErrno(syscall.ENOSPC)
 			} else if err != nil {
-				failure = makeRefusal("copy extents to site %d: %v", leader.config.Site, err)
+				failure = makeRefusal("copy extents to %s: %v", leader.formatSites(leader.config.Site), err)
 			}
 			finish()
 		})
@@ -85,7 +85,7 @@ func (leader *Leader) gatherFile(file uint64) (failure *pb.Reply) {
 	foreign := state.ListForeignExtents(inode.GetSlices(), leader.config.Site)
 	for extents := range slices.Chunk(foreign, maxGatherExtents) {
 		if site := extents[0].Site; leader.isUnreachable(site) {
-			return makeRefusal("site %d has extents of %s and does not answer", site, fragment.Format(file))
+			return makeRefusal("%s has extents of %s: %s", leader.formatSites(site), fragment.Format(file), leader.describeSilence(site))
 		}
 		if failure := leader.stageExtents(makeClaims(file, 0, extents), pb.Class_CLASS_MIGRATION); failure != nil {
 			return failure

@@ -127,7 +127,7 @@ func (leader *Leader) waitForInstall(pointer *pb.Pointer) (failure *pb.Reply) {
 	id, deadline := pointer.Fragment, leader.env.Now().Add(installTimeout)
 	for !leader.view.IsOwned(id) && leader.locate(id).Site == leader.config.Site {
 		if leader.isUnreachable(pointer.SourceSite) || leader.env.Now() > deadline {
-			return makeRefusal("%s is in transfer from site %d to site %d", fragment.Format(id), pointer.SourceSite, pointer.Site)
+			return makeRefusal("%s is in transfer from %s to %s", fragment.Format(id), leader.formatSites(pointer.SourceSite), leader.formatSites(pointer.Site))
 		}
 		leader.waitForChange(id, livenessPollInterval)
 	}
@@ -177,8 +177,7 @@ func (leader *Leader) callOwner(request *pb.Message) (reply *pb.Reply, ownerSite
 			continue
 		}
 		if leader.isUnreachable(pointer.Site) && leader.hasSearchFailed(pointer, &progress) {
-			return makeRefusal("site %d owns %s and has not answered for %s", pointer.Site, fragment.Format(id),
-				leader.getSilence(pointer.Site).Round(time.Millisecond)), 0
+			return makeRefusal("%s owns %s: %s", leader.formatSites(pointer.Site), fragment.Format(id), leader.describeSilence(pointer.Site)), 0
 		}
 		leader.sendCopies(open, pointer, &progress)
 		message := leader.receiveNext(open)
@@ -297,6 +296,11 @@ func (leader *Leader) serveInspect(request *pb.Message) *pb.Reply {
 		return failure
 	}
 	reply := new(pb.Reply)
+	if request.GetInspect().GetExplainPlacement() {
+		if inode := leader.view.GetInode(request.Fragment); inode != nil {
+			reply.Placement = leader.explainPlacement(inode)
+		}
+	}
 	for _, id := range request.GetInspect().Fragments {
 		if inode := leader.view.GetInode(id); inode != nil {
 			reply.Grants = append(reply.Grants, &pb.Grant{Inode: inode, OwnerSite: leader.config.Site})

@@ -88,7 +88,7 @@ func (leader *Leader) getDoubt(id uint64, intent *pb.Intent) *doubt {
 // checkCoordinator fails if the decision on intent cannot be had.
 func (leader *Leader) checkCoordinator(id uint64, intent *pb.Intent) (failure *pb.Reply) {
 	if transaction := intent.Prepare.Transaction; leader.getDoubt(id, intent).isUnanswered || leader.isUnreachable(transaction.Site) {
-		return makeRefusal("%s awaits a decision of shard %d of site %d, which does not answer", fragment.Format(id), transaction.Shard, transaction.Site)
+		return makeRefusal("%s awaits a decision of shard %d of %s, which does not answer", fragment.Format(id), transaction.Shard, leader.formatSites(transaction.Site))
 	}
 	return nil
 }

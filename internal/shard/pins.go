@@ -75,7 +75,7 @@ func (leader *Leader) revokeSitePins(directory *pb.Inode, siteMask uint32) (fail
 			continue
 		}
 		if leader.isUnreachable(site) {
-			return makeRefusal("site %d owns fragments below %s and does not answer", site, fragment.Format(directory.Id))
+			return makeRefusal("%s owns fragments below %s: %s", leader.formatSites(site), fragment.Format(directory.Id), leader.describeSilence(site))
 		}
 		sites = append(sites, site)
 	}

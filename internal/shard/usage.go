@@ -129,8 +129,7 @@ func (leader *Leader) followDemand(demand placement.Demand) {
 			continue
 		}
 		dwell, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
-		// Demand from before the fragment arrived does not count.
-		remaining := dwell - min(demand.Duration, time.Duration(wallTime-inode.LastMove.GetTimeNs()).Abs())
+		remaining := dwell - getCountedDemand(demand, inode, wallTime)
 		if remaining <= 0 {
 			candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, ReversalCount: reversalCount, Reason: reason})
 		}
@@ -138,6 +137,11 @@ func (leader *Leader) followDemand(demand placement.Demand) {
 	}
 	leader.demand.Postpone(demand.Directory, nextCheck)
 	leader.startMoves(leader.getPeer(demand.Site), candidates)
+}
+
+// getCountedDemand omits the demand from before inode arrived.
+func getCountedDemand(demand placement.Demand, inode *pb.Inode, wallTime int64) time.Duration {
+	return min(demand.Duration, time.Duration(wallTime-inode.LastMove.GetTimeNs()).Abs())
 }
 
 // moveToWriter hands a file to the site that has just written its first extents, which saves

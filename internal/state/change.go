@@ -70,6 +70,9 @@ func (edit *change) addWrite(write func()) { edit.writes = append(edit.writes, w
 func (edit *change) applyOperations(operations []*pb.Operation) error {
 	for _, operation := range operations {
 		if create := operation.GetCreateInode(); create != nil {
+			if err := edit.checkPermission(create.Inode, operation); err != nil {
+				return err
+			}
 			if err := edit.createInode(operation.Fragment, create); err != nil {
 				return err
 			}
@@ -85,6 +88,9 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 		}
 		if !edit.isPrepared && FindObstacle(inode.Inode, edit.state.GetIntents(inode.Id), operation, edit.origin) != NoObstacle {
 			return errBusy
+		}
+		if err := edit.checkPermission(inode.Inode, operation); err != nil {
+			return err
 		}
 		if err := edit.applyOperation(inode, operation); err != nil {
 			return err

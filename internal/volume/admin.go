@@ -32,6 +32,8 @@ type Location struct {
 	// Inode has the epoch, the hold and the last move.
 	Inode     *pb.Inode
 	OwnerSite uint32
+	// Placement is the owner's reason why the fragment is staying or moving.
+	Placement string
 	// Replicas names the nodes that store the fragment's shard at OwnerSite.
 	Replicas []string
 	// BytesBySite sums the inline content and the slices by the site that stores them.
@@ -52,14 +54,15 @@ func addStoredBytes(bytesBySite map[uint32]uint64, grant *pb.Grant) {
 
 // Locate returns the location of id. It does not count as use.
 func (volume *Volume) Locate(ctx context.Context, id uint64) (Location, error) {
-	grant, err := volume.inspectFragment(ctx, id)
+	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{id}, ExplainPlacement: true})
 	if err != nil {
 		return Location{}, err
 	}
-	location := Location{Inode: grant.Inode, OwnerSite: grant.OwnerSite, BytesBySite: map[uint32]uint64{}}
+	grant := reply.Grants[0]
+	location := Location{Inode: grant.Inode, Placement: reply.Placement, OwnerSite: grant.OwnerSite, BytesBySite: map[uint32]uint64{}}
 	addStoredBytes(location.BytesBySite, grant)
 	if location.Replicas, err = volume.config.Connection.GetAdminClient().ListReplicaNames(ctx, grant.OwnerSite, fragment.GetShard(id)); err != nil {
-		return Location{}, fmt.Errorf("list the replicas at site %d: %w: %w", grant.OwnerSite, syscall.EHOSTUNREACH, err)
+		return Location{}, fmt.Errorf("list the replicas at %s: %w: %w", volume.config.Connection.GetConfig().GetSiteName(grant.OwnerSite), syscall.EHOSTUNREACH, err)
 	}
 	return location, nil
 }

@@ -128,7 +128,7 @@ func (writer *fileWriter) clearPending() {
 
 // isSquashed reports whether the owner's node changes caller, which an overlay would not show.
 func (volume *Volume) isSquashed(caller *pb.Credentials) bool {
-	return volume.config.Connection.GetIdentity().RootSquash && (caller.GetUid() == 0 || caller.GetGid() == 0)
+	return volume.HasRootSquash() && (caller.GetUid() == 0 || caller.GetGid() == 0)
 }
 
 // createBuffered creates a file without a request. It returns no handle if that is not possible,

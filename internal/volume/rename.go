@@ -100,7 +100,7 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 			return syscall.EISDIR
 		}
 		remove := &pb.Remove{Directory: name.Directory, Entry: current[0]}
-		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: caller, Kind: &pb.Mutation_Remove{Remove: remove}}, child, &remove.IsClosed)
+		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Remove{Remove: remove}}, child, &remove.IsClosed)
 	})
 }
 
@@ -137,7 +137,7 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		if rename.Exchange {
 			replaced = 0
 		}
-		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: caller, Kind: &pb.Mutation_Rename{Rename: rename}}, replaced, &rename.IsClosed)
+		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Rename{Rename: rename}}, replaced, &rename.IsClosed)
 	})
 }
 

@@ -129,11 +129,11 @@ func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) err
 // processChildren inspects fragments of one shard, with one request per owner.
 func (walk *walk) processChildren(ctx context.Context, remaining []uint64) error {
 	for len(remaining) > 0 {
-		grants, err := walk.volume.inspectBatch(ctx, &pb.Inspect{Fragments: remaining})
+		reply, err := walk.volume.inspectBatch(ctx, &pb.Inspect{Fragments: remaining})
 		if err != nil && !errors.Is(err, syscall.ESTALE) {
 			return err
 		}
-		isCovered := map[uint64]bool{remaining[0]: true}
+		grants, isCovered := reply.GetGrants(), map[uint64]bool{remaining[0]: true}
 		for _, grant := range grants {
 			isCovered[grant.Inode.Id] = true
 		}
@@ -179,12 +179,23 @@ func (volume *Volume) formatInodePath(inode *pb.Inode) string {
 	return volume.session.FormatChildPath(inode.Links[0].Directory, string(inode.Links[0].Name))
 }
 
-// inspectBatch returns the stored state of those fragments that the owner of the first one owns.
-func (volume *Volume) inspectBatch(ctx context.Context, inspect *pb.Inspect) ([]*pb.Grant, error) {
-	reply, err := volume.session.Call(ctx, &pb.Message{
+// inspectBatch returns a grant for each of those fragments that the owner of the first one owns.
+func (volume *Volume) inspectBatch(ctx context.Context, inspect *pb.Inspect) (*pb.Reply, error) {
+	return volume.session.Call(ctx, &pb.Message{
 		Fragment: inspect.Fragments[0], Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Inspect{Inspect: inspect},
 	})
-	return reply.GetGrants(), err
+}
+
+// inspectFirst returns a reply with a grant for the only fragment of inspect.
+func (volume *Volume) inspectFirst(ctx context.Context, inspect *pb.Inspect) (*pb.Reply, error) {
+	if err := volume.commitCreates(inspect.Fragments[0]); err != nil {
+		return nil, err
+	}
+	reply, err := volume.inspectBatch(ctx, inspect)
+	if err == nil && len(reply.Grants) == 0 {
+		err = syscall.ESTALE
+	}
+	return reply, err
 }
 
 func (volume *Volume) inspectFragment(ctx context.Context, id uint64) (*pb.Grant, error) {
@@ -193,15 +204,9 @@ func (volume *Volume) inspectFragment(ctx context.Context, id uint64) (*pb.Grant
 
 // inspectWithLock takes the value of Inspect.tested_lock.
 func (volume *Volume) inspectWithLock(ctx context.Context, id uint64, tested *pb.Lock) (*pb.Grant, error) {
-	if err := volume.commitCreates(id); err != nil {
-		return nil, err
-	}
-	grants, err := volume.inspectBatch(ctx, &pb.Inspect{Fragments: []uint64{id}, TestedLock: tested})
-	if err == nil && len(grants) == 0 {
-		err = syscall.ESTALE
-	}
+	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{id}, TestedLock: tested})
 	if err != nil {
 		return nil, err
 	}
-	return grants[0], nil
+	return reply.Grants[0], nil
 }
