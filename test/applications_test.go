@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +31,7 @@ func runApplications(t *testing.T, applications map[string]func(applicationRun))
 		t.Run(name, func(t *testing.T) {
 			run := applicationRun{t, cluster.GetPath("vancouver-1", name), cluster.GetPath("tokyo-1", name), t.TempDir()}
 			harness.RequireNoError(t, os.Mkdir(run.vancouver, 0o755))
-			startMoves(t, cluster, name)
+			startMoves(t, cluster, name, 500*time.Millisecond)
 			application(run)
 		})
 	}

@@ -3,13 +3,11 @@ package test
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -29,22 +27,18 @@ func startNearbySites(t *testing.T) *harness.Cluster {
 }
 
 // startMoves moves the directory name between the two sites until the test ends. It does not wait
-// for a move, because a file stays where it is locked or being written.
-func startMoves(t *testing.T, cluster *harness.Cluster, name string) {
-	path := cluster.GetPath("vancouver-2", name)
-	finished := make(chan error)
-	go func() {
-		sites := []string{"tokyo", "vancouver"}
-		finished <- runDuring(func() error { <-t.Context().Done(); return nil }, func(ctx context.Context) error {
-			_, err := harness.Program.RunCommand(context.WithoutCancel(ctx), "move", path, "--to", sites[0])
-			slices.Reverse(sites)
-			time.Sleep(100 * time.Millisecond)
-			return err
-		})
-	}()
+// for a move, because a file stays where it is locked or being written. A shell starts the commands:
+// a child of the test would share its descriptors, and so its locks, until exec.
+func startMoves(t *testing.T, cluster *harness.Cluster, name string, pause time.Duration) {
+	const script = `until [ -e "$1" ]; do for site in tokyo vancouver; do "$2" move "$3" --to $site || exit; sleep "$4"; done; done`
+	path, stopPath := cluster.GetPath("vancouver-2", name), t.TempDir()+"/stop"
+	var output bytes.Buffer
+	mover := exec.Command("sh", "-c", script, "sh", stopPath, string(harness.Program), path, fmt.Sprint(pause.Seconds()))
+	mover.Stderr = &output
+	harness.RequireNoError(t, mover.Start())
 	t.Cleanup(func() {
-		if err := <-finished; err != nil {
-			t.Error(err)
+		if err := errors.Join(os.WriteFile(stopPath, nil, 0o644), mover.Wait()); err != nil {
+			t.Errorf("move %s: %v\n%s", path, err, &output)
 		}
 	})
 	harness.WaitUntil(t, path+" moves", func() error {
@@ -73,7 +67,7 @@ func TestFileSemanticsAcrossSites(t *testing.T) {
 		"remote": func(_ *testing.T, name string) {
 			cluster.RunCommand("hold", cluster.GetPath("vancouver-1", name), "--at", "vancouver")
 		},
-		"moving": func(t *testing.T, name string) { startMoves(t, cluster, name) },
+		"moving": func(t *testing.T, name string) { startMoves(t, cluster, name, 100*time.Millisecond) },
 	} {
 		t.Run(condition, func(t *testing.T) {
 			harness.RequireNoError(t, os.Mkdir(cluster.GetPath("vancouver-1", condition), 0o755))
