@@ -219,6 +219,9 @@ func (leader *Leader) isGrantable(inode *pb.Inode, mount uint64) bool {
 	if inode.Writer != nil {
 		return inode.Writer.Mount == mount
 	}
+	if leader.isShared(inode.Id) {
+		return false
+	}
 	now := leader.env.Now()
 	recent, found := leader.contention.Peek(inode.Id)
 	return !found || now >= recent.withheldUntil || now.Sub(recent.lastMutation) >= mutationGap

@@ -129,6 +129,8 @@ type Leader struct {
 	stagingCounts counterMap
 	// watches has the mounts that are being probed.
 	watches map[watchKey]bool
+	// mutators has the recently changed directories.
+	mutators *simplelru.LRU[uint64, mutatorRecord]
 }
 
 func newLRU[Key comparable, Value any](size int) *simplelru.LRU[Key, Value] {
@@ -147,6 +149,7 @@ func NewLeader(config Config, env Environment) *Leader {
 		grantor: newGrantor(config.Term), proxy: newProxy(config.CacheBudget.MaxBytes), transactions: newTransactions(), anchors: newAnchors(),
 		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(),
 		moves: map[uint64]*move{}, stagingCounts: counterMap{}, watches: map[watchKey]bool{},
+		mutators: newLRU[uint64, mutatorRecord](maxRecentCount),
 	}
 	leader.view.ScanRoster(func(site uint32, mount uint64) {
 		holder := lease.Holder{Site: site, Mount: mount}

@@ -39,6 +39,8 @@ func (leader *Leader) serveMutation(request *pb.Message, mutation *pb.Mutation) 
 func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	mutation := request.GetMutation()
 	defer leader.acquireLock(lockKey{lockMutation, mutation.Mount, mutation.Sequence})()
+	leader.recordMutator(request.Fragment, mutation.Mount)
+	defer leader.recordMutator(request.Fragment, mutation.Mount)
 	// Writers take turns. The current one, which may be repeating its request, must not queue behind
 	// a request that waits for its release.
 	if mutation.GetUpdate().GetAcquireWrite() != nil && leader.view.GetInode(request.Fragment).GetWriter().GetMount() != mutation.Mount {

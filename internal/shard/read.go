@@ -137,7 +137,7 @@ func (leader *Leader) addExtras(reply *pb.Reply, request *pb.Message, session *l
 			budget -= grant.SizeVT()
 		}
 	}
-	if session == nil {
+	if session == nil || leader.isShared(request.Fragment) {
 		return
 	}
 	for index := 0; index < len(read.Extras) && budget > 0; index++ {
