@@ -2,7 +2,9 @@ package transport
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
+	"time"
 	"unsafe"
 )
 
@@ -16,7 +18,62 @@ const (
 )
 
 // bufferPools hold pointers to the first byte, because storing a slice would allocate.
-var bufferPools [maxBufferShift + 1]sync.Pool
+var bufferPools = func() (pools [maxBufferShift + 1]bufferPool) {
+	for shift := range pools {
+		if pools[shift] = new(sync.Pool); shift >= minSharedShift {
+			pools[shift] = &sharedPool{maxCount: maxSharedPoolBytes >> shift}
+		}
+	}
+	return pools
+}()
+
+type bufferPool interface {
+	Get() any
+	Put(any)
+}
+
+const (
+	minSharedShift     = 21
+	maxSharedPoolBytes = 128 << 20
+	// sharedPoolLifetime is the interval at which a sharedPool that is in use is emptied.
+	sharedPoolLifetime = 5 * time.Second
+)
+
+// sharedPool is the pool of a large size class. A sync.Pool keeps one element per processor where no
+// other finds it, which is more buffers than a stream has in flight. See journal/write-path.md.
+type sharedPool struct {
+	maxCount int
+	mutex    sync.Mutex
+	// elements is nil unless a call of dropElements is scheduled.
+	elements []any
+}
+
+func (pool *sharedPool) Get() (element any) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if last := len(pool.elements) - 1; last >= 0 {
+		element = pool.elements[last]
+		pool.elements = slices.Delete(pool.elements, last, last+1)
+	}
+	return element
+}
+
+func (pool *sharedPool) Put(element any) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if pool.elements == nil {
+		time.AfterFunc(sharedPoolLifetime, pool.dropElements)
+	}
+	if len(pool.elements) < pool.maxCount {
+		pool.elements = append(pool.elements, element)
+	}
+}
+
+func (pool *sharedPool) dropElements() {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.elements = nil
+}
 
 func getBufferShift(length int) int {
 	return max(minBufferShift, bits.Len(uint(max(length-bufferHeadroom, 1)-1)))
