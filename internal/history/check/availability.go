@@ -124,6 +124,16 @@ func (c *checker) getWaitTime(operation *history.Operation) time.Duration {
 	return max(longest, time.Duration(operation.ReturnNs-startNs))
 }
 
+// getTimeCutOff returns for how long of the operation's longest call the fault certainly separated
+// its client from the owner. The result is at most 0 if it did not.
+func getTimeCutOff(fault *history.Fault, operation *history.Operation) time.Duration {
+	if fault.Kind != history.FaultPartition || operation.HeldAt == "" ||
+		slices.Contains(fault.Targets, operation.Site) == slices.Contains(fault.Targets, operation.HeldAt) {
+		return 0
+	}
+	return time.Duration(min(operation.ReturnNs, fault.EndNs) - max(operation.ReturnNs-int64(operation.LongestCall), fault.StartNs))
+}
+
 func (c *checker) checkDuration(operation *history.Operation) {
 	faultName := "none"
 	for _, fault := range c.Faults {
@@ -133,6 +143,9 @@ func (c *checker) checkDuration(operation *history.Operation) {
 		if canSeparateFromOwner(fault, operation) &&
 			(fault.Kind == history.FaultMountPause && !operation.IsPending() || fault.Kind == history.FaultMountKill && operation.IsPending()) {
 			return
+		}
+		if waitTime := getTimeCutOff(fault, operation); waitTime > RefusalLimit && operation.HasResult() {
+			c.addViolation(RuleRefusal, operation.Path, fmt.Sprintf("a call is cut off from the owner for %s and is not refused", waitTime), operation)
 		}
 		faultName = fault.Name
 	}

@@ -159,6 +159,7 @@ func findRevocableWrites(operations []*history.Operation) map[history.ID]bool {
 }
 
 func (c *checker) checkObject(operations []*history.Operation) {
+	keepReturnedPages(operations)
 	switch object := operations[0].Object; object.Class {
 	case history.ClassFile, history.ClassSave:
 		c.checkContent(operations)

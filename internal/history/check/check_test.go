@@ -81,8 +81,9 @@ func runCases(t *testing.T, class history.Class, cases map[string]historyCase) {
 }
 
 var (
-	writeFour = history.Operation{Kind: history.KindWrite, Count: 4}
-	appendTwo = history.Operation{Kind: history.KindAppend, Count: 2}
+	writeFour       = history.Operation{Kind: history.KindWrite, Count: 4}
+	writeSecondPage = history.Operation{Kind: history.KindWrite, Offset: 8, Count: 8}
+	appendTwo       = history.Operation{Kind: history.KindAppend, Count: 2}
 )
 
 // readPagesOfTwoWrites reads oldCount blocks of one write and the rest of the next, through the page cache.
@@ -94,6 +95,23 @@ func readPagesOfTwoWrites(oldCount int64, isConcurrent bool) func(*builder) {
 		if read.MayUsePageCache = true; isConcurrent {
 			read.CallNs = startNs
 		}
+	}
+}
+
+// readAfterLaterPageChanges reads the first content of two pages after change, through the page cache
+// and concurrently with a write of the first page.
+func readAfterLaterPageChanges(change history.Operation, isHole bool) func(*builder) {
+	return func(b *builder) {
+		old := b.addWrite("a", history.Operation{Kind: history.KindWrite, Count: 16}, 0)
+		if isHole {
+			b.addWrite("a", history.Operation{Kind: history.KindTruncate}, 0)
+			b.addWrite("a", history.Operation{Kind: history.KindTruncate, Size: 16}, 0)
+			old = buildHole(16)
+		}
+		b.addWrite("a", change, 0)
+		startNs := b.nowNs
+		b.addWrite("a", writeFour, 0)
+		b.add("b", history.Operation{Kind: history.KindRead, Count: 16, Runs: history.Runs{old}, MayUsePageCache: true}).CallNs = startNs
 	}
 }
 
@@ -124,6 +142,16 @@ func TestFileHistories(t *testing.T) {
 		"cached read of two versions":           {"", readPagesOfTwoWrites(8, true)},
 		"cached read of two versions of a page": {RuleLinearizable, readPagesOfTwoWrites(4, true)},
 		"cached read with a stale page":         {RuleLinearizable, readPagesOfTwoWrites(8, false)},
+		"cached read with a stale later page":   {RuleLinearizable, readAfterLaterPageChanges(writeSecondPage, false)},
+		"cached read past a truncation":         {RuleLinearizable, readAfterLaterPageChanges(history.Operation{Kind: history.KindTruncate, Size: 8}, false)},
+		"cached read with a stale hole":         {RuleLinearizable, readAfterLaterPageChanges(writeSecondPage, true)},
+		"stale page before an error": {RuleLinearizable, func(b *builder) {
+			old := b.addWrite("a", writeSecondPage, 0)
+			current := b.addWrite("a", writeSecondPage, 0)
+			b.addFault(history.FaultMountKill, "b", time.Second)
+			b.add("b", history.Operation{Kind: history.KindRead, Offset: 8, Count: 16, Runs: history.Runs{old}, MayUsePageCache: true, Errno: syscall.ENOTCONN})
+			b.addRead("a", buildHole(8), current)
+		}},
 		"saved write lost with its mount": {RuleLinearizable, func(b *builder) {
 			b.addWrite("a", writeFour, 0)
 			b.addFault(history.FaultMountKill, "a", time.Second)
@@ -270,6 +298,7 @@ func TestErrorsAndDurations(t *testing.T) {
 	runCases(t, history.ClassFile, map[string]historyCase{
 		"refusal":                     {"", callDuring(history.FaultPartition, "b", 0, refusal, 4*time.Second)},
 		"late refusal":                {RuleRefusal, callDuring(history.FaultPartition, "", 0, refusal, RefusalLimit+1)},
+		"call waits for the heal":     {RuleRefusal, callDuring(history.FaultPartition, "b", 0, 0, 6*time.Second)},
 		"EIO without unsaved writes":  {RuleRefusal, callDuring(history.FaultPartition, "", 0, syscall.EIO, 0)},
 		"ENOENT":                      {RuleFalseENOENT, callDuring(history.FaultPartition, "", 0, syscall.ENOENT, 0)},
 		"refusal on the owner's side": {RuleAvailable, callDuring(history.FaultPartition, "a", 0, refusal, 0)},

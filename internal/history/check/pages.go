@@ -1,7 +1,9 @@
 package check
 
 import (
+	"math"
 	"slices"
+	"sort"
 
 	"github.com/anishathalye/porcupine"
 
@@ -30,26 +32,92 @@ func splitCachedReads(entries []porcupine.Operation) (result []porcupine.Operati
 			result = append(result, entry)
 			continue
 		}
-		for _, part := range samplePages(read) {
+		for _, part := range samplePages(read, findSuspectBlock(read, mutations)) {
 			result = append(result, buildEntry(part))
 		}
 	}
 	return result
 }
 
-// samplePages returns the reads of some pages in which a run begins, of every page that is corrupt,
-// and of the end of the file.
-func samplePages(read *history.Operation) (parts []*history.Operation) {
+// findSuspectBlock returns a block of read that may be stale or misplaced, or -1. It examines every
+// block, so that the sampling misses no such page. The search decides whether it is a violation.
+func findSuspectBlock(read *history.Operation, mutations []porcupine.Operation) int64 {
+	mutations = mutations[:sort.Search(len(mutations), func(index int) bool { return mutations[index].Call > read.ReturnNs })]
+	offset := read.Offset
+	for _, run := range read.Runs {
+		if block := findSuspectBlockOfRun(read, run, offset, mutations); block >= 0 {
+			return block
+		}
+		offset += run.Count
+	}
+	return -1
+}
+
+// findSuspectBlockOfRun goes back through mutations to the one that produced run, which begins at
+// the block start. A mutation after that one that returned before read must not have changed run.
+func findSuspectBlockOfRun(read *history.Operation, run history.Run, start int64, mutations []porcupine.Operation) int64 {
+	end, isHole := start+run.Count, run.Stamp == history.StampHole
+	var replacing []*history.Operation
+	for _, entry := range slices.Backward(mutations) {
+		mutation := entry.Input.(*history.Operation)
+		switch changedStart, changedEnd := getChangedRange(mutation); {
+		case mutation.ID == run.Stamp:
+			if mutation.Kind == history.KindWrite && start != mutation.Offset+run.Index {
+				return start
+			}
+			if index := slices.IndexFunc(replacing, mutation.Precedes); index >= 0 && mutation.IsSuccessful() {
+				changedStart, _ = getChangedRange(replacing[index])
+				return max(start, changedStart)
+			}
+			return -1
+		case isHole && mutation.Kind == history.KindTruncate:
+			if end = min(end, mutation.Size); end <= start {
+				return -1
+			}
+		case mutation.IsSuccessful() && mutation.Precedes(read) && max(start, changedStart) < min(end, changedEnd):
+			if isHole {
+				return max(start, changedStart)
+			}
+			replacing = append(replacing, mutation)
+		}
+	}
+	if isHole {
+		return -1
+	}
+	return start
+}
+
+// getChangedRange returns the existing blocks that mutation replaces or removes.
+func getChangedRange(mutation *history.Operation) (start, end int64) {
+	switch mutation.Kind {
+	case history.KindWrite:
+		return mutation.Offset, mutation.Offset + mutation.Count
+	case history.KindTruncate:
+		return mutation.Size, math.MaxInt64
+	}
+	return 0, 0
+}
+
+// samplePages returns the reads of the page of suspectBlock, of some pages in which a run begins, of
+// every page that is corrupt, and of the end of the file.
+func samplePages(read *history.Operation, suspectBlock int64) (parts []*history.Operation) {
 	addPart := func(start, end int64) {
 		part := *read
 		part.Offset, part.Count, part.Runs = start, end-start, read.Runs.CopyRange(start-read.Offset, end-read.Offset)
 		parts = append(parts, &part)
 	}
 	offset, end := read.Offset, read.Offset+read.Runs.CountBlocks()
+	addPage := func(block int64) {
+		page := block - block%blocksPerPage
+		addPart(max(page, read.Offset), min(page+blocksPerPage, end))
+	}
+	if suspectBlock >= 0 {
+		addPage(suspectBlock)
+	}
 	stride := len(read.Runs)/maxSampledPages + 1
 	for index, run := range read.Runs {
-		if page := offset - offset%blocksPerPage; index%stride == int(read.ID%history.ID(stride)) || run.Stamp == history.StampCorrupt {
-			addPart(max(page, read.Offset), min(page+blocksPerPage, end))
+		if index%stride == int(read.ID%history.ID(stride)) || run.Stamp == history.StampCorrupt {
+			addPage(offset)
 		}
 		offset += run.Count
 	}
@@ -57,4 +125,16 @@ func samplePages(read *history.Operation) (parts []*history.Operation) {
 		addPart(end, end+1)
 	}
 	return parts
+}
+
+// keepReturnedPages replaces each read that returned cached pages before its error by a successful
+// read of just those pages, which must be as current as any others.
+func keepReturnedPages(operations []*history.Operation) {
+	for index, operation := range operations {
+		if operation.MayUsePageCache && operation.Errno != 0 && len(operation.Runs) > 0 {
+			read := *operation
+			read.Errno, read.Error, read.Count = 0, "", read.Runs.CountBlocks()
+			operations[index] = &read
+		}
+	}
 }
