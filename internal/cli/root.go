@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newPrefetchCommand(),
 		newSiteCommand(),
 		newStatusCommand(),
+		newDashboardCommand(),
 		newFsckCommand(),
 		newSimCommand(),
 		newDemoCommand(),

@@ -81,13 +81,14 @@ type placement struct {
 	background errgroup.Group
 }
 
-// RegisterPlacement adds Locate, LocateTree, Move, Hold and Prefetch to server. The result waits for
-// the background work, which stops when ctx ends.
+// RegisterPlacement adds Locate, LocateTree, Survey, Move, Hold and Prefetch to server. The result
+// waits for the background work, which stops when ctx ends.
 func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volume) (wait func()) {
 	methods := &placement{server: server, volume: mounted, names: mounted.GetConnection().GetAdminClient(), lifetime: ctx}
 	methods.background.SetLimit(maxBackgroundCount)
 	Register(server, Locate, methods.locateInode)
 	Register(server, LocateTree, methods.locateTree)
+	Register(server, Survey, methods.surveyDirectory)
 	Register(server, Move, methods.moveTree)
 	Register(server, Hold, methods.holdTree)
 	Register(server, Prefetch, methods.prefetchTree)
@@ -140,7 +141,11 @@ func (methods *placement) locateTree(ctx context.Context, call *Call, _ struct{}
 		return Distribution{}, err
 	}
 	found, err := methods.volume.LocateTree(ctx, subtree)
-	return Distribution{FragmentsBySite: methods.nameSites(found.FragmentsBySite), BytesBySite: methods.nameSites(found.BytesBySite)}, err
+	return methods.nameDistribution(found), err
+}
+
+func (methods *placement) nameDistribution(found volume.Distribution) Distribution {
+	return Distribution{FragmentsBySite: methods.nameSites(found.FragmentsBySite), BytesBySite: methods.nameSites(found.BytesBySite)}
 }
 
 func (methods *placement) moveTree(ctx context.Context, call *Call, parameters MoveParameters) (none struct{}, err error) {

@@ -45,6 +45,15 @@ type Distribution struct {
 	FragmentsBySite, BytesBySite map[uint32]uint64
 }
 
+func newDistribution() Distribution {
+	return Distribution{FragmentsBySite: map[uint32]uint64{}, BytesBySite: map[uint32]uint64{}}
+}
+
+func (distribution Distribution) addFragment(grant *pb.Grant) {
+	distribution.FragmentsBySite[grant.OwnerSite]++
+	addStoredBytes(distribution.BytesBySite, grant)
+}
+
 func addStoredBytes(bytesBySite map[uint32]uint64, grant *pb.Grant) {
 	bytesBySite[grant.OwnerSite] += uint64(grant.Inode.InlineLength)
 	for _, slice := range grant.Inode.Slices {
@@ -69,15 +78,14 @@ func (volume *Volume) Locate(ctx context.Context, id uint64) (Location, error) {
 
 // LocateTree returns the distribution of subtree. It does not count as use.
 func (volume *Volume) LocateTree(ctx context.Context, subtree Subtree) (Distribution, error) {
-	distribution := Distribution{FragmentsBySite: map[uint32]uint64{}, BytesBySite: map[uint32]uint64{}}
+	distribution := newDistribution()
 	var mutex sync.Mutex
 	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}}
 	walk.visit = func(_ context.Context, grants []*pb.Grant) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, grant := range grants {
-			distribution.FragmentsBySite[grant.OwnerSite]++
-			addStoredBytes(distribution.BytesBySite, grant)
+			distribution.addFragment(grant)
 			walk.markDone(1, grant.Inode.Size)
 		}
 		return nil

@@ -45,6 +45,9 @@ type walk struct {
 	listingQuery session.Query
 	// prepareDirectory, if not nil, is called before a directory is listed.
 	prepareDirectory func(ctx context.Context, grant *pb.Grant) error
+	// isListed, if not nil, selects the directories to list, and selectEntries their children to visit.
+	isListed      func(directory *pb.Inode) bool
+	selectEntries func(entries []*pb.Entry) []*pb.Entry
 	// visit gets batches of fragments of one shard and one owner. It must call markDone for each fragment.
 	visit func(ctx context.Context, grants []*pb.Grant) error
 
@@ -102,6 +105,9 @@ func (walk *walk) processBatch(ctx context.Context, grants []*pb.Grant) error {
 }
 
 func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) error {
+	if walk.isListed != nil && !walk.isListed(directory.Inode) {
+		return nil
+	}
 	if walk.prepareDirectory != nil {
 		if err := walk.prepareDirectory(ctx, directory); err != nil {
 			return err
@@ -110,6 +116,9 @@ func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) err
 	listing, err := walk.volume.readListing(ctx, directory.Inode.Id, walk.listingQuery)
 	if err != nil {
 		return err
+	}
+	if walk.selectEntries != nil {
+		listing.Entries = walk.selectEntries(listing.Entries)
 	}
 	byShard := map[uint32][]uint64{}
 	for _, entry := range listing.Entries {

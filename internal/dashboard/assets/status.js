@@ -1,0 +1,104 @@
+// Renders status.json: the summary, the sites, the map and the traffic.
+
+import { createCell, createElement, createRow, createSiteLabel, formatBytes, formatCount, formatRate, replaceContent, setSiteColor, sumValues } from "./elements.js";
+
+const busyBytesPerSecond = 125_000;
+const maxLabelledLinkCount = 15;
+let previous = { links: [], time: NaN };
+
+export function renderStatus(status) {
+  const links = listLinks(status);
+  previous = { links: status.links, time: performance.now() };
+  replaceContent("cluster", status.cluster);
+  replaceContent("sites", ...status.sites.map(createSiteRow));
+  replaceContent("links", ...links.map(createLinkRow));
+  renderSummary(status, links);
+  renderMap(status.sites, links);
+}
+
+const findDirection = (links, from, to) => links.find((link) => link.from === from && link.to === to);
+
+// getRate returns NaN without two samples, and after a node's restart has reset its counter.
+function getRate(direction, counter) {
+  const increase = direction?.[counter] - findDirection(previous.links, direction?.from, direction?.to)?.[counter];
+  return increase >= 0 ? (1000 * increase) / (performance.now() - previous.time) : NaN;
+}
+
+// listLinks merges the two directions of each link. An unreachable site reports none.
+function listLinks(status) {
+  return status.sites.flatMap((first, index) => status.sites.slice(index + 1).map((second) => {
+    const both = [findDirection(status.links, first.name, second.name), findDirection(status.links, second.name, first.name)];
+    const known = both.filter(Boolean);
+    const down = known.find((direction) => !direction.up);
+    let state = { text: "up", className: "good" };
+    if (known.length === 0) state = { text: "unknown", className: "muted" };
+    if (down) state = down.relay ? { text: `down, relayed by ${down.relay}`, className: "warning" } : { text: "down", className: "bad" };
+    return {
+      from: first.name, to: second.name, state, isUp: state.text === "up",
+      roundTrip: state.text === "up" ? `${known[0].rtt_ms.toFixed(0)} ms` : "–",
+      rates: both.map((direction) => getRate(direction, "sent_bytes")),
+      migrationRate: sumValues(both.map((direction) => getRate(direction, "migration_bytes"))),
+      totalBytes: sumValues(known.map((direction) => direction.sent_bytes)),
+    };
+  }));
+}
+
+function renderSummary(status, links) {
+  const createTile = (value, label, className = "") => createElement("li", {}, createElement("strong", { class: className }, value), label);
+  const createRatio = (items, isHealthy, label) =>
+    createTile(`${items.filter(isHealthy).length} of ${items.length}`, label, items.every(isHealthy) ? "" : "bad");
+  replaceContent("summary",
+    createRatio(status.sites, (site) => site.reachable, "sites reachable"),
+    createRatio(status.sites.flatMap((site) => site.nodes), (node) => node.state === "up", "nodes up"),
+    createRatio(links, (link) => link.isUp, "links up"),
+    createTile(formatCount(status.under_replicated_shards), "shards under-replicated", status.under_replicated_shards ? "warning" : ""),
+    createTile(formatCount(status.moves_in_flight), "moves in flight"));
+}
+
+function createHealthCell(site) {
+  const faults = site.nodes.filter((node) => node.state !== "up").map((node) => `; ${node.id} is ${node.state}`).join("");
+  if (site.leaderless_shards.length) return createCell("bad", `${site.leaderless_shards.length} shards without a leader${faults}`);
+  if (site.under_replicated_shards.length) return createCell("warning", `${site.under_replicated_shards.length} shards under-replicated${faults}`);
+  if (site.rebalancing_shards) return createCell("warning", `${site.rebalancing_shards} shards rebalancing${faults}`);
+  return createCell("good", `healthy${faults}`);
+}
+
+function createSiteRow(site) {
+  const name = createCell("", createSiteLabel(site.name));
+  if (!site.reachable) return createRow(name, createElement("td", { class: "bad", colspan: 4 }, `unreachable: ${site.error}`));
+  const nodes = site.nodes.map((node) => createElement("span", {
+    class: `node ${{ up: "good", down: "bad" }[node.state] ?? "warning"}`,
+    title: `${node.id}: ${node.state}, ${node.membership}, ${node.replicas} replicas, ${node.leaders} leaders`,
+  }));
+  return createRow(name, createCell("", ...nodes), createHealthCell(site),
+    createCell("number", formatCount(site.moves_in_flight)), createCell("number", formatBytes(site.available_bytes)));
+}
+
+function createLinkRow(link) {
+  const numbers = [link.roundTrip, ...link.rates.map(formatRate), formatRate(link.migrationRate), formatBytes(link.totalBytes)];
+  return createRow(createCell("", `${link.from} → ${link.to}`), createCell(link.state.className, link.state.text), ...numbers.map((text) => createCell("number", text)));
+}
+
+function renderMap(sites, links) {
+  const getPoint = (name, margin = 0) => {
+    const angle = Math.PI * (1 + (2 * sites.findIndex((site) => site.name === name) + 0.5) / sites.length);
+    return { x: 280 + (190 + 2 * margin) * Math.cos(angle), y: 170 + (128 + margin) * Math.sin(angle) };
+  };
+  const lines = [], labels = [];
+  for (const link of links) {
+    const from = getPoint(link.from), to = getPoint(link.to), rate = sumValues(link.rates);
+    const isBusy = link.isUp && rate >= busyBytesPerSecond;
+    const className = link.isUp ? (isBusy ? "busy" : "") : link.state.className;
+    lines.push(createElement("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y, class: className }));
+    if (className || links.length <= maxLabelledLinkCount) {
+      // Diameters cross at their midpoints, so labels are off centre.
+      const position = { x: 0.6 * from.x + 0.4 * to.x, y: 0.6 * from.y + 0.4 * to.y, class: className };
+      labels.push(createElement("text", position, link.isUp ? link.roundTrip + (isBusy ? `, ${formatRate(rate)}` : "") : link.state.text));
+    }
+  }
+  replaceContent("map", ...lines, ...labels, ...sites.flatMap((site) => {
+    const { x, y } = getPoint(site.name);
+    const circle = createElement("circle", { cx: x, cy: y, r: 14, class: site.reachable ? "" : "bad" });
+    return [setSiteColor(circle, site.name), createElement("text", { ...getPoint(site.name, 28), class: "name" }, site.name)];
+  }));
+}

@@ -1,0 +1,109 @@
+// Package dashboard serves a web page with the state of a cluster and the placement of its directories.
+//
+// Invariants:
+//   - It changes nothing, and reads with the permissions of the process's user.
+//   - Every URL starts with a random token. Neither another user of the machine nor a page of another
+//     origin knows it, also if that origin's name resolves to this server (DNS rebinding).
+//   - The page loads nothing from elsewhere, and inserts names only as text.
+//   - One status query and one survey run at a time, and none without a request.
+package dashboard
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/guhl-pictures/roamfs/internal/admin"
+	"github.com/guhl-pictures/roamfs/internal/control"
+)
+
+//go:embed assets
+var assets embed.FS
+
+// Dashboard is an http.Handler.
+type Dashboard struct {
+	root, token string
+	client      *admin.Client
+	routes      http.Handler
+}
+
+// New returns the dashboard of root, a directory inside a mount.
+func New(ctx context.Context, root string) (*Dashboard, error) {
+	client, err := control.NewAdminClient(ctx, root)
+	if err != nil {
+		return nil, err
+	}
+	dashboard := &Dashboard{root: root, token: rand.Text(), client: client}
+	mux := http.NewServeMux()
+	mux.Handle("GET /status.json", newJSONHandler(dashboard.getStatus))
+	mux.Handle("GET /survey.json", newJSONHandler(dashboard.surveyDirectory))
+	mux.HandleFunc("GET /", func(response http.ResponseWriter, request *http.Request) {
+		http.ServeFileFS(response, request, assets, filepath.Join("assets", request.URL.Path))
+	})
+	dashboard.routes = http.StripPrefix("/"+dashboard.token, mux)
+	return dashboard, nil
+}
+
+// GetURLPath returns the path of the page, which is a secret.
+func (dashboard *Dashboard) GetURLPath() string { return "/" + dashboard.token + "/" }
+
+// ServeHTTP implements http.Handler.
+func (dashboard *Dashboard) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	header := response.Header()
+	header.Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Referrer-Policy", "no-referrer")
+	header.Set("Cache-Control", "no-store")
+	token, _, hasSlash := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
+	if !hasSlash || subtle.ConstantTimeCompare([]byte(token), []byte(dashboard.token)) != 1 {
+		http.Error(response, `Open the whole URL that "roamfs dashboard" printed.`, http.StatusForbidden)
+		return
+	}
+	dashboard.routes.ServeHTTP(response, request)
+}
+
+// newJSONHandler runs query for one request at a time.
+func newJSONHandler(query func(*http.Request) (any, error)) http.HandlerFunc {
+	slot := semaphore.NewWeighted(1)
+	return func(response http.ResponseWriter, request *http.Request) {
+		if slot.Acquire(request.Context(), 1) != nil {
+			return
+		}
+		result, err := query(request)
+		slot.Release(1)
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusUnprocessableEntity)
+			return
+		}
+		response.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(response).Encode(result) // It fails only if the browser has disconnected.
+	}
+}
+
+func (dashboard *Dashboard) getStatus(request *http.Request) (any, error) {
+	return struct {
+		*admin.Status
+		Root string `json:"root"`
+	}{dashboard.client.GetStatus(request.Context()), dashboard.root}, nil
+}
+
+func (dashboard *Dashboard) surveyDirectory(request *http.Request) (any, error) {
+	path := "./" + request.FormValue("path")
+	if !filepath.IsLocal(path) {
+		return nil, fmt.Errorf("path %q is outside %q", path, dashboard.root)
+	}
+	offset, err := strconv.ParseUint(request.FormValue("offset"), 10, 32)
+	if err != nil {
+		return nil, fmt.Errorf("offset: %w", err)
+	}
+	return control.Survey.Invoke(request.Context(), dashboard.root+"/"+filepath.Clean(path), control.SurveyParameters{Offset: uint32(offset)}, nil)
+}
