@@ -29,6 +29,8 @@ type move struct {
 	candidate *pb.ReleaseCandidate
 	peer      *peer
 	isDone    bool
+	// hasRecalled states that the attempt has ended one write lease of its directory.
+	hasRecalled bool
 	// failure is set if the attempt was cancelled because of the destination.
 	failure *pb.Reply
 	done    task.Signal
@@ -51,7 +53,12 @@ func (leader *Leader) startMoves(peer *peer, candidates []*pb.ReleaseCandidate) 
 	}
 	peer.moveCount += len(started)
 	leader.status.MovesStaging += len(started)
-	peer.unstaged = append(peer.unstaged, started...)
+	leader.queueStaging(peer, started...)
+	return all
+}
+
+func (leader *Leader) queueStaging(peer *peer, attempts ...*move) {
+	peer.unstaged = append(peer.unstaged, attempts...)
 	for ; peer.stagerCount < min(maxConcurrentStages, len(peer.unstaged)); peer.stagerCount++ {
 		leader.scheduler.Go(func() {
 			for len(peer.unstaged) > 0 {
@@ -60,7 +67,16 @@ func (leader *Leader) startMoves(peer *peer, candidates []*pb.ReleaseCandidate) 
 			peer.stagerCount--
 		})
 	}
-	return all
+}
+
+// recallBeforeStaging ends the write lease of a directory and queues its move again. A stager must
+// not wait for that: the release can wait for a commit that waits for another move of its batch.
+func (leader *Leader) recallBeforeStaging(attempt *move, directory *pb.Inode) {
+	attempt.hasRecalled = true
+	leader.scheduler.Go(func() {
+		leader.recallWriter(directory.Id, directory.Writer)
+		leader.queueStaging(attempt.peer, attempt)
+	})
 }
 
 func (leader *Leader) waitForMoves(moves []*move) (failure *pb.Reply) {
@@ -102,6 +118,10 @@ func (leader *Leader) stageBatch(peer *peer) {
 		attempt := peer.unstaged[0]
 		peer.unstaged = peer.unstaged[1:]
 		inode := leader.view.GetInode(attempt.candidate.Fragment)
+		if inode.GetWriter() != nil && fragment.IsDirectory(inode.Id) && !attempt.hasRecalled {
+			leader.recallBeforeStaging(attempt, inode)
+			continue
+		}
 		if inode == nil || !leader.prepareMove(inode, peer.site) {
 			leader.status.MovesStaging--
 			leader.finishMove(attempt, nil)
@@ -130,10 +150,6 @@ func (leader *Leader) stageBatch(peer *peer) {
 
 // prepareMove reports whether inode can probably be released to site once it is staged.
 func (leader *Leader) prepareMove(inode *pb.Inode, site uint32) bool {
-	if fragment.IsDirectory(inode.Id) && inode.Writer != nil {
-		leader.recallWriter(inode.Id, inode.Writer)
-		inode.Writer = nil
-	}
 	if !state.IsMovable(inode, nil, site) {
 		leader.watchIdleHolders(inode)
 		return false
