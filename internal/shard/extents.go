@@ -88,6 +88,9 @@ func (leader *Leader) gatherFile(file uint64) (failure *pb.Reply) {
 			return makeRefusal("%s has extents of %s: %s", leader.formatSites(site), fragment.Format(file), leader.describeSilence(site))
 		}
 		if failure := leader.stageExtents(makeClaims(file, 0, extents), pb.Class_CLASS_MIGRATION); failure != nil {
+			if leader.view.GetInode(file).GetEpoch() != inode.Epoch {
+				return nil // The file has left, and its next owner may have freed the extents.
+			}
 			return failure
 		}
 		if failure := leader.adoptExtents(file, &pb.AdoptExtents{Extents: extents, Epoch: inode.Epoch}); failure != nil {
