@@ -52,8 +52,8 @@ type mountShard struct {
 	cache    *lease.Cache
 	requests map[uint64]*request
 	usage    []*pb.Usage
-	// silentSince is the first message after a leader's latest answer, or 0.
-	silentSince clock.Instant
+	// lastAnswer is a leader's latest message. silentSince is the first request after it, or 0.
+	lastAnswer, silentSince clock.Instant
 }
 
 type request struct {
@@ -175,7 +175,7 @@ func (mount *mount) callShard(message *pb.Message) *pb.Reply {
 	shard.requests[message.RequestId] = pending
 	for interval := minResendInterval; pending.reply == nil; interval = min(2*interval, maxResendInterval) {
 		shard.sendRequest(message)
-		if refusalTime := shard.silentSince.Add(fragment.RefusalTimeout); mount.Now() < refusalTime {
+		if refusalTime := max(shard.lastAnswer, shard.silentSince.Add(-lease.RenewalInterval)).Add(fragment.RefusalTimeout); mount.Now() < refusalTime {
 			mount.scheduler.Wait(&pending.signal, min(refusalTime, mount.Now().Add(interval)))
 		} else {
 			shard.finishRequest(pending, &pb.Reply{Code: pb.Code_CODE_UNREACHABLE, Detail: "no leader answers"})
@@ -216,7 +216,7 @@ func (shard *mountShard) receiveMessage(message *pb.Message) {
 	site := shard.mount.site.number
 	switch body := message.Body.(type) {
 	case *pb.Message_Reply:
-		shard.silentSince = 0
+		shard.lastAnswer, shard.silentSince = shard.mount.Now(), 0
 		if pending := shard.requests[message.RequestId]; pending != nil {
 			shard.finishRequest(pending, body.Reply)
 		}
@@ -224,7 +224,7 @@ func (shard *mountShard) receiveMessage(message *pb.Message) {
 			shard.acknowledgeRecalls(body.Reply.Session, recalls)
 		}
 	case *pb.Message_Recalls:
-		shard.silentSince = 0
+		shard.lastAnswer, shard.silentSince = shard.mount.Now(), 0
 		shard.acknowledgeRecalls(body.Recalls.Session, shard.cache.Recall(site, body.Recalls).Recalls)
 	case *pb.Message_Probe:
 		shard.sendMessage(&pb.Message{RequestId: message.RequestId, Body: &pb.Message_Reply{Reply: new(pb.Reply)}})

@@ -41,7 +41,9 @@ type shard struct {
 	lastRemoteFetch clock.Instant
 	// silentSince is the time of the first message that was sent after a leader's latest answer, or 0.
 	silentSince clock.Instant
-	// isUnreachable is true from fragment.RefusalTimeout after silentSince until the next answer.
+	// lastAnswer is the time of that answer, or 0.
+	lastAnswer clock.Instant
+	// isUnreachable is true from the refusal of the requests until the next answer.
 	isUnreachable bool
 	lastUse       clock.Instant
 	// queryCount counts the calls of Read, and missCount those that waited for a request.
@@ -209,7 +211,7 @@ func (shard *shard) recordAnswerLocked(node uint32, sessionNumber uint64) (isNew
 		return false
 	}
 	shard.sessionNumber = max(shard.sessionNumber, sessionNumber)
-	shard.silentSince, shard.isUnreachable = 0, false
+	shard.silentSince, shard.lastAnswer, shard.isUnreachable = 0, clock.Now(), false
 	return node != shard.leader
 }
 

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
@@ -142,7 +143,8 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 	}
 	shard.silentSince = min(shard.silentSince.Add(current.pause), current.now)
 	silence := current.now.Sub(shard.silentSince)
-	if silence >= fragment.RefusalTimeout {
+	// The timeout starts at the latest answer, but at most one heartbeat interval before silentSince.
+	if min(silence+lease.RenewalInterval, current.now.Sub(cmp.Or(shard.lastAnswer, shard.silentSince))) >= fragment.RefusalTimeout {
 		shard.isUnreachable = true
 		for _, pending := range shard.requests {
 			shard.refuseRequestLocked(pending)
