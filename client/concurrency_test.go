@@ -3,8 +3,10 @@ package client_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -181,4 +183,33 @@ func TestNodeFailureCausesNoError(t *testing.T) {
 	}
 	isStopped.Store(true)
 	requireSuccess(t, group.Wait())
+}
+
+// TestRemoteWritersDoNotDeadlock shares one file among the clients of a site that does not own it.
+// A writer must be able to commit and release while the others' requests wait for it at their proxy.
+func TestRemoteWritersDoNotDeadlock(t *testing.T) {
+	t.Parallel()
+	const clientCount, roundCount = 4, 40
+	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 2, Shape: wan.Shape{RTT: 4 * time.Millisecond}})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	owner := dialSite(t, cluster, 1)
+	requireSuccess(t, owner.WriteFile(ctx, "file", make([]byte, clientCount), 0o644))
+	requireSuccess(t, owner.Hold(ctx, "file", cluster.GetConfig(1).Sites[0].Name, nil))
+	var group errgroup.Group
+	for index := range int64(clientCount) {
+		file, err := dialSite(t, cluster, 2).OpenFile(ctx, "file", os.O_RDWR, 0)
+		requireSuccess(t, err)
+		group.Go(func() (err error) {
+			for round := byte(1); round <= roundCount && err == nil; round++ {
+				if _, err = file.WriteAt([]byte{round}, index); err == nil {
+					time.Sleep(rand.N(10 * time.Millisecond))
+					_, err = file.ReadAt(make([]byte, clientCount), 0)
+				}
+			}
+			return cmp.Or(err, file.Close())
+		})
+	}
+	requireSuccess(t, group.Wait())
+	requireContent(t, owner, "file", bytes.Repeat([]byte{roundCount}, clientCount))
 }
