@@ -72,6 +72,15 @@ func abortConnection(path string) error {
 	return err
 }
 
+// abortConnections lets the killed processes of the mounts below path exit, see signalTimeout. The
+// caller detects a failure by their remaining.
+func abortConnections(path string) {
+	mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(path))
+	for _, mount := range mounts {
+		_ = abortConnection(mount.Mountpoint)
+	}
+}
+
 func checkMounted(path string) error {
 	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(path))
 	if err == nil && len(mounts) == 0 {

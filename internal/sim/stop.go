@@ -34,6 +34,9 @@ func (s *Simulation) Stop() error {
 		} else if time.Since(startTime) > shutdownTimeout {
 			_ = supervisor.Kill()
 		}
+		if time.Since(startTime) > shutdownTimeout {
+			abortConnections(s.Directory.GetMountPath(""))
+		}
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%q holds no simulation: select one with --dir", s.Directory)
