@@ -69,6 +69,15 @@ until that SETATTR has been processed should close it. The checker still reports
   and refusals came 6.7 s after its first cut, because each short heal is a new contact with the owner.
   Each cut is now a fault. A call can wait through all of them: the longest took 12.0 s.
 
+### Independent review of those corrections
+
+| Correction | Finding | Change |
+|---|---|---|
+| Reads by page | Weaker than the promise. Only pages in which a run begins were checked, so a read of one old run passed although a finished write or truncation had changed its later pages. | Every block is now compared with the mutations that returned before the read, and a suspect page joins the search. Still sampled: a page torn between two concurrent writes, in a read of four or more runs. |
+| Paths of a third site | As strict as P3, but the guarantees promised paths to the owner's whole side. The checker does not know who owns the ancestors, so it excuses a third site's call by path in any partition. | The guarantees now promise paths to the owner's site. |
+| Short reads | Weaker. When the second call failed, the pages of the first were not checked. | They are checked as a read of their own. |
+| Refusal timed from the fault | As strict as P3: the 5 s cannot start before the owner is lost. But a call that waited 5 to 10 s and succeeded after the heal had always passed. | On a file with a known owner, that is now a violation. |
+
 ## The checks can fail
 
 Each change was compiled in with `go build -overlay`, and run once with `--rtt 20ms`.
