@@ -60,6 +60,14 @@ func (fixture *mountFixture) getPath(name string) string {
 	return filepath.Join(fixture.mountPoint, name)
 }
 
+// newShellCommand returns a command that runs script in the mount, with roamfs as $0.
+func (fixture *mountFixture) newShellCommand(user uint32, groups []uint32, script string) *exec.Cmd {
+	command := exec.Command("sh", "-ec", script, string(harness.Program))
+	command.Dir, command.Env = fixture.mountPoint, []string{"LC_ALL=C", "PATH=/usr/bin:/bin", "SITE=" + fixture.cluster.GetConfig(1).Sites[0].Name}
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: user, Groups: groups}}
+	return command
+}
+
 // expectOutput runs command, which must succeed exactly if isSuccess and print expected.
 func expectOutput(t *testing.T, command *exec.Cmd, isSuccess bool, expected string) {
 	t.Helper()
@@ -141,10 +149,7 @@ func TestPermissionsOfOtherUsers(t *testing.T) {
 		os.Mkdir(fixture.getPath("team"), 0), os.Chown(fixture.getPath("team"), 0, team), unix.Chmod(fixture.getPath("team"), 0o2770),
 		os.WriteFile(fixture.getPath("setuid"), nil, 0), unix.Chmod(fixture.getPath("setuid"), 0o4777)))
 	runAs := func(user uint32, script string) *exec.Cmd {
-		command := exec.Command("sh", "-ec", script, string(harness.Program))
-		command.Dir, command.Env = fixture.mountPoint, []string{"LC_ALL=C", "PATH=/usr/bin:/bin", "SITE=" + fixture.cluster.GetConfig(1).Sites[0].Name}
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: user, Groups: map[uint32][]uint32{member: {team}}[user]}}
-		return command
+		return fixture.newShellCommand(user, map[uint32][]uint32{member: {team}}[user], script)
 	}
 	expectOutput(t, runAs(member, "umask 022; mkdir team/d; echo >team/d/f; stat -c %u:%g:%a team/d team/d/f"), true, "2001:3000:2755\n2001:3000:644")
 	expectOutput(t, runAs(member, `$0 where team/d/f; $0 prefetch team --wait; $0 move team --to "$SITE" --wait`), true, "is owned by")

@@ -111,8 +111,9 @@ func (l *link) getSilence() time.Duration {
 
 func (l *link) checkReachability() error {
 	if silence := l.getSilence(); silence >= fragment.RefusalTimeout {
-		return fmt.Errorf("%w: no round trip from site %d to site %d, direct or relayed, for %s",
-			ErrUnreachable, l.gateway.site, l.site, silence.Round(tickInterval))
+		names := l.gateway.names.Load()
+		return fmt.Errorf("%w: no round trip from %s to %s, direct or relayed, for %s",
+			ErrUnreachable, names.GetSiteName(l.gateway.site), names.GetSiteName(l.site), silence.Round(tickInterval))
 	}
 	return nil
 }

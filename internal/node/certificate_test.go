@@ -38,6 +38,7 @@ func TestForbiddenMessagesCloseTheConnection(t *testing.T) {
 		"to a mount":       {mount, transport.ServiceShard, &pb.Message{From: from, To: other.address, Body: read}},
 		"unknown shard":    {mount, transport.ServiceShard, &pb.Message{From: from, To: &pb.Address{Site: 1, Shard: 4}, Body: read}},
 		"other's mutation": {mount, transport.ServiceShard, &pb.Message{From: from, To: shard, Body: &pb.Message_Mutation{Mutation: &pb.Mutation{Site: 1, Mount: 8}}}},
+		"oversized":        {mount, transport.ServiceShard, &pb.Message{From: from, To: shard, Body: &pb.Message_Read{Read: &pb.Read{Name: make([]byte, 33<<20)}}}},
 		"Raft":             {mount, transport.ServiceRaft, &pb.Message{}},
 		"last hop":         {mount, transport.ServiceLastHop, &pb.Message{From: from, To: shard, Body: read}},
 		"gateway":          {mount, transport.ServiceGateway, &pb.Message{}},
@@ -91,4 +92,26 @@ func TestRootSquash(t *testing.T) {
 			t.Errorf("with root squash %v, root created {%v}, %v", isSquashed, inode, err)
 		}
 	}
+}
+
+// FuzzAdminCall checks that no admin request of a mount makes a node panic.
+func FuzzAdminCall(f *testing.F) {
+	c := testcluster.Start(f, testcluster.Options{SiteCount: 2, NodesPerSite: 1})
+	pool := c.NewEndpoint(pki.Identity{Role: pki.RoleMount, Site: 1, Name: "mount"}).NewPool(nil)
+	peer := pool.GetPeer(1, c.GetConfig(1).GetDialAddress(1, 1), transport.LaneBulk)
+	for _, request := range []*pb.AdminRequest{
+		{Site: 2, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_SITE_STATUS}},
+		{Site: 1, Kind: &pb.AdminRequest_ReadShard{ReadShard: &pb.FsckRead{Shard: 1}}},
+		{Site: 1, Kind: &pb.AdminRequest_InspectExtents{InspectExtents: &pb.FsckInspect{Claims: []*pb.ExtentClaim{{}, {Extent: &pb.Extent{Length: 1}}}}}},
+		{Site: 1, Node: 1, Kind: &pb.AdminRequest_DigestShard{DigestShard: 4}},
+		{Site: 1, Node: 9, Kind: &pb.AdminRequest_Query{}},
+	} {
+		f.Add(state.Encode(request))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _ = peer.Call(ctx, transport.ServiceAdmin, payload)
+		_, _ = admin.DecodeResponse(payload)
+	})
 }

@@ -236,7 +236,7 @@ func TestCapacityAndMetrics(t *testing.T) {
 	})
 	response := httptest.NewRecorder()
 	c.GetNode(1).NewMetricsHandler().ServeHTTP(response, httptest.NewRequest("GET", "/metrics", nil))
-	for _, line := range []string{"roamfs_raft_voters 5", "roamfs_mounts 1", `roamfs_link_up{site="site2"} 1`} {
+	for _, line := range []string{"roamfs_raft_voters 5", "roamfs_mounts 1", "roamfs_shard_leases{shard=", `roamfs_unreachable_shards{site="site2"} 0`, `roamfs_link_up{site="site2"} 1`} {
 		if !strings.Contains(response.Body.String(), line) {
 			t.Errorf("the metrics lack %q:\n%s", line, response.Body)
 		}

@@ -72,6 +72,9 @@ func isRelease(request *pb.Message) bool {
 func (leader *Leader) serve(request *pb.Message) *pb.Reply {
 	switch body := request.Body.(type) {
 	case *pb.Message_Read:
+		if !fragment.IsDirectory(request.Fragment) && (body.Read.GetList() || len(body.Read.GetName()) > 0) {
+			return makeErrno(syscall.ENOTDIR) // No grant would satisfy it.
+		}
 		return leader.serveRouted(request, leader.serveOwnedRead, leader.serveProxyRead)
 	case *pb.Message_Mutation:
 		return leader.serveMutation(request, body.Mutation)
