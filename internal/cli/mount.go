@@ -66,6 +66,7 @@ revoked_serials from the cluster file.
 	flags.BoolVar(&options.fuse.AllowOther, "allow-other", fusedev.MayAllowOther(), "let all users use the mount; needs root, or user_allow_other in /etc/fuse.conf")
 	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", volume.DefaultMetadataCacheBytes>>20, "memory for cached directories, attributes and small files")
 	flags.Uint32Var(&options.blockCacheMiB, "block-cache-mib", volume.DefaultBlockCacheBytes>>20, "memory for cached and read-ahead bytes of large files")
+	flags.Uint32Var(&options.fuse.ReadAheadKiB, "read-ahead-kib", 0, "the kernel's read-ahead, 0 for its default of 128; needs root")
 	flags.BoolVar(&options.hasDirectReads, "direct-reads", false, "keep read(2) out of the page cache: slower, but exact while a file's size changes")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")

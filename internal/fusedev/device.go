@@ -39,6 +39,10 @@ type Options struct {
 	AllowOther bool
 	// Flags are options of mount(8), such as "ro". The defaults include nosuid and nodev.
 	Flags []string
+	// ReadAheadKiB, if not 0, replaces the kernel's 128 KiB, which only root may do. 2048 makes one thread
+	// read a local file 1.6 times as fast. It is off because each page fault of a mapping then reads that
+	// much too. Set it on hosts that stream large files (journal/read-path.md).
+	ReadAheadKiB uint32
 	// Capabilities are the fuse.CAP_* bits to enable where the kernel offers them.
 	Capabilities uint64
 }
@@ -75,13 +79,13 @@ func Mount(mountPoint string, options Options) (*Device, error) {
 	}
 	// descriptor is still blocking, so NewFile keeps it out of the runtime's epoll set.
 	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint}
-	if err := device.initialize(options.Capabilities); err != nil {
+	if err := device.initialize(options); err != nil {
 		return nil, errors.Join(err, device.Close(), detachMountPoint(mountPoint))
 	}
 	return device, nil
 }
 
-func (device *Device) initialize(capabilities uint64) error {
+func (device *Device) initialize(options Options) error {
 	mount, err := findMount(device.mountPoint)
 	if err != nil {
 		return err
@@ -96,7 +100,7 @@ func (device *Device) initialize(capabilities uint64) error {
 		return fmt.Errorf("the kernel has FUSE %d.%d, but %d.%d (Linux 4.20) is required", offer.Major, offer.Minor, majorVersion, minMinorVersion)
 	}
 	device.kernelMinorVersion = offer.Minor
-	device.capabilities = offer.Flags64() & (capabilities | fuse.CAP_INIT_EXT | fuse.CAP_BIG_WRITES | fuse.CAP_MAX_PAGES | fuse.CAP_HAS_EXPIRE_ONLY)
+	device.capabilities = offer.Flags64() & (options.Capabilities | fuse.CAP_INIT_EXT | fuse.CAP_BIG_WRITES | fuse.CAP_MAX_PAGES | fuse.CAP_HAS_EXPIRE_ONLY)
 	err = device.writeMessage(0, offer.Unique, getBytes(&fuse.InitOut{
 		Major: majorVersion, Minor: min(offer.Minor, ownMinorVersion),
 		Flags: uint32(device.capabilities), Flags2: uint32(device.capabilities >> 32),
@@ -105,6 +109,12 @@ func (device *Device) initialize(capabilities uint64) error {
 	}))
 	if err != nil {
 		return fmt.Errorf("answer FUSE_INIT: %w", err)
+	}
+	if options.ReadAheadKiB != 0 {
+		path := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", device.major, device.minor)
+		if err := os.WriteFile(path, fmt.Append(nil, options.ReadAheadKiB), 0); err != nil {
+			return fmt.Errorf("set the read-ahead, which needs root: %w", err)
+		}
 	}
 	return device.openClones()
 }
