@@ -40,7 +40,7 @@ func (l Launcher) RunTools(ctx context.Context, options SuiteOptions) (*SuiteRep
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(scratch)
+	defer os.RemoveAll(scratch) //nolint:errcheck // A leftover temporary file does not change the result.
 	run := &toolRun{SuiteOptions: options, scratch: scratch, report: &SuiteReport{Scenario: "tools", Seed: options.Seed}}
 	run.tree = options.scaleLayout(toolLayout).buildTree(options.Seed, rand.New(rand.NewPCG(options.Seed, 0)))
 	if err := run.prepareScratch(ctx); err != nil {
