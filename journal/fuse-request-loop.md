@@ -25,7 +25,7 @@ Each cell lists every run, in thousands of operations/s.
 | 4 polling readers, no OPEN (one FLUSH per close) | 423, 425 |
 | no OPEN and no FLUSH | 846 |
 
-The first guess, that more readers and cloned descriptors would help, was wrong. A reader that never
+The first guess, that more readers and cloned descriptors would help, was wrong for readers that sleep. A reader that never
 sleeps serves about 100,000 requests a second. Each one that sleeps on the device is woken by the
 next request even if a running reader takes it, and on this machine that wake-up costs more than
 the request.
@@ -55,8 +55,8 @@ The real mount on a real cluster could be measured only while other jobs overloa
 | at most 8 readers (now the limit) | 147 | 136, 135, 112 |
 
 The best run was 171,000, at load average 44. At load average 100, the mount gave 86, 83 and 81, the
-6-reader prototype 147, 103 and 100, and the go-fuse prototype 50, 51 and 55. **250,000 has not been
-shown**: the mount has not been measured on an idle machine. In a profile, system calls take 67% of
+6-reader prototype 147, 103 and 100, and the go-fuse prototype 50, 51 and 55. [read-path.md](read-path.md)
+has the figures of an idle machine. In a profile, system calls take 67% of
 its CPU time, the lease cache lookup of OPEN 8% and the usage counter 3%.
 
 Not tried: FUSE over io_uring, which this kernel has but leaves off by default.

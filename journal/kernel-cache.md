@@ -53,8 +53,10 @@ took 0.55 s with 5,378 READs and 10,082 LOOKUPs, against 0.14 s with none. So it
 - A directory that another mount moved to a new parent gave ESTALE, because the kernel only tries the
   rename locks to move its old dentry. It now gets another node ID under each parent, with the same `st_ino`.
 
-Still costly: a rename between directories of different shards recalls the mount's own lease on one of
-them while the kernel holds its lock. If other names of it have timeouts, that takes the fallback.
+A rename between directories of different shards recalled the mount's own lease on one of them while
+the kernel held its lock, which took the fallback. The mutation now lists those leases too
+(`kept_elsewhere`). A participant at the mount's site leaves them registered, so later recalls still
+reach the kernel, and the mount stops using them. The fallback remains if another site owns that directory.
 
 ## Pages and the file size
 
@@ -76,18 +78,52 @@ rule out zeros: a reader that holds the old last page reads the new size. Nothin
 downwards or tells when a reader is done, so the rest depends on time. The price is 20 to 40 ms for the
 recall of a file that has cached handles open, and 1 ms for a local append that one of them follows.
 
+### Truncation on the same mount
+
+During a truncation the kernel ignores the size in every reply. A short READ then reads as zeros, and on
+Linux 7.3 `fstat` reports the kernel's own size, which another mount may have changed. Both replies now
+wait until 20 ms after the truncation. That alone did not fix `fstat`: a trace showed that a truncation
+begins with a GETXATTR of `security.capability`, whose reply came together with that of the GETATTR, just
+before the SETATTR. That GETXATTR now counts as part of the truncation.
+
+### No scheme without timing
+
+`filemap_read` takes references to pages, then reads the size, then copies, under no lock. A sound scheme
+must learn when no reader holds the old last page, or must fill that page before the size grows. These
+were ruled out from the kernel's source, and not built:
+
+| Idea | Why it fails |
+|---|---|
+| Evict with `POSIX_FADV_DONTNEED`, which skips a referenced page, until it is gone | A mapping or a pipe holds the page for any time. Only invalidation unmaps it, and that removes it whatever its references, as the kernel also does by itself when the size or time changes. The mount would need a descriptor of each inode, unlinked ones too. It does nothing for shrinking. |
+| Store the new bytes into the old last page | `NOTIFY_STORE` raises the size before it copies. |
+| Wait for an RCU grace period (`membarrier`) | The reader is not in an RCU section between the two steps, and may sleep there. |
+| Fail a short READ whose size the kernel would ignore | The error reaches the application. |
+| FUSE passthrough | Reads are not revalidated, so a paused mount serves stale bytes. |
+
+Only direct handles are exact, so `mount --direct-reads` makes all handles direct. It is off because
+`hot` then does 113,000 to 131,000 operations/s, against 213,000 to 236,000 in the same runs on an idle machine.
+
+## Locks of closed descriptors
+
+The kernel queues RELEASE during `close` but does not wait for it. Before the owner refuses a lock or
+reports a conflict, it therefore probes the holders. A holder answers once it has read its kernel's queue
+and handled the RELEASE requests of that file. A contended lock request costs one more round trip, and
+1.5 s if the holder is silent. Retrying for a fixed time would be slower and still depend on timing.
+
 ## Limits that remain
 
-- A `read` on a cached handle can return zeros past the old or new end of file if its thread stalls
-  inside the call for over 20 ms (1 ms for a local append) while the size changes, if it overlaps a
-  truncation on the same mount, or if the file gets no lease for 500 ms.
+- A `read` on a cached handle can return zeros past the old or new end of file if, while the size changes,
+  its thread or a truncating one stalls inside the call for over 20 ms (1 ms for a local append), or if the
+  file gets no lease for 500 ms.
+- A `stat` can report an outdated size if its reply is processed in the first or last microseconds of a
+  truncation on the same mount, and another mount has changed the size since the kernel last saw it.
 - After a pause or a suspend past the horizon, outdated state can be served between the late reply or
   the resume and its revocation. A calling thread that waits over 125 ms for a CPU extends a timeout too.
 - `mmap` and `sendfile` see recalls but do not revalidate, so they serve old pages while cut off.
 - A working directory inside a directory that another mount moves to a new parent keeps its old `..`,
   and `getcwd` reports the old path or fails.
-- The kernel sends RELEASE after `close` returns. Another mount can briefly still see an `flock` lock,
-  or the first `fcntl` lock taken on a file through a read-only handle.
+- The lock of a closed descriptor stays visible while the kernel withholds its RELEASE: during read-ahead
+  on that descriptor, or behind 256 other background requests. So does that of a holder that is silent for 1.5 s.
 - A mount process that is killed while a notification blocks in the kernel exits only after `umount -f`.
 - Before Linux 6.6, a writable handle cannot be mapped shared. `O_TMPFILE`, hole punching and access
   control lists fail with EOPNOTSUPP.
