@@ -16,6 +16,8 @@ Zipf popularity. Percentages compare both directions together with the capacity 
 | Dominance, settling | 47,570 | 3.0% | 14.3% | | |
 | Dominance, settled (chosen) | 2,125 | 0.13% | 5.2% | 0.8 ms, 483 ms | 0.7 ms, 176 ms |
 
+A second run of the chosen policy, at 22a2770 with a load average of 55 to 65, had 2,931 handoffs and 0.18%.
+
 Moving on every access did not saturate the link at this rate and file size: the traffic is bounded by
 the accesses, and the release window delays each move. Its cost is latency. Most reads wait for the WAN,
 because a handoff recalls the other site's lease, and the slowest operation took 9 s.
@@ -36,6 +38,7 @@ The price is the takeover. When the owner stopped for good, the other site owned
 ## Running the turn lengths concurrently
 Scores are per directory and dwell times per fragment, so the sets share no placement state. They do share
 the byte counters, so the scenario multiplies the settled migration by the number of sets before it
-compares it with 1%: 0.65% here. `--turns 60s` runs one length on all the files.
+compares it with 1%: 0.65% and 0.91% in the two runs. Which sets still moved was not recorded.
+`--turns 60s` runs one length on all the files.
 
 The on-access run has no settling interval, because that policy has no state.
