@@ -138,7 +138,7 @@ func (world *fuzzWorld) advanceTime(duration time.Duration) {
 	for _, running := range world.shards {
 		running.leader.RunTimers()
 	}
-	for index := 0; index < len(world.events); index++ {
+	for index := 0; index < len(world.events); index++ { //nolint:intrange // An event may append others.
 		if index == maxEventCount {
 			world.t.Fatalf("the shards are still busy after %d events at one instant", index)
 		}
