@@ -107,9 +107,6 @@ func (scheduler *Scheduler) Run() {
 	scheduler.runnable, scheduler.current = scheduler.runnable[:0], nil
 }
 
-// IsRunning reports whether the caller is a task.
-func (scheduler *Scheduler) IsRunning() bool { return scheduler.current != nil }
-
 // GetNextDeadline returns when Run has work to do even if no task is woken.
 func (scheduler *Scheduler) GetNextDeadline() clock.Instant {
 	if len(scheduler.timers) == 0 {
