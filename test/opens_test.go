@@ -8,7 +8,7 @@ import (
 
 func TestOpensAreVerifiedWhileShotsMove(t *testing.T) {
 	report := runFailureScenario[bench.OpensReport](t, "opens", "--sites", "2", "--files", "200", "--library-files", "100", "--clients", "5",
-		"--rates", "400", "--lookup-rate", "400", "--save-rate", "50", "--duration", "8s", "--move-interval", "100ms", "--readers", "20")
+		"--rates", "400", "--lookup-rates", "400", "--save-rate", "50", "--duration", "8s", "--move-interval", "100ms", "--readers", "20")
 	stage := report.Stages[0]
 	if report.ClientCount != 10 || report.MountCount != 2 || stage.Rate != 800 {
 		t.Errorf("got %d clients, %d mounts and %g opens/s, expected the sums of two generators", report.ClientCount, report.MountCount, stage.Rate)

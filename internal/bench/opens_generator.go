@@ -35,9 +35,9 @@ type OpensOptions struct {
 	FileBytes                                      int
 
 	ClientCount, CacheMiB int
-	// Rates has the opens per second of each stage. The other rates apply to all stages.
-	Rates                []float64
-	LookupRate, SaveRate float64
+	// Rates has the opens per second of each stage. The last of LookupRates also applies to the later stages.
+	Rates, LookupRates []float64
+	SaveRate           float64
 	// Duration is the length of a stage.
 	Duration time.Duration
 	// MoveInterval is the pause between two moves of the moving shot.
@@ -49,8 +49,8 @@ func (o *OpensOptions) Validate() error {
 	switch {
 	case min(o.FileCount, o.LibraryFileCount, o.FilesPerDirectory, o.FileBytes, o.CacheMiB) < 1:
 		return errors.New("--files, --library-files, --files-per-directory, --file-bytes and --cache-mib must be at least 1")
-	case o.ClientCount < 0 || slices.Min(append([]float64{o.LookupRate, o.SaveRate}, o.Rates...)) < 0:
-		return errors.New("--clients, --rates, --lookup-rate and --save-rate must not be negative")
+	case o.ClientCount < 0 || slices.Min(slices.Concat([]float64{o.SaveRate}, o.Rates, o.LookupRates)) < 0:
+		return errors.New("--clients, --rates, --lookup-rates and --save-rate must not be negative")
 	case o.Duration <= 0 || o.MoveInterval <= 0:
 		return errors.New("--duration and --move-interval must be positive")
 	}
@@ -152,8 +152,9 @@ func (g *OpensGenerator) RunLoad(ctx context.Context, startTime time.Time) (*Ope
 		}
 	}
 	sleepUntil(ctx, startTime)
-	for _, rate := range g.Options.Rates {
-		report.Stages = append(report.Stages, run.runStage(ctx, rate))
+	for index, rate := range g.Options.Rates {
+		lookupRate := g.Options.LookupRates[min(index, len(g.Options.LookupRates)-1)]
+		report.Stages = append(report.Stages, run.runStage(ctx, rate, lookupRate))
 	}
 	var closing errgroup.Group
 	for _, open := range append(run.clients, run.operator) {
@@ -162,7 +163,7 @@ func (g *OpensGenerator) RunLoad(ctx context.Context, startTime time.Time) (*Ope
 	return report, errors.Join(closing.Wait(), ctx.Err())
 }
 
-func (r *opensRun) runStage(ctx context.Context, rate float64) *OpensStage {
+func (r *opensRun) runStage(ctx context.Context, rate, lookupRate float64) *OpensStage {
 	stage := &OpensStage{Rate: rate, Seconds: r.Options.Duration.Seconds(), Classes: map[string]*LatencyRecord{}}
 	startHits, startMisses := r.sumCacheCounts()
 	var loads []*pacedLoad
@@ -175,7 +176,7 @@ func (r *opensRun) runStage(ctx context.Context, rate float64) *OpensStage {
 	}
 	for _, tree := range r.trees {
 		startClass("open_"+tree.name, rate*tree.readShare, r.newReadSource(tree, tree.readFile))
-		startClass("lookup_"+tree.name, r.Options.LookupRate*tree.readShare, r.newReadSource(tree, tree.lookUpName))
+		startClass("lookup_"+tree.name, lookupRate*tree.readShare, r.newReadSource(tree, tree.lookUpName))
 		startClass("save_"+tree.name, r.Options.SaveRate*tree.saveShare, func() loadOperation { return r.drawSave(tree) })
 	}
 	stageContext, cancel := context.WithTimeout(ctx, r.Options.Duration)

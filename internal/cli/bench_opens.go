@@ -51,7 +51,7 @@ func addOpensFlags(flags *pflag.FlagSet, options *bench.OpensOptions) {
 	flags.IntVar(&options.ClientCount, "clients", 100, "number of Go clients")
 	flags.IntVar(&options.CacheMiB, "cache-mib", 64, "size of each of a Go client's two caches")
 	flags.Float64SliceVar(&options.Rates, "rates", []float64{1000, 1000}, "opens per second in each stage; the first starts with empty caches")
-	flags.Float64Var(&options.LookupRate, "lookup-rate", 10_000, "stats per second, of which half are of missing names")
+	flags.Float64SliceVar(&options.LookupRates, "lookup-rates", []float64{10_000}, "stats per second in each stage, half of them of missing names; the last value repeats")
 	flags.Float64Var(&options.SaveRate, "save-rate", 20, "saves per second")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "length of each stage")
 	flags.DurationVar(&options.MoveInterval, "move-interval", 20*time.Second, "pause between two moves of the moving shot")

@@ -5,12 +5,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 // planInterval is the least time between two rounds of planning.
 const planInterval = 2 * time.Millisecond
+
+// maxBoundaryCount bounds Prefetcher.boundaries.
+const maxBoundaryCount = 256
 
 // Source is the mount's access to its site.
 type Source interface {
@@ -31,6 +36,9 @@ type Prefetcher struct {
 	site   uint32
 
 	mutex sync.Mutex
+	// boundaries has the remote directories that contain a directory created at this site. Their other
+	// children are probably other sites' work, whose next saves would have to recall a guess's leases.
+	boundaries *simplelru.LRU[uint64, struct{}]
 	// planner is nil between bursts.
 	planner *planner
 	// cancel ends the requests of planner.
@@ -41,11 +49,34 @@ type Prefetcher struct {
 }
 
 // New returns the prefetcher of a mount at site.
-func New(source Source, site uint32) *Prefetcher { return &Prefetcher{source: source, site: site} }
+func New(source Source, site uint32) *Prefetcher {
+	boundaries, _ := simplelru.NewLRU[uint64, struct{}](maxBoundaryCount, nil) // Fails only for a size below 1.
+	return &Prefetcher{source: source, site: site, boundaries: boundaries}
+}
+
+// ObserveBoundary reports that a path walk has left directory for one that was created at this site.
+// No guess then crosses directory from one child to another.
+func (prefetcher *Prefetcher) ObserveBoundary(directory uint64) {
+	prefetcher.mutex.Lock()
+	defer prefetcher.mutex.Unlock()
+	prefetcher.boundaries.Add(directory, struct{}{})
+}
+
+// getParent needs the mutex. It makes each child of a boundary the root of a tree.
+func (prefetcher *Prefetcher) getParent(directory uint64) uint64 {
+	if parent := prefetcher.source.GetParent(directory); !prefetcher.boundaries.Contains(parent) {
+		return parent
+	}
+	return 0
+}
 
 // ObserveDirectory reports that a path walk has entered directory.
 func (prefetcher *Prefetcher) ObserveDirectory(directory uint64) {
-	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeDirectory(directory, now) })
+	prefetcher.observe(func(current *planner, now clock.Instant) {
+		if !prefetcher.boundaries.Contains(directory) {
+			current.observeDirectory(directory, now)
+		}
+	})
 }
 
 // ObserveLookup reports that the attributes of a file in directory were not cached.
@@ -86,7 +117,7 @@ func notify(wakeup chan struct{}) {
 }
 
 func (prefetcher *Prefetcher) startBurstLocked(now clock.Instant) {
-	current, wakeup := newPlanner(prefetcher.site, prefetcher.source.GetParent), make(chan struct{}, 1)
+	current, wakeup := newPlanner(prefetcher.site, prefetcher.getParent), make(chan struct{}, 1)
 	current.lastActivity = now
 	ctx, cancel := context.WithCancel(context.Background())
 	prefetcher.planner, prefetcher.wakeup, prefetcher.cancel = current, wakeup, cancel

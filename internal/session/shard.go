@@ -122,7 +122,9 @@ func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bo
 	now := clock.Now()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	shard.lastUse = now
+	if pending.message.GetWarm() == nil { // Its reply has no lease that heartbeats would have to renew.
+		shard.lastUse = now
+	}
 	if shard.isUnreachable {
 		shard.refuseRequestLocked(pending)
 		return 0, false

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
@@ -41,8 +42,10 @@ func (session *Session) startPolling() {
 
 func (session *Session) runTimers() {
 	previous := clock.Now()
-	nextRenewal := previous.Add(lease.RenewalInterval)
-	timer := time.NewTimer(lease.RenewalInterval)
+	// The random phase keeps the heartbeats of clients that started together from arriving together.
+	firstDelay := rand.N(lease.RenewalInterval)
+	nextRenewal := previous.Add(firstDelay)
+	timer := time.NewTimer(firstDelay)
 	defer timer.Stop()
 	for {
 		select {

@@ -26,6 +26,9 @@ func (volume *Volume) Lookup(ctx context.Context, directory uint64, name string)
 			goneChild = child // It was removed or replaced after its entry was read.
 			continue
 		}
+		if fragment.IsDirectory(child) && fragment.GetHome(child) == volume.GetSite() && volume.isRemote(found) {
+			volume.prefetcher.ObserveBoundary(directory)
+		}
 		if err == nil && fragment.IsDirectory(child) && volume.isRemote(view) {
 			volume.prefetcher.ObserveDirectory(child)
 		} else if err == nil && view.IsMiss && volume.isRemote(view) {
