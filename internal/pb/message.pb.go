@@ -790,6 +790,8 @@ type Reply struct {
 	Links []*ChildLink `protobuf:"bytes,14,rep,name=links,proto3" json:"links,omitempty"`
 	// term answers Heartbeat.
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
+	// outbox_end, if not 0, is the end of the sender's outbox for the receiver when it made grants.
+	OutboxEnd uint64 `protobuf:"varint,16,opt,name=outbox_end,json=outboxEnd,proto3" json:"outbox_end,omitempty"`
 	// placement answers Inspect: why Message.fragment is staying or moving, as text for people.
 	Placement     string `protobuf:"bytes,30,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -927,6 +929,13 @@ func (x *Reply) GetLinks() []*ChildLink {
 func (x *Reply) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Reply) GetOutboxEnd() uint64 {
+	if x != nil {
+		return x.OutboxEnd
 	}
 	return 0
 }
@@ -3569,7 +3578,7 @@ const file_message_proto_rawDesc = "" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04pushB\x06\n" +
-	"\x04body\"\x98\x04\n" +
+	"\x04body\"\xb7\x04\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -3587,7 +3596,9 @@ const file_message_proto_rawDesc = "" +
 	"\bsequence\x18\f \x01(\x04R\bsequence\x12%\n" +
 	"\x05moves\x18\r \x03(\v2\x0f.roamfs.PointerR\x05moves\x12'\n" +
 	"\x05links\x18\x0e \x03(\v2\x11.roamfs.ChildLinkR\x05links\x12\x12\n" +
-	"\x04term\x18\x0f \x01(\x04R\x04term\x12\x1c\n" +
+	"\x04term\x18\x0f \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"outbox_end\x18\x10 \x01(\x04R\toutboxEnd\x12\x1c\n" +
 	"\tplacement\x18\x1e \x01(\tR\tplacement\"\xdc\x02\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +

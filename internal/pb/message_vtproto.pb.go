@@ -281,6 +281,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Created = m.Created
 	r.Sequence = m.Sequence
 	r.Term = m.Term
+	r.OutboxEnd = m.OutboxEnd
 	r.Placement = m.Placement
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
@@ -2036,6 +2037,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.OutboxEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutboxEnd))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Term != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -4970,6 +4978,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
+	if m.OutboxEnd != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutboxEnd))
+	}
 	l = len(m.Placement)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7633,6 +7644,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboxEnd", wireType)
+			}
+			m.OutboxEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutboxEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14800,6 +14830,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboxEnd", wireType)
+			}
+			m.OutboxEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutboxEnd |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,7 +12,7 @@ import (
 
 // proxy is the state of the leases that this leader holds for its site's mounts.
 type proxy struct {
-	// cache is consulted only for fragments that this site does not own.
+	// cache has no lease on a fragment that this site owns.
 	cache *lease.Cache
 	// reportedCacheBytes is this leader's part of the usage in Config.CacheBudget.
 	reportedCacheBytes int
@@ -39,9 +39,10 @@ func newProxy(maxCacheBytes int) proxy {
 
 // acceptReply stores the leases in a reply of the peer at site.
 func (leader *Leader) acceptReply(site uint32, reply *pb.Reply) {
+	// The sender releases a fragment to this site without a recall, so a transfer can overtake its grant.
+	mayBeOvertaken := len(reply.Grants) > 0 && leader.view.GetReceived(site) > reply.OutboxEnd
 	for _, grant := range reply.Grants {
-		// The sender released the fragment to this site, without a recall, after it made the grant.
-		if grant.Stamp != 0 && leader.hasMovedSince(grant.Inode) {
+		if grant.Stamp != 0 && mayBeOvertaken && leader.hasMovedSince(grant.Inode) {
 			grant.Stamp = 0
 		}
 		leader.changed.Notify(grant.Inode.Id)

@@ -122,6 +122,9 @@ func (leader *Leader) waitUntilReadable(request *pb.Message) (inode *pb.Inode, i
 // addExtras adds the optional grants of a read. entries is the listing that the reply carries, or nil.
 func (leader *Leader) addExtras(reply *pb.Reply, request *pb.Message, session *lease.Session, entries []*pb.Entry) {
 	read, mount := request.GetRead(), getReader(request)
+	if request.From.Site != leader.config.Site {
+		_, reply.OutboxEnd = leader.view.GetOutboxRange(request.From.Site)
+	}
 	budget := int(min(read.ExtraBytes, maxExtraBytes))
 	addExtra := func(id uint64) {
 		if fragment.IsDirectory(id) || fragment.GetShard(id) != leader.config.Shard || id == request.Fragment {
@@ -154,20 +157,20 @@ func (leader *Leader) addExtras(reply *pb.Reply, request *pb.Message, session *l
 // loadExtra returns the current state of a file that is owned or, for a mount, cached. It includes
 // the inline content if that is at most maxContent bytes.
 func (leader *Leader) loadExtra(file uint64, holder lease.Holder, maxContent int) *pb.Grant {
-	var grant *pb.Grant
-	if inode := leader.view.GetInode(file); inode != nil {
-		if len(leader.view.GetIntents(file)) > 0 {
-			return nil
-		}
-		grant = &pb.Grant{Inode: inode, OwnerSite: leader.config.Site}
-		if int(inode.InlineLength) <= maxContent {
-			grant.InlineContent = leader.getOwnedContent(inode)
-		}
-	} else if inode, ownerSite, horizon := leader.cache.GetInode(file, leader.env.Now()); horizon != 0 && holder.Mount != 0 {
-		grant = &pb.Grant{Inode: inode, OwnerSite: ownerSite}
+	if inode, ownerSite, horizon := leader.cache.GetInode(file, leader.env.Now()); horizon != 0 && holder.Mount != 0 {
+		grant := &pb.Grant{Inode: inode, OwnerSite: ownerSite}
 		if int(inode.InlineLength) <= maxContent {
 			grant.InlineContent, _ = leader.cache.GetContent(file, inode.DataVersion)
 		}
+		return grant
+	}
+	inode := leader.view.GetInode(file)
+	if inode == nil || len(leader.view.GetIntents(file)) > 0 {
+		return nil
+	}
+	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site}
+	if int(inode.InlineLength) <= maxContent {
+		grant.InlineContent = leader.getOwnedContent(inode)
 	}
 	return grant
 }
