@@ -52,5 +52,8 @@ for each of them the shard asks the database up to four times whether it owns th
 All the reads that were refused arrive in the same second, on the goroutine that also serves the
 unrelated requests.
 
+Those reads are now skipped: a reply carries the end of the owner's outbox, and only a transfer beyond
+it can have overtaken a grant. `docs/benchmarks.md` has the current figure.
+
 Giving the unrelated clients their own sockets did not help. Not tried: an in-memory filter of the owned
 fragments, and serving the extra files of a demand read at prefetch priority.
