@@ -17,6 +17,9 @@ type versionedConfig struct {
 }
 
 func (v *versionedConfig) Validate() error {
+	if v.Version == 0 {
+		return tomlfile.NewFieldError("version", "is missing or 0; \"roamfs init\" writes a complete file")
+	}
 	if v.Version != FormatVersion {
 		return tomlfile.NewFieldError("version", "is %d, but this program reads only version %d", v.Version, FormatVersion)
 	}

@@ -51,6 +51,9 @@ func (c *Config) Validate() error {
 
 // CheckName returns a *tomlfile.FieldError for field unless name can name a cluster, site or node.
 func CheckName(field, name string) error {
+	if name == "" {
+		return tomlfile.NewFieldError(field, "is missing or empty")
+	}
 	if !namePattern.MatchString(name) {
 		return tomlfile.NewFieldError(field, "%q must be 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
 	}

@@ -115,3 +115,32 @@ func FuzzAdminCall(f *testing.F) {
 		_, _ = admin.DecodeResponse(payload)
 	})
 }
+
+// The mutations bypass every check of a client.
+func TestOwnersCheckPermissionsUnderRootSquash(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{NodesPerSite: 1})
+	trusted := newTestMount(c, 1)
+	created, err := trusted.mutate(&pb.Mutation{Kind: &pb.Mutation_Create{Create: &pb.Create{Directory: fragment.RootID, Name: []byte("directory"), Mode: syscall.S_IFDIR | 0o755}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	directory := created.Created
+	squashed := newTestMountWithIdentity(c, pki.Identity{Role: pki.RoleMount, Site: 1, Name: "squashed", RootSquash: true})
+	remove := &pb.Mutation_Remove{Remove: &pb.Remove{Directory: fragment.RootID, Entry: &pb.Entry{Name: []byte("directory"), Child: directory, FileType: syscall.S_IFDIR}}}
+	for name, test := range map[string]struct {
+		mutation *pb.Mutation
+		expected syscall.Errno
+	}{
+		"create":      {&pb.Mutation{Kind: &pb.Mutation_Create{Create: &pb.Create{Directory: directory, Name: []byte("file"), Mode: syscall.S_IFREG}}}, syscall.EACCES},
+		"sticky bit":  {&pb.Mutation{Kind: remove}, syscall.EPERM},
+		"false claim": {&pb.Mutation{Kind: remove, Credentials: &pb.Credentials{Uid: 7, Owned: []uint64{directory}}}, syscall.EPERM},
+		"write lease": {&pb.Mutation{Kind: &pb.Mutation_Update{Update: &pb.Operation{
+			Fragment: directory, Kind: &pb.Operation_AcquireWrite{AcquireWrite: &pb.AcquireWrite{}},
+		}}}, syscall.EACCES},
+	} {
+		if reply, err := squashed.mutate(test.mutation); syscall.Errno(reply.GetErrno()) != test.expected {
+			t.Errorf("%s: reply {%v} and error %v, expected %v", name, reply, err, test.expected)
+		}
+	}
+}

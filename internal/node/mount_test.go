@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -120,7 +121,7 @@ func (mount *testMount) call(message *pb.Message) (*pb.Reply, error) {
 			if reply := mount.sendOnce(leader, message); reply.GetCode() == pb.Code_CODE_OK && reply != nil {
 				return reply, nil
 			} else if reply != nil && reply.Code != pb.Code_CODE_NOT_LEADER {
-				return nil, fmt.Errorf("request {%v} failed with {%v}", message, reply)
+				return reply, fmt.Errorf("request {%v} failed with {%v}", message, reply)
 			}
 		}
 	}
@@ -129,7 +130,7 @@ func (mount *testMount) call(message *pb.Message) (*pb.Reply, error) {
 
 func (mount *testMount) mutate(mutation *pb.Mutation) (*pb.Reply, error) {
 	mutation.Mount, mutation.Site, mutation.Sequence = mount.address.Mount, mount.address.Site, mount.lastID.Add(1)
-	mutation.Floor, mutation.Credentials = mutation.Sequence, &pb.Credentials{}
+	mutation.Floor, mutation.Credentials = mutation.Sequence, cmp.Or(mutation.Credentials, &pb.Credentials{})
 	return mount.call(&pb.Message{Fragment: fragment.ListAffected(mutation)[0], Body: &pb.Message_Mutation{Mutation: mutation}})
 }
 

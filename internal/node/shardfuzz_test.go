@@ -138,13 +138,14 @@ func (world *fuzzWorld) advanceTime(duration time.Duration) {
 	for _, running := range world.shards {
 		running.leader.RunTimers()
 	}
-	for index := 0; index < len(world.events); index++ { //nolint:intrange // An event may append others.
-		if index == maxEventCount {
-			world.t.Fatalf("the shards are still busy after %d events at one instant", index)
+	for count := 0; len(world.events) > 0; count++ {
+		if count == maxEventCount {
+			world.t.Fatalf("the shards are still busy after %d events at one instant", count)
 		}
-		world.events[index]()
+		event := world.events[0]
+		world.events = world.events[1:]
+		event()
 	}
-	world.events = nil
 }
 
 func (world *fuzzWorld) sendFromMount(message *pb.Message) {

@@ -652,6 +652,9 @@ type Writer struct {
 	FirstSequence uint64 `protobuf:"varint,4,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	SequenceCount uint32 `protobuf:"varint,5,opt,name=sequence_count,json=sequenceCount,proto3" json:"sequence_count,omitempty"`
 	HomeSite      uint32 `protobuf:"varint,6,opt,name=home_site,json=homeSite,proto3" json:"home_site,omitempty"`
+	// is_squashed is that of the credentials that acquired the lease. A mount with root squash cannot
+	// use any other lease, even under the ID of a mount that has disconnected.
+	IsSquashed    bool `protobuf:"varint,15,opt,name=is_squashed,json=isSquashed,proto3" json:"is_squashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +729,13 @@ func (x *Writer) GetHomeSite() uint32 {
 		return x.HomeSite
 	}
 	return 0
+}
+
+func (x *Writer) GetIsSquashed() bool {
+	if x != nil {
+		return x.IsSquashed
+	}
+	return false
 }
 
 // Lock is an advisory lock on the bytes [start, end].
@@ -2141,14 +2151,16 @@ const file_fragment_proto_rawDesc = "" +
 	"fileOffset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12#\n" +
 	"\rextent_offset\x18\x03 \x01(\rR\fextentOffset\x12&\n" +
-	"\x06extent\x18\x04 \x01(\v2\x0e.roamfs.ExtentR\x06extent\"\xb3\x01\n" +
+	"\x06extent\x18\x04 \x01(\v2\x0e.roamfs.ExtentR\x06extent\"\xd4\x01\n" +
 	"\x06Writer\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12%\n" +
 	"\x0efirst_sequence\x18\x04 \x01(\x04R\rfirstSequence\x12%\n" +
 	"\x0esequence_count\x18\x05 \x01(\rR\rsequenceCount\x12\x1b\n" +
-	"\thome_site\x18\x06 \x01(\rR\bhomeSite\"\xc1\x01\n" +
+	"\thome_site\x18\x06 \x01(\rR\bhomeSite\x12\x1f\n" +
+	"\vis_squashed\x18\x0f \x01(\bR\n" +
+	"isSquashed\"\xc1\x01\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +

@@ -209,6 +209,7 @@ func (m *Writer) CloneVT() *Writer {
 	r.FirstSequence = m.FirstSequence
 	r.SequenceCount = m.SequenceCount
 	r.HomeSite = m.HomeSite
+	r.IsSquashed = m.IsSquashed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1251,6 +1252,16 @@ func (m *Writer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSquashed {
+		i--
+		if m.IsSquashed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.HomeSite != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HomeSite))
@@ -2845,6 +2856,9 @@ func (m *Writer) SizeVT() (n int) {
 	}
 	if m.HomeSite != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HomeSite))
+	}
+	if m.IsSquashed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4737,6 +4751,26 @@ func (m *Writer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSquashed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSquashed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8715,6 +8749,26 @@ func (m *Writer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSquashed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSquashed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,7 +13,7 @@ const reservedSequenceCount = 1 << 14
 
 func (edit *change) grantWriteLease(inode *pb.Inode) {
 	inode.Fence++
-	inode.Writer = &pb.Writer{Mount: edit.origin.GetMount(), Site: edit.origin.GetSite(), Fence: inode.Fence}
+	inode.Writer = &pb.Writer{Mount: edit.origin.GetMount(), Site: edit.origin.GetSite(), Fence: inode.Fence, IsSquashed: edit.origin.GetCredentials().GetIsSquashed()}
 }
 
 func (edit *change) acquireWrite(inode *pb.Inode, operation *pb.AcquireWrite) error {
@@ -39,7 +39,8 @@ func makeReservationKey(writer *pb.Writer) []byte {
 }
 
 func (edit *change) holdsWriteLease(inode *pb.Inode, fence uint64) bool {
-	return inode.Writer != nil && inode.Writer.Fence == fence && inode.Writer.Mount == edit.origin.GetMount()
+	return inode.Writer != nil && inode.Writer.Fence == fence && inode.Writer.Mount == edit.origin.GetMount() &&
+		(inode.Writer.IsSquashed || !edit.origin.GetCredentials().GetIsSquashed())
 }
 
 // isReservedBy reports whether the origin's write lease on directory has fence and reserves file.

@@ -37,7 +37,8 @@ func (store *Store) Put(claim *pb.ExtentClaim, run block.Run, isBackground bool)
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return err
 	}
-	if previous != nil && (previous.Claim.Extent.Length != claim.Extent.Length || !slices.Equal(previous.Checksums, run.Checksums)) {
+	// Under the claim of another file, the replica would be collected.
+	if previous != nil && (previous.Claim.File != claim.File || previous.Claim.Extent.Length != claim.Extent.Length || !slices.Equal(previous.Checksums, run.Checksums)) {
 		return fmt.Errorf("%w: %v", ErrConflict, id)
 	}
 	return store.lanes.selectLane(len(run.Data), isBackground).putRecord(claim, run)
