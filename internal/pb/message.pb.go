@@ -1852,7 +1852,9 @@ type Remove struct {
 	// entry is the expected current entry.
 	Entry *Entry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	// is_closed states that the sender has no open handle on the child.
-	IsClosed      bool `protobuf:"varint,3,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	IsClosed bool `protobuf:"varint,3,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// is_recursive is a hint for placement: the sender has been removing a tree for some seconds.
+	IsRecursive   bool `protobuf:"varint,4,opt,name=is_recursive,json=isRecursive,proto3" json:"is_recursive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1904,6 +1906,13 @@ func (x *Remove) GetEntry() *Entry {
 func (x *Remove) GetIsClosed() bool {
 	if x != nil {
 		return x.IsClosed
+	}
+	return false
+}
+
+func (x *Remove) GetIsRecursive() bool {
+	if x != nil {
+		return x.IsRecursive
 	}
 	return false
 }
@@ -3681,11 +3690,12 @@ const file_message_proto_rawDesc = "" +
 	"attributes\"I\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
-	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\"h\n" +
+	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\"\x8b\x01\n" +
 	"\x06Remove\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\x12\x1b\n" +
-	"\tis_closed\x18\x03 \x01(\bR\bisClosed\"\xbb\x02\n" +
+	"\tis_closed\x18\x03 \x01(\bR\bisClosed\x12!\n" +
+	"\fis_recursive\x18\x04 \x01(\bR\visRecursive\"\xbb\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x06R\x0fsourceDirectory\x12%\n" +
 	"\x06source\x18\x02 \x01(\v2\r.roamfs.EntryR\x06source\x12)\n" +

@@ -136,6 +136,15 @@ func (use *directoryUse) getDecay(now clock.Instant) float64 {
 	return math.Exp2(-float64(now.Sub(use.updatedAt)) / float64(scoreHalfLife))
 }
 
+// IsUnusedByOthers reports whether the score of each site other than site has decayed below that of
+// one open.
+func (tracker *Tracker) IsUnusedByOthers(directory uint64, site uint32, now clock.Instant) bool {
+	use, found := tracker.directories.Peek(directory)
+	return !found || !slices.ContainsFunc(use.scores, func(entry siteScore) bool {
+		return entry.site != site && entry.score*use.getDecay(now) >= 1
+	})
+}
+
 // Postpone keeps Observe from returning the current demand for directory until it lasts duration.
 func (tracker *Tracker) Postpone(directory uint64, duration time.Duration) {
 	if use, found := tracker.directories.Peek(directory); found {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/session"
@@ -99,7 +100,7 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 		case !isDirectory && fragment.IsDirectory(child):
 			return syscall.EISDIR
 		}
-		remove := &pb.Remove{Directory: name.Directory, Entry: current[0]}
+		remove := &pb.Remove{Directory: name.Directory, Entry: current[0], IsRecursive: volume.removals.recordRemoval(isDirectory, clock.Now())}
 		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Remove{Remove: remove}}, child, &remove.IsClosed)
 	})
 }

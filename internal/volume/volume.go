@@ -63,10 +63,11 @@ type Volume struct {
 	background     context.Context
 	stopBackground context.CancelFunc
 
-	states  stateTable
-	names   nameLocks
-	usage   usageCounter
-	creates createHistory
+	states   stateTable
+	names    nameLocks
+	usage    usageCounter
+	creates  createHistory
+	removals removalStreak
 	// releases has the key of each write lease that is being released on request.
 	releases sync.Map
 
