@@ -11,6 +11,10 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
+// inlineThreshold is the largest file that a commit stores inline. Stored content may be longer, up to
+// fragment.MaxInlineLength.
+const inlineThreshold = fragment.MaxInlineLength / 4
+
 // commitMode selects what a commit sends. Each mode includes the one before it.
 type commitMode int
 
@@ -159,7 +163,7 @@ func (writer *fileWriter) buildChange() (change *pb.ContentChange, base *pb.Inod
 	if !isHeld {
 		return nil, nil, cmp.Or(err, session.ErrFenced)
 	}
-	if size <= fragment.MaxInlineLength {
+	if size <= inlineThreshold {
 		content, err := writer.readRange(filebuffer.Range{End: size})
 		return &pb.ContentChange{
 			TruncateSize: new(uint64), InlineContent: content, Size: size, MtimeNs: writer.buffer.GetModificationTime(),
