@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/state"
 )
@@ -18,7 +19,7 @@ func (volume *Volume) bufferAttributes(caller *pb.Credentials, file uint64, chan
 	}
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
-	if writer.pending == nil || writer.isUncertain || writer.buffer.GetSize(writer.pending.inode) > inlineThreshold {
+	if writer.pending == nil || writer.isUncertain || writer.buffer.GetSize(writer.pending.inode) > fragment.MaxInlineLength {
 		return false
 	}
 	next := *writer.pending

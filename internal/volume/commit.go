@@ -11,10 +11,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
-// inlineThreshold is the largest file that a commit stores inline. Stored content may be longer, up to
-// fragment.MaxInlineLength.
-const inlineThreshold = fragment.MaxInlineLength / 4
-
 // commitMode selects what a commit sends. Each mode includes the one before it.
 type commitMode int
 
@@ -163,7 +159,7 @@ func (writer *fileWriter) buildChange() (change *pb.ContentChange, base *pb.Inod
 	if !isHeld {
 		return nil, nil, cmp.Or(err, session.ErrFenced)
 	}
-	if size <= inlineThreshold {
+	if size <= fragment.MaxInlineLength {
 		content, err := writer.readRange(filebuffer.Range{End: size})
 		return &pb.ContentChange{
 			TruncateSize: new(uint64), InlineContent: content, Size: size, MtimeNs: writer.buffer.GetModificationTime(),
