@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -72,7 +73,8 @@ func TestFileSemanticsAcrossSites(t *testing.T) {
 		t.Run(condition, func(t *testing.T) {
 			harness.RequireNoError(t, os.Mkdir(cluster.GetPath("vancouver-1", condition), 0o755))
 			prepare(t, condition)
-			runSemanticsTests(t, cluster.GetPath("tokyo-1", condition), cluster.GetPath("vancouver-1", condition))
+			// The thousands of serial mutations of OpenSymlinkRace take minutes here. TestFileSemantics runs it.
+			runSemanticsTests(t, cluster.GetPath("tokyo-1", condition), cluster.GetPath("vancouver-1", condition), "OpenSymlinkRace")
 		})
 	}
 	t.Run("RenameFlagsBetweenOwners", func(t *testing.T) { checkRenameFlagsBetweenOwners(t, cluster) })
@@ -80,13 +82,13 @@ func TestFileSemanticsAcrossSites(t *testing.T) {
 }
 
 // runSemanticsTests runs each test in a new subdirectory of localRoot, which is also remoteRoot.
-func runSemanticsTests(t *testing.T, localRoot, remoteRoot string) {
+func runSemanticsTests(t *testing.T, localRoot, remoteRoot string, excludedNames ...string) {
 	makeDirectory := func(t *testing.T, name string) string {
 		harness.RequireNoError(t, os.Mkdir(localRoot+"/"+name, 0o755))
 		return localRoot + "/" + name
 	}
 	for name, test := range posixtest.All {
-		if excludedPosixTests[name] == "" {
+		if excludedPosixTests[name] == "" && !slices.Contains(excludedNames, name) {
 			t.Run(name, func(t *testing.T) { test(t, makeDirectory(t, name)) })
 		}
 	}
@@ -261,7 +263,9 @@ func TestStatThatOverlapsALocalTruncationSeesRemoteSize(t *testing.T) {
 	remote := openTestFile(t, cluster.GetPath("vancouver-1", "file"), os.O_CREATE|os.O_RDWR)
 	cluster.RunCommand("hold", remote.Name(), "--at", "vancouver")
 	local := openTestFile(t, cluster.GetPath("tokyo-1", "file"), os.O_RDWR)
-	for range 3 {
+	// With the longer round trips, the stat outlasts the mount's wait for a lease.
+	for _, rtt := range []string{"150ms", "150ms", "150ms", "300ms", "450ms", "550ms"} {
+		cluster.RunSimCommand("link", "vancouver", "tokyo", "--rtt", rtt)
 		harness.RequireNoError(t, errors.Join(local.Truncate(100), remote.Truncate(300)))
 		harness.RequireNoError(t, runConcurrently(func() error { return local.Truncate(200) }, func() error {
 			time.Sleep(10 * time.Millisecond)

@@ -21,6 +21,9 @@ const (
 	// leaseWaitTimeout is how long attributes without a lease are withheld from a file with cached
 	// handles. They can become outdated at any time, which breaks the order above.
 	leaseWaitTimeout = 500 * time.Millisecond
+	// minTruncationWaitCount is how often attributes wait for a truncation even after leaseWaitTimeout.
+	// One ftruncate(2) is two requests that count as such, and the wait may begin in the middle of one.
+	minTruncationWaitCount = 3
 	// openFileTimeout is how long a recall waits for the pages of an open file to be dropped. Only
 	// mmap(2) and sendfile(2) can use them afterwards.
 	openFileTimeout = 500 * time.Millisecond
@@ -100,15 +103,18 @@ func (cache *Cache) waitForRunningTruncation(file uint64, since instant) bool {
 // its last result. It returns the Grant of that result. read is nil unless the caller goes on to use
 // the kernel's file size, as read(2) and SEEK_END do.
 func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.Attributes, error), read ReadFunc) (Grant, error) {
+	truncationWaitCount := 0
 	for start, pause := getNow(), time.Millisecond; ; pause = min(2*pause, settleDuration) {
 		grant, fetchedAt := cache.BeginGrant(), getNow()
 		attributes, err := fetch()
 		if err != nil {
 			return grant, err
 		}
+		// Until it has processed a truncation, the kernel reports its own, possibly outdated, size
+		// instead. After one, that size is no older than this request.
 		mayRefuse := getNow() < start.add(leaseWaitTimeout)
-		// Until it has processed a truncation, the kernel reports its own, possibly outdated, size instead.
-		if mayRefuse && cache.waitForRunningTruncation(attributes.ID, fetchedAt) {
+		if (mayRefuse || truncationWaitCount < minTruncationWaitCount) && cache.waitForRunningTruncation(attributes.ID, fetchedAt) {
+			truncationWaitCount++
 			time.Sleep(settleDuration)
 			continue
 		}
