@@ -172,8 +172,11 @@ func checkLocks(t *testing.T, local, remote string) {
 		harness.RequireNoError(t, errors.Join(setLock(writer, true, true), writer.Close()))
 		// A lock that close(2) released never conflicts on the same mount.
 		for range 20 {
-			file := openTestFile(t, remote+"/file", os.O_RDWR)
-			harness.RequireNoError(t, errors.Join(setLock(file, true, false), file.Close()))
+			syscall.ForkLock.RLock() // A child process would share the descriptor, with its lock, until its exec.
+			file, err := os.OpenFile(remote+"/file", os.O_RDWR, 0)
+			err = errors.Join(err, setLock(file, true, false), file.Close())
+			syscall.ForkLock.RUnlock()
+			harness.RequireNoError(t, err)
 		}
 	}
 }

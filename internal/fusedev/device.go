@@ -40,7 +40,7 @@ type Options struct {
 	// Flags are options of mount(8), such as "ro". The defaults include nosuid and nodev.
 	Flags []string
 	// ReadAheadKiB, if not 0, replaces the kernel's 128 KiB, which only root may do. 2048 makes one thread
-	// read a local file 1.6 times as fast. It is off because each page fault of a mapping then reads that
+	// read a local file 1.4 times as fast. It is off because each page fault of a mapping then reads that
 	// much too. Set it on hosts that stream large files (journal/read-path.md).
 	ReadAheadKiB uint32
 	// Capabilities are the fuse.CAP_* bits to enable where the kernel offers them.
