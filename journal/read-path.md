@@ -69,7 +69,7 @@ machine, these took about 52%, 16% and 30% of its time.
 
 It was wrong to expect the connection to be the limit at default settings: four of them gain only with
 more kernel read-ahead. That stays off, because it needs root, each page fault of a mapping reads as much,
-and at 1024 `bench shapes heads --scale 0.3` moved 135 to 138 MiB over the WAN instead of 101 to 104, for 19.3 read.
+and at 1024 `bench shapes heads --scale 0.3` moved 135 to 138 MB over the WAN instead of 101 to 104, for 19.3 read.
 Why direct reads stay so far below their limit was not found.
 
 Filling the page cache ahead of the reader with `NOTIFY_STORE` on several threads could approach the first
