@@ -100,8 +100,11 @@ were ruled out from the kernel's source, and not built:
 | Fail a short READ whose size the kernel would ignore | The error reaches the application. |
 | FUSE passthrough | Reads are not revalidated, so a paused mount serves stale bytes. |
 
-Only direct handles are exact, so `mount --direct-reads` makes all handles direct. It is off because
-`hot` then does 113,000 to 131,000 operations/s, against 213,000 to 236,000 in the same runs on an idle machine.
+Only direct handles are exact. With them `hot` did 113,000 to 131,000 operations/s, against 213,000 to
+236,000 in the same runs on an idle machine. The page cache was the default at first, since the stress
+tests saw no bad read. But one history run on an overloaded machine did return zeros, and a stalled thread
+must cost time, never a right answer. So all handles are direct by default, at the price of the `hot`
+target, and `mount --cached-reads` turns the page cache on. Mappings use it either way.
 
 ## Locks of closed descriptors
 
@@ -112,7 +115,7 @@ and handled the RELEASE requests of that file. A contended lock request costs on
 
 ## Limits that remain
 
-- A `read` on a cached handle can return zeros past the old or new end of file if, while the size changes,
+- With `--cached-reads`, a `read` can return zeros past the old or new end of file if, while the size changes,
   its thread or a truncating one stalls inside the call for over 20 ms (1 ms for a local append), or if the
   file gets no lease for 500 ms.
 - A `stat` can report an outdated size if its reply is processed in the first or last microseconds of a

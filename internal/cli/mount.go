@@ -26,7 +26,7 @@ type mountOptions struct {
 	daemonOptions
 	logPath                         string
 	metadataCacheMiB, blockCacheMiB uint32
-	isBackground, hasDirectReads    bool
+	isBackground, hasCachedReads    bool
 	// optionList holds the values of -o.
 	optionList []string
 	fuse       fusedev.Options
@@ -67,7 +67,7 @@ revoked_serials from the cluster file.
 	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", volume.DefaultMetadataCacheBytes>>20, "memory for cached directories, attributes and small files")
 	flags.Uint32Var(&options.blockCacheMiB, "block-cache-mib", volume.DefaultBlockCacheBytes>>20, "memory for cached and read-ahead bytes of large files")
 	flags.Uint32Var(&options.fuse.ReadAheadKiB, "read-ahead-kib", 0, "the kernel's read-ahead, 0 for its default of 128; needs root")
-	flags.BoolVar(&options.hasDirectReads, "direct-reads", false, "keep read(2) out of the page cache: slower, but exact while a file's size changes")
+	flags.BoolVar(&options.hasCachedReads, "cached-reads", false, "let read(2) use the page cache: faster, but a read that races with a change of size can return zeros")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
 	flags.StringVar(&options.logPath, "log-file", "/var/log/roamfs-mount.log", "log `file` of a mount in the background")
 	flags.StringSliceVarP(&options.optionList, "options", "o", nil, "comma-separated mount `options`")
@@ -98,7 +98,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if err != nil {
 		return err
 	}
-	attached.HasDirectReads = o.hasDirectReads
+	attached.HasCachedReads = o.hasCachedReads
 	mounted := volume.New(volume.Config{
 		Connection: connection, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses,
 		MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: int(o.blockCacheMiB) << 20,

@@ -76,6 +76,7 @@ func runDaemon(mountPoint string) error {
 	if err != nil {
 		return err
 	}
+	mount.HasCachedReads = true // It is the harder mode. The end-to-end tests run the default.
 	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1)}
 	mount.cache = kernelcache.New(daemon, slog.Default())
 	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}}

@@ -36,10 +36,10 @@ const drainTimeout = time.Second
 
 // Mount is a mounted file system.
 type Mount struct {
-	// HasDirectReads, if set before Serve, keeps read(2) out of the page cache. That rules out zeros from a
-	// read that stalls while the file's size changes. It is off because each read then costs a request.
-	// Set it where programs follow files that others extend or truncate (journal/kernel-cache.md).
-	HasDirectReads bool
+	// HasCachedReads, if set before Serve, lets read(2) use the page cache, which about doubles the rate of
+	// repeated small reads. It is off because a read that stalls while the file's size changes can then
+	// return zeros. Set it where nothing reads files that others extend or truncate (journal/kernel-cache.md).
+	HasCachedReads bool
 	// CheckSquashedAccess must be set before Serve if the certificate has root squash.
 	CheckSquashedAccess AccessCheck
 
@@ -72,12 +72,12 @@ func (mount *Mount) WaitForCloses(file uint64) {
 
 func (mount *Mount) chooseReadPolicy() kernelcache.CachePolicy {
 	switch {
-	case mount.HasDirectReads:
-		return kernelcache.CacheNever
-	case mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
+	case !mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
+		return kernelcache.CacheAlways // The kernel refuses shared mappings of handles that bypass the page cache.
+	case mount.HasCachedReads:
 		return kernelcache.CacheUnlessContended
-	default: // The kernel refuses shared mappings of handles that bypass the page cache.
-		return kernelcache.CacheAlways
+	default:
+		return kernelcache.CacheNever
 	}
 }
 
