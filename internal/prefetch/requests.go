@@ -10,7 +10,8 @@ import (
 
 const (
 	// maxListedBelow is the number of directories that entering one lists.
-	maxListedBelow = 128
+	maxListedBelow     = 128
+	maxListingAttempts = 4
 	// A listing brings up to listingBytes of inodes, with content up to maxListedContent.
 	listingBytes     = 96 << 10
 	maxListedContent = 1 << 10
@@ -226,7 +227,10 @@ func (planner *planner) finish(done *request, grants []*pb.Grant, wanBytes int64
 			loaded.content = notRequested
 		}
 	}
-	if done.directory != nil {
-		done.directory.listing = finished
+	if dir := done.directory; dir != nil {
+		// A directory that was being changed, or whose lease had no horizon yet, may be listed later.
+		if dir.listing, dir.attemptCount = finished, dir.attemptCount+1; len(grants) == 0 && dir.attemptCount < maxListingAttempts {
+			dir.listing = notRequested
+		}
 	}
 }

@@ -34,6 +34,8 @@ type directory struct {
 	// files is in name order. It is empty for a directory that the site owns.
 	files   []*file
 	listing progress
+	// attemptCount is the number of requests for the listing that have ended.
+	attemptCount int
 	// openCount is the number of distinct files opened, and openedBytes the sum of their sizes.
 	openCount   int
 	openedBytes int64
