@@ -64,6 +64,6 @@ four steps. Releases are paced, so only 230 can wait after their release; the ot
   availability by path is checked only for cuts at rest.
 - If the message that removes an unused pin is lost in a cut, the owner keeps listing the site, and a
   rename or chmod of that directory needs the site once more.
-- Under heavy contention on a few fragments, 5 requests in 450 runs without refusals took 5.1 to 6.9 s.
-  Conflicting transactions retry after a random delay and have no priority by age.
+- In 5 of 450 runs that allow no refusal, a rename or an attribute change of a contended fragment took
+  5.1 to 6.9 s. The cause was not traced. Conflicting transactions have no priority by age.
 - Wiped and rolled-back disks are left to the tests of `raftsim`.
