@@ -3,6 +3,9 @@
 Unless stated, figures are from an otherwise idle virtual machine with 32 AMD EPYC cores and Linux 7.3,
 with two simulated sites. Each variant had a new mount, variants alternated, and every run is listed.
 
+The page cache was the default when these were measured, so all figures are those of `--cached-reads`
+unless they say "direct". It is now off by default ([kernel-cache.md](kernel-cache.md)).
+
 ## `hot`
 
 An operation costs 0.7 OPEN, for which the caller sleeps, and 0.7 RELEASE. The limit is the kernel's one
@@ -36,6 +39,15 @@ times, which was not measured alone. Runs of 2.5 s:
 
 The no-OPEN mode stays rejected ([fuse-request-loop.md](fuse-request-loop.md)).
 
+With direct handles an operation also costs 0.7 READ. In a profile, 36% of the mount's time is the wake-up
+of the caller, and 19% is its own code. More readers did not help (thousands of operations/s, load average 25):
+
+| Readers | Runs |
+|---|---|
+| 8 | 151, 168, 132, 152 |
+| 12 | 149, 146, 146, 129 |
+| 16 | 141, 134, 157, 137 |
+
 ## Local cold `read`
 
 It takes 0.61 to 0.73 s for 662 MB, before and after. It was not profiled.
@@ -59,7 +71,7 @@ machine, these took about 52%, 16% and 30% of its time.
 | before | 296 (the first run on that machine), 836, 855 |
 | four connections per node (the default) | 775, 830, 843; later 342, 868, 911 |
 | and a 32 MiB window in the mount instead of 8 | 821, 872, 852 |
-| default with `--direct-reads` | 963, 1,005, 1,013 |
+| direct handles | 963, 1,005, 1,013 |
 | default with `--read-ahead-kib` 512 | 755, 1,153, 1,160 |
 | 1024 | 1,076, 1,198, 1,155 |
 | 2048 | 1,161, 1,379, 1,180 |
@@ -91,8 +103,8 @@ prefetcher now fetches a subtree's inodes once files in two of its branches were
 | two branches suffice | 3.97, 3.30, 3.51 s |
 
 The first two runs began 4 s after a restart of the cluster, and prefetching worked for only about half of
-the directories. It worked in a run that began after 6 s. The planner does not repeat a failed listing,
-which may be the cause.
+the directories. It worked in a run that began after 6 s. The planner did not repeat a failed listing,
+which may have been the cause; it now tries four times.
 
 At the owner's site, a directory's first miss brought the content of its files. It now does so only if the
 mount has read content in the last second:
