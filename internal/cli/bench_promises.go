@@ -67,6 +67,7 @@ type workerFlags struct {
 	name, recordPath, mountPath, clusterPath, certificatePath string
 	clientCount                                               int
 	duration                                                  time.Duration
+	hasCachedReads                                            bool
 }
 
 func newBenchPromisesRunCommand() *cobra.Command {
@@ -87,6 +88,7 @@ With --cluster, each client is an instance of the Go client with its own cache.`
 	flags.StringVar(&options.Phase, "phase", workload.PhaseLoad, "prepare, load or final")
 	flags.StringVar(&worker.recordPath, "record", "", "record file to create")
 	flags.StringVar(&worker.mountPath, "mount", "", "mount point to use")
+	flags.BoolVar(&worker.hasCachedReads, "cached-reads", false, "the mount has --cached-reads, so a read that overlaps a write is atomic only per page")
 	flags.StringVar(&worker.clusterPath, "cluster", "", "cluster file for the Go client")
 	flags.StringVar(&worker.certificatePath, "cert", "", "mount certificate for the Go client")
 	flags.StringVar(&worker.name, "name", "", "name of the mount in the record, unique in the cluster")
@@ -131,9 +133,13 @@ func (w *workerFlags) openTargets() (targets []workload.Target, closeTargets fun
 	if err != nil {
 		return nil, nil, err
 	}
+	canBypassPageCache, err := workload.CanBypassPageCache()
+	if err != nil {
+		return nil, nil, err
+	}
 	mount, err := workload.OpenMount(w.mountPath, operator.Program(executable))
 	for range w.clientCount {
-		targets = append(targets, workload.Target{FileSystem: mount, Name: w.name})
+		targets = append(targets, workload.Target{FileSystem: mount, Name: w.name, HasCachedReads: w.hasCachedReads || !canBypassPageCache})
 	}
 	return targets, mount.Close, err
 }

@@ -96,7 +96,7 @@ type Operation struct {
 	Handle ID `json:"handle,omitempty"`
 	// IsFinal marks the operations that run after all faults and all mutations have ended.
 	IsFinal bool `json:"final,omitempty"`
-	// MayUsePageCache marks a read through a read-only descriptor of a FUSE mount.
+	// MayUsePageCache marks a read through a read-only descriptor of a FUSE mount with cached reads.
 	MayUsePageCache bool `json:"page_cache,omitempty"`
 
 	Offset     int64 `json:"offset,omitempty"`

@@ -154,7 +154,7 @@ func (c *client) writeBlocks(o *object, flags int, operation *history.Operation)
 }
 
 func (c *client) readBlocks(o *object, flags int, offset, count int64) *history.Operation {
-	operation := &history.Operation{Kind: history.KindRead, Offset: offset, Count: count, MayUsePageCache: !c.IsGoClient && flags == os.O_RDONLY}
+	operation := &history.Operation{Kind: history.KindRead, Offset: offset, Count: count, MayUsePageCache: c.HasCachedReads && flags == os.O_RDONLY}
 	c.useHandle(o, flags, operation, func(file File) (err error) {
 		operation.Runs, err = readRuns(file, offset, count)
 		return err

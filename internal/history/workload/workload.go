@@ -60,8 +60,10 @@ type Target struct {
 	FileSystem
 	// Name is the mount's name in the history.
 	Name string
-	// IsGoClient states that there is no page cache, and no lock but flock.
+	// IsGoClient states that there is no lock but flock.
 	IsGoClient bool
+	// HasCachedReads states that read(2) may use the page cache. Otherwise every read must be atomic.
+	HasCachedReads bool
 }
 
 // Run runs one client per target. The load phase lasts until ctx ends and the calls in progress
