@@ -70,3 +70,7 @@ check_mutant pin-revocation RandomRuns 'stale pin' \
 
 check_mutant extent-claim-of-handoff RandomRuns 'missing or detached extent' \
   shard/extents.go 'leader.moves[file] != nil || ' ''
+
+check_mutant recall-outside-stager CommitDoesNotWait 'timeout of' \
+  shard/handoff.go 'leader.recallBeforeStaging(attempt, inode)' \
+  'leader.recallWriter(inode.Id, inode.Writer); leader.queueStaging(peer, attempt)'

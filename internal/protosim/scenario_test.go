@@ -85,6 +85,38 @@ func TestDelayedPushDoesNotReviveDeletedDirectory(t *testing.T) {
 	})
 }
 
+// The mount releases a directory only after the commit of a file in it, and that commit waits for the
+// file's move. The move must therefore not wait for the recall of the directory in the same batch.
+func TestCommitDoesNotWaitForRecallOfMovingDirectory(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: 20 * time.Millisecond})
+		sim.forbidsErrors = true
+		mover, writer := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		var directory, file uint64
+		mover.runTask(func() {
+			directory = mover.createFragment(subject{fragment.RootID, "a"}, syscall.S_IFDIR)
+			file = mover.createFragment(subject{directory, "a"}, syscall.S_IFREG)
+		})
+		writer.runTask(func() {
+			writer.writeFile(directory, false, func(held *buffer) *pb.Reply {
+				writer.writeFile(file, false, func(pending *buffer) *pb.Reply {
+					writer.addWrite(pending, write{}, false)
+					mover.startTask(func() { mover.moveFragments(2, file, directory) })
+					if !writer.waitForRecall(directory, held.fence, time.Second) {
+						sim.reportViolation("the move did not recall the write lease of the directory")
+					}
+					return nil
+				})
+				return nil
+			})
+		})
+		sim.waitForSettlement()
+		if sim.findOwner(file) != 2 || sim.findOwner(directory) != 2 {
+			sim.reportViolation("the owners are the sites %d and %d, expected 2", sim.findOwner(file), sim.findOwner(directory))
+		}
+	})
+}
+
 func runScenario(t *testing.T, scenario func(*simulation)) {
 	t.Helper()
 	if _, err := runSimulation(*firstSeed, getTraceOutput(), scenario); err != nil {
