@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -8,7 +9,12 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/task"
 )
+
+// maxWatcherCount bounds the reads that one change of a remote fragment wakes. While a directory that
+// all mounts use has no lease, thousands of reads wait, and each of their replies is such a change.
+const maxWatcherCount = 32
 
 // proxy is the state of the leases that this leader holds for its site's mounts.
 type proxy struct {
@@ -18,6 +24,8 @@ type proxy struct {
 	reportedCacheBytes int
 	// fetches has the read in flight that will bring a fragment.
 	fetches map[uint64]*fetch
+	// watcherCounts has, by fragment, the number of reads that any change of it wakes.
+	watcherCounts counterMap
 	// recalledWriters has, by fragment, the mount that the owner last asked to release its write
 	// lease. That mount's reads join no fetch, because the fetch may be waiting for the release.
 	recalledWriters *simplelru.LRU[uint64, uint64]
@@ -30,11 +38,12 @@ type fetch struct {
 	// byteCount is the size of the owner's reply.
 	byteCount int
 	// reply is nil until the read has finished.
-	reply *pb.Reply
+	reply    *pb.Reply
+	finished task.Signal
 }
 
 func newProxy(maxCacheBytes int) proxy {
-	return proxy{cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount)}
+	return proxy{cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}, watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount)}
 }
 
 // acceptReply stores the leases in a reply of the peer at site.
@@ -103,7 +112,7 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 	id, read := request.Fragment, request.GetRead()
 	leader.enrollHolder(getHolder(request.From))
 	var joined, own *fetch
-	for hasTriedPin := false; ; leader.waitForChange(id, livenessPollInterval) {
+	for hasTriedPin := false; ; leader.waitForProgress(id, cmp.Or(own, joined)) {
 		leader.waitForLeaderLease()
 		if leader.view.IsOwned(id) {
 			return makeCode(pb.Code_CODE_NOT_OWNER)
@@ -143,6 +152,16 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 	}
 }
 
+// waitForProgress waits for a change of id, or only for the end of awaited if id has many watchers.
+func (leader *Leader) waitForProgress(id uint64, awaited *fetch) {
+	if leader.watcherCounts[id] >= maxWatcherCount {
+		leader.scheduler.Wait(&awaited.finished, leader.env.Now().Add(livenessPollInterval))
+		return
+	}
+	defer leader.watcherCounts.mark(id)()
+	leader.waitForChange(id, livenessPollInterval)
+}
+
 // listMissing returns the files that are neither here, with their content, nor on their way.
 func (leader *Leader) listMissing(files []uint64) []uint64 {
 	return slices.DeleteFunc(slices.Clone(files), func(id uint64) bool {
@@ -173,6 +192,7 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 	}
 	leader.scheduler.Go(func() {
 		started.reply = leader.readOwner(id, read, started)
+		started.finished.Notify()
 		for _, fetched := range ids {
 			if leader.fetches[fetched] == started {
 				delete(leader.fetches, fetched)
