@@ -25,23 +25,19 @@ const (
 // writebackChunkLength is the unit in which the disk starts on a record while the rest is being copied.
 const writebackChunkLength = 2 << 20
 
-// maxUnsyncedBackgroundBytes limits what a background lane hands to the disk at once, because the
-// fsync of a commit waits behind it. See journal/write-path.md.
-const maxUnsyncedBackgroundBytes = 512 << 10
-
 type laneSet struct {
 	small, large, background []*lane
 }
 
 func newLaneSet(store *Store) laneSet {
-	makeLanes := func(count int, isBackground bool) []*lane {
+	makeLanes := func(count int) []*lane {
 		lanes := make([]*lane, count)
 		for index := range lanes {
-			lanes[index] = &lane{store: store, isBackground: isBackground, flushToken: make(chan struct{}, 1)}
+			lanes[index] = &lane{store: store, flushToken: make(chan struct{}, 1)}
 		}
 		return lanes
 	}
-	return laneSet{makeLanes(smallLaneCount, false), makeLanes(largeLaneCount, false), makeLanes(backgroundLaneCount, true)}
+	return laneSet{makeLanes(smallLaneCount), makeLanes(largeLaneCount), makeLanes(backgroundLaneCount)}
 }
 
 // selectLane returns the least loaded lane for a put.
@@ -68,17 +64,14 @@ func (set laneSet) sealAll() error {
 // lane appends records to one open segment at a time and fsyncs them in groups. Appends continue
 // during an fsync and form the next group. The lock order is appendMutex, flushToken, groupMutex.
 type lane struct {
-	store        *Store
-	isBackground bool
-	putCount     atomic.Int32
+	store    *Store
+	putCount atomic.Int32
 
-	// appendMutex guards file, segment, length and unsyncedBytes. file is nil if no segment is open.
+	// appendMutex guards file, segment and length. file is nil if no segment is open.
 	appendMutex sync.Mutex
 	file        vfs.File
 	segment     uint64
 	length      int64
-	// unsyncedBytes counts what a background lane has written since syncLocked.
-	unsyncedBytes int
 
 	// flushToken is held while a group is fsynced and indexed, so groups are indexed in file order.
 	flushToken chan struct{}
@@ -92,7 +85,6 @@ type lane struct {
 
 type commitGroup struct {
 	file     vfs.File
-	segment  uint64
 	replicas []*pb.ExtentReplica
 	// err is set before done is closed.
 	err  error
@@ -147,7 +139,9 @@ func (lane *lane) appendRecord(replica *pb.ExtentReplica, header, data []byte) (
 
 	lane.groupMutex.Lock()
 	defer lane.groupMutex.Unlock()
-	lane.openGroupLocked()
+	if lane.nextGroup == nil {
+		lane.nextGroup = &commitGroup{file: lane.file, done: make(chan struct{})}
+	}
 	lane.nextGroup.replicas = append(lane.nextGroup.replicas, replica)
 	return lane.nextGroup, nil
 }
@@ -158,9 +152,6 @@ func (lane *lane) writeRecordLocked(header, data []byte) error {
 		return err
 	}
 	offset := lane.length + int64(len(header))
-	if lane.isBackground {
-		return lane.writeInStepsLocked(data, offset)
-	}
 	for int64(len(data)) > writebackChunkLength {
 		// Chunks end at page boundaries, so no page is written back twice.
 		chunk := ByteRange{offset, writebackChunkLength - offset%writebackChunkLength}
@@ -176,42 +167,6 @@ func (lane *lane) writeRecordLocked(header, data []byte) error {
 	return err
 }
 
-// writeInStepsLocked waits for the disk after each maxUnsyncedBackgroundBytes. It requires appendMutex.
-func (lane *lane) writeInStepsLocked(data []byte, offset int64) error {
-	for len(data) > 0 {
-		length := min(len(data), maxUnsyncedBackgroundBytes-lane.unsyncedBytes)
-		if _, err := lane.file.WriteAt(data[:length], offset); err != nil {
-			return err
-		}
-		data, offset = data[length:], offset+int64(length)
-		if lane.unsyncedBytes += length; lane.unsyncedBytes == maxUnsyncedBackgroundBytes {
-			if err := lane.syncLocked(); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// syncLocked fsyncs the open segment and indexes its complete records. It requires appendMutex.
-func (lane *lane) syncLocked() error {
-	lane.unsyncedBytes = 0
-	lane.flushToken <- struct{}{}
-	defer func() { <-lane.flushToken }()
-	lane.groupMutex.Lock()
-	lane.openGroupLocked()
-	lane.groupMutex.Unlock()
-	lane.flushNextGroup()
-	return lane.flushErr
-}
-
-// openGroupLocked requires appendMutex and groupMutex.
-func (lane *lane) openGroupLocked() {
-	if lane.nextGroup == nil {
-		lane.nextGroup = &commitGroup{file: lane.file, segment: lane.segment, done: make(chan struct{})}
-	}
-}
-
 // flushNextGroup requires flushToken.
 func (lane *lane) flushNextGroup() {
 	lane.groupMutex.Lock()
@@ -224,11 +179,11 @@ func (lane *lane) flushNextGroup() {
 	// After a failed fsync the kernel may have dropped the pages, and a later fsync would succeed.
 	if lane.flushErr == nil {
 		err := group.file.SyncData()
-		if err == nil && len(group.replicas) > 0 {
+		if err == nil {
 			err = lane.store.indexRecords(group.replicas)
 		}
 		if err != nil {
-			lane.flushErr = fmt.Errorf("commit to segment %q: %w", lane.store.getSegmentPath(group.segment), err)
+			lane.flushErr = fmt.Errorf("commit to segment %q: %w", lane.store.getSegmentPath(group.replicas[0].Segment), err)
 			lane.store.config.OnFatalError(lane.flushErr)
 		}
 	}
