@@ -100,6 +100,14 @@ func (g *Gateway) findRelay(destination uint32) uint32 {
 	return best.site
 }
 
+// GetSilence returns for how long no route to site has completed a round trip, or 0 for an unknown site.
+func (g *Gateway) GetSilence(site uint32) time.Duration {
+	if l := g.getLinks()[site]; l != nil {
+		return l.getSilence()
+	}
+	return 0
+}
+
 // getSilence returns for how long no route has completed a round trip while this process was running.
 func (l *link) getSilence() time.Duration {
 	l.mutex.Lock()

@@ -105,7 +105,7 @@ func (replica *shardReplica) SetLeadership(term uint64, isLeader bool) {
 		replica.leader = shard.NewLeader(shard.Config{
 			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(),
 			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
-			GetSiteName: replica.node.getSiteName,
+			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence,
 			CacheBudget: &replica.node.cacheBudget,
 		}, environment)
 		environment.leader = replica.leader

@@ -15,7 +15,7 @@ const (
 	// suspicionTimeout is the silence after which the leader asks other sites too, answers from path
 	// pins, and starts nothing that a cut would leave in doubt.
 	suspicionTimeout = 1500 * time.Millisecond
-	// electionAllowance is the part of fragment.RefusalTimeout that a new leader counts as spent.
+	// electionAllowance is the least part of fragment.RefusalTimeout that a new leader counts as spent.
 	electionAllowance = time.Second
 	// suspectProbeInterval bounds the time from a heal to the first heartbeat that crosses the link.
 	suspectProbeInterval = 100 * time.Millisecond
@@ -47,7 +47,11 @@ func (leader *Leader) SetSites(sites []uint32) {
 		if site == leader.config.Site || leader.getPeer(site) != nil {
 			continue
 		}
-		added := &peer{site: site, lastContact: now.Add(-electionAllowance), reachableSince: now, pulledMoves: leader.view.GetPulledMoves(site)}
+		silence := electionAllowance
+		if leader.config.GetSiteSilence != nil {
+			silence = max(silence, leader.config.GetSiteSilence(site))
+		}
+		added := &peer{site: site, lastContact: now.Add(-silence), reachableSince: now, pulledMoves: leader.view.GetPulledMoves(site)}
 		leader.peers = append(leader.peers, added)
 		leader.sendHeartbeat(added, nil)
 	}
