@@ -41,16 +41,11 @@ It was written against POSIX and the command line before the first mount existed
 | A read returned zeros from the end of a truncated file to the end of that page (1 in 43,432) | Inferred from the record, not reproduced: the stored last byte split the read-ahead, and the reply past the end set the size | The page is dropped after the store. The scheme still depends on timing |
 | A read on an isolated mount was refused after 5.4 s (once) | Inferred from the code: the extent client tries replicas 600 ms apart, and counted the silence from the last | The silence of all counts from the first |
 | `sim mount pause` never returned | A thread in a page invalidation takes no signal while the kernel waits for that process's own reply | The simulator's wait is bounded, and a kill aborts the connection |
+| `fstat` that overlapped an `ftruncate` on the same mount returned a size that another mount had replaced (1 in 64,847) | The kernel reports its own size during a truncation | The reply waits for the truncation. The first fix stopped waiting after 500 ms, and failed in 3 of 3 runs at a round trip of 300 ms |
+| Two refusals came 5.03 s into a partition | Inferred from the logs: leadership moved 2 s into the cut, and a new leader counted only 1 s of silence as spent | A new leader continues from the gateway's silence |
+| `open` failed with ESTALE while its own mount kept saving the file by rename (found by go-fuse's `OpenSymlinkRace`) | A replaced file that nobody has open is freed at once, and the kernel repeats a call only once | After an ESTALE, the mount's removals leave orphans for 5 s |
 
 The first two need two writers on different mounts of one site that does not own the file.
-
-## Open
-
-`fstat` that overlaps an `ftruncate` of the same file on the same mount can return a size that another
-mount replaced earlier (1 in 64,847 operations). To reproduce: B truncates to 106, A to 576, and while a
-second thread at B truncates again, B's `fstat` returns 106, in 6 of 8 attempts. Its modification time is
-current, so the kernel apparently puts its own size in the reply during a truncation. Holding GETATTR
-until that SETATTR has been processed should close it. The checker still reports it.
 
 ## Where the first checker was wrong
 

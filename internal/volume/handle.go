@@ -48,7 +48,7 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 		return nil, Attributes{}, err
 	}
 	if flags&syscall.O_TRUNC != 0 {
-		err = handle.truncateAtOpen(ctx)
+		err = volume.purges.pauseIfStale(handle.truncateAtOpen(ctx))
 	}
 	var view session.View
 	var attributes Attributes

@@ -67,7 +67,8 @@ func (volume *Volume) mutateRemoving(ctx context.Context, mutation *pb.Mutation,
 		if err := writer.release(); err != nil {
 			return err
 		}
-	} else if child != 0 {
+	} else if child != 0 && volume.purges.beginPurge() {
+		defer volume.purges.endPurge()
 		var endRemoval func()
 		*isClosed, endRemoval = volume.states.beginRemoval(child)
 		defer endRemoval()

@@ -68,6 +68,7 @@ type Volume struct {
 	usage    usageCounter
 	creates  createHistory
 	removals removalStreak
+	purges   purgeGate
 	// releases has the key of each write lease that is being released on request.
 	releases sync.Map
 
