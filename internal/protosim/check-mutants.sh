@@ -74,3 +74,6 @@ check_mutant extent-claim-of-handoff RandomRuns 'missing or detached extent' \
 check_mutant recall-outside-stager CommitDoesNotWait 'timeout of' \
   shard/handoff.go 'leader.recallBeforeStaging(attempt, inode)' \
   'leader.recallWriter(inode.Id, inode.Writer); leader.queueStaging(peer, attempt)'
+
+check_mutant mount-recovery-wait RandomRuns 'stale or wrong read' \
+  shard/proxy.go 'leader.waitForMountRecovery()' ''

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -114,6 +115,27 @@ func TestCommitDoesNotWaitForRecallOfMovingDirectory(t *testing.T) {
 		if sim.findOwner(file) != 2 || sim.findOwner(directory) != 2 {
 			sim.reportViolation("the owners are the sites %d and %d, expected 2", sim.findOwner(file), sim.findOwner(directory))
 		}
+	})
+}
+
+// Each new leader needs the other's acknowledgement of its reset, so that acknowledgement must not
+// wait for the end of the sender's own recovery.
+func TestFailoversAtTwoSitesDoNotWaitForLeaseExpiry(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		sim.forbidsErrors = true
+		restartFirst, restartSecond := crashNode(sim.getSite(1).nodes[0]), crashNode(sim.getSite(2).nodes[0])
+		writer, startTime := started.mounts[0], sim.loop.GetElapsedTime()
+		writer.runTask(func() { writer.saveFile(started.sourceFile, true) })
+		if duration := sim.loop.GetElapsedTime() - startTime; duration >= lease.Duration {
+			sim.reportViolation("the save took %v, expected less than the lease duration %v", duration, lease.Duration)
+		}
+		for _, reader := range started.mounts {
+			reader.runTask(func() { started.readAll(reader) })
+		}
+		restartFirst()
+		restartSecond()
+		sim.waitForSettlement()
 	})
 }
 

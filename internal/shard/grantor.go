@@ -32,6 +32,8 @@ type grantor struct {
 	// unreset has the holders that may still use leases of an earlier term.
 	unreset   map[lease.Holder]bool
 	recovered task.Signal
+	// mountsRecovered is notified when the last mount leaves unreset.
+	mountsRecovered task.Signal
 	// frozen has the fragments on which no lease is granted.
 	frozen     counterMap
 	contention *simplelru.LRU[uint64, *contention]
@@ -70,6 +72,7 @@ func (leader *Leader) recoverLeases() {
 	}
 	clear(leader.unreset)
 	leader.recovered.Notify()
+	leader.mountsRecovered.Notify()
 
 	leader.scheduler.Sleep(lease.Duration) // Most holders return, and then need no roster change.
 	for _, holder := range slices.SortedFunc(maps.Keys(leader.roster), lease.Holder.Compare) {
@@ -83,11 +86,31 @@ func (leader *Leader) waitForRecovery() {
 	}
 }
 
-func (leader *Leader) markReset(holder lease.Holder) {
-	if leader.unreset[holder] {
-		if delete(leader.unreset, holder); len(leader.unreset) == 0 {
-			leader.recovered.Notify()
+// waitForMountRecovery returns when the mounts' leases of earlier terms have ended.
+func (leader *Leader) waitForMountRecovery() {
+	for leader.hasUnresetMount() {
+		leader.scheduler.Wait(&leader.mountsRecovered, task.Never)
+	}
+}
+
+func (leader *Leader) hasUnresetMount() bool {
+	for holder := range leader.unreset {
+		if holder.Mount != 0 {
+			return true
 		}
+	}
+	return false
+}
+
+func (leader *Leader) markReset(holder lease.Holder) {
+	if !leader.unreset[holder] {
+		return
+	}
+	if delete(leader.unreset, holder); len(leader.unreset) == 0 {
+		leader.recovered.Notify()
+	}
+	if !leader.hasUnresetMount() {
+		leader.mountsRecovered.Notify()
 	}
 }
 
@@ -257,6 +280,7 @@ func exemptNobody(uint64) *lease.Session { return nil }
 // wait returns when no holder can use a recalled lease.
 func (frozen *freeze) wait() {
 	if len(frozen.ids) > 0 {
+		frozen.leader.waitForRecovery()
 		frozen.leader.waitForRecalls(frozen.ids)
 		frozen.duration = frozen.leader.env.Now().Sub(frozen.startedAt)
 	}
@@ -281,10 +305,8 @@ func (frozen *freeze) thaw() {
 	}
 }
 
-// waitForRecalls returns when the recalls that have been made on ids are effective, and the leases
-// of earlier terms have ended.
+// waitForRecalls returns when the recalls that have been made on ids in this term are effective.
 func (leader *Leader) waitForRecalls(ids []uint64) {
-	leader.waitForRecovery()
 	for _, id := range ids {
 		for deadline := leader.table.GetRecallDeadline(id); deadline > leader.env.Now(); deadline = leader.table.GetRecallDeadline(id) {
 			leader.changed.Wait(leader.scheduler, id, deadline)

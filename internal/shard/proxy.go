@@ -99,6 +99,9 @@ func (leader *Leader) propagateRecalls(site uint32, session uint64, invalidation
 		ids = append(ids, recall.Fragment)
 	}
 	leader.scheduler.Go(func() {
+		// Only mounts have leases from this site on remote fragments. Waiting for peers too would make two
+		// new leaders wait for each other's acknowledgement until the leases expire.
+		leader.waitForMountRecovery()
 		leader.waitForRecalls(ids)
 		leader.waitForLeaderLease()
 		ack := &pb.RecallAck{Session: session, Recalls: invalidation.Recalls}
