@@ -13,10 +13,17 @@ import (
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
+// startCachedCluster starts a cluster whose mounts read through the page cache.
+func startCachedCluster(t *testing.T, topology *sim.Topology) *harness.Cluster {
+	t.Helper()
+	topology.HasCachedReads = true
+	return harness.StartCluster(t, topology)
+}
+
 // TestAppendLeavesTheKernelTheTrueSize checks the size at which a concurrent cached read would end.
 // The kernel's own result, its outdated size plus the length, lies inside the other mount's record.
 func TestAppendLeavesTheKernelTheTrueSize(t *testing.T) {
-	cluster := harness.StartCluster(t, buildTopology(1, 2))
+	cluster := startCachedCluster(t, buildTopology(1, 2))
 	local := openTestFile(t, cluster.GetPath("vancouver-1", "log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
 	remote := openTestFile(t, cluster.GetPath("vancouver-2", "log"), os.O_WRONLY|os.O_APPEND)
 	reader := openTestFile(t, local.Name(), os.O_RDONLY)
@@ -34,7 +41,7 @@ func TestAppendLeavesTheKernelTheTrueSize(t *testing.T) {
 // for a page that only the mount's own reply to a slow READ can unlock.
 func TestMountStopsDuringPageInvalidation(t *testing.T) {
 	const fileLength = 8 << 20
-	cluster := harness.StartCluster(t, sim.NewTopology(2))
+	cluster := startCachedCluster(t, sim.NewTopology(2))
 	cluster.RunSimCommand("link", "vancouver", "tokyo", "--mbit", "10")
 	writer := openTestFile(t, cluster.GetPath("vancouver-1", "file"), os.O_CREATE|os.O_RDWR)
 	cluster.RunCommand("hold", writer.Name(), "--at", "vancouver")

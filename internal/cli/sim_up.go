@@ -17,7 +17,7 @@ type simUpOptions struct {
 	siteCount, nodeCount, mountCount, shardCount uint32
 	topologyPath, placement                      string
 	replacementTimeout                           time.Duration
-	hasLANFaults, isDetached                     bool
+	hasLANFaults, hasCachedReads, isDetached     bool
 }
 
 func newSimUpCommand() *cobra.Command {
@@ -63,6 +63,7 @@ A topology file is TOML. Only the site names are required; flags override it:
 		"how long a node is silent before its replicas are rebuilt on other nodes")
 	flags.StringVar(&options.placement, "placement", cluster.PlacementByDemand,
 		`when fragments move: "demand", or "on-access" to measure the bouncing that "demand" prevents`)
+	flags.BoolVar(&options.hasCachedReads, "cached-reads", false, "start the mounts with --cached-reads")
 	flags.BoolVar(&options.hasLANFaults, "lan-faults", false,
 		`send LAN traffic through the emulator too: allows "sim node isolate", but adds latency`)
 	flags.BoolVar(&options.isDetached, "detach", false, "return once the mounts work, and leave the cluster running")
@@ -127,6 +128,9 @@ func (o *simUpOptions) applyFlags(flags *pflag.FlagSet, topology *sim.Topology) 
 	}
 	if flags.Changed("placement") {
 		topology.Placement = o.placement
+	}
+	if flags.Changed("cached-reads") {
+		topology.HasCachedReads = o.hasCachedReads
 	}
 	if flags.Changed("lan-faults") {
 		topology.HasLANFaults = o.hasLANFaults

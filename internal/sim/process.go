@@ -82,10 +82,12 @@ func (p *process) getPath() string {
 	return p.directory.GetMountPath(p.id)
 }
 
-func (p *process) getArguments() []string {
+func (p *process) getArguments(topology *Topology) []string {
 	arguments := []string{string(p.kind), "--cluster", p.getClusterPath(), "--cert", p.getCertificatePath()}
 	if p.kind == KindNode {
 		arguments = append(arguments, "--name", p.id, "--data")
+	} else if topology.HasCachedReads {
+		arguments = append(arguments, "--cached-reads")
 	}
 	return append(arguments, p.getPath())
 }

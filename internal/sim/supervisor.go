@@ -142,7 +142,7 @@ func (s *supervisor) startProcesses(ctx context.Context, processes []*process, p
 }
 
 func (s *supervisor) buildCommand(p *process) *exec.Cmd {
-	command := exec.Command(s.executable, p.getArguments()...)
+	command := exec.Command(s.executable, p.getArguments(s.topology)...)
 	command.ExtraFiles = []*os.File{s.lock}
 	if p.kind == KindNode {
 		// Hundreds of Go runtimes that each assume the whole machine waste memory and spin. A

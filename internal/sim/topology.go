@@ -54,6 +54,8 @@ type Topology struct {
 	ShardCount uint32 `toml:"shards"`
 	// HasLANFaults sends LAN traffic through the emulator too, so that a process can be isolated.
 	HasLANFaults bool `toml:"lan_faults"`
+	// HasCachedReads starts the mounts with --cached-reads (see mount.Mount.HasCachedReads).
+	HasCachedReads bool `toml:"cached_reads"`
 	// ReplacementTimeout, ScrubPause and Placement are copied to the cluster file.
 	ReplacementTimeout tomlfile.Duration `toml:"replacement_timeout"`
 	ScrubPause         tomlfile.Duration `toml:"scrub_pause"`
