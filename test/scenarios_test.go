@@ -41,3 +41,31 @@ func TestBenchHandoverWithBackgroundLoad(t *testing.T) {
 		}
 	}
 }
+
+// runSuite runs "bench SUITE CASE..." on a short link and returns the results.
+func runSuite(t *testing.T, scale string, suiteAndCases ...string) []bench.SuiteResult {
+	t.Helper()
+	arguments := append(append([]string{"bench"}, suiteAndCases...), "--sites", "2", "--rtt", "4ms", "--scale", scale,
+		"--dir", string(harness.NewCluster(t).Directory))
+	report, err := operator.RunJSON[bench.SuiteReport](t.Context(), harness.Program, arguments...)
+	harness.RequireNoError(t, err)
+	return report.Results
+}
+
+func TestBenchShapesReadAcrossTheLink(t *testing.T) {
+	results := runSuite(t, "0.01", "shapes", "scatter", "huge", "mmap", "published")
+	for _, result := range results {
+		if result.Bytes == 0 || result.WANBytes < result.Bytes {
+			t.Errorf("a cold read reports %+v", result)
+		}
+	}
+	if len(results) != 4 {
+		t.Errorf("got %d results, expected 4", len(results))
+	}
+}
+
+func TestBenchToolsRunAtBothSites(t *testing.T) {
+	if results := runSuite(t, "0.0005", "tools", "git", "cp", "move", "rm"); len(results) != 7 {
+		t.Errorf("got results %+v, expected move at one site and the others at two", results)
+	}
+}
