@@ -23,7 +23,9 @@ const (
 
 // TestMain names the longest tests, longest first, so that none of them runs alone at the end.
 func TestMain(m *testing.M) {
-	os.Exit(harness.RunTests(m, "TestPromisesHoldUnderEveryFault", "TestCutHandoffsKeepOneOwner", "TestReportedBugsAreAbsent"))
+	os.Exit(harness.RunTests(m,
+		"TestReportedBugsAreAbsent", "TestPromisesHoldUnderEveryFault", "TestCutHandoffsKeepOneOwner", "TestFileSemanticsAcrossSites",
+		"TestCutOffSiteKeepsWorkingOnItsShot", "TestFullDisksRefuseWritesAndRecover"))
 }
 
 func buildTopology(siteCount int, mountCount uint32) *sim.Topology {
