@@ -105,10 +105,15 @@ func (leader *Leader) waitForIntent(id uint64, intent *pb.Intent) (failure *pb.R
 
 // waitForEntryIntents makes the times and counts of directory reflect the transactions that have
 // returned. It gives up on a coordinator that is cut off, so that paths through the directory work.
+// It does so after lease.Duration, because the rest of the path may still need a refusal in time.
 func (leader *Leader) waitForEntryIntents(directory uint64) {
 	for _, intent := range leader.view.GetIntents(directory) {
-		if state.FindLeaseConflict([]*pb.Intent{intent}) != nil {
-			leader.waitForIntent(directory, intent)
+		if state.FindLeaseConflict([]*pb.Intent{intent}) == nil {
+			continue
+		}
+		for leader.hasIntent(directory, intent) && leader.checkCoordinator(directory, intent) == nil &&
+			leader.getSilence(intent.Prepare.Transaction.Site) < lease.Duration {
+			leader.waitForChange(directory, livenessPollInterval)
 		}
 	}
 }
