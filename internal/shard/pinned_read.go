@@ -4,6 +4,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/state"
+	"github.com/guhl-pictures/roamfs/internal/task"
 )
 
 // readPinned answers a read of a remote directory without its owner, or returns nil.
@@ -44,19 +45,39 @@ func (leader *Leader) readPinnedAndFetch(request *pb.Message) *pb.Reply {
 	return reply
 }
 
+// findPinnedEntry asks the shard that last had the child, and then all shards. The reads of one name
+// share that search, which costs a message per shard, but each confirms its result for itself.
 func (leader *Leader) findPinnedEntry(link *pb.ParentLink) *pb.Entry {
 	key := linkKey{link.Directory, string(link.Name)}
 	likelyShard, found := leader.childShards.Get(key)
 	if !found {
 		likelyShard = leader.config.Shard
 	}
-	for _, shards := range [][]uint32{{likelyShard}, leader.listShards()} {
-		if children, _ := leader.findChildren(shards, []*pb.ParentLink{link}); len(children) > 0 {
-			leader.childShards.Add(key, fragment.GetShard(children[0].Entry.Child))
-			return children[0].Entry
-		}
+	if entry := leader.findEntryInShards([]uint32{likelyShard}, link); entry != nil {
+		return entry
 	}
-	return nil
+	if finished := leader.childSearches[key]; finished != nil {
+		leader.scheduler.Wait(finished, task.Never)
+		if foundShard, found := leader.childShards.Get(key); found {
+			return leader.findEntryInShards([]uint32{foundShard}, link)
+		}
+		return nil
+	}
+	finished := new(task.Signal)
+	leader.childSearches[key] = finished
+	entry := leader.findEntryInShards(leader.listShards(), link)
+	delete(leader.childSearches, key)
+	finished.Notify()
+	return entry
+}
+
+func (leader *Leader) findEntryInShards(shards []uint32, link *pb.ParentLink) *pb.Entry {
+	children, _ := leader.findChildren(shards, []*pb.ParentLink{link})
+	if len(children) == 0 {
+		return nil
+	}
+	leader.childShards.Add(linkKey{link.Directory, string(link.Name)}, fragment.GetShard(children[0].Entry.Child))
+	return children[0].Entry
 }
 
 func (leader *Leader) listShards() []uint32 {

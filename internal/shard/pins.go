@@ -10,6 +10,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/state"
+	"github.com/guhl-pictures/roamfs/internal/task"
 )
 
 // Unused pins are looked for often after a change, and rarely otherwise.
@@ -27,6 +28,8 @@ type anchors struct {
 	lastEnsured *simplelru.LRU[uint64, clock.Instant]
 	// childShards remembers which local shard answered a lookup from a pin.
 	childShards *simplelru.LRU[linkKey, uint32]
+	// childSearches has the names for which all shards are being asked.
+	childSearches map[linkKey]*task.Signal
 	// pinCollectionInterval and lastPinActivity pace collectPins.
 	pinCollectionInterval time.Duration
 	lastPinActivity       uint64
@@ -39,7 +42,7 @@ type linkKey struct {
 
 func newAnchors() anchors {
 	return anchors{
-		revoking: counterMap{}, lastEnsured: newLRU[uint64, clock.Instant](maxRecentCount), childShards: newLRU[linkKey, uint32](maxRecentCount),
+		revoking: counterMap{}, lastEnsured: newLRU[uint64, clock.Instant](maxRecentCount), childSearches: map[linkKey]*task.Signal{}, childShards: newLRU[linkKey, uint32](maxRecentCount),
 	}
 }
 

@@ -93,10 +93,15 @@ func (scheduler *Scheduler) newCoroutine() *coroutine {
 	return routine
 }
 
-// Run wakes the tasks whose deadline has passed and runs tasks until all of them wait.
-// A task must not call it.
+// maxTimeoutCount bounds the timeouts of one Run. Without it, tasks that take longer to poll than
+// their poll interval would all run again for each event, and the events would never be worked off.
+const maxTimeoutCount = 16
+
+// Run wakes the first tasks whose deadline has passed and runs tasks until all of them wait.
+// GetNextDeadline may then still be in the past. A task must not call it.
 func (scheduler *Scheduler) Run() {
-	for now := scheduler.now(); len(scheduler.timers) > 0 && scheduler.timers[0].deadline <= now; {
+	now := scheduler.now()
+	for count := 0; count < maxTimeoutCount && len(scheduler.timers) > 0 && scheduler.timers[0].deadline <= now; count++ {
 		scheduler.wake(scheduler.timers[0], false)
 	}
 	for index := 0; index < len(scheduler.runnable); index++ { //nolint:intrange // Tasks append to runnable.
