@@ -94,7 +94,7 @@ func (scheduler *Scheduler) newCoroutine() *coroutine {
 }
 
 // maxTimeoutCount bounds the timeouts of one Run. Without it, tasks that take longer to poll than
-// their poll interval would all run again for each event, and the events would never be worked off.
+// their poll interval would all run again for each event, and the event queue would never drain.
 const maxTimeoutCount = 16
 
 // Run wakes the first tasks whose deadline has passed and runs tasks until all of them wait.

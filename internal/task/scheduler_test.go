@@ -129,3 +129,21 @@ func TestPanicKeepsTheStackOfTheTask(t *testing.T) {
 	}()
 	f.Run()
 }
+
+func TestOneRunTakesABoundedNumberOfTimeouts(t *testing.T) {
+	f := newFixture(t)
+	for range maxTimeoutCount + 1 {
+		f.Go(func() {
+			f.Sleep(1)
+			f.record("timeout")
+		})
+	}
+	f.Run()
+	f.time = 1
+	if f.Run(); len(f.events) != maxTimeoutCount || f.GetNextDeadline() != 1 {
+		t.Fatalf("got %d timeouts and the next deadline %d, expected %d and 1", len(f.events), f.GetNextDeadline(), maxTimeoutCount)
+	}
+	if f.Run(); len(f.events) != maxTimeoutCount+1 {
+		t.Fatalf("got %d timeouts after the second run, expected %d", len(f.events), maxTimeoutCount+1)
+	}
+}
