@@ -64,9 +64,7 @@ func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentReque
 	call := failoverCall{
 		request: request, read: read, lane: laneRead,
 		mayCrossWAN: read.Extent.Site != client.config.Site,
-		isFinal: func(err error) bool {
-			return errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnreachable) || errors.Is(err, ErrInvalid)
-		},
+		isFinal:     func(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalid) },
 	}
 	if isBackground(read.Class) || request.GetWarm() != nil {
 		call.lane = laneBackground
@@ -102,7 +100,7 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 		ticker.Stop()
 	}
 	results, failures := make(chan nodeResult, len(nodes)), map[uint32]error{}
-	tickCount := 0
+	tickCount, startTime := 0, time.Now()
 	for startedCount, shouldStart := 0, true; len(failures) < len(nodes); {
 		if shouldStart && startedCount < len(nodes) {
 			request := call.getRequest(len(failures) < startedCount)
@@ -114,10 +112,11 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 		}
 		select {
 		case result := <-results:
-			if result.err == nil || call.isFinal(result.err) {
+			isLatest := result.node == nodes[startedCount-1]
+			if result.err == nil || call.isFinal(result.err) || isLatest && isConfirmedRefusal(result.err, failures, time.Since(startTime)) {
 				return result.received, result.err
 			}
-			failures[result.node], shouldStart = result.err, result.node == nodes[startedCount-1]
+			failures[result.node], shouldStart = result.err, isLatest
 		case <-ticker.C:
 			client.probeNode(nodes[startedCount-1])
 			shouldStart = client.health.isSuspect(nodes[startedCount-1], pingTimeout)
@@ -136,6 +135,14 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 		client.config.Shards.RequestRefresh()
 	}
 	return response{}, err
+}
+
+// isConfirmedRefusal reports whether err is an ErrUnreachable that the other voters would repeat. A node
+// that has just rejoined its site counts its own isolation as its peers' silence and refuses at once,
+// so a refusal after a short duration needs an earlier one among failures.
+func isConfirmedRefusal(err error, failures map[uint32]error, duration time.Duration) bool {
+	isRefusal := func(err error) bool { return errors.Is(err, ErrUnreachable) }
+	return isRefusal(err) && (duration >= maxDetectionDelay || slices.ContainsFunc(slices.Collect(maps.Values(failures)), isRefusal))
 }
 
 // moveSuspectsLast also pings the suspects, so that they regain their position when they answer.

@@ -147,6 +147,21 @@ func TestCacheOfThirdSiteServesDuringCut(t *testing.T) {
 	requireError(t, cluster.sites[3].readExtents(extents[1]), ErrUnreachable)
 }
 
+// A node that has just rejoined its site still counts its own isolation as the other site's silence.
+func TestOutdatedRefusalOfOneNodeFailsNoRead(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	extent := cluster.sites[1].putExtent(100)
+	var hasRefused atomic.Bool
+	cluster.setWANHook(func(context.Context, uint32, *gateway.Priority) error {
+		if !hasRefused.Swap(true) {
+			return gateway.ErrUnreachable
+		}
+		return nil
+	})
+	requireError(t, cluster.sites[2].readExtents(extent), nil)
+}
+
 func TestCacheEvictsLeastRecentlyUsed(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 2, func(config *ServiceConfig) { config.CacheBytes = 3 * block.Size })
