@@ -27,7 +27,14 @@ changes went in together, so most gains are not separated.
 - **The first miss of a directory brings up to 2 MiB of its files**, also for a client that opens five files a
   second. With 333 clients on one VM that filled its network at 100 to 130 MB/s.
 - **A miss takes 10 ms and more under load.** The tunnels, the generators and the nodes were not separated.
-- **Cold read over real TCP.** A loss of 0.1% cost 2% in one pair of runs. The gap to the roofline was not analysed.
+- **Cold read over real TCP.** A loss of 0.1% cost 2% in one pair of runs.
+  A later cluster (2 sites, `cce2b31`) needed 14.6 to 21.1 s, where 16 plain TCP connections needed 8.2 s.
+  The first guess was the pacer, misled by the tunnel's jitter: with its target delay at 200 ms instead of 8,
+  the read took 22.3 s against 18.7 s, and the sender was mostly waiting for requests. The second was the
+  prefetch window, which did shrink to 23 MiB: fixed at 96 MiB it gave 18.2 s against 18.3 s. The reader
+  itself ran at about 55 MB/s, even once everything was at its site. Plain TCP inside that site needed 4.5 s,
+  5.7 s and over 11 s from its three nodes, and each byte crosses a LAN up to three times. The credit
+  follows the reader, so a slow LAN also leaves the link idle.
 
 ## Runs that failed
 
