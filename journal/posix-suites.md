@@ -20,7 +20,7 @@ extents are staged, and blocking it for the whole copy is worse than leaving the
 | Two holders of a shared `flock` that both converted it to exclusive waited forever. Linux drops the old lock first; FUSE leaves that to the file system. | A blocking conversion that meets a conflict unlocks first. |
 | `fsync` of a directory returned success, as the kernel does after `ENOSYS`, while creations in it were still buffered. Found by reading the code. | It commits them. |
 | `ctime` changed between `fstat` before `close` and `stat` after it, so the stat data in git's index were outdated at once. | A commit keeps the writer's time. |
-| A `close` of rsync took 301 s, once, while its directory was being moved. It waited for its file to move to the writer; that move was queued behind the directory's, which waited for the mount's write lease on the directory, whose release waited for the file. Three stress runs of 3,000 to 7,000 files missed it. With a delay of 120 ms before staging and 15 ms in `ensureCreated`, a scripted sequence hung the old code and not the new. No test in the repository covers it. | The stager no longer waits for a recall. |
+| A `close` of rsync took 301 s, once, while its directory was being moved. It waited for its file to move to the writer; that move was queued behind the directory's, which waited for the mount's write lease on the directory, whose release waited for the file. Three stress runs of 3,000 to 7,000 files missed it. With a delay of 120 ms before staging and 15 ms in `ensureCreated`, a scripted sequence hung the old code and not the new. `TestCommitDoesNotWaitForRecallOfMovingDirectory` covers it. | The stager no longer waits for a recall. |
 
 One failure was the test's own: a closed `flock` lock still conflicted in 5 of 25 runs, because a forked `roamfs move`
 shared the descriptor until `exec`. With the moves started from a shell, it was 0 of 25.
