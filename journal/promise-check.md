@@ -87,9 +87,9 @@ after 4.98 s (seed 996181). The guarantees now say so. The checker is unchanged,
 After a mount's isolation, a client opened a file, read it and got `EIO` from `close`. That `close` committed the file's
 buffer, which held a fenced write of another descriptor on the same mount. The write was really lost, but the guarantees
 and the checker allowed the error only on the descriptor that had written. In the second run, `ftruncate` on a new descriptor
-failed the same way just after a heal, because `mutateUnbuffered` commits the buffer first. `saveWrites` could return only its own
-handle's failure, and `mutateUnbuffered` could continue once the buffer is discarded. That was not done, because it first needs proof that every loss, also of an empty new file, marks its handle. The guarantees now state the
-behaviour. The checker is unchanged, and can still report it.
+failed the same way just after a heal, because `mutateUnbuffered` commits the buffer first. Both now go on once the buffer is discarded
+(`commitOrDiscard`): every change of a buffer marks its handle, and the marks are cleared only with the buffer.
+`TestFenceFailsOnlyTheHandleThatWrote` fails without that. The checker is unchanged.
 
 ### The search timed out (seed 1007717, a limit of the checker)
 

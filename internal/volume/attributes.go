@@ -135,7 +135,7 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 	writer := volume.getFileWriter(state)
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
-	if err := writer.commit(commitAndKeep); err != nil {
+	if err := writer.commitOrDiscard(commitAndKeep); err != nil {
 		return nil, err
 	}
 	reply, err := volume.mutate(ctx, mutation)

@@ -30,6 +30,17 @@ func (writer *fileWriter) runCommit(mode commitMode) error {
 	return writer.commit(mode)
 }
 
+// commitOrDiscard is commit for a call that may come from a handle without unsaved bytes. Losing the
+// buffer to a fence is not its error: every handle that wrote to it has the failure. A lost create is,
+// because the file is then gone.
+func (writer *fileWriter) commitOrDiscard(mode commitMode) error {
+	isCreate := writer.pending != nil
+	if err := writer.commit(mode); isCreate || writer.fence != 0 || !errors.Is(err, session.ErrFenced) {
+		return err
+	}
+	return nil
+}
+
 // hasUnsavedState reports whether a close must wait for a commit. The caller holds operation.
 func (writer *fileWriter) hasUnsavedState() bool {
 	return writer.pending != nil || writer.buffer.IsDirty()

@@ -137,3 +137,37 @@ func TestOpenOrphanOutlivesTheOrphanTimeout(t *testing.T) {
 	})
 	near.requireContent(files[0], content)
 }
+
+func TestFenceFailsOnlyTheHandleThatWrote(t *testing.T) {
+	cluster, near, far := startTwoSites(t)
+	ctx := t.Context()
+	var writers, bystanders []*Handle
+	for _, name := range []string{"closed", "truncated"} {
+		handle := far.createFile(fragment.RootID, name, []byte("saved"))
+		requireErrno(t, handle.Sync(ctx), 0)
+		requireErrno(t, handle.Write(ctx, []byte("lost!"), 0), 0)
+		stopTimer(handle)
+		writers, bystanders = append(writers, handle), append(bystanders, far.openFile(handle.GetFile(), syscall.O_RDWR))
+	}
+	witness := far.createFile(fragment.RootID, "witness", []byte("saved"))
+	requireErrno(t, witness.Sync(ctx), 0)
+	requireErrno(t, witness.Write(ctx, []byte("lost!"), 0), 0)
+
+	cluster.SetSiteDown(2, true)
+	var group errgroup.Group
+	for _, handle := range append(writers, witness) {
+		group.Go(func() error { _, err := near.GetAttributes(ctx, handle.GetFile()); return err })
+	}
+	requireErrno(t, group.Wait(), 0)
+	cluster.SetSiteDown(2, false)
+	requireErrno(t, syncAfterHeal(t, cluster, witness), syscall.EIO)
+
+	requireErrno(t, bystanders[0].Flush(ctx, 0), 0)
+	_, err := far.SetAttributes(ctx, nil, writers[1].GetFile(), &pb.SetAttributes{Size: new(uint64(4))})
+	requireErrno(t, err, 0)
+	for _, handle := range writers {
+		requireErrno(t, handle.Release(ctx), syscall.EIO)
+	}
+	near.requireContent(writers[0].GetFile(), []byte("saved"))
+	near.requireContent(writers[1].GetFile(), []byte("save"))
+}

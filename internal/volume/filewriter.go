@@ -161,7 +161,7 @@ func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle) err
 	switch {
 	case err != nil:
 	case writer.isUncertain:
-		err = writer.commit(commitAndRelease)
+		err = cmp.Or(writer.commitOrDiscard(commitAndRelease), handle.getFailure())
 	case writer.pending != nil && writer.pending.create.Attributes != nil:
 		err = writer.commit(commitCreateOnly)
 	case writer.getSliceCount() >= maxBufferedSlices:

@@ -169,7 +169,7 @@ func (handle *Handle) saveWrites() error {
 	defer writer.operation.Unlock()
 	var err error
 	if writer.hasUnsavedState() {
-		err = writer.commit(commitAndRelease)
+		err = writer.commitOrDiscard(commitAndRelease)
 	} else if writer.fence != 0 {
 		writer.setTimer(releaseDelay)
 	}
