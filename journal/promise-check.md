@@ -59,7 +59,16 @@ Without `--faults`, each of the 14 faults is injected once. Seconds include the 
 | 9e9d2ac | 1031119 | `--rtt 20ms --faults node-isolate,mount-isolate,partition,node-kill,partition-one-way` | 76 | 47,817 | **Failed:** one `EIO` from `ftruncate` |
 
 None of the 855,282 operations showed a stale read, a lost or duplicated write, a false `ENOENT`, a non-atomic rename or a
-lock conflict, and `fsck` found no damage. No run after be69bb8 with all 14 faults ended without a report.
+lock conflict, and `fsck` found no damage.
+
+Two more runs followed the `EIO` fix, at 2939fd8, while the whole test suite ran on the same machine:
+
+| Seed | Flags | Operations | Verdict |
+|---|---|---|---|
+| 1100417 | none | 52,609 | Valid |
+| 1031119 | as above | 55,877 | **Failed:** one `available` report on `held-tokyo/renamed-directory`, **not examined**; and a timeout ended the check |
+
+The second run's records were not kept. Its report is open.
 
 ## Findings
 
