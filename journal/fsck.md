@@ -23,3 +23,12 @@ The equality matters: the test that moves a file to whichever site is being read
 A failed extent checksum is the exception and is reported at first sight, because the node repairs the replica before a second reading.
 
 Measured: 0.9 s for an almost empty cluster of 3 sites and 16 shards through a mount, with links of 130 to 150 ms. A large cluster has not been measured.
+
+## Directory cycles
+A cycle has an entry for every link, so the edge check passes it. Walking down from the root would cost a WAN round trip per level and a
+frontier without a bound (not built). The scan instead keeps each directory's parent in a map, and searches it in linear time. At 4,194,304
+directories, and at the end, it reads the ancestors that the map lacks by key, searches, and empties the map; that also covers a directory which
+moved during the scan. A cycle is a suspect like any other, because renames during a scan can show one that never existed.
+
+Every other way to be unreachable ends at a missing parent, which is a dangling entry, or at a removed directory with entries, which is now
+reported from its own rows.

@@ -6,7 +6,8 @@
 // instant at which all of their parts held together.
 //
 // Invariants:
-//   - Memory is bounded by maxSuspectCount and one page per site and concurrent shard.
+//   - Memory is bounded by maxSuspectCount, by maxParentCount directories with their ancestors, and by
+//     one page per site and concurrent shard.
 //   - Nothing is called missing while a replica that may have it has not answered.
 //   - The audit changes nothing, except that a node repairs a corrupt extent that it reads.
 //
@@ -46,8 +47,8 @@ type Report struct {
 	UnderReplicated int `json:"under_replicated"`
 	// DanglingEntries counts the entries that their child does not link to, and the reverse.
 	DanglingEntries int `json:"dangling_entries"`
-	// Corrupt counts contradictory fragments, shards with diverged replicas, and extents that have
-	// a damaged replica or none.
+	// Corrupt counts contradictory fragments, cycles of directories, shards with diverged replicas,
+	// and extents that have a damaged replica or none.
 	Corrupt int `json:"corrupt"`
 	// Extents counts the references of files to extents.
 	Extents int `json:"extents"`
@@ -89,6 +90,8 @@ type audit struct {
 	// edgeBalances counts each edge's entries minus its parent links, and omits zeros.
 	edgeBalances map[edge]int
 	suspects     []suspect
+	// parents has the directories that were scanned and not yet searched for cycles.
+	parents parentMap
 	// isReported keeps damage that several suspects lead to from being counted twice.
 	isReported map[string]bool
 }
@@ -99,7 +102,7 @@ type siteShard struct{ site, shard uint32 }
 func Run(ctx context.Context, client *admin.Client, options Options) (*Report, error) {
 	audit := &audit{
 		client: client, options: options, sites: client.GetStatus(ctx).Sites, suspects: []suspect{ownerSuspect(fragment.RootID)},
-		isUnreachable: map[siteShard]bool{}, edgeBalances: map[edge]int{}, isReported: map[string]bool{},
+		isUnreachable: map[siteShard]bool{}, edgeBalances: map[edge]int{}, isReported: map[string]bool{}, parents: parentMap{},
 	}
 	audit.checkSites()
 	var group errgroup.Group
@@ -121,6 +124,7 @@ func Run(ctx context.Context, client *admin.Client, options Options) (*Report, e
 		return nil, err
 	}
 	audit.recheckSuspects(ctx, audit.takeSuspects(0))
+	audit.checkCycles(ctx, 0)
 	slices.Sort(audit.report.Details)
 	return &audit.report, ctx.Err()
 }

@@ -42,20 +42,59 @@ func newFakeCluster(t *testing.T, fileCount int) *fakeCluster {
 	fake := &fakeCluster{t: t, stores: [3]kv.Store{nil, kv.NewMemory(), kv.NewMemory()}, replicaCounts: &pb.FsckReplicaCounts{Durable: 3}}
 	fake.apply(1, &pb.Command{Kind: &pb.Command_CreateRoot{CreateRoot: &pb.CreateRoot{}}})
 	for index := range fileCount {
-		name := fmt.Appendf(nil, "%0200d", index)
-		inode := &pb.Inode{Mode: syscall.S_IFREG, Links: []*pb.ParentLink{{Directory: fragment.RootID, Name: name}}}
-		file := fake.execute(
-			&pb.Operation{Fragment: fragment.RootID, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{
-				Entry: &pb.Entry{Name: name, FileType: syscall.S_IFREG}, NamesCreated: true,
-			}}},
-			&pb.Operation{Kind: &pb.Operation_CreateInode{CreateInode: &pb.CreateInode{Inode: inode}}},
-		).Created
+		file := fake.createFragment(fragment.RootID, fmt.Appendf(nil, "%0200d", index), syscall.S_IFREG)
 		fake.editInode(file, func(inode *pb.Inode) {
 			inode.Slices = []*pb.Slice{{Length: 1, Extent: &pb.Extent{Mount: 1, Sequence: file, Length: 1, Site: 1}}}
 		})
 		fake.files = append(fake.files, file)
 	}
 	return fake
+}
+
+func (fake *fakeCluster) createFragment(directory uint64, name []byte, fileType uint32) uint64 {
+	inode := &pb.Inode{Mode: fileType, Links: []*pb.ParentLink{{Directory: directory, Name: name}}}
+	return fake.execute(
+		&pb.Operation{Fragment: directory, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{
+			Entry: &pb.Entry{Name: name, FileType: fileType}, NamesCreated: true,
+		}}},
+		&pb.Operation{Kind: &pb.Operation_CreateInode{CreateInode: &pb.CreateInode{Inode: inode}}},
+	).Created
+}
+
+// createPath creates depth nested directories in the root directory, and returns them from the top.
+func (fake *fakeCluster) createPath(depth int) []uint64 {
+	path := []uint64{fragment.RootID}
+	for index := range depth {
+		path = append(path, fake.createFragment(path[index], fmt.Appendf(nil, "level-%d", index), syscall.S_IFDIR))
+	}
+	return path[1:]
+}
+
+// moveDirectory renames directory into parent without checking ancestors. A parent of 0 removes it.
+func (fake *fakeCluster) moveDirectory(directory, parent uint64) {
+	link := state.NewView(fake.stores[1]).GetInode(directory).Links[0]
+	fake.execute(&pb.Operation{Fragment: link.Directory, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{
+		Entry: &pb.Entry{Name: link.Name}, ExpectedChild: directory,
+	}}})
+	if parent == 0 {
+		fake.editInode(directory, func(inode *pb.Inode) { inode.Links = nil })
+		return
+	}
+	fake.execute(
+		&pb.Operation{Fragment: parent, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{
+			Entry: &pb.Entry{Name: link.Name, Child: directory, FileType: syscall.S_IFDIR},
+		}}},
+		&pb.Operation{Fragment: directory, Kind: &pb.Operation_ChangeLink{ChangeLink: &pb.ChangeLink{
+			Removed: link, Added: &pb.ParentLink{Directory: parent, Name: link.Name},
+		}}},
+	)
+}
+
+// createCycle creates a cycle of three directories with a fourth below it, and returns the four.
+func (fake *fakeCluster) createCycle() []uint64 {
+	path := fake.createPath(4)
+	fake.moveDirectory(path[0], path[2])
+	return path
 }
 
 func (fake *fakeCluster) apply(site uint32, command *pb.Command) *state.Result {
@@ -85,9 +124,12 @@ func (fake *fakeCluster) editInode(id uint64, edit func(*pb.Inode)) {
 
 func (fake *fakeCluster) release(file uint64, source uint32) {
 	inode := state.NewView(fake.stores[source]).GetInode(file)
+	candidate := &pb.ReleaseCandidate{Fragment: file, Epoch: inode.Epoch}
+	for _, slice := range inode.Slices {
+		candidate.Staged = append(candidate.Staged, slice.Extent)
+	}
 	fake.apply(source, &pb.Command{Kind: &pb.Command_Release{Release: &pb.Release{
-		DestinationSite: 3 - source,
-		Candidates:      []*pb.ReleaseCandidate{{Fragment: file, Epoch: inode.Epoch, Staged: []*pb.Extent{inode.Slices[0].Extent}}},
+		DestinationSite: 3 - source, Candidates: []*pb.ReleaseCandidate{candidate},
 	}}})
 }
 
@@ -148,6 +190,16 @@ func (fake *fakeCluster) moveBeforeEachRead(isToReader bool) {
 	}
 }
 
+// runAfterScan calls change before the first point read, if each site's scan is one page.
+func (fake *fakeCluster) runAfterScan(change func()) {
+	readCount := 0
+	fake.beforeRead = func(uint32) {
+		if readCount++; readCount == len(fake.stores) {
+			change()
+		}
+	}
+}
+
 func TestFindings(t *testing.T) {
 	for name, test := range map[string]struct {
 		fileCount int
@@ -184,7 +236,26 @@ func TestFindings(t *testing.T) {
 		"wrong entry count": {0, func(fake *fakeCluster) {
 			fake.editInode(fragment.RootID, func(inode *pb.Inode) { inode.EntryCount++ })
 		}, Report{Fragments: 1, Corrupt: 1}},
-		"diverged replicas": {0, func(fake *fakeCluster) { fake.isDiverged = true }, Report{Fragments: 1, Corrupt: 1}},
+		"nested directories": {0, func(fake *fakeCluster) { fake.createPath(4) }, Report{Fragments: 5}},
+		"cycle across sites": {0, func(fake *fakeCluster) {
+			fake.release(fake.createCycle()[1], 1)
+			fake.install(1)
+		}, Report{Fragments: 5, Corrupt: 1}},
+		"cycle whose member the scan misses": {0, func(fake *fakeCluster) {
+			fake.release(fake.createCycle()[1], 1)
+			fake.runAfterScan(func() { fake.install(1) })
+		}, Report{Fragments: 5, InTransfer: 1, Corrupt: 1}},
+		"cycle only in the scan": {0, func(fake *fakeCluster) {
+			path := fake.createCycle()
+			fake.runAfterScan(func() { fake.moveDirectory(path[0], fragment.RootID) })
+		}, Report{Fragments: 5}},
+		"directory is its own parent": {0, func(fake *fakeCluster) {
+			directory := fake.createPath(1)[0]
+			fake.moveDirectory(directory, directory)
+		}, Report{Fragments: 2, Corrupt: 1}},
+		"removed directory with an entry": {0, func(fake *fakeCluster) { fake.moveDirectory(fake.createPath(2)[0], 0) }, Report{Fragments: 3, Corrupt: 1}},
+		"removed empty directory":         {0, func(fake *fakeCluster) { fake.moveDirectory(fake.createPath(1)[0], 0) }, Report{Fragments: 2}},
+		"diverged replicas":               {0, func(fake *fakeCluster) { fake.isDiverged = true }, Report{Fragments: 1, Corrupt: 1}},
 		"missing extent replica": {1, func(fake *fakeCluster) {
 			fake.replicaCounts = &pb.FsckReplicaCounts{Durable: 2, Missing: 1}
 		}, Report{Fragments: 2, UnderReplicated: 1, Extents: 1}},

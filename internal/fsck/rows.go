@@ -95,6 +95,8 @@ func findDamage(view state.View, shard uint32, inode *pb.Inode, entries []*pb.En
 		return fmt.Sprintf("its mode is %#o", inode.Mode)
 	case inode.EntryCount != uint64(len(entries)):
 		return fmt.Sprintf("its entry count is %d, and it has %d entries", inode.EntryCount, len(entries))
+	case fragment.IsDirectory(inode.Id):
+		return findLinkDamage(inode)
 	}
 	if inode.InlineLength > 0 {
 		if length := len(view.GetContent(inode.Id)); length != int(inode.InlineLength) {

@@ -60,7 +60,7 @@ func (audit *audit) scanShard(ctx context.Context, shard uint32) {
 	}
 	needsRead := func(page *pb.FsckPage) bool { return page.GetHasMore() && len(page.Records) == 0 }
 	var after uint64
-	for ctx.Err() == nil {
+	for isFinished := false; !isFinished && ctx.Err() == nil; {
 		audit.runAtSites(func(index int, site uint32) {
 			if needsRead(pages[index]) {
 				pages[index] = audit.readPage(ctx, site, &pb.FsckRead{Shard: shard, AfterFragment: after})
@@ -70,13 +70,14 @@ func (audit *audit) scanShard(ctx context.Context, shard uint32) {
 		for !slices.ContainsFunc(pages, needsRead) {
 			id, sites := audit.takeLowestFragment(pages)
 			if sites == nil {
-				audit.checkExtents(ctx, extents)
-				return
+				isFinished = true
+				break
 			}
 			after, extents = id, audit.checkFragment(id, sites, extents)
 		}
 		audit.checkExtents(ctx, extents)
 		audit.recheckSuspects(ctx, audit.takeSuspects(maxSuspectCount))
+		audit.checkCycles(ctx, maxParentCount)
 	}
 }
 
@@ -121,6 +122,9 @@ func (audit *audit) checkFragment(id uint64, sites observation, extents []extent
 	}
 	record := owners[0].record
 	audit.report.Fragments++
+	if fragment.IsDirectory(id) {
+		audit.parents[id] = sites.getParent()
+	}
 	audit.report.Extents += len(record.Extents)
 	for _, entry := range record.Entries {
 		audit.countEdgeLocked(edge{directory: id, name: string(entry.Name), child: entry.Child}, +1)
