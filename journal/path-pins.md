@@ -19,6 +19,18 @@ is a window of about two round trips after a rename in which a cut would leave t
 A release always leaves a pin behind, because the shard cannot know whether other shards own something
 below. Unused pins are found by a periodic search.
 
+## Renames kept an unused pin forever
+A history check once reported a refused rename of `held-tokyo/renamed-directory`, which tokyo owned with all its content, and the record was lost.
+Reading the code gave a cause, and `TestRenamesDoNotKeepUnusedPin` reproduced it on 4 of 4 seeds. The directory's creator keeps a pin from the
+release. A rename before the first search revokes that pin, the creator renews it, and the search spares a pin that was requested in the last 4 s.
+So renames kept the pin, still after 2 minutes, and in a cut the owner could not revoke it.
+
+| Option | Result |
+|---|---|
+| Do not count a renewal as a use | Not built. The search and the renewal start in the same maintenance round, and the search skips a pin that is being acquired. |
+| Search for children before answering a revocation | Not built. It delays every such rename, and needs the lock that a pending acquisition holds while it waits for that rename. |
+| Search before the renewal, and drop the revoked record instead (chosen) | The first rename ends the pin. A child that arrives in the same shard shares the request's row, so the state machine keeps the row if it has one. |
+
 # Open files that are unlinked
 The first design had recall acknowledgements report open files. A mount can have a file open without a
 lease, if the file is contended or the lease was evicted, and then nobody asks it. Instead the mount

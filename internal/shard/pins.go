@@ -184,6 +184,8 @@ func (leader *Leader) ensureAnchors(directories []uint64) (anchored []uint64, fa
 
 func (leader *Leader) ensureRequestedAnchors() {
 	scanBatches(leader.view.ListAnchorRequests, func(directories []uint64) {
+		dropped := leader.dropUnusedRevocations(directories)
+		directories = slices.DeleteFunc(directories, func(directory uint64) bool { return slices.Contains(dropped, directory) })
 		if anchored, _ := leader.ensureAnchors(directories); len(anchored) > 0 {
 			leader.propose(&pb.Command{Kind: &pb.Command_ClearAnchorRequests{ClearAnchorRequests: &pb.FragmentList{Fragments: anchored}}})
 		}
@@ -211,34 +213,63 @@ func (leader *Leader) collectPins() {
 
 func (leader *Leader) dropUnusedPins(directories []uint64) bool {
 	startedAt := leader.env.Now()
+	unused := slices.DeleteFunc(leader.listUnusedPins(directories), func(directory uint64) bool {
+		// A child that arrived during the search has asked for its anchor since, or will ask.
+		ensuredAt, _ := leader.lastEnsured.Peek(directory)
+		return startedAt.Sub(ensuredAt) < fragment.RefusalTimeout
+	})
+	valid := slices.DeleteFunc(slices.Clone(unused), func(directory uint64) bool { return leader.view.GetPin(directory).GetInode() == nil })
+	leader.lockAndDropPins(unused)
+	leader.removePinsAtOwners(valid)
+	return len(unused) > 0
+}
+
+// dropUnusedRevocations drops and returns the revoked pins among directories that no child needs.
+// Renewing one would count as a use, so collectPins would keep it for as long as revocations recur.
+func (leader *Leader) dropUnusedRevocations(directories []uint64) []uint64 {
+	isNotRevoked := func(directory uint64) bool {
+		pin := leader.view.GetPin(directory)
+		return pin == nil || pin.Inode != nil
+	}
+	// A child that arrived during the search has renewed the pin since, or will renew it.
+	unused := slices.DeleteFunc(leader.listUnusedPins(slices.DeleteFunc(slices.Clone(directories), isNotRevoked)), isNotRevoked)
+	leader.lockAndDropPins(unused)
+	leader.scheduler.Go(func() { leader.removePinsAtOwners(unused) }) // An owner whose change failed still lists the pin.
+	return unused
+}
+
+// listUnusedPins returns the directories that have no child at this site, are not being pinned, and
+// whose owner is not suspect.
+func (leader *Leader) listUnusedPins(directories []uint64) []uint64 {
+	if len(directories) == 0 {
+		return nil
+	}
 	links := make([]*pb.ParentLink, len(directories))
 	for index, directory := range directories {
 		links[index] = &pb.ParentLink{Directory: directory}
 	}
 	children, isComplete := leader.findChildren(leader.listShards(), links)
-	unused := slices.DeleteFunc(directories, func(directory uint64) bool {
-		// A child that arrived during the search has asked for its anchor since, or will ask.
-		ensuredAt, _ := leader.lastEnsured.Peek(directory)
-		return !isComplete || startedAt.Sub(ensuredAt) < fragment.RefusalTimeout || leader.isLocked(lockKey{lockPin, directory, 0}) ||
+	return slices.DeleteFunc(directories, func(directory uint64) bool {
+		return !isComplete || leader.isLocked(lockKey{lockPin, directory, 0}) ||
 			leader.isSuspect(leader.locate(directory).Site) && leader.locate(directory).Site != 0 ||
 			slices.ContainsFunc(children, func(child *pb.ChildLink) bool { return child.Directory == directory })
 	})
-	if len(unused) == 0 {
-		return false
+}
+
+func (leader *Leader) lockAndDropPins(directories []uint64) {
+	if len(directories) == 0 {
+		return
 	}
-	var releases []func()
-	for _, directory := range unused {
-		releases = append(releases, leader.acquireLock(lockKey{lockPin, directory, 0}))
+	for _, directory := range directories {
+		defer leader.acquireLock(lockKey{lockPin, directory, 0})()
 	}
-	valid := slices.DeleteFunc(slices.Clone(unused), func(directory uint64) bool { return leader.view.GetPin(directory).GetInode() == nil })
-	leader.dropPins(unused)
-	for _, release := range releases {
-		release()
-	}
-	leader.scheduler.RunAll(len(valid), func(index int) {
-		leader.callOwner(&pb.Message{Fragment: valid[index], Body: &pb.Message_SetPin{SetPin: &pb.SetPin{Remove: true}}})
+	leader.dropPins(directories)
+}
+
+func (leader *Leader) removePinsAtOwners(directories []uint64) {
+	leader.scheduler.RunAll(len(directories), func(index int) {
+		leader.callOwner(&pb.Message{Fragment: directories[index], Body: &pb.Message_SetPin{SetPin: &pb.SetPin{Remove: true}}})
 	})
-	return true
 }
 
 // dropPins needs the lockPin locks of directories, so that no grant which a revocation overtook is in flight.

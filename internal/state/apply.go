@@ -70,7 +70,7 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 		state.revokePin(kind.RevokePin)
 	case *pb.Command_DropPins:
 		for _, directory := range kind.DropPins.Fragments {
-			state.dropPin(directory)
+			state.dropUnusedPin(directory)
 		}
 	case *pb.Command_ClearAnchorRequests:
 		for _, directory := range kind.ClearAnchorRequests.Fragments {

@@ -67,3 +67,16 @@ func (state *machine) dropPin(directory uint64) {
 		state.store.Delete(makeKey(tablePin, directory))
 	}
 }
+
+// dropUnusedPin also drops the request of a revocation, unless a child in this shard shares it.
+func (state *machine) dropUnusedPin(directory uint64) {
+	state.dropPin(directory)
+	hasChild := false
+	state.ScanChildren(&pb.ParentLink{Directory: directory}, func(*pb.Entry) bool {
+		hasChild = true
+		return false
+	})
+	if !hasChild {
+		state.store.Delete(makeKey(tableAnchorRequest, directory))
+	}
+}
