@@ -78,7 +78,17 @@ Two wrong guesses:
 
 ## Commits with an unknown outcome
 
-A refused commit keeps the buffer, and no write is accepted until a later commit has succeeded. If the
-retry finds the lease ended, the first attempt may have succeeded and released it. The buffer has not
-changed since, so an inode with the buffer's size and nanosecond modification time shows that. If another
-writer has changed the file meanwhile, the handle reports EIO although its bytes were saved.
+A refused commit keeps the buffer, and no write is accepted until its outcome is known. If a retry finds
+the lease ended, the first attempt may have succeeded and released it.
+
+| Option | Result |
+|---|---|
+| Compare the inode's size and modification time with the buffer's (the first design) | Wrong both ways. A later write by another mount gave EIO for saved bytes. A `utimens` by another mount to the buffer's time gave success for lost bytes. `commit_test.go` reproduces both. |
+| Record each mount's last successful commit in the file | Not built. Every buffered create would write one more row, and the answer is freed with the file. |
+| Resend with the same sequence number | Not built. The mutation would stay unresolved, which holds the floor down and blocks the reads that wait for it. |
+| **Ask for the recorded outcome** | `CommitWrite.confirm_sequence` is a mutation, so it raises the floor: a delayed copy cannot succeed after the answer. Until then each mutation of that fragment lists the sequence in `Abandoned.unconfirmed`, which keeps the outcome below the floor. It costs one log entry after a refusal, and nothing otherwise. |
+
+The question has fence 0, so a node that ignores the new field answers "lost", never "saved". If the file
+has been freed meanwhile, so have its outcomes, and the handle reports ESTALE like every call on that file.
+
+The same tests found that the creator of an empty file got EIO after a fence, although it had lost nothing.

@@ -1487,10 +1487,14 @@ type CommitWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fence uint64                 `protobuf:"varint,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	// change is absent if only the lease is released.
-	Change        *ContentChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
-	Release       bool           `protobuf:"varint,3,opt,name=release,proto3" json:"release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Change  *ContentChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	Release bool           `protobuf:"varint,3,opt,name=release,proto3" json:"release,omitempty"`
+	// confirm_sequence, if not 0, is the only field set. The operation then succeeds if the mount's
+	// mutation with that sequence, which this fragment coordinated, has succeeded. Otherwise it fails
+	// with CODE_FENCED, and that mutation never will.
+	ConfirmSequence uint64 `protobuf:"varint,4,opt,name=confirm_sequence,json=confirmSequence,proto3" json:"confirm_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitWrite) Reset() {
@@ -1542,6 +1546,13 @@ func (x *CommitWrite) GetRelease() bool {
 		return x.Release
 	}
 	return false
+}
+
+func (x *CommitWrite) GetConfirmSequence() uint64 {
+	if x != nil {
+		return x.ConfirmSequence
+	}
+	return 0
 }
 
 // ContentChange applies its fields in order.
@@ -2223,11 +2234,12 @@ const file_fragment_proto_rawDesc = "" +
 	"\x05flags\x18\x04 \x01(\rR\x05flags\"M\n" +
 	"\fAcquireWrite\x12\x1a\n" +
 	"\btruncate\x18\x01 \x01(\bR\btruncate\x12!\n" +
-	"\frequire_lock\x18\x02 \x01(\bR\vrequireLock\"l\n" +
+	"\frequire_lock\x18\x02 \x01(\bR\vrequireLock\"\x97\x01\n" +
 	"\vCommitWrite\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12-\n" +
 	"\x06change\x18\x02 \x01(\v2\x15.roamfs.ContentChangeR\x06change\x12\x18\n" +
-	"\arelease\x18\x03 \x01(\bR\arelease\"\xe0\x01\n" +
+	"\arelease\x18\x03 \x01(\bR\arelease\x12)\n" +
+	"\x10confirm_sequence\x18\x04 \x01(\x04R\x0fconfirmSequence\"\xe0\x01\n" +
 	"\rContentChange\x12(\n" +
 	"\rtruncate_size\x18\x01 \x01(\x04H\x00R\ftruncateSize\x88\x01\x01\x12*\n" +
 	"\x0einline_content\x18\x02 \x01(\fH\x01R\rinlineContent\x88\x01\x01\x12%\n" +

@@ -526,6 +526,7 @@ func (m *CommitWrite) CloneVT() *CommitWrite {
 	r.Fence = m.Fence
 	r.Change = m.Change.CloneVT()
 	r.Release = m.Release
+	r.ConfirmSequence = m.ConfirmSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2106,6 +2107,11 @@ func (m *CommitWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmSequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Release {
 		i--
 		if m.Release {
@@ -3241,6 +3247,9 @@ func (m *CommitWrite) SizeVT() (n int) {
 	}
 	if m.Release {
 		n += 2
+	}
+	if m.ConfirmSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6388,6 +6397,25 @@ func (m *CommitWrite) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Release = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmSequence", wireType)
+			}
+			m.ConfirmSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10384,6 +10412,25 @@ func (m *CommitWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Release = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmSequence", wireType)
+			}
+			m.ConfirmSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

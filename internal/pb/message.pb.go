@@ -1534,8 +1534,11 @@ type Abandoned struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ThroughSequence uint64                 `protobuf:"varint,1,opt,name=through_sequence,json=throughSequence,proto3" json:"through_sequence,omitempty"`
 	Unresolved      []uint64               `protobuf:"varint,2,rep,packed,name=unresolved,proto3" json:"unresolved,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// unconfirmed lists the refused commits whose outcomes the fragments must keep below the floor,
+	// because the mount will ask for them with CommitWrite.confirm_sequence.
+	Unconfirmed   []uint64 `protobuf:"varint,3,rep,packed,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Abandoned) Reset() {
@@ -1578,6 +1581,13 @@ func (x *Abandoned) GetThroughSequence() uint64 {
 func (x *Abandoned) GetUnresolved() []uint64 {
 	if x != nil {
 		return x.Unresolved
+	}
+	return nil
+}
+
+func (x *Abandoned) GetUnconfirmed() []uint64 {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return nil
 }
@@ -3660,12 +3670,13 @@ const file_message_proto_rawDesc = "" +
 	" \x01(\v2\x0e.roamfs.RemoveH\x00R\x06remove\x12(\n" +
 	"\x06rename\x18\v \x01(\v2\x0e.roamfs.RenameH\x00R\x06rename\x12+\n" +
 	"\x06update\x18\f \x01(\v2\x11.roamfs.OperationH\x00R\x06updateB\x06\n" +
-	"\x04kind\"V\n" +
+	"\x04kind\"x\n" +
 	"\tAbandoned\x12)\n" +
 	"\x10through_sequence\x18\x01 \x01(\x04R\x0fthroughSequence\x12\x1e\n" +
 	"\n" +
 	"unresolved\x18\x02 \x03(\x04R\n" +
-	"unresolved\"\x80\x01\n" +
+	"unresolved\x12 \n" +
+	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\x80\x01\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +

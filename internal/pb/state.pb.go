@@ -690,7 +690,8 @@ func (x *IntentList) GetIntents() []*Intent {
 type MountHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Floor uint64                 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
-	// outcomes has the mutations from floor on that this fragment coordinated.
+	// outcomes has the mutations that this fragment coordinated: those from floor on, and those in
+	// the latest Abandoned.unconfirmed.
 	Outcomes []*Outcome `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// time_ns and version are those of the fragment at the last mutation.
 	TimeNs        int64      `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`

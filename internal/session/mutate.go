@@ -18,28 +18,36 @@ type mutationTable struct {
 	lastAbandoned uint64
 	// byFragment lists the unresolved mutations that affect each fragment, by increasing sequence.
 	byFragment map[uint64][]*unresolvedMutation
+	// unconfirmed lists, by coordinator, the sequences of the commits that ended with an unknown
+	// outcome. A file has at most one, and a directory one for each buffered create.
+	unconfirmed map[uint64][]uint64
 }
 
 type unresolvedMutation struct {
 	sequence uint64
 	affected []uint64
+	// isCommit states that the mutation saves buffered bytes or a buffered create.
+	isCommit bool
 	done     chan struct{}
 }
 
 // addMutation sets the sequence, the floor and the abandoned field of mutation.
 func (table *mutationTable) addMutation(mutation *pb.Mutation) *unresolvedMutation {
 	added := &unresolvedMutation{affected: fragment.ListAffected(mutation), done: make(chan struct{})}
+	added.isCommit = mutation.GetCreate().GetFile() != 0 || mutation.GetUpdate().GetCommitWrite().GetChange() != nil
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.lastSequence++
 	added.sequence = table.lastSequence
 	mutation.Sequence, mutation.Floor = added.sequence, added.sequence
+	var unconfirmed []uint64
 	for _, id := range added.affected {
+		unconfirmed = append(unconfirmed, table.unconfirmed[id]...)
 		table.byFragment[id] = append(table.byFragment[id], added)
 		mutation.Floor = min(mutation.Floor, table.byFragment[id][0].sequence)
 	}
-	if table.lastAbandoned > mutation.Floor {
-		mutation.Abandoned = &pb.Abandoned{ThroughSequence: table.lastAbandoned}
+	if table.lastAbandoned > mutation.Floor || len(unconfirmed) > 0 {
+		mutation.Abandoned = &pb.Abandoned{ThroughSequence: table.lastAbandoned, Unconfirmed: unconfirmed}
 		for _, id := range added.affected {
 			for _, other := range table.byFragment[id] {
 				if other.sequence < table.lastAbandoned {
@@ -56,6 +64,9 @@ func (table *mutationTable) removeMutation(resolved *unresolvedMutation, isAband
 	defer table.mutex.Unlock()
 	if isAbandoned {
 		table.lastAbandoned = max(table.lastAbandoned, resolved.sequence)
+		if coordinator := resolved.affected[0]; resolved.isCommit {
+			table.unconfirmed[coordinator] = append(table.unconfirmed[coordinator], resolved.sequence)
+		}
 	}
 	for _, id := range resolved.affected {
 		table.byFragment[id] = slices.DeleteFunc(table.byFragment[id], func(other *unresolvedMutation) bool { return other == resolved })
@@ -64,6 +75,15 @@ func (table *mutationTable) removeMutation(resolved *unresolvedMutation, isAband
 		}
 	}
 	close(resolved.done)
+}
+
+func (table *mutationTable) removeUnconfirmed(coordinator, sequence uint64) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.unconfirmed[coordinator] = slices.DeleteFunc(table.unconfirmed[coordinator], func(other uint64) bool { return other == sequence })
+	if len(table.unconfirmed[coordinator]) == 0 {
+		delete(table.unconfirmed, coordinator)
+	}
 }
 
 // waitForMutations waits for the mutations of id that are unresolved now, and not for later ones.
@@ -99,6 +119,20 @@ func (session *Session) Mutate(ctx context.Context, mutation *pb.Mutation, prepa
 	reply, err = session.checkReply(coordinator, reply, err)
 	session.mutations.removeMutation(unresolved, IsOutcomeUnknown(err))
 	return reply, err
+}
+
+// ConfirmCommit must follow a Mutate of buffered bytes or of a buffered create whose outcome is unknown,
+// until its own outcome is known. It returns nil if commit took effect, and ErrFenced if it never will.
+// prepare is that of Mutate.
+func (session *Session) ConfirmCommit(ctx context.Context, commit *pb.Mutation, prepare func(affected []uint64)) error {
+	coordinator := fragment.ListAffected(commit)[0]
+	_, err := session.Mutate(ctx, &pb.Mutation{Kind: &pb.Mutation_Update{Update: &pb.Operation{
+		Fragment: coordinator, Kind: &pb.Operation_CommitWrite{CommitWrite: &pb.CommitWrite{ConfirmSequence: commit.Sequence}},
+	}}}, prepare)
+	if !IsOutcomeUnknown(err) {
+		session.mutations.removeUnconfirmed(coordinator, commit.Sequence)
+	}
+	return err
 }
 
 // keepLeases sets the kept and kept_elsewhere fields of mutation. A recall of those leases would have

@@ -62,7 +62,7 @@ func (connection *Connection) NewSession(handler Handler, cacheBytes int) *Sessi
 		connection: connection, handler: handler, cacheBytes: cacheBytes,
 		address:   &pb.Address{Site: connection.identity.Site, Mount: max(rand.Uint64(), 1)},
 		shards:    make([]atomic.Pointer[shard], connection.shardCount),
-		mutations: mutationTable{byFragment: map[uint64][]*unresolvedMutation{}},
+		mutations: mutationTable{byFragment: map[uint64][]*unresolvedMutation{}, unconfirmed: map[uint64][]uint64{}},
 		wakeup:    make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 }

@@ -39,6 +39,15 @@ func (view View) FindOutcome(id uint64, origin *pb.Origin) *Result {
 	return nil
 }
 
+// confirmCommit fails unless the origin's mutation with sequence has succeeded on the fragment id.
+func (edit *change) confirmCommit(id, sequence uint64) error {
+	origin := &pb.Origin{Mount: edit.origin.GetMount(), Sequence: sequence}
+	if earlier := edit.state.FindOutcome(id, origin); earlier == nil || earlier.Code != pb.Code_CODE_OK {
+		return errFenced
+	}
+	return nil
+}
+
 // isOutdated reports whether the mount no longer waits for its mutation with sequence.
 func isOutdated(history *pb.MountHistory, sequence uint64) bool {
 	abandoned := history.GetAbandoned()
@@ -70,7 +79,10 @@ func (edit *change) recordHistory(inode *pb.Inode, outcome *pb.Outcome) {
 	if history.Abandoned.GetThroughSequence() < history.Floor {
 		history.Abandoned = nil
 	}
-	history.Outcomes = slices.DeleteFunc(history.Outcomes, func(old *pb.Outcome) bool { return old.Sequence < history.Floor })
+	history.Outcomes = slices.DeleteFunc(history.Outcomes, func(old *pb.Outcome) bool {
+		// An origin knows nothing of later mutations, so it may not delete their outcomes.
+		return old.Sequence < origin.Floor && !slices.Contains(origin.Abandoned.GetUnconfirmed(), old.Sequence)
+	})
 	if outcome != nil {
 		history.Outcomes = append(history.Outcomes, outcome)
 	}

@@ -58,6 +58,9 @@ func (edit *change) endWriteLease(inode *pb.Inode) {
 }
 
 func (edit *change) commitWrite(inode *pb.Inode, operation *pb.CommitWrite) error {
+	if operation.ConfirmSequence != 0 {
+		return edit.confirmCommit(inode.Id, operation.ConfirmSequence)
+	}
 	if !edit.holdsWriteLease(inode, operation.Fence) {
 		return errFenced
 	}

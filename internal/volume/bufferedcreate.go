@@ -102,13 +102,12 @@ type pendingCreate struct {
 	inode *pb.Inode
 }
 
-func (pending *pendingCreate) sendCreate(volume *Volume, commit *pb.CommitWrite) error {
+func (pending *pendingCreate) buildMutation(commit *pb.CommitWrite) *pb.Mutation {
 	create := pending.create.CloneVT()
 	if commit.Change != nil || commit.Release {
 		create.Commit = commit
 	}
-	_, err := volume.mutate(volume.background, &pb.Mutation{Credentials: pending.caller, Kind: &pb.Mutation_Create{Create: create}})
-	return err
+	return &pb.Mutation{Credentials: pending.caller, Kind: &pb.Mutation_Create{Create: create}}
 }
 
 // clearPending ends the overlay of a create that was committed or rejected. The caller holds operation.

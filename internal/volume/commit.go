@@ -60,8 +60,17 @@ func (writer *fileWriter) commitInBackground() {
 	}
 }
 
+// commitAttempt is a mutation with the commit that it carries, which is empty for a bare create.
+type commitAttempt struct {
+	mutation *pb.Mutation
+	commit   *pb.CommitWrite
+}
+
 // commit sends what mode selects, as one mutation. The caller holds operation.
 func (writer *fileWriter) commit(mode commitMode) error {
+	if err := writer.confirmAttempt(); err != nil {
+		return writer.handleFailure(mode, err, false)
+	}
 	if writer.fence == 0 || writer.pending == nil && (mode == commitCreateOnly || mode == commitAndKeep && !writer.buffer.IsDirty()) {
 		return nil
 	}
@@ -74,32 +83,71 @@ func (writer *fileWriter) commit(mode commitMode) error {
 	if err != nil {
 		return writer.handleFailure(mode, err, false)
 	}
-	// The first fsync of a new file is nearly always its last write, so a separate release would cost
-	// most saves another log entry. A further write acquires the lease again.
-	isCreate := writer.pending != nil
-	commit := &pb.CommitWrite{Fence: writer.fence, Change: change, Release: mode == commitAndRelease || isCreate && change != nil}
-	if isCreate && change == nil {
-		commit.Change = writer.pending.content
-	}
-	if isCreate {
-		err = writer.pending.sendCreate(writer.volume, commit)
-	} else {
-		_, err = writer.volume.sendCommit(writer.state.id, commit)
-	}
-	if err != nil {
-		writer.isUncertain = writer.isUncertain || session.IsOutcomeUnknown(err)
+	isCreate, attempt := writer.pending != nil, writer.buildAttempt(mode, change)
+	if _, err := writer.volume.mutate(writer.volume.background, attempt.mutation); err != nil {
+		if session.IsOutcomeUnknown(err) {
+			if writer.isUncertain = true; isCreate || change != nil {
+				writer.unconfirmed = &attempt
+			}
+		}
 		return writer.handleFailure(mode, err, isCreate)
 	}
-	if content := commit.Change.GetInlineContent(); content != nil && !writer.isUncertain {
+	if content := attempt.commit.Change.GetInlineContent(); content != nil {
 		writer.volume.session.SetContent(writer.state.id, max(base.GetDataVersion(), firstDataVersion)+1, content)
 	}
+	writer.finishCommit(attempt.commit)
+	return nil
+}
+
+func (writer *fileWriter) buildAttempt(mode commitMode, change *pb.ContentChange) commitAttempt {
+	commit := &pb.CommitWrite{Fence: writer.fence, Change: change, Release: mode == commitAndRelease}
+	if writer.pending == nil {
+		return commitAttempt{newCommitMutation(writer.state.id, commit), commit}
+	}
+	if change == nil {
+		commit.Change = writer.pending.content
+	} else {
+		// The first fsync of a new file is nearly always its last write, so a separate release would cost
+		// most saves another log entry. A further write acquires the lease again.
+		commit.Release = true
+	}
+	return commitAttempt{writer.pending.buildMutation(commit), commit}
+}
+
+// finishCommit forgets what the owner has accepted.
+func (writer *fileWriter) finishCommit(commit *pb.CommitWrite) {
 	writer.isUncertain = false
 	writer.clearPending()
 	if commit.Change != nil {
 		writer.resetBuffer()
+	} else if !writer.buffer.IsDirty() {
+		clear(writer.unsavedHandles) // The creator had nothing but the create to lose.
 	}
 	if commit.Release {
 		writer.endLease()
+	}
+}
+
+// confirmAttempt asks the owner for the outcome of the unconfirmed commit, if there is one. It fails only
+// if that stays unknown. No write has been accepted since the attempt.
+func (writer *fileWriter) confirmAttempt() error {
+	attempt, volume := writer.unconfirmed, writer.volume
+	if attempt == nil {
+		return nil
+	}
+	err := volume.session.ConfirmCommit(volume.background, attempt.mutation, func(affected []uint64) {
+		volume.config.Invalidator.PrepareMutation(affected, nil)
+	})
+	if writer.pending != nil && errors.Is(err, syscall.ESTALE) {
+		// The directory has been freed with its outcomes. The file may have been moved out of it.
+		_, err = volume.session.Read(volume.background, writer.state.id, session.Query{Uncached: true})
+	}
+	if session.IsOutcomeUnknown(err) {
+		return err
+	}
+	writer.unconfirmed, writer.isUncertain = nil, false
+	if err == nil {
+		writer.finishCommit(attempt.commit)
 	}
 	return nil
 }
@@ -107,14 +155,10 @@ func (writer *fileWriter) commit(mode commitMode) error {
 // handleFailure decides what survives a failed commit. isCreate states that the owner was asked to
 // create the file.
 func (writer *fileWriter) handleFailure(mode commitMode, cause error, isCreate bool) error {
-	hasEnded := isCreate || errors.Is(cause, session.ErrFenced) || errors.Is(cause, syscall.ESTALE)
 	switch {
 	case session.IsOutcomeUnknown(cause):
 		writer.setTimer(commitRetryDelay)
-		return cause
-	case hasEnded && writer.isUncertain:
-		return writer.resolveUncertainty(mode, cause)
-	case hasEnded:
+	case isCreate || errors.Is(cause, session.ErrFenced) || errors.Is(cause, syscall.ESTALE):
 		return writer.abandonLease(cause)
 	case mode == commitAndRelease && writer.buffer.IsDirty():
 		// Other mounts may be waiting for the lease, and a retry would fail again.
@@ -122,27 +166,6 @@ func (writer *fileWriter) handleFailure(mode commitMode, cause error, isCreate b
 		_ = writer.commit(commitAndRelease) // The loss is the error to report.
 	}
 	return cause
-}
-
-// resolveUncertainty finds out whether cause is only the effect of an earlier attempt that succeeded
-// without a reply. No write has been accepted since that attempt.
-func (writer *fileWriter) resolveUncertainty(mode commitMode, cause error) error {
-	view, err := writer.volume.session.Read(writer.volume.background, writer.state.id, session.Query{Uncached: true})
-	if session.IsOutcomeUnknown(err) {
-		return writer.handleFailure(mode, err, false)
-	}
-	if err != nil {
-		return writer.abandonLease(cause)
-	}
-	wasPending, inode := writer.pending != nil, view.Inode
-	writer.clearPending()
-	if wasPending && writer.volume.isWriterOf(inode, writer.fence) {
-		return writer.commit(mode)
-	}
-	if inode.MtimeNs == writer.buffer.GetModificationTime() && inode.Size == writer.buffer.GetSize(inode) {
-		writer.resetBuffer()
-	}
-	return writer.abandonLease(cause)
 }
 
 // abandonLease forgets a lease that has ended. It returns cause only if that loses something.

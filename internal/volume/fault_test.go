@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"math"
 	"syscall"
 	"testing"
@@ -40,20 +41,12 @@ func TestRefusedCommitKeepsItsBytes(t *testing.T) {
 			handles := map[*Handle][]byte{
 				far.createFile(fragment.RootID, "small", small): small, far.createFile(fragment.RootID, "large", large): large, pending: small,
 			}
-			link := cluster.GetLink(1, 2)
-			link.AToB.SetDown(true)
-			link.BToA.SetDown(!isReplyLost)
-			var group errgroup.Group
+			var closes []func(context.Context) error
 			for handle := range handles {
-				group.Go(func() error {
-					if err := handle.Flush(t.Context(), 0); GetErrno(err) != syscall.EHOSTUNREACH {
-						t.Errorf("got error %v, expected EHOSTUNREACH", err)
-					}
-					return nil
-				})
+				closes = append(closes, func(ctx context.Context) error { return handle.Flush(ctx, 0) })
 			}
-			requireErrno(t, group.Wait(), 0)
-			link.SetDown(false)
+			runRefusedCalls(t, cluster, isReplyLost, closes...)
+			cluster.GetLink(1, 2).SetDown(false)
 			for handle, content := range handles {
 				requireErrno(t, syncAfterHeal(t, cluster, handle), 0)
 				_, err := handle.Append(t.Context(), []byte("more"))

@@ -38,8 +38,11 @@ type fileWriter struct {
 
 	// These are guarded by operation.
 	// isUncertain states that the outcome of a mutation under this lease is unknown. No write is
-	// accepted until a later commit or release has succeeded, which rules out a delayed copy of it.
+	// accepted until a later mutation has been answered, which rules out a delayed copy of it.
 	isUncertain bool
+	// unconfirmed is that mutation if it was to save bytes or the create. No other commit is sent, and
+	// the lease is not forgotten, until the owner has told its outcome.
+	unconfirmed *commitAttempt
 	// unsavedHandles have written since the last commit.
 	unsavedHandles map[*Handle]struct{}
 }

@@ -119,8 +119,12 @@ func (lease *writeLease) checkAdopted(fence uint64) bool {
 	return lease.fence == fence
 }
 
+func newCommitMutation(id uint64, commit *pb.CommitWrite) *pb.Mutation {
+	return newUpdate(nil, &pb.Operation{Fragment: id, Kind: &pb.Operation_CommitWrite{CommitWrite: commit}})
+}
+
 func (volume *Volume) sendCommit(id uint64, commit *pb.CommitWrite) (*pb.Reply, error) {
-	return volume.mutate(volume.background, newUpdate(nil, &pb.Operation{Fragment: id, Kind: &pb.Operation_CommitWrite{CommitWrite: commit}}))
+	return volume.mutate(volume.background, newCommitMutation(id, commit))
 }
 
 // startRelease answers an owner's request to release a write lease. The owner repeats the request
