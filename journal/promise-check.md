@@ -91,6 +91,23 @@ The cost is that a directory's times can lack such a transaction one second earl
 mentioned at all. The 5 s still hold per request and not per system call: after the change, the same kind of rename was refused
 after 4.98 s (seed 996181). The guarantees now say so. The checker is unchanged, and can still report it.
 
+### An append was refused after 5.28 s (`TestPromisesHoldUnderEveryFault`, seed 1)
+
+A node had returned 4 s before a cut, so its shards' leaderships went back to it 2.2 s into the cut. Two mounts' calls
+ended in the same millisecond, one lease duration after that: the new leader waited for the cut-off peer to confirm the
+reset of its leases, even before forwarding a mutation of a remote file, on which no peer can have a lease from this
+site. My first guess, a long series of requests as above, was wrong. Three changes:
+
+| Change | By itself |
+|---|---|
+| A forwarded mutation waits only for the reset of the mounts | Refusal 3.67 s after the call before, at the timeout now (`TestLeaderChangeInCutDelaysNoRefusal`) |
+| No leadership returns to its preferred node while a site has been silent for 0.5 to 9 s | Removes a second wait of 3 s for the site's own files; not measured separately |
+| A site that no route reaches counts as unreachable after 3 s instead of 4 s | A system call has 2 s instead of 1 s for its requests after the wait |
+
+Lowering the timeout for silent shards too was rejected: an election, a gateway failover and a heartbeat interval can
+add up to about 2.4 s, and one node's loss must give no error. Leasing a directory with an intent in doubt would
+shorten the series of requests, but revalidation by version would revive the name in doubt, so it was not built.
+
 ### `close` and `ftruncate` reported another descriptor's loss (seeds 1029383 and 1031119, open)
 
 After a mount's isolation, a client opened a file, read it and got `EIO` from `close`. That `close` committed the file's
@@ -131,7 +148,7 @@ only one. The acknowledgement now waits only for mounts, the only holders of lea
 The target of 1.5 s is still missed by this workload. Without any fault its longest calls take 2 to 3 s, because three
 sites rename and replace the same names. The two longest after the fix, 6.8 s (933851) and 5.0 s (974622), were such
 renames. In the first, five competing replacements succeeded meanwhile, so it apparently repeated after each
-conflict; nothing makes those retries fair. Linux serializes a mount's renames between directories, so unrelated
+conflict; see "Other changes" for the fix. Linux serializes a mount's renames between directories, so unrelated
 renames on that mount waited as long. The second was at a load average of 20, so overload does not explain it. With one link cut and relayed, calls also took up to
 5.3 s (1029383, load average under 10); that was not examined. Runs at load averages of 100 to 200 were not repeated.
 
@@ -141,4 +158,12 @@ renames on that mount waited as long. The second was at a load average of 20, so
   requires each read to be atomic.
 - `TestCommitDoesNotWaitForRecallOfMovingDirectory` covers the deadlock of [posix-suites.md](posix-suites.md). The mutant
   `recall-outside-stager` restores the old wait, and the test then hangs until its timeout.
-- After a mount is killed, another mount's save waited up to 6.7 s (974621), about two leases. This was not examined.
+- After mounts were killed, another mount's save waited up to 6.7 s (974621). The requests of dead mounts were still
+  queued for the write lease, so each got it and was fenced 3 s later. A requester that has waited is now probed first:
+  with three dead mounts the save took 9.3 s of simulated time before and under 4.5 s now (`TestQueueOfDeadWritersCostsOneLease`).
+  Fencing a silent holder sooner would do the same, but discards the buffer of a mount that was only paused.
+- Renames to one name now queue at its owner, which replaces whichever file has the name by then
+  (`TestRemoteRenameDoesNotLoseToLocalRenames`). The first version recorded the mount's floor on that file too, and the
+  simulation's seeds 432 and 562 refused a rename for it: a floor is valid only on fragments that the mount named.
+- Concurrent reads of a remote directory that has no lease each crossed the WAN. They now share a request that began
+  after them: at most 2 requests instead of 20 (`TestReadsOfUnleasedDirectoryShareRequests`).

@@ -27,6 +27,9 @@ const (
 	// RefusalTimeout is how long after the last completed round trip with a peer a request that
 	// depends on that peer fails.
 	RefusalTimeout = 4 * time.Second
+	// CutTimeout replaces RefusalTimeout when no route reaches the peer's site, which no election there
+	// can cause. It leaves a system call 2 of its 5 s for the requests that follow a wait for that site.
+	CutTimeout = 3 * time.Second
 	// OrphanTimeout is how long an unlinked fragment outlives the last read that reached its owner.
 	OrphanTimeout = 20 * time.Second
 	// OrphanRefreshInterval is how often a mount reads each open fragment that may be an orphan.

@@ -33,7 +33,7 @@ import (
 )
 
 var (
-	// ErrUnreachable means that no route to the site has completed a round trip for fragment.RefusalTimeout.
+	// ErrUnreachable means that no route to the site has completed a round trip for fragment.CutTimeout.
 	ErrUnreachable = errors.New("site is unreachable")
 	// ErrInterrupted means that a gateway or link failed during a call, which may have been executed.
 	// The caller may retry at once.

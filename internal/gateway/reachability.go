@@ -11,7 +11,7 @@ import (
 )
 
 // noContactTime is the contact time of a link that has never completed a round trip.
-const noContactTime = -fragment.RefusalTimeout
+const noContactTime = -fragment.CutTimeout
 
 // contact is the state of a direct link to site. Its time passes between nodes as an age, so news of
 // a link that takes several hops still dates the last round trip correctly.
@@ -118,7 +118,7 @@ func (l *link) getSilence() time.Duration {
 }
 
 func (l *link) checkReachability() error {
-	if silence := l.getSilence(); silence >= fragment.RefusalTimeout {
+	if silence := l.getSilence(); silence >= fragment.CutTimeout {
 		names := l.gateway.names.Load()
 		return fmt.Errorf("%w: no round trip from %s to %s, direct or relayed, for %s",
 			ErrUnreachable, names.GetSiteName(l.gateway.site), names.GetSiteName(l.site), silence.Round(tickInterval))

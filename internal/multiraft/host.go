@@ -70,6 +70,7 @@ type Config struct {
 	NewApplication func(*Group) Application
 	IsReadyToVote  func(group uint32) bool
 	GetLogLimit    func() int64
+	MayRebalance   func() bool
 	Logger         *slog.Logger
 }
 
@@ -121,7 +122,7 @@ func (host *Host) recoverNode(config Config) error {
 	}
 	host.node, err = core.NewNode(core.Config{
 		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
-		GetLogLimit:    config.GetLogLimit,
+		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance,
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {

@@ -209,7 +209,7 @@ func (node *Node) openHost(config *Config) (err error) {
 	node.host, err = multiraft.Open(multiraft.Config{
 		Node: node.number, Directory: filepath.Join(config.DataDirectory, raftDirectoryName),
 		Peers: node.listSiteNodes(), InitialGroups: initialGroups, Network: node.lan, GetLogLimit: node.getLogLimit,
-		NewApplication: node.startApplication, IsReadyToVote: node.learners.isReadyToVote, Logger: node.logger,
+		NewApplication: node.startApplication, IsReadyToVote: node.learners.isReadyToVote, MayRebalance: node.mayRebalance, Logger: node.logger,
 	})
 	if err == nil {
 		node.closers = append(node.closers, node.host.Close)

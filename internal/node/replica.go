@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/extent"
 	"github.com/guhl-pictures/roamfs/internal/kv"
+	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/shard"
@@ -112,6 +114,15 @@ func (replica *shardReplica) SetLeadership(term uint64, isLeader bool) {
 		replica.isLeader.Store(true)
 	}
 	replica.node.announcer.setLeadership(replica.number, term, isLeader)
+}
+
+// mayRebalance is false early in a cut. Until the silent site's sessions have been closed, a new leader
+// would delay every change by another lease duration.
+func (node *Node) mayRebalance() bool {
+	return !slices.ContainsFunc(node.getConfig().GetSiteNumbers(), func(site uint32) bool {
+		silence := node.gateway.GetSilence(site)
+		return silence > lease.RenewalInterval && silence < 3*lease.Duration
+	})
 }
 
 // postToLeader runs function on the replica's goroutine if the replica then leads.

@@ -79,7 +79,7 @@ func newFuzzWorld(t *testing.T, seed uint64) *fuzzWorld {
 		added.leader = shard.NewLeader(shard.Config{
 			Site: added.site, Shard: added.number, ShardCount: fuzzShardCount, Sites: []uint32{1, 2}, Term: 1, Seed: seed,
 			Logger: slog.New(slog.DiscardHandler), CacheBudget: &shard.CacheBudget{MaxBytes: 1 << 20},
-			GetSiteName: func(site uint32) string { return fmt.Sprint(site) },
+			GetSiteName: func(site uint32) string { return fmt.Sprint(site) }, GetSiteSilence: func(uint32) time.Duration { return 0 },
 		}, added)
 		world.shards = append(world.shards, added)
 		t.Cleanup(added.leader.Stop)

@@ -1003,8 +1003,10 @@ type Operation struct {
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// revoked_pin_clock states that every path pin up to this pin_clock has been revoked.
 	RevokedPinClock uint64 `protobuf:"varint,32,opt,name=revoked_pin_clock,json=revokedPinClock,proto3" json:"revoked_pin_clock,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// is_unforeseen states that the mount's mutation does not name fragment.
+	IsUnforeseen  bool `protobuf:"varint,33,opt,name=is_unforeseen,json=isUnforeseen,proto3" json:"is_unforeseen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -1182,6 +1184,13 @@ func (x *Operation) GetRevokedPinClock() uint64 {
 		return x.RevokedPinClock
 	}
 	return 0
+}
+
+func (x *Operation) GetIsUnforeseen() bool {
+	if x != nil {
+		return x.IsUnforeseen
+	}
+	return false
 }
 
 type isOperation_Kind interface {
@@ -2193,7 +2202,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xbe\x06\n" +
+	"sourceSite\"\xe3\x06\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -2212,7 +2221,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\aset_pin\x18\x15 \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12;\n" +
 	"\radopt_extents\x18\x16 \x01(\v2\x14.roamfs.AdoptExtentsH\x00R\fadoptExtents\x12%\n" +
 	"\x05purge\x18\x17 \x01(\v2\r.roamfs.PurgeH\x00R\x05purge\x12*\n" +
-	"\x11revoked_pin_clock\x18  \x01(\x04R\x0frevokedPinClockB\x06\n" +
+	"\x11revoked_pin_clock\x18  \x01(\x04R\x0frevokedPinClock\x12#\n" +
+	"\ris_unforeseen\x18! \x01(\bR\fisUnforeseenB\x06\n" +
 	"\x04kind\"\xeb\x01\n" +
 	"\rSetAttributes\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +

@@ -292,6 +292,7 @@ func (m *Operation) CloneVT() *Operation {
 	r := new(Operation)
 	r.Fragment = m.Fragment
 	r.RevokedPinClock = m.RevokedPinClock
+	r.IsUnforeseen = m.IsUnforeseen
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isOperation_Kind }).CloneVT()
 	}
@@ -1526,6 +1527,18 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.IsUnforeseen {
+		i--
+		if m.IsUnforeseen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.RevokedPinClock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevokedPinClock))
@@ -2963,6 +2976,9 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.RevokedPinClock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevokedPinClock))
+	}
+	if m.IsUnforeseen {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5869,6 +5885,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnforeseen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnforeseen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9890,6 +9926,26 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnforeseen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnforeseen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1940,9 +1940,13 @@ type Rename struct {
 	SourceAncestors []uint64 `protobuf:"fixed64,6,rep,packed,name=source_ancestors,json=sourceAncestors,proto3" json:"source_ancestors,omitempty"`
 	TargetAncestors []uint64 `protobuf:"fixed64,7,rep,packed,name=target_ancestors,json=targetAncestors,proto3" json:"target_ancestors,omitempty"`
 	// is_closed states that the sender has no open handle on target.child.
-	IsClosed      bool `protobuf:"varint,8,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsClosed bool `protobuf:"varint,8,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	// replaces_any_file lets the owner replace whichever file has the target name by then, or none,
+	// instead of reporting a conflict. It does not in a sticky directory, where the sender has checked
+	// the owner of target.child. The source must not be a directory.
+	ReplacesAnyFile bool `protobuf:"varint,9,opt,name=replaces_any_file,json=replacesAnyFile,proto3" json:"replaces_any_file,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Rename) Reset() {
@@ -2027,6 +2031,13 @@ func (x *Rename) GetTargetAncestors() []uint64 {
 func (x *Rename) GetIsClosed() bool {
 	if x != nil {
 		return x.IsClosed
+	}
+	return false
+}
+
+func (x *Rename) GetReplacesAnyFile() bool {
+	if x != nil {
+		return x.ReplacesAnyFile
 	}
 	return false
 }
@@ -3706,7 +3717,7 @@ const file_message_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\x12\x1b\n" +
 	"\tis_closed\x18\x03 \x01(\bR\bisClosed\x12!\n" +
-	"\fis_recursive\x18\x04 \x01(\bR\visRecursive\"\xbb\x02\n" +
+	"\fis_recursive\x18\x04 \x01(\bR\visRecursive\"\xe7\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x06R\x0fsourceDirectory\x12%\n" +
 	"\x06source\x18\x02 \x01(\v2\r.roamfs.EntryR\x06source\x12)\n" +
@@ -3715,7 +3726,8 @@ const file_message_proto_rawDesc = "" +
 	"\bexchange\x18\x05 \x01(\bR\bexchange\x12)\n" +
 	"\x10source_ancestors\x18\x06 \x03(\x06R\x0fsourceAncestors\x12)\n" +
 	"\x10target_ancestors\x18\a \x03(\x06R\x0ftargetAncestors\x12\x1b\n" +
-	"\tis_closed\x18\b \x01(\bR\bisClosed\"X\n" +
+	"\tis_closed\x18\b \x01(\bR\bisClosed\x12*\n" +
+	"\x11replaces_any_file\x18\t \x01(\bR\x0freplacesAnyFile\"X\n" +
 	"\n" +
 	"LeaseStamp\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +

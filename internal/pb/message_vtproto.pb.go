@@ -660,6 +660,7 @@ func (m *Rename) CloneVT() *Rename {
 	r.Target = m.Target.CloneVT()
 	r.Exchange = m.Exchange
 	r.IsClosed = m.IsClosed
+	r.ReplacesAnyFile = m.ReplacesAnyFile
 	if rhs := m.SourceAncestors; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3141,6 +3142,16 @@ func (m *Rename) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacesAnyFile {
+		i--
+		if m.ReplacesAnyFile {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsClosed {
 		i--
 		if m.IsClosed {
@@ -5434,6 +5445,9 @@ func (m *Rename) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.TargetAncestors)*8)) + len(m.TargetAncestors)*8
 	}
 	if m.IsClosed {
+		n += 2
+	}
+	if m.ReplacesAnyFile {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -10282,6 +10296,26 @@ func (m *Rename) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsClosed = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesAnyFile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesAnyFile = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17556,6 +17590,26 @@ func (m *Rename) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsClosed = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesAnyFile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesAnyFile = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -197,8 +197,15 @@ func (model *model) applyMutation(applied *mutationRecord) {
 		if rename.Exchange {
 			replacement = rename.Target.Child
 		}
+		target, replaced := subject{rename.TargetDirectory, string(rename.Target.Name)}, rename.Target.Child
+		if current := model.getCurrent(target.id).entries[target.name]; rename.ReplacesAnyFile && !fragment.IsDirectory(current) && current != rename.Source.Child {
+			replaced = current
+		}
 		model.replaceEntry(subject{rename.SourceDirectory, string(rename.Source.Name)}, rename.Source.Child, replacement)
-		model.replaceEntry(subject{rename.TargetDirectory, string(rename.Target.Name)}, rename.Target.Child, rename.Source.Child)
+		model.replaceEntry(target, replaced, rename.Source.Child)
+		if replaced != rename.Target.Child && replaced != 0 {
+			model.sim.checkCaches(replaced)
+		}
 	case *pb.Mutation_Update:
 		model.applyUpdate(applied, kind.Update)
 	}

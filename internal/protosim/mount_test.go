@@ -217,7 +217,7 @@ func (shard *mountShard) receiveMessage(message *pb.Message) {
 	switch body := message.Body.(type) {
 	case *pb.Message_Reply:
 		shard.lastAnswer, shard.silentSince = shard.mount.Now(), 0
-		if pending := shard.requests[message.RequestId]; pending != nil {
+		if pending := shard.requests[message.RequestId]; pending != nil && body.Reply.Code != pb.Code_CODE_BUSY {
 			shard.finishRequest(pending, body.Reply)
 		}
 		if recalls := shard.cache.Accept(site, body.Reply).Recalls; len(recalls) > 0 {

@@ -33,12 +33,14 @@ type network struct {
 	delays   map[link]time.Duration
 	// cutCounts has the number of faults that cut each directed link.
 	cutCounts map[link]int
+	// cutTimes has the start of each link's latest cut.
+	cutTimes map[link]time.Duration
 	// isDropped, if set, selects messages to lose.
 	isDropped func(*pb.Message) bool
 }
 
 func newNetwork(sim *simulation) network {
-	created := network{sim: sim, lan: defaultLANQuality, wan: defaultWANQuality, delays: map[link]time.Duration{}, cutCounts: map[link]int{}}
+	created := network{sim: sim, lan: defaultLANQuality, wan: defaultWANQuality, delays: map[link]time.Duration{}, cutCounts: map[link]int{}, cutTimes: map[link]time.Duration{}}
 	for from := uint32(1); from <= sim.siteCount; from++ {
 		for to := from + 1; to <= sim.siteCount; to++ {
 			delay := sim.oneWayDelay
@@ -53,11 +55,23 @@ func newNetwork(sim *simulation) network {
 
 func (network *network) isCut(from, to uint32) bool { return network.cutCounts[link{from, to}] > 0 }
 
+// getSilence returns for how long the gateways of two sites have had no round trip.
+func (network *network) getSilence(from, to uint32) (silence time.Duration) {
+	for _, direction := range []link{{from, to}, {to, from}} {
+		if network.cutCounts[direction] > 0 {
+			silence = max(silence, network.sim.loop.GetElapsedTime()-network.cutTimes[direction])
+		}
+	}
+	return silence
+}
+
 // cutLinks loses all messages on links, including those in flight, until heal is called.
 func (network *network) cutLinks(links ...link) (heal func()) {
 	network.sim.writeTrace("fault: cut %v", links)
 	for _, cut := range links {
-		network.cutCounts[cut]++
+		if network.cutCounts[cut]++; network.cutCounts[cut] == 1 {
+			network.cutTimes[cut] = network.sim.loop.GetElapsedTime()
+		}
 	}
 	return func() {
 		network.sim.writeTrace("fault: heal %v", links)

@@ -278,6 +278,7 @@ func (mount *mount) renameEntry(from, to subject, exchange bool) *pb.Reply {
 	rename := &pb.Rename{
 		SourceDirectory: from.id, Source: source, TargetDirectory: to.id, Target: target, Exchange: exchange && target.Child != 0,
 	}
+	rename.ReplacesAnyFile = !rename.Exchange && !fragment.IsDirectory(source.Child)
 	if !rename.Exchange && target.Child != 0 && source.FileType != target.FileType {
 		return nil
 	}

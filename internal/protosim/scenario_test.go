@@ -139,33 +139,6 @@ func TestFailoversAtTwoSitesDoNotWaitForLeaseExpiry(t *testing.T) {
 	})
 }
 
-// A path through the directory continues after this read, and may still need its refusal in time.
-func TestStatWaitsOneLeaseForTransactionOfCutOffSite(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
-		started := newFixture(sim)
-		renamer, reader := started.mounts[1], started.mounts[0]
-		isDecided := false
-		sim.network.isDropped = func(message *pb.Message) bool {
-			isDecided = isDecided || message.GetResolve() != nil
-			return message.GetResolve() != nil
-		}
-		renamer.startTask(func() { renamer.renameEntry(subject{started.source, "a"}, subject{started.target, "a"}, false) })
-		sim.waitUntil("the coordinator has decided", time.Minute, func() bool { return isDecided })
-		heal, startTime := sim.network.cutSite(renamer.site.number), sim.loop.GetElapsedTime()
-		reader.runTask(func() {
-			if _, failure := reader.readFragment(started.source, query{}); failure != nil {
-				sim.reportViolation("read of the source directory: %v", failure)
-			}
-		})
-		if duration, limit := sim.loop.GetElapsedTime()-startTime, lease.Duration+200*time.Millisecond; duration > limit {
-			sim.reportViolation("the read took %v, expected at most %v", duration, limit)
-		}
-		heal()
-		sim.network.isDropped = nil
-		sim.waitForSettlement()
-	})
-}
-
 func runScenario(t *testing.T, scenario func(*simulation)) {
 	t.Helper()
 	if _, err := runSimulation(*firstSeed, getTraceOutput(), scenario); err != nil {

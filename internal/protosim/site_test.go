@@ -143,8 +143,9 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 		return
 	}
 	config := shard.Config{
-		GetSiteName: func(site uint32) string { return fmt.Sprint("site ", site) },
-		Site:        group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(),
+		GetSiteName:    func(site uint32) string { return fmt.Sprint("site ", site) },
+		GetSiteSilence: func(site uint32) time.Duration { return sim.network.getSilence(group.site.number, site) },
+		Site:           group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(),
 		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess, CacheBudget: &shard.CacheBudget{MaxBytes: 128 << 20},
 	}
 	for _, site := range sim.sites {

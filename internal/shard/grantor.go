@@ -278,9 +278,12 @@ func (leader *Leader) freezeFragments(ids []uint64, getExempt func(id uint64) *l
 func exemptNobody(uint64) *lease.Session { return nil }
 
 // wait returns when no holder can use a recalled lease.
-func (frozen *freeze) wait() {
+func (frozen *freeze) wait() { frozen.waitForHolders(frozen.leader.waitForRecovery) }
+
+// waitForHolders is wait, with the function that waits for the leases of earlier terms.
+func (frozen *freeze) waitForHolders(waitForEarlierTerms func()) {
 	if len(frozen.ids) > 0 {
-		frozen.leader.waitForRecovery()
+		waitForEarlierTerms()
 		frozen.leader.waitForRecalls(frozen.ids)
 		frozen.duration = frozen.leader.env.Now().Sub(frozen.startedAt)
 	}

@@ -60,8 +60,8 @@ type Config struct {
 	Logger *slog.Logger
 	// GetSiteName names a site in refusals and explanations.
 	GetSiteName func(site uint32) string
-	// GetSiteSilence, if not nil, returns for how long the node has had no round trip with a site. A new
-	// leader continues from there, so that a change of leader during a cut delays no refusal.
+	// GetSiteSilence returns for how long the node has had no round trip with a site. A new leader
+	// continues from there, so that a change of leader during a cut delays no refusal.
 	GetSiteSilence func(site uint32) time.Duration
 	// CacheBudget bounds the metadata and inline content that is cached from other sites.
 	CacheBudget *CacheBudget

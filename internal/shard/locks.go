@@ -15,6 +15,7 @@ const (
 	// Locks on one subject.
 	lockMutation   // mount, sequence
 	lockAcquire    // fragment
+	lockTargetName // directory, hash of the name
 	lockGatherFile // file
 	lockPin        // directory
 	lockRoster     // site, mount

@@ -5,6 +5,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -22,6 +25,7 @@ type execution struct {
 	operations []*pb.Operation
 	timeNs     int64
 	getExempt  func(id uint64) *lease.Session
+	receivedAt clock.Instant
 	// keptElsewhere is Mutation.kept_elsewhere.
 	keptElsewhere []*pb.LeaseStamp
 }
@@ -37,7 +41,7 @@ func (leader *Leader) serveMutation(request *pb.Message, mutation *pb.Mutation) 
 }
 
 func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
-	mutation := request.GetMutation()
+	mutation, receivedAt := request.GetMutation(), leader.env.Now()
 	defer leader.acquireLock(lockKey{lockMutation, mutation.Mount, mutation.Sequence})()
 	leader.recordMutator(request.Fragment, mutation.Mount)
 	defer leader.recordMutator(request.Fragment, mutation.Mount)
@@ -46,11 +50,15 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	if mutation.GetUpdate().GetAcquireWrite() != nil && leader.view.GetInode(request.Fragment).GetWriter().GetMount() != mutation.Mount {
 		defer leader.acquireLock(lockKey{lockAcquire, request.Fragment, 0})()
 	}
+	// So do renames to one name. A remote one would otherwise lose to each local one during its prepare.
+	if rename := mutation.GetRename(); rename != nil {
+		defer leader.acquireLock(lockKey{lockTargetName, request.Fragment, xxh3.Hash(rename.Target.GetName())})()
+	}
 	leader.waitForClosedLocks(request.Fragment, mutation.GetUpdate().GetSetLock(), mutation.Mount)
 	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
-	operations, errno := planOperations(mutation, leader.view.GetInode(request.Fragment))
+	operations, errno := leader.planCurrentOperations(request.Fragment, mutation)
 	if errno != 0 {
 		return makeErrno(errno)
 	}
@@ -59,7 +67,7 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 			Mount: mutation.Mount, Site: mutation.Site, Sequence: mutation.Sequence, Floor: mutation.Floor,
 			Abandoned: mutation.Abandoned, Credentials: mutation.Credentials,
 		},
-		operations: operations, timeNs: leader.env.GetWallTime(), keptElsewhere: mutation.KeptElsewhere,
+		operations: operations, timeNs: leader.env.GetWallTime(), keptElsewhere: mutation.KeptElsewhere, receivedAt: receivedAt,
 		getExempt: func(id uint64) *lease.Session { return leader.getKeptSession(request, id) },
 	}
 	if create := mutation.GetCreate(); create.GetFile() != 0 {
@@ -79,6 +87,26 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	return leader.makeMutationReply(request, run, result)
 }
 
+// planCurrentOperations is planOperations on the owned fragment id. It plans a rename for the file
+// that has the target name now, if Rename.replaces_any_file allows that.
+func (leader *Leader) planCurrentOperations(id uint64, mutation *pb.Mutation) ([]*pb.Operation, syscall.Errno) {
+	inode, rename := leader.view.GetInode(id), mutation.GetRename()
+	if !rename.GetReplacesAnyFile() || inode.Mode&syscall.S_ISVTX != 0 {
+		return planOperations(mutation, inode)
+	}
+	current := leader.view.GetEntry(id, rename.Target.GetName())
+	if current.Child == rename.Target.GetChild() || current.Child == rename.Source.GetChild() || fragment.IsDirectory(current.Child) {
+		return planOperations(mutation, inode)
+	}
+	rename = rename.CloneVT()
+	rename.Target = current
+	operations, errno := planRename(rename)
+	for _, operation := range operations {
+		operation.IsUnforeseen = operation.Fragment == current.Child
+	}
+	return operations, errno
+}
+
 // executeMutation adds to execute the steps that only a mount's mutation needs.
 func (leader *Leader) executeMutation(run *execution, mutation *pb.Mutation) (*state.Result, *pb.Reply) {
 	if earlier := leader.view.FindOutcome(run.operations[0].Fragment, run.origin); earlier != nil {
@@ -87,6 +115,11 @@ func (leader *Leader) executeMutation(run *execution, mutation *pb.Mutation) (*s
 	if consumesSpace(mutation) && !leader.env.HasFreeSpace() {
 		return leader.recordFailure(run, makeErrno(syscall.ENOSPC))
 	}
+	if mutation.GetUpdate().GetAcquireWrite() != nil {
+		if failure := leader.waitForTurnToWrite(run); failure != nil {
+			return nil, failure
+		}
+	}
 	unmark, failure := leader.attachExtents(run)
 	defer unmark()
 	if failure.GetCode() == pb.Code_CODE_ERRNO {
@@ -94,7 +127,7 @@ func (leader *Leader) executeMutation(run *execution, mutation *pb.Mutation) (*s
 	} else if failure != nil {
 		return nil, failure
 	}
-	if file := leader.getPurgeable(mutation); file != 0 {
+	if file := leader.getPurgeable(mutation, run.operations); file != 0 {
 		defer leader.orphans.purging.mark(file)()
 		run.operations = append(run.operations, &pb.Operation{Fragment: file, Kind: &pb.Operation_Purge{Purge: new(pb.Purge)}})
 	}

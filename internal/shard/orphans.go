@@ -51,14 +51,15 @@ func (leader *Leader) noticeRead(inode *pb.Inode, mount uint64) {
 
 // getPurgeable returns the file that mutation unlinks if nobody can have it open, or 0. Saving by
 // rename then frees the previous version before it reaches the disk.
-func (leader *Leader) getPurgeable(mutation *pb.Mutation) uint64 {
+func (leader *Leader) getPurgeable(mutation *pb.Mutation, operations []*pb.Operation) uint64 {
 	var file uint64
 	if remove := mutation.GetRemove(); remove.GetIsClosed() {
 		file = remove.Entry.Child
 	} else if rename := mutation.GetRename(); rename.GetIsClosed() && !rename.Exchange {
 		file = rename.Target.Child
 	}
-	if creator, found := leader.orphans.private.Peek(file); !found || creator != mutation.Mount || leader.moves[file] != nil {
+	isUnlinked := operations[len(operations)-1].Fragment == file // A rename may replace another file than it names.
+	if creator, found := leader.orphans.private.Peek(file); !isUnlinked || !found || creator != mutation.Mount || leader.moves[file] != nil {
 		return 0
 	}
 	leader.orphans.private.Remove(file)

@@ -47,10 +47,7 @@ func (leader *Leader) SetSites(sites []uint32) {
 		if site == leader.config.Site || leader.getPeer(site) != nil {
 			continue
 		}
-		silence := electionAllowance
-		if leader.config.GetSiteSilence != nil {
-			silence = max(silence, leader.config.GetSiteSilence(site))
-		}
+		silence := max(electionAllowance, leader.config.GetSiteSilence(site))
 		added := &peer{site: site, lastContact: now.Add(-silence), reachableSince: now, pulledMoves: leader.view.GetPulledMoves(site)}
 		leader.peers = append(leader.peers, added)
 		leader.sendHeartbeat(added, nil)
@@ -86,7 +83,8 @@ func (leader *Leader) isRecovering(site uint32) bool {
 }
 
 func (leader *Leader) isUnreachable(site uint32) bool {
-	return leader.getSilence(site) >= fragment.RefusalTimeout
+	silence := leader.getSilence(site)
+	return silence >= fragment.RefusalTimeout || silence >= fragment.CutTimeout && leader.config.GetSiteSilence(site) >= fragment.CutTimeout
 }
 
 func (leader *Leader) sendHeartbeat(peer *peer, usage []*pb.Usage) {

@@ -176,6 +176,8 @@ func checkRename(rename *pb.Rename) syscall.Errno {
 	switch {
 	case errno != 0:
 		return errno
+	case rename.ReplacesAnyFile && (rename.Exchange || fragment.IsDirectory(source.Child)):
+		return syscall.EINVAL
 	case source.Child == target.Child || rename.SourceDirectory == rename.TargetDirectory && bytes.Equal(source.Name, target.Name):
 		return syscall.EINVAL
 	case !rename.Exchange && target.Child != 0 && fragment.IsDirectory(source.Child) && !fragment.IsDirectory(target.Child):

@@ -9,7 +9,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
-	"github.com/guhl-pictures/roamfs/internal/task"
 )
 
 // maxWatcherCount bounds the reads that one change of a remote fragment wakes. While a directory that
@@ -24,6 +23,9 @@ type proxy struct {
 	reportedCacheBytes int
 	// fetches has the read in flight that will bring a fragment.
 	fetches map[uint64]*fetch
+	// subjectFetches has the latest read in flight of each subject. fetchCount numbers the reads.
+	subjectFetches map[fetchSubject]*fetch
+	fetchCount     uint64
 	// watcherCounts has, by fragment, the number of reads that any change of it wakes.
 	watcherCounts counterMap
 	// recalledWriters has, by fragment, the mount that the owner last asked to release its write
@@ -31,19 +33,11 @@ type proxy struct {
 	recalledWriters *simplelru.LRU[uint64, uint64]
 }
 
-// fetch is one read of a remote owner.
-type fetch struct {
-	class     pb.Class
-	hasExtras bool
-	// byteCount is the size of the owner's reply.
-	byteCount int
-	// reply is nil until the read has finished.
-	reply    *pb.Reply
-	finished task.Signal
-}
-
 func newProxy(maxCacheBytes int) proxy {
-	return proxy{cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}, watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount)}
+	return proxy{
+		cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}, subjectFetches: map[fetchSubject]*fetch{},
+		watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount),
+	}
 }
 
 // acceptReply stores the leases in a reply of the peer at site.
@@ -114,16 +108,23 @@ func (leader *Leader) propagateRecalls(site uint32, session uint64, invalidation
 func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 	id, read := request.Fragment, request.GetRead()
 	leader.enrollHolder(getHolder(request.From))
+	// joined may bring a lease. own began after this read, so it answers it without one too.
 	var joined, own *fetch
+	lastEarlierNumber, mount := leader.fetchCount, getReader(request)
 	for hasTriedPin := false; ; leader.waitForProgress(id, cmp.Or(own, joined)) {
 		leader.waitForLeaderLease()
 		if leader.view.IsOwned(id) {
 			return makeCode(pb.Code_CODE_NOT_OWNER)
 		}
+		writer, isRecalled := leader.recalledWriters.Peek(id)
+		mayBlockFetch := isRecalled && writer == mount
+		if own != nil && own.mount != mount && (mayBlockFetch || own.isWriterOnly()) {
+			own = leader.startFetch(id, read, mount, request.Class)
+		}
 		isAnswered := own != nil && own.reply != nil
 		if isAnswered || !read.Uncached {
 			if reply := leader.readCached(request); reply != nil {
-				if isAnswered {
+				if isAnswered && own.mount == mount {
 					reply.Sequence = uint64(own.byteCount) // It starts the mount's prefetching.
 				}
 				return reply
@@ -141,16 +142,17 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 			}
 		}
 		if isAnswered {
-			return own.reply
+			return own.reply.CloneVT()
 		}
 		if own == nil && joined == nil && !read.Uncached {
-			if inFlight := leader.fetches[id]; inFlight != nil && inFlight.class <= max(request.Class, pb.Class_CLASS_DEMAND) {
+			if inFlight := leader.fetches[id]; inFlight.isUsableFor(request.Class) {
 				joined = inFlight
 			}
 		}
-		writer, isRecalled := leader.recalledWriters.Peek(id)
-		if own == nil && (joined == nil || joined.reply != nil || isRecalled && writer == getReader(request)) {
-			own = leader.startFetch(id, read, getReader(request), request.Class)
+		if own == nil && (joined == nil || joined.reply != nil || mayBlockFetch) {
+			if own = leader.subjectFetches[getFetchSubject(id, read)]; mayBlockFetch || !own.isUsableFor(request.Class) || own.number <= lastEarlierNumber {
+				own = leader.startFetch(id, read, mount, request.Class)
+			}
 		}
 	}
 }
@@ -163,64 +165,6 @@ func (leader *Leader) waitForProgress(id uint64, awaited *fetch) {
 	}
 	defer leader.watcherCounts.mark(id)()
 	leader.waitForChange(id, livenessPollInterval)
-}
-
-// listMissing returns the files that are neither here, with their content, nor on their way.
-func (leader *Leader) listMissing(files []uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(files), func(id uint64) bool {
-		if grant := leader.describeCached(id); grant.GetInlineContent() != nil {
-			return true
-		}
-		return leader.fetches[id] != nil || fragment.GetShard(id) != leader.config.Shard || leader.view.IsOwned(id)
-	})
-}
-
-// startFetch sends a read of mount to the owner. The reply that it stores has no lease, and answers
-// only that read.
-func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, class pb.Class) *fetch {
-	read := &pb.Read{
-		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, MaxExtraContent: original.MaxExtraContent,
-		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original.Extras),
-	}
-	if inFlight := leader.fetches[id]; len(read.Extras) > 0 || len(original.Extras) == 0 && (inFlight == nil || !inFlight.hasExtras) {
-		read.ExtraBytes = original.ExtraBytes
-	}
-	if fragment.IsDirectory(id) && original.ExtraBytes > 0 && class < pb.Class_CLASS_PREFETCH {
-		read.PushBytes = maxPushBytes
-	}
-	started := &fetch{class: max(class, pb.Class_CLASS_DEMAND), hasExtras: read.ExtraBytes > 0}
-	ids := append([]uint64{id}, read.Extras...)
-	for _, fetched := range ids {
-		leader.fetches[fetched] = started
-	}
-	leader.scheduler.Go(func() {
-		started.reply = leader.readOwner(id, read, started)
-		started.finished.Notify()
-		for _, fetched := range ids {
-			if leader.fetches[fetched] == started {
-				delete(leader.fetches, fetched)
-			}
-			leader.changed.Notify(fetched)
-		}
-	})
-	return started
-}
-
-func (leader *Leader) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Reply {
-	for {
-		reply, site := leader.callOwner(&pb.Message{Class: started.class, Fragment: id, Body: &pb.Message_Read{Read: read}})
-		started.byteCount += reply.SizeVT()
-		if reply.Code != pb.Code_CODE_OK {
-			return &pb.Reply{Code: reply.Code, Errno: reply.Errno, Detail: reply.Detail}
-		}
-		leader.acceptReply(site, reply)
-		if grant := reply.Grants[0]; leader.cache.Complete(grant, read) {
-			grant.Stamp = 0
-			return &pb.Reply{Grants: []*pb.Grant{grant}}
-		}
-		read = read.CloneVT()
-		read.KnownDataVersion = 0
-	}
 }
 
 // readCached returns nil unless the site's lease covers the read.
@@ -275,7 +219,7 @@ func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
 		})
 	}
 	frozen := leader.freezeFragments(affected, func(id uint64) *lease.Session { return leader.getKeptSession(request, id) })
-	frozen.wait()
+	frozen.waitForHolders(leader.waitForMountRecovery) // No peer has a lease from this site on a remote fragment.
 	mutation := &pb.Mutation{
 		Mount: original.Mount, Site: original.Site, Sequence: original.Sequence, Floor: original.Floor, Abandoned: original.Abandoned,
 		Credentials: original.Credentials, Kind: original.Kind, KeptElsewhere: original.KeptElsewhere,

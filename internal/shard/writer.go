@@ -73,15 +73,38 @@ func (leader *Leader) waitForClosedLocks(file uint64, requested *pb.Lock, mount 
 		return
 	}
 	leader.scheduler.RunAll(len(holders), func(index int) {
-		holder := holders[index]
-		open := leader.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: &pb.Probe{Mount: holder.Mount, Fragment: file, AwaitsCloses: true}}})
-		defer leader.closeCall(open)
-		for probeCount := 0; probeCount < maxCloseProbeCount && len(open.replies) == 0 && !leader.isUnreachable(holder.Site); probeCount++ {
-			leader.sendOneWay(leader.getProbeAddress(holder), leader.makeCopy(open))
-			leader.scheduler.Wait(&open.signal, leader.env.Now().Add(probeInterval))
-		}
+		leader.sendProbes(holders[index].Site, &pb.Probe{Mount: holders[index].Mount, Fragment: file, AwaitsCloses: true}, maxCloseProbeCount)
 	})
 	leader.waitForLeaderLease()
+}
+
+// waitForTurnToWrite ends the current write lease for the AcquireWrite of run. After a long wait it
+// fails with CODE_BUSY unless the requester still answers: a queue of dead mounts would otherwise get
+// the lease, and be fenced, one after the other.
+func (leader *Leader) waitForTurnToWrite(run *execution) (failure *pb.Reply) {
+	if failure := leader.clearObstacles(run.operations, run.origin, true); failure != nil {
+		return failure
+	}
+	probe := &pb.Probe{Mount: run.origin.Mount, Fragment: run.operations[0].Fragment}
+	maxProbeCount := minProbeCount
+	if peer := leader.getPeer(run.origin.Site); peer != nil {
+		maxProbeCount += int(peer.roundTripTime / probeInterval)
+	}
+	if leader.env.Now().Sub(run.receivedAt) > suspicionTimeout && !leader.sendProbes(run.origin.Site, probe, maxProbeCount) {
+		return makeCode(pb.Code_CODE_BUSY)
+	}
+	return nil
+}
+
+// sendProbes reports whether a mount of site answers one of at most maxCount copies of probe.
+func (leader *Leader) sendProbes(site uint32, probe *pb.Probe, maxCount int) bool {
+	open := leader.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: probe}})
+	defer leader.closeCall(open)
+	for probeCount := 0; probeCount < maxCount && len(open.replies) == 0 && !leader.isUnreachable(site); probeCount++ {
+		leader.sendOneWay(leader.getProbeAddress(lease.Holder{Site: site, Mount: probe.Mount}), leader.makeCopy(open))
+		leader.scheduler.Wait(&open.signal, leader.env.Now().Add(probeInterval))
+	}
+	return len(open.replies) > 0
 }
 
 func (leader *Leader) getProbeAddress(mount lease.Holder) *pb.Address {

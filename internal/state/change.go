@@ -26,7 +26,7 @@ type change struct {
 type changedInode struct {
 	*pb.Inode
 	isPurged bool
-	// isAffected is false if the fragment is only checked. A mount's floor does not cover such a fragment.
+	// isAffected is false if the fragment is only checked, or the mount did not name it. A mount's floor does not cover such a fragment.
 	isAffected bool
 }
 
@@ -100,7 +100,7 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 }
 
 func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation) error {
-	inode.isAffected = inode.isAffected || operation.GetCheckParent() == nil
+	inode.isAffected = inode.isAffected || operation.GetCheckParent() == nil && !operation.IsUnforeseen
 	if IsLeased(operation) {
 		inode.Version++
 	}

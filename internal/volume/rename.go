@@ -114,7 +114,7 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 	return volume.changeNames(ctx, []Name{source, target}, func(current []*pb.Entry, isRetry bool) error {
 		rename := &pb.Rename{
 			SourceDirectory: source.Directory, Source: current[0], TargetDirectory: target.Directory, Target: current[1],
-			Exchange: flags == unix.RENAME_EXCHANGE,
+			Exchange: flags == unix.RENAME_EXCHANGE, ReplacesAnyFile: flags == 0 && !fragment.IsDirectory(current[0].Child),
 		}
 		moved, replaced := rename.Source.Child, rename.Target.Child
 		switch {

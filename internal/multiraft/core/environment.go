@@ -44,7 +44,10 @@ type Config struct {
 	// GetLogLimit returns the bytes that the log should not exceed. The rules of IsReadyToVote
 	// apply. nil means no limit but the default ones.
 	GetLogLimit func() int64
-	Logger      *slog.Logger
+	// MayRebalance delays the return of a leadership to its preferred node. The rules of IsReadyToVote
+	// apply. nil means true.
+	MayRebalance func() bool
+	Logger       *slog.Logger
 }
 
 // Environment is the I/O of a Node. The Node calls it while holding its lock, so no method may block

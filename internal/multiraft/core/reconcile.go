@@ -106,7 +106,8 @@ func (current *leader) moveLeadership(placement []uint32) {
 		if remote == nil || remote.readySince == 0 {
 			continue
 		}
-		if isLeaving || index == 0 && current.node.now.Sub(remote.readySince) >= rebalanceDelay {
+		mayRebalance := current.node.config.MayRebalance
+		if isLeaving || index == 0 && current.node.now.Sub(remote.readySince) >= rebalanceDelay && (mayRebalance == nil || mayRebalance()) {
 			current.startTransfer(remote)
 			return
 		}

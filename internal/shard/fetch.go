@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/task"
+)
+
+// fetchSubject is what a read asks for.
+type fetchSubject struct {
+	id            uint64
+	name          string
+	list, content bool
+}
+
+func getFetchSubject(id uint64, read *pb.Read) fetchSubject {
+	return fetchSubject{id, string(read.Name), read.List, read.Content}
+}
+
+// fetch is one read of a remote owner.
+type fetch struct {
+	number    uint64
+	mount     uint64
+	class     pb.Class
+	hasExtras bool
+	// byteCount is the size of the owner's reply.
+	byteCount int
+	// reply is nil until the read has finished.
+	reply    *pb.Reply
+	finished task.Signal
+}
+
+// isUsableFor reports whether the fetch exists and is urgent enough for a read of class.
+func (started *fetch) isUsableFor(class pb.Class) bool {
+	return started != nil && started.class <= max(class, pb.Class_CLASS_DEMAND)
+}
+
+// isWriterOnly reports whether the reply lacks what the fetch's mount has buffered under a write lease.
+func (started *fetch) isWriterOnly() bool {
+	grants := started.reply.GetGrants()
+	return len(grants) > 0 && grants[0].Inode.Writer != nil
+}
+
+// listMissing returns the files that are neither here, with their content, nor on their way.
+func (leader *Leader) listMissing(files []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(files), func(id uint64) bool {
+		if grant := leader.describeCached(id); grant.GetInlineContent() != nil {
+			return true
+		}
+		return leader.fetches[id] != nil || fragment.GetShard(id) != leader.config.Shard || leader.view.IsOwned(id)
+	})
+}
+
+// startFetch sends a read of mount to the owner. The reply that it stores has no lease, and answers
+// only reads of the same subject that began earlier.
+func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, class pb.Class) *fetch {
+	read := &pb.Read{
+		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, MaxExtraContent: original.MaxExtraContent,
+		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original.Extras),
+	}
+	if inFlight := leader.fetches[id]; len(read.Extras) > 0 || len(original.Extras) == 0 && (inFlight == nil || !inFlight.hasExtras) {
+		read.ExtraBytes = original.ExtraBytes
+	}
+	if fragment.IsDirectory(id) && original.ExtraBytes > 0 && class < pb.Class_CLASS_PREFETCH {
+		read.PushBytes = maxPushBytes
+	}
+	leader.fetchCount++
+	started := &fetch{number: leader.fetchCount, mount: mount, class: max(class, pb.Class_CLASS_DEMAND), hasExtras: read.ExtraBytes > 0}
+	subject := getFetchSubject(id, read)
+	leader.subjectFetches[subject] = started
+	ids := append([]uint64{id}, read.Extras...)
+	for _, fetched := range ids {
+		leader.fetches[fetched] = started
+	}
+	leader.scheduler.Go(func() {
+		started.reply = leader.readOwner(id, read, started)
+		started.finished.Notify()
+		if leader.subjectFetches[subject] == started {
+			delete(leader.subjectFetches, subject)
+		}
+		for _, fetched := range ids {
+			if leader.fetches[fetched] == started {
+				delete(leader.fetches, fetched)
+			}
+			leader.changed.Notify(fetched)
+		}
+	})
+	return started
+}
+
+func (leader *Leader) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Reply {
+	for {
+		reply, site := leader.callOwner(&pb.Message{Class: started.class, Fragment: id, Body: &pb.Message_Read{Read: read}})
+		started.byteCount += reply.SizeVT()
+		if reply.Code != pb.Code_CODE_OK {
+			return &pb.Reply{Code: reply.Code, Errno: reply.Errno, Detail: reply.Detail}
+		}
+		leader.acceptReply(site, reply)
+		if grant := reply.Grants[0]; leader.cache.Complete(grant, read) {
+			grant.Stamp = 0
+			return &pb.Reply{Grants: []*pb.Grant{grant}}
+		}
+		read = read.CloneVT()
+		read.KnownDataVersion = 0
+	}
+}
