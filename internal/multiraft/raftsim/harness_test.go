@@ -22,12 +22,13 @@ var isLogged = flag.Bool("log", false, "print the log of each simulated node")
 //   - a replica that holds a lease has applied every command that any replica has applied.
 type checkedSite struct {
 	*Site
-	test           *testing.T
-	loop           *Loop
-	groups         []*checkedGroup
-	isReadyToVote  bool
-	commandCount   uint64
-	commandPadding int
+	test              *testing.T
+	loop              *Loop
+	groups            []*checkedGroup
+	isReadyToVote     bool
+	delaysRebalancing bool
+	commandCount      uint64
+	commandPadding    int
 }
 
 type checkedGroup struct {
@@ -107,6 +108,7 @@ func newCheckedSite(test *testing.T, seed uint64, nodeCount, groupCount uint32) 
 	config := Config{
 		NewApplication: site.newApplication, OnStart: site.setPlacements,
 		IsReadyToVote: func(_, _ uint32) bool { return site.isReadyToVote },
+		MayRebalance:  func() bool { return !site.delaysRebalancing },
 	}
 	if *isLogged {
 		config.Logger = slog.New(slog.NewTextHandler(test.Output(), &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: site.replaceLogTime}))

@@ -49,6 +49,7 @@ func (machine *Machine) Start() error {
 	config := core.Config{
 		Node: machine.Node, Peers: site.config.Nodes, InitialGroups: site.config.InitialGroups, Logger: site.config.Logger.With("node", machine.Node),
 		NewApplication: func(group *core.Group) core.Application { return site.config.NewApplication(process, group) },
+		MayRebalance:   site.config.MayRebalance,
 	}
 	if isReadyToVote := site.config.IsReadyToVote; isReadyToVote != nil {
 		config.IsReadyToVote = func(group uint32) bool { return isReadyToVote(machine.Node, group) }

@@ -68,6 +68,22 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+func TestRebalancingCanBeDelayed(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.delaysRebalancing = true
+		site.IsolateNode(1)
+		site.loop.RunFor(3 * time.Second)
+		site.HealLinks()
+		site.loop.RunFor(20 * time.Second)
+		if site.findLeaseHolder(0).process.Machine.Node == 1 {
+			site.failTest("the preferred node leads although MayRebalance is false")
+		}
+		site.delaysRebalancing = false
+		site.waitForConvergence()
+	})
+}
+
 func TestLeadershipSurvivesLoadAndMinorityFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 3, 1)

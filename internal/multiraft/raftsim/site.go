@@ -19,6 +19,8 @@ type Config struct {
 	NewApplication func(process *Process, group *core.Group) core.Application
 	// IsReadyToVote is core.Config.IsReadyToVote. It may be nil.
 	IsReadyToVote func(node, group uint32) bool
+	// MayRebalance is core.Config.MayRebalance. It may be nil.
+	MayRebalance func() bool
 	// OnStart, if set, runs at each start of a node, for example to set the placements.
 	OnStart func(process *Process)
 	Logger  *slog.Logger // nil discards
