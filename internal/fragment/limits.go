@@ -22,6 +22,13 @@ const (
 	AttachedLength = 256 << 20
 )
 
+// A listing that is fetched or pushed on a guess brings up to ListedFileBytes of its files, with the
+// content of those up to MaxListedContent.
+const (
+	ListedFileBytes  = 96 << 10
+	MaxListedContent = 1 << 10
+)
+
 // Timeouts that mounts and shards must agree on.
 const (
 	// RefusalTimeout is how long after the last completed round trip with a peer a request that

@@ -127,8 +127,8 @@ func (m *model) start(next *request) {
 		done.grants = []*pb.Grant{{Inode: m.inodes[id], OwnerSite: remoteSite}}
 		for _, child := range m.children[id] {
 			done.grants[0].Entries = append(done.grants[0].Entries, &pb.Entry{Child: child})
-			if !fragment.IsDirectory(child) && done.wanBytes < listingBytes {
-				m.transferFile(&done, child, maxListedContent)
+			if !fragment.IsDirectory(child) && done.wanBytes < fragment.ListedFileBytes {
+				m.transferFile(&done, child, fragment.MaxListedContent)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -165,7 +166,7 @@ func (prefetcher *Prefetcher) runRequest(ctx context.Context, next *request) (gr
 	}
 	var reply *pb.Reply
 	if next.directory != nil {
-		reply, _ = prefetcher.source.WarmMetadata(ctx, next.directory.id, &pb.Warm{MaxBytes: listingBytes, MaxContent: maxListedContent})
+		reply, _ = prefetcher.source.WarmMetadata(ctx, next.directory.id, &pb.Warm{MaxBytes: fragment.ListedFileBytes, MaxContent: fragment.MaxListedContent})
 	} else {
 		// The sizes of files without an inode were guesses.
 		warm := &pb.Warm{MaxBytes: 8 * maxLoadBytes, MaxContent: next.maxContent}

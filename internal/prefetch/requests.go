@@ -12,9 +12,6 @@ const (
 	// maxListedBelow is the number of directories that entering one lists.
 	maxListedBelow     = 128
 	maxListingAttempts = 4
-	// A listing brings up to listingBytes of inodes, with content up to maxListedContent.
-	listingBytes     = 96 << 10
-	maxListedContent = 1 << 10
 	// expectedListingBytes and expectedFileBytes stand in for sizes that are not known yet.
 	expectedListingBytes = 16 << 10
 	expectedFileBytes    = 4 << 10

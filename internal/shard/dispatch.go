@@ -116,6 +116,11 @@ func (leader *Leader) serve(request *pb.Message) *pb.Reply {
 	return makeErrno(syscall.ENOSYS)
 }
 
+// isValidID reports whether id can be a fragment of this shard.
+func (leader *Leader) isValidID(id uint64) bool {
+	return fragment.GetShard(id) == leader.config.Shard && fragment.GetHome(id) != 0
+}
+
 func (leader *Leader) getOwnAddress() *pb.Address { return leader.getPeerAddress(leader.config.Site) }
 
 func (leader *Leader) getPeerAddress(site uint32) *pb.Address {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -148,7 +149,7 @@ func NewLeader(config Config, env Environment) *Leader {
 	leader := &Leader{
 		config: config, env: env, view: state.NewView(env.Reader()), scheduler: task.NewScheduler(env.Now),
 		random:  rand.New(rand.NewPCG(config.Seed, config.Term)),
-		changed: task.SignalMap[uint64]{}, locks: newLockSet(),
+		changed: task.SignalMap[uint64]{}, locks: lockSet{},
 		requests: map[requestKey]*pb.Message{}, calls: map[uint64]*call{}, lastCallID: getPushID(config.Term),
 		hints:   newLRU[uint64, *hint](maxHintCount),
 		grantor: newGrantor(config.Term), proxy: newProxy(config.CacheBudget.MaxBytes), transactions: newTransactions(), anchors: newAnchors(),
@@ -259,11 +260,15 @@ func (leader *Leader) propose(command *pb.Command) *state.Result {
 }
 
 func (leader *Leader) suggestAudits(claims []*pb.ExtentClaim) {
-	for len(claims) > 0 {
-		site := claims[0].Extent.Site
-		isElsewhere := func(claim *pb.ExtentClaim) bool { return claim.Extent.Site != site }
-		leader.env.SuggestAudit(site, slices.DeleteFunc(slices.Clone(claims), isElsewhere))
-		claims = slices.DeleteFunc(slices.Clone(claims), func(claim *pb.ExtentClaim) bool { return !isElsewhere(claim) })
+	if len(claims) == 0 {
+		return
+	}
+	bySite := map[uint32][]*pb.ExtentClaim{}
+	for _, claim := range claims {
+		bySite[claim.Extent.Site] = append(bySite[claim.Extent.Site], claim)
+	}
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		leader.env.SuggestAudit(site, bySite[site])
 	}
 }
 

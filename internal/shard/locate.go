@@ -73,7 +73,7 @@ type handler func(request *pb.Message) *pb.Reply
 // serveRouted serves a request for the owner of request.Fragment. A handler returns CODE_NOT_OWNER
 // when ownership has changed while it waited.
 func (leader *Leader) serveRouted(request *pb.Message, serveOwned, serveRemote handler) *pb.Reply {
-	if fragment.GetShard(request.Fragment) != leader.config.Shard || fragment.GetHome(request.Fragment) == 0 {
+	if !leader.isValidID(request.Fragment) {
 		return makeErrno(syscall.EINVAL)
 	}
 	for {

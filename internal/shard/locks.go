@@ -33,8 +33,6 @@ type lockSet map[lockKey]*lockQueue
 
 type lockQueue struct{ waiters []*task.Signal }
 
-func newLockSet() lockSet { return lockSet{} }
-
 func (leader *Leader) isLocked(key lockKey) bool { return leader.locks[key] != nil }
 
 // acquireLock waits for the lock key and returns the function that releases it.

@@ -13,10 +13,7 @@ const (
 	// maxPushBytes is the budget of one miss: 33 ms of a 1 Gbit/s link.
 	maxPushBytes = 4 << 20
 	// minPushBytes is the least budget that a subdirectory is given.
-	minPushBytes = 4 << 10
-	// A pushed directory brings up to maxPushedFileBytes of files, with content up to maxPushedContent.
-	maxPushedFileBytes = 96 << 10
-	maxPushedContent   = 1 << 10
+	minPushBytes       = 4 << 10
 	expectedEntryBytes = 48
 )
 
@@ -56,7 +53,7 @@ func (leader *Leader) servePush(push *pb.Push) {
 	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site, Entries: leader.view.ListEntries(id), HasAllEntries: true}
 	if leader.stampGrant(grant, session, 0); grant.Stamp != 0 {
 		reply := &pb.Reply{Session: session.Number, Grants: []*pb.Grant{grant}}
-		read := &pb.Read{ExtraBytes: uint32(min(budget/2, maxPushedFileBytes)), MaxExtraContent: maxPushedContent}
+		read := &pb.Read{ExtraBytes: uint32(min(budget/2, fragment.ListedFileBytes)), MaxExtraContent: fragment.MaxListedContent}
 		origin := leader.getPeerAddress(peer.site)
 		leader.addExtras(reply, &pb.Message{From: origin, Fragment: id, Body: &pb.Message_Read{Read: read}}, session, grant.Entries)
 		leader.sendOneWay(origin, &pb.Message{RequestId: getPushID(peer.term), Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Reply{Reply: reply}})

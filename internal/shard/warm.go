@@ -12,7 +12,7 @@ import (
 // be incomplete or outdated, and failures are left to the read that needs the data.
 func (leader *Leader) serveWarm(request *pb.Message, warm *pb.Warm) *pb.Reply {
 	id := request.Fragment
-	if fragment.GetShard(id) != leader.config.Shard || fragment.GetHome(id) == 0 || request.From.Site != leader.config.Site {
+	if !leader.isValidID(id) || request.From.Site != leader.config.Site {
 		return makeErrno(syscall.EINVAL)
 	}
 	reply := new(pb.Reply)
