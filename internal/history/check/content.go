@@ -32,13 +32,22 @@ func (c *checker) checkContent(operations []*history.Operation) {
 		}
 		entries = append(entries, entry)
 	}
-	c.checkLinearizable(RuleLinearizable, model[contentState]{
+	specification := model[contentState]{
 		initial: contentState{versions: []history.Runs{nil}},
 		step:    c.stepContent,
 		isEqual: func(a, b contentState) bool {
 			return a.writerMount == b.writerMount && slices.EqualFunc(a.versions, b.versions, slices.Equal)
 		},
-	}.buildPorcupineModel(), splitCachedReads(entries))
+	}.buildPorcupineModel()
+	entries = splitCachedReads(entries)
+	if operations[0].Class == history.ClassSave {
+		// Each failed replacement doubles the search, and a cut refuses dozens.
+		if c.isLinearizable(specification, dropUnreadReplacements(entries, func(porcupine.Operation) bool { return false })) {
+			return
+		}
+		entries = dropUnreadReplacements(entries, func(replacement porcupine.Operation) bool { return mayBeObservedBySize(replacement, entries) })
+	}
+	c.checkLinearizable(RuleLinearizable, specification, entries)
 }
 
 // findNextSavedMutation returns when the same mount's next saved mutation returned. The failed

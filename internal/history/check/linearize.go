@@ -51,9 +51,14 @@ func buildEntry(operation *history.Operation) porcupine.Operation {
 	return entry
 }
 
+// isLinearizable is also false if the search times out.
+func (c *checker) isLinearizable(specification porcupine.Model, entries []porcupine.Operation) bool {
+	return porcupine.CheckOperationsTimeout(specification, entries, c.searchTimeout) == porcupine.Ok
+}
+
 // checkLinearizable reports a violation of rule unless entries have a linearization.
 func (c *checker) checkLinearizable(rule Rule, specification porcupine.Model, entries []porcupine.Operation) {
-	if porcupine.CheckOperationsTimeout(specification, entries, c.searchTimeout) == porcupine.Ok {
+	if c.isLinearizable(specification, entries) {
 		return
 	}
 	result, details := porcupine.CheckOperationsVerbose(specification, entries, c.searchTimeout)
