@@ -142,14 +142,16 @@ func (c *client) useSave(o *object, canMutate bool) {
 }
 
 func (c *client) writeBlocks(o *object, flags int, operation *history.Operation) {
-	c.useHandle(o, flags, operation, func(file File) error {
-		return useBuffer(operation.Count, func(data []byte) error {
-			history.FillBlocks(data, operation.ID, 0)
-			if operation.Kind == history.KindAppend {
-				return file.Append(data)
-			}
-			return file.WriteAt(data, operation.Offset*history.BlockSize)
-		})
+	c.useHandle(o, flags, operation, func(file File) error { return writeStampedBlocks(file, operation) })
+}
+
+func writeStampedBlocks(file File, operation *history.Operation) error {
+	return useBuffer(operation.Count, func(data []byte) error {
+		history.FillBlocks(data, operation.ID, 0)
+		if operation.Kind == history.KindAppend {
+			return file.Append(data)
+		}
+		return file.WriteAt(data, operation.Offset*history.BlockSize)
 	})
 }
 

@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/history"
 )
@@ -107,6 +108,11 @@ func buildArea(directory, heldAt string) *area {
 	add("b/c/cache", history.ClassSave, object{maxBlocks: 20 * blocksPerMiB})
 	add("a/fcntl", history.ClassLock, object{})
 	return a
+}
+
+// findObject returns the most popular object of class.
+func (a *area) findObject(class history.Class) *object {
+	return a.objects[slices.IndexFunc(a.objects, func(o *object) bool { return o.Class == class })]
 }
 
 // getProbePath returns the path whose existence shows that the object is at position.

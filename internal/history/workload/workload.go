@@ -46,7 +46,7 @@ type Options struct {
 	// Site is the site of this process.
 	Site string
 	// FirstClient is the number of this process's first client. The numbers of all processes and
-	// phases of a run must differ. A client's group is its number modulo GroupCount.
+	// phases of a run must differ and be below 1<<31. A client's group is its number modulo GroupCount.
 	FirstClient uint32
 	Seed        uint64
 	// ThinkTime is the mean pause of a client between two steps.
@@ -66,8 +66,8 @@ type Target struct {
 	HasCachedReads bool
 }
 
-// Run runs one client per target. The load phase lasts until ctx ends and the calls in progress
-// have returned.
+// Run runs one client per target. The load phase adds a saver on the first target, and lasts until
+// ctx ends and the calls in progress have returned.
 func Run(ctx context.Context, options *Options, targets []Target, recorder *history.Recorder) error {
 	runPhase, isKnown := map[string]func(*client, context.Context) error{
 		PhasePrepare: (*client).prepareAreas, PhaseLoad: (*client).runLoad, PhaseFinal: (*client).readFinalState,
@@ -86,6 +86,12 @@ func Run(ctx context.Context, options *Options, targets []Target, recorder *hist
 	for index, target := range targets {
 		group.Go(func() error {
 			return runPhase(newClient(options, options.FirstClient+uint32(index), target, recorder), ctx)
+		})
+	}
+	if options.Phase == PhaseLoad {
+		group.Go(func() error {
+			newClient(options, options.FirstClient|saverNumberFlag, targets[0], recorder).runSaver(ctx)
+			return nil
 		})
 	}
 	return group.Wait()
