@@ -27,8 +27,25 @@ It was written against POSIX and the command line before the first mount existed
 - **Many clients form many groups** with separate files, since the search is exponential in the
   concurrent calls on one file. Records of several machines are merged by wall clock, with each
   interval widened by `--clock-error`. Neither was run beyond 36 clients on one machine.
-- **Wall-clock jumps are not injected.** Time namespaces shift only the monotonic clocks, and Go reads
-  the vDSO, so `libfaketime` does not apply. It needs separate machines.
+- **Unread failed replacements are pruned.** A cut can refuse 50 replacements of one file, and the search
+  timed out on them. It now first omits all that no read returned, which only removes explanations. If
+  that fails, it restores those whose size a `stat` may have seen; the rest are overwritten unobserved in
+  any linearization. That second step alone would keep too many, because small sizes repeat. With 60
+  refusals the test did not end in 15 s before, and takes milliseconds now.
+- **Each process has a saver,** so that `progress` judges attempts. Excusing a site that attempted nothing
+  would have weakened the rule. The saver uses the two files of its site that other sites use most,
+  since a private file would have no foreign leases to wait for.
+- **Clock jumps and overlapping faults have their own random streams.** A fifteenth fault in the
+  permutation would have changed the order of every seed, and a jump matters most during another fault.
+
+## Stepping one process's wall clock
+
+| Option | Result |
+|---|---|
+| Time namespaces | They shift only the monotonic clocks, and only before the first process enters. |
+| `libfaketime` | Go reads the vDSO without libc. |
+| Patch the vDSO of the process with `ptrace` | Not built. It would cover every read, but needs machine code per architecture, and would shift the logs that a violation is compared with. |
+| An offset in a shared mapping, added in `clock.GetWallTime` (chosen) | Nodes and mounts read the time of day on eight lines and in TLS. All other uses of `time.Now` are durations, which Go takes from the monotonic clock. A future direct read would escape the fault. |
 
 ## Bugs found
 

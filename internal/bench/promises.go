@@ -33,6 +33,8 @@ type PromisesOptions struct {
 	Faults   []string
 	Duration time.Duration
 	Seed     uint64
+	// HasOverlaps adds a node fault at every site to each fault of a link or a mount.
+	HasOverlaps bool
 	// ClientCount is the number of clients on each of a site's two mounts, and of its Go clients.
 	ClientCount, GroupCount int
 	ThinkTime               time.Duration
@@ -108,7 +110,7 @@ func (r *promisesRun) recordHistory(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 	faults := &nemesis.Nemesis{
-		Simulation: r.simulation, Recorder: recorder, Progress: r.Progress, Seed: r.options.Seed,
+		Simulation: r.simulation, Recorder: recorder, Progress: r.Progress, Seed: r.options.Seed, HasOverlaps: r.options.HasOverlaps,
 		WaitUntilReplicated: func() error {
 			return r.waitForAudit(ctx, func(audit operator.Audit) bool { return audit.UnderReplicated == 0 })
 		},

@@ -41,7 +41,8 @@ The subcommands run the workload on an existing cluster, and check the merged re
 	flags := command.Flags()
 	flags.IntVar(&options.SiteCount, "sites", bench.PromisesSiteCount, "number of sites")
 	flags.DurationVar(&options.RTT, "rtt", 0, "round-trip time of every link; a short one gives more operations and races (default: as in \"sim up\")")
-	flags.StringSliceVar(&options.Faults, "faults", nemesis.ListFaultNames(), "faults to inject, in random order")
+	flags.StringSliceVar(&options.Faults, "faults", nemesis.ListFaultNames(), "faults to inject, in random order; clock-jump recurs throughout")
+	flags.BoolVar(&options.HasOverlaps, "overlap", false, "also fail one node of each site during each fault of a link or a mount")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of the load (default: until each fault was injected once)")
 	flags.String("dir", "", "new directory for the simulation and the records, which is kept (default: a temporary directory)")
 	flags.Bool("json", true, "print JSON, the only format")
@@ -155,7 +156,7 @@ recorded fault explains it. Write the faults that you injected as one more recor
   {"header": {"version": 1, "boot_id": "operator"}}
   {"fault": {"kind": "partition", "name": "cut", "targets": ["tokyo"], "start_ns": 1, "end_ns": 2}}
 
-The kinds are tolerated, partition and site_down, whose targets are sites, and mount_kill,
+The kinds are clock_jump, tolerated, partition and site_down, whose targets are sites, and mount_kill,
 mount_pause and mount_isolate, whose targets are the --name of a worker.`,
 		Example: "  roamfs bench promises check --clock-error 2ms records/*.jsonl",
 		Args:    cobra.MinimumNArgs(1),

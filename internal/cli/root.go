@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
 )
 
 // Run executes the command line, given without the program name, and returns the exit status.
@@ -23,6 +25,10 @@ func Run(arguments []string) int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
+	if err := clock.FollowOffsetFile(); err != nil {
+		fmt.Fprintf(os.Stderr, "roamfs: %v\n", err)
+		return 1
+	}
 	root := newRootCommand()
 	root.SetArgs(translateMountHelperCall(arguments))
 	if command, err := root.ExecuteContextC(ctx); err != nil {

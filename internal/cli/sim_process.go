@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,14 +19,31 @@ func newSimNodeCommand() *cobra.Command {
 func newSimMountCommand() *cobra.Command { return newSimProcessCommand(sim.KindMount) }
 
 func newSimProcessCommand(kind sim.ProcessKind) *cobra.Command {
-	return newGroupCommand(string(kind), fmt.Sprintf("Kill, start, pause, resume or isolate one %s", kind),
+	return newGroupCommand(string(kind), fmt.Sprintf("Kill, start, pause, resume or isolate one %s, or set its clock", kind),
 		fmt.Sprintf("  roamfs sim %[1]s kill tokyo-1\n  roamfs sim %[1]s start tokyo-1", kind),
 		newSimActionCommand(kind, sim.ActionKill, "End a %s with SIGKILL"),
 		newSimActionCommand(kind, sim.ActionStart, "Start a %s that is down"),
 		newSimActionCommand(kind, sim.ActionPause, "Stop a %s with SIGSTOP"),
 		newSimActionCommand(kind, sim.ActionResume, "Continue a paused %s with SIGCONT"),
-		newSimActionCommand(kind, sim.ActionIsolate, `Cut a %s off from all other processes until "sim heal" (needs "sim up --lan-faults")`),
+		newSimActionCommand(kind, sim.ActionIsolate, `Cut a %s off from all other processes until "reconnect" or "sim heal" (needs "sim up --lan-faults")`),
+		newSimActionCommand(kind, sim.ActionReconnect, "End the isolation of a %s"),
+		newSimSetClockCommand(kind),
 	)
+}
+
+func newSimSetClockCommand(kind sim.ProcessKind) *cobra.Command {
+	var offset time.Duration
+	command := &cobra.Command{
+		Use:     "set-clock " + strings.ToUpper(string(kind)),
+		Short:   fmt.Sprintf("Step the wall clock of a %s, without changing this machine's", kind),
+		Example: fmt.Sprintf("  roamfs sim %s set-clock tokyo-1 --offset -2h", kind),
+		Args:    cobra.ExactArgs(1),
+		RunE: runWithSimulation(func(_ *cobra.Command, simulation *sim.Simulation, arguments []string) error {
+			return simulation.SetClockOffset(kind, arguments[0], offset)
+		}),
+	}
+	command.Flags().DurationVar(&offset, "offset", 0, "difference from this machine's wall clock")
+	return command
 }
 
 func newSimActionCommand(kind sim.ProcessKind, action sim.Action, summaryFormat string) *cobra.Command {

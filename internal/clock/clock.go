@@ -1,4 +1,4 @@
-// Package clock reads the clock that leases and timeouts use.
+// Package clock reads the monotonic clock that leases and timeouts use, and the wall clock.
 package clock
 
 import (

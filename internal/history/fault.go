@@ -18,6 +18,8 @@ const (
 	FaultMountKill    FaultKind = "mount_kill"
 	FaultMountPause   FaultKind = "mount_pause"
 	FaultMountIsolate FaultKind = "mount_isolate"
+	// FaultClockJump steps a wall clock, and may cause no error. Targets has the process and its new offset.
+	FaultClockJump FaultKind = "clock_jump"
 )
 
 // Fault is one injected fault. It begins after StartNs, and is undone before EndNs.

@@ -151,7 +151,7 @@ type leaderEnvironment struct {
 
 func (*leaderEnvironment) Now() clock.Instant { return clock.Now() }
 
-func (*leaderEnvironment) GetWallTime() int64 { return time.Now().UnixNano() }
+func (*leaderEnvironment) GetWallTime() int64 { return clock.GetWallTime().UnixNano() }
 
 func (environment *leaderEnvironment) Reader() kv.Reader { return environment.replica.group.Reader() }
 

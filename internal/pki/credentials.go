@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
 )
 
 // ErrRevoked is the cause of a refusal of a revoked certificate.
@@ -155,6 +157,7 @@ func (credentials *Credentials) NewClientConfig(node uint32) *tls.Config {
 func (credentials *Credentials) newConfig(current *bundle) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
+		Time:         clock.GetWallTime,
 		Certificates: []tls.Certificate{current.keyPair},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			certificate := state.PeerCertificates[0]

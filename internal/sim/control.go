@@ -26,8 +26,9 @@ const (
 	ActionResume Action = "resume"
 	// ActionWipe empties the data directory of a node that is down.
 	ActionWipe Action = "wipe"
-	// ActionIsolate cuts a process off from all others until the network is healed.
-	ActionIsolate Action = "isolate"
+	// ActionIsolate cuts a process off from all others until ActionReconnect or a heal of the network.
+	ActionIsolate   Action = "isolate"
+	ActionReconnect Action = "reconnect"
 )
 
 // ProcessRequest is the argument of the ControlProcess call.
@@ -35,6 +36,13 @@ type ProcessRequest struct {
 	Kind   ProcessKind
 	ID     string
 	Action Action
+}
+
+// ClockRequest is the argument of the SetClockOffset call.
+type ClockRequest struct {
+	Kind   ProcessKind
+	ID     string
+	Offset time.Duration
 }
 
 // LinkChange changes the link between the sites A and B. A nil field is unchanged.
@@ -120,13 +128,30 @@ func (c controlService) HealNetwork(_ struct{}, _ *struct{}) error {
 	return nil
 }
 
-func (c controlService) ControlProcess(request ProcessRequest, _ *struct{}) error {
-	processes := c.getProcesses(request.Kind)
-	index := slices.IndexFunc(processes, func(p *process) bool { return p.id == request.ID || p.getPath() == request.ID })
+func (c controlService) findProcess(kind ProcessKind, idOrPath string) (*process, error) {
+	processes := c.getProcesses(kind)
+	index := slices.IndexFunc(processes, func(p *process) bool { return p.id == idOrPath || p.getPath() == idOrPath })
 	if index < 0 {
-		return fmt.Errorf("unknown %s %q: \"roamfs sim status\" lists them", request.Kind, request.ID)
+		return nil, fmt.Errorf("unknown %s %q: \"roamfs sim status\" lists them", kind, idOrPath)
 	}
-	p := processes[index]
+	return processes[index], nil
+}
+
+func (c controlService) SetClockOffset(request ClockRequest, _ *struct{}) error {
+	p, err := c.findProcess(request.Kind, request.ID)
+	if err != nil {
+		return err
+	}
+	p.clockOffsetNs.Store(int64(request.Offset))
+	slog.Info("set clock offset", "process", p.String(), "offset", request.Offset)
+	return nil
+}
+
+func (c controlService) ControlProcess(request ProcessRequest, _ *struct{}) error {
+	p, err := c.findProcess(request.Kind, request.ID)
+	if err != nil {
+		return err
+	}
 	c.shutdownMutex.RLock()
 	defer c.shutdownMutex.RUnlock()
 	p.actionMutex.Lock()
@@ -146,6 +171,9 @@ func (c controlService) applyAction(p *process, action Action) error {
 	switch {
 	case action == ActionIsolate:
 		return c.isolateProcess(p)
+	case action == ActionReconnect:
+		p.isolation.SetClosed(false)
+		return nil
 	case action == ActionStart && run == nil:
 		return c.restartProcess(p)
 	case action == ActionWipe && run == nil && p.kind == KindNode:

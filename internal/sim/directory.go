@@ -18,7 +18,7 @@ import (
 //	data/NODE/      a node's data directory
 //	mnt/MOUNT/      a mount point
 //	logs/           one log per process, appended to across restarts
-//	private/        the certificate authority, certificates, cluster files, lock and control socket
+//	private/        the certificate authority, certificates, cluster files, clock offsets, lock and control socket
 type Directory string
 
 const (

@@ -45,6 +45,8 @@ type process struct {
 	address string
 	// isolation is closed while the process is cut off from all others.
 	isolation wan.Gate
+	// clockOffsetNs is the content of the file that the process adds to the wall clock.
+	clockOffsetNs *atomic.Int64
 
 	// actionMutex serializes the actions on this process.
 	actionMutex sync.Mutex
@@ -72,6 +74,10 @@ func (p *process) getClusterPath() string {
 
 func (p *process) getCertificatePath() string {
 	return p.directory.getPrivatePath(p.getFileStem() + ".pem")
+}
+
+func (p *process) getClockPath() string {
+	return p.directory.getPrivatePath(p.getFileStem() + ".clock")
 }
 
 // getPath returns a node's data directory or a mount's mount point.

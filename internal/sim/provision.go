@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/pki"
 )
@@ -38,8 +39,8 @@ func (s *supervisor) defineProcesses() {
 	}
 }
 
-// writeProcessFiles gives every process a new certificate and a cluster file. The processes of a
-// site share their routes, unless each must be isolable.
+// writeProcessFiles gives every process a new certificate, a clock offset of 0 and a cluster file.
+// The processes of a site share their routes, unless each must be isolable.
 func (s *supervisor) writeProcessFiles() error {
 	authority, err := s.loadOrCreateAuthority()
 	if err != nil {
@@ -54,6 +55,9 @@ func (s *supervisor) writeProcessFiles() error {
 		}
 		bundle, err := authority.Issue(p.identity, pki.DefaultValidity)
 		if err != nil {
+			return err
+		}
+		if p.clockOffsetNs, err = clock.CreateOffsetFile(p.getClockPath()); err != nil {
 			return err
 		}
 		// Every start writes these files again, so they need no fsync.

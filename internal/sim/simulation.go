@@ -2,8 +2,8 @@
 //
 // A supervisor process starts every node and mount with the same commands as production, and hosts
 // the WAN emulator. It routes traffic through the emulator only by the addresses in the cluster
-// files that it writes, so nodes contain no simulation code. Simulation controls the supervisor
-// through a Unix socket.
+// files that it writes, so the only simulation code in nodes and mounts is the offset of their wall
+// clock. Simulation controls the supervisor through a Unix socket.
 //
 // Invariants:
 //   - All state is under one directory (see Directory), and all traffic is on loopback.
@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"net/rpc/jsonrpc"
 	"syscall"
+	"time"
 )
 
 // Simulation controls the simulation in one directory. It is safe for concurrent use.
@@ -56,6 +57,12 @@ func (s *Simulation) HealNetwork() error {
 // taken effect.
 func (s *Simulation) ControlProcess(kind ProcessKind, id string, action Action) error {
 	return s.callSupervisor("ControlProcess", ProcessRequest{Kind: kind, ID: id, Action: action}, nil)
+}
+
+// SetClockOffset steps the wall clock of a node or mount to offset from this machine's. The offset
+// outlasts restarts of the process, and ends with the simulation.
+func (s *Simulation) SetClockOffset(kind ProcessKind, id string, offset time.Duration) error {
+	return s.callSupervisor("SetClockOffset", ClockRequest{Kind: kind, ID: id, Offset: offset}, nil)
 }
 
 func (s *Simulation) callSupervisor(method string, request, response any) error {

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
 )
 
 const (
@@ -144,12 +146,13 @@ func (s *supervisor) startProcesses(ctx context.Context, processes []*process, p
 func (s *supervisor) buildCommand(p *process) *exec.Cmd {
 	command := exec.Command(s.executable, p.getArguments(s.topology)...)
 	command.ExtraFiles = []*os.File{s.lock}
+	command.Env = append(os.Environ(), clock.OffsetFileVariable+"="+p.getClockPath())
 	if p.kind == KindNode {
 		// Hundreds of Go runtimes that each assume the whole machine waste memory and spin. A
 		// GOMAXPROCS in the user's environment comes later and so takes precedence.
 		coreCount := runtime.GOMAXPROCS(0)
 		threadCount := min(coreCount, nodeThreadFactor*max(1, coreCount/len(s.getProcesses(KindNode))))
-		command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)}, os.Environ()...)
+		command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)}, command.Env...)
 	}
 	return command
 }

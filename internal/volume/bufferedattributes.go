@@ -1,8 +1,7 @@
 package volume
 
 import (
-	"time"
-
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -34,7 +33,7 @@ func (volume *Volume) bufferAttributes(caller *pb.Credentials, file uint64, chan
 		next.inode.Size, next.inode.InlineLength, next.inode.MtimeNs = content.Size, uint32(content.Size), content.MtimeNs
 		next.inode.DataVersion++
 	}
-	next.create.TimeNs = time.Now().UnixNano()
+	next.create.TimeNs = clock.GetWallTime().UnixNano()
 	inode := next.inode
 	state.AssignAttributes(inode, change, next.create.TimeNs)
 	next.create.Attributes = &pb.SetAttributes{Mode: &inode.Mode, Uid: &inode.Uid, Gid: &inode.Gid, AtimeNs: &inode.AtimeNs, MtimeNs: &inode.MtimeNs}

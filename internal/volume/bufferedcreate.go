@@ -190,7 +190,7 @@ func (writer *directoryWriter) addPending(pending *pendingCreate, flags int) (*H
 	if !isKnown || existing.Entry != nil || !isHeld {
 		return nil, 0
 	}
-	writer.lastUse, writer.lastCreateNs = clock.Now(), time.Now().UnixNano()
+	writer.lastUse, writer.lastCreateNs = clock.Now(), clock.GetWallTime().UnixNano()
 	create.File, create.DirectoryFence, create.TimeNs = writer.takeFileIDLocked(), writer.fence, writer.lastCreateNs
 	pending.inode = predictInode(create, pending.caller, directory.Inode)
 

@@ -5,9 +5,9 @@ import (
 	"context"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/blockcache"
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/session"
@@ -119,7 +119,7 @@ func (handle *Handle) Write(ctx context.Context, data []byte, offset uint64) err
 		return err
 	}
 	return handle.changeFile(ctx, func(writer *fileWriter, _ *pb.Inode) error {
-		writer.writeLocked(data, offset, time.Now().UnixNano())
+		writer.writeLocked(data, offset, clock.GetWallTime().UnixNano())
 		return nil
 	})
 }
@@ -131,7 +131,7 @@ func (handle *Handle) Append(ctx context.Context, data []byte) (offset uint64, e
 		if err := checkFileRange(offset, uint64(len(data))); err != nil || len(data) == 0 {
 			return err
 		}
-		writer.writeLocked(data, offset, time.Now().UnixNano())
+		writer.writeLocked(data, offset, clock.GetWallTime().UnixNano())
 		return nil
 	})
 	return offset, err
@@ -144,7 +144,7 @@ func (handle *Handle) Extend(ctx context.Context, size uint64) error {
 	}
 	return handle.changeFile(ctx, func(writer *fileWriter, base *pb.Inode) error {
 		if size > writer.buffer.GetSize(base) {
-			writer.buffer.Extend(size, time.Now().UnixNano())
+			writer.buffer.Extend(size, clock.GetWallTime().UnixNano())
 		}
 		return nil
 	})

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -172,7 +172,7 @@ func (update *indexUpdate) insertReplica(replica *pb.ExtentReplica) {
 	update.state.LastSequence++
 	replica.Sequence = update.state.LastSequence
 	update.setRow(makeExtentKey(prefixReplica, block.GetID(replica.Claim.Extent)), replica)
-	update.setRow(update.makeEntryKey(replica), &pb.ExtentLogEntry{Claim: replica.Claim, TimeNs: time.Now().UnixNano()})
+	update.setRow(update.makeEntryKey(replica), &pb.ExtentLogEntry{Claim: replica.Claim, TimeNs: clock.GetWallTime().UnixNano()})
 	update.countReplica(replica, +1)
 }
 

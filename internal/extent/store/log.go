@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -23,7 +24,7 @@ func (store *Store) ListLog(cursor *pb.ExtentLogCursor, minAge time.Duration) (*
 	err := visitRows(store.index, makeKey(prefixLog, shard, start+1), makeKey(prefixLog, shard, lastSequence+1), func(key []byte, entry *pb.ExtentLogEntry) bool {
 		page.HasMore = len(page.Claims) == maxPageLength
 		// The absolute value keeps a wall clock that was set back from blocking the log.
-		if page.HasMore || time.Since(time.Unix(0, entry.TimeNs)).Abs() < minAge {
+		if page.HasMore || clock.GetWallTime().Sub(time.Unix(0, entry.TimeNs)).Abs() < minAge {
 			next.Sequence = getKeyValue(key, 1) - 1
 			return false
 		}

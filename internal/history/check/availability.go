@@ -137,7 +137,8 @@ func getTimeCutOff(fault *history.Fault, operation *history.Operation) time.Dura
 func (c *checker) checkDuration(operation *history.Operation) {
 	faultName := "none"
 	for _, fault := range c.Faults {
-		if !isDuringFault(fault, operation.CallNs, operation.ReturnNs) {
+		// Clock jumps accompany all other faults, and would take their place in LongestCalls.
+		if fault.Kind == history.FaultClockJump || !isDuringFault(fault, operation.CallNs, operation.ReturnNs) {
 			continue
 		}
 		if canSeparateFromOwner(fault, operation) &&

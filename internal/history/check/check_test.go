@@ -188,6 +188,44 @@ func TestFileHistories(t *testing.T) {
 	})
 }
 
+// Without pruning, the search tries each subset of the refused replacements and times out.
+func TestHistoriesWithManyRefusedReplacements(t *testing.T) {
+	const refusedCount = 60
+	afterRefusals := func(finish func(b *builder, old, refused history.Run)) func(*builder) {
+		return func(b *builder) {
+			addReplace := func(mount string, count int64, errno syscall.Errno) history.Run {
+				return history.Run{Stamp: b.add(mount, history.Operation{Kind: history.KindReplace, Count: count, Errno: errno}).ID, Count: count}
+			}
+			old := addReplace("b", 1, 0)
+			b.addFault(history.FaultPartition, "a", refusedCount*time.Second)
+			var refused history.Run
+			for index := range int64(refusedCount) {
+				refused = addReplace("a", 2+index, syscall.EHOSTUNREACH)
+			}
+			finish(b, old, refused)
+		}
+	}
+	addSize := func(b *builder, size int64) { b.add("b", history.Operation{Kind: history.KindSize, Size: size}) }
+	runCases(t, history.ClassSave, map[string]historyCase{
+		"none takes effect":            {"", afterRefusals(func(b *builder, old, _ history.Run) { b.addRead("b", old) })},
+		"one is read":                  {"", afterRefusals(func(b *builder, _, refused history.Run) { b.addRead("b", refused) })},
+		"only the size of one is seen": {"", afterRefusals(func(b *builder, _, refused history.Run) { addSize(b, refused.Count) })},
+		"the size of one is seen after its interval": {"", afterRefusals(func(b *builder, _, refused history.Run) {
+			b.nowNs += int64(2 * lateEffectLimit)
+			addSize(b, refused.Count)
+		})},
+		"size of none": {RuleLinearizable, afterRefusals(func(b *builder, _, refused history.Run) { addSize(b, refused.Count+1) })},
+		"old content after one is read": {RuleLinearizable, afterRefusals(func(b *builder, old, refused history.Run) {
+			b.addRead("b", refused)
+			b.addRead("b", old)
+		})},
+		"old content after the size of one": {RuleLinearizable, afterRefusals(func(b *builder, old, refused history.Run) {
+			addSize(b, refused.Count)
+			b.addRead("b", old)
+		})},
+	})
+}
+
 // cutRun returns count blocks of run, from its block index.
 func cutRun(run history.Run, index, count int64) history.Run {
 	return history.Run{Stamp: run.Stamp, Index: index, Count: count}
@@ -304,6 +342,7 @@ func TestErrorsAndDurations(t *testing.T) {
 		"refusal on the owner's side": {RuleAvailable, callDuring(history.FaultPartition, "a", 0, refusal, 0)},
 		"refusal long after the heal": {RuleAvailable, callDuring(history.FaultPartition, "", 6*time.Second+RecoveryLimit, refusal, 0)},
 		"error while a node is down":  {RuleAvailable, callDuring(history.FaultTolerated, "", 0, refusal, 0)},
+		"error after a clock jump":    {RuleAvailable, callDuring(history.FaultClockJump, "", 0, refusal, 0)},
 		"killed mount":                {"", callDuring(history.FaultMountKill, "", 0, syscall.ENOTCONN, 0)},
 		"slow call":                   {RuleProgress, callDuring(history.FaultPartition, "", 0, 0, StallLimit+1)},
 		"slow call on a paused mount": {"", callDuring(history.FaultMountPause, "", 0, 0, StallLimit+1)},

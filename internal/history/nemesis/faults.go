@@ -22,12 +22,16 @@ const (
 	flapCount       = 4
 )
 
-var definitions = []definition{
+// nodeFaults cost each site one node, so they may accompany any fault that stops no node.
+var nodeFaults = []definition{
 	{"node-kill", history.FaultTolerated, 1, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionKill)},
 	{"node-pause", history.FaultTolerated, 1, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionPause)},
 	{"node-isolate", history.FaultTolerated, 1, (*Nemesis).chooseNodes, buildOutage(sim.KindNode, sim.ActionIsolate)},
 	{"node-wipe", history.FaultTolerated, 1, (*Nemesis).chooseNodes, (*Nemesis).wipeNodes},
 	{"node-rollback", history.FaultTolerated, 1, (*Nemesis).chooseNodes, (*Nemesis).rollBackNodes},
+}
+
+var definitions = slices.Concat(nodeFaults, []definition{
 	{"link-cut", history.FaultTolerated, 1, (*Nemesis).chooseLink, (*Nemesis).cutLink},
 	{"link-flap", history.FaultTolerated, flapCount, (*Nemesis).chooseLink, (*Nemesis).cutLinkBriefly},
 	{"partition", history.FaultPartition, 1, (*Nemesis).chooseSite, (*Nemesis).partitionSite},
@@ -37,6 +41,11 @@ var definitions = []definition{
 	{"mount-kill", history.FaultMountKill, 1, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionKill)},
 	{"mount-pause", history.FaultMountPause, 1, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionPause)},
 	{"mount-isolate", history.FaultMountIsolate, 1, (*Nemesis).chooseMounts, buildOutage(sim.KindMount, sim.ActionIsolate)},
+})
+
+// stopsNodes reports whether the fault leaves no room for a node fault at the same time.
+func (d definition) stopsNodes() bool {
+	return d.kind == history.FaultSiteDown || slices.ContainsFunc(nodeFaults, func(other definition) bool { return other.name == d.name })
 }
 
 // drawOutage favours long outages, which pass through the states of the short ones.
@@ -72,7 +81,7 @@ func (n *Nemesis) interruptProcesses(kind sim.ProcessKind, ids []string, action 
 	case sim.ActionPause:
 		return n.controlProcesses(kind, ids, sim.ActionResume)
 	default:
-		return n.Simulation.HealNetwork()
+		return n.controlProcesses(kind, ids, sim.ActionReconnect)
 	}
 }
 
@@ -111,14 +120,21 @@ func (n *Nemesis) rollBackNodes(ids []string) error {
 
 // cutLinks cuts each link, from its first site to its second if isOneWay is set, for length.
 func (n *Nemesis) cutLinks(links [][]string, isOneWay bool, length time.Duration) error {
+	if err := n.changeLinks(links, isOneWay, true); err != nil {
+		return err
+	}
+	time.Sleep(length)
+	return n.changeLinks(links, isOneWay, false)
+}
+
+func (n *Nemesis) changeLinks(links [][]string, isOneWay, isDown bool) error {
 	for _, link := range links {
-		change := sim.LinkChange{LinkTopology: sim.LinkTopology{A: link[0], B: link[1]}, IsDown: new(true), IsOneWay: isOneWay}
+		change := sim.LinkChange{LinkTopology: sim.LinkTopology{A: link[0], B: link[1]}, IsDown: &isDown, IsOneWay: isOneWay}
 		if err := n.Simulation.ChangeLink(change); err != nil {
 			return err
 		}
 	}
-	time.Sleep(length)
-	return n.Simulation.HealNetwork()
+	return nil
 }
 
 func (n *Nemesis) cutLink(link []string) error {

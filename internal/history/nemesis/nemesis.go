@@ -1,19 +1,24 @@
 // Package nemesis injects a seeded sequence of faults into a simulation, and records them.
 //
 // Invariants:
-//   - One fault is active at a time, and the next begins only after all replicas have recovered,
-//     so a node fault never costs a site its majority.
+//   - One node fault is active at a time, and the next fault begins only after all replicas have
+//     recovered, so a node fault never costs a site its majority.
+//   - Clock jumps and overlapping faults have their own random streams, so they do not change the
+//     order, the targets or the lengths of a seed's other faults.
 //   - A fault is undone before it is recorded, even if the context has ended.
 //   - The first mount of each site is never a target, so that commands can use it.
 package nemesis
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/history"
 	"github.com/guhl-pictures/roamfs/internal/history/check"
@@ -29,9 +34,30 @@ type Nemesis struct {
 	WaitUntilReplicated func() error
 	Progress            io.Writer
 	Seed                uint64
+	// HasOverlaps adds a node fault to each fault of a link or a mount.
+	HasOverlaps bool
 
 	random *rand.Rand
 	sites  []sim.SiteStatus
+	// overlapper injects the node faults of HasOverlaps.
+	overlapper *Nemesis
+}
+
+// The random streams of a seed.
+const (
+	streamRounds = iota
+	streamClockJumps
+	streamOverlaps
+)
+
+// longestOverlapDelay lets a node fault begin at any stage of the detection of another fault.
+const longestOverlapDelay = 4 * time.Second
+
+// forkStream returns a copy of n that draws from stream, for use on another goroutine.
+func (n *Nemesis) forkStream(stream uint64) *Nemesis {
+	fork := *n
+	fork.random = rand.New(rand.NewPCG(n.Seed, stream))
+	return &fork
 }
 
 // definition describes one fault. inject applies it, waits, and undoes it.
@@ -49,7 +75,7 @@ func ListFaultNames() (names []string) {
 	for _, fault := range definitions {
 		names = append(names, fault.name)
 	}
-	return names
+	return append(names, clockJumpName)
 }
 
 // CheckFaultNames returns an error for the first name that is not a fault.
@@ -63,13 +89,30 @@ func CheckFaultNames(names []string) error {
 }
 
 // InjectFaults injects the named faults in rounds, each in a new random order. It stops after
-// duration, or after one round if duration is 0.
+// duration, or after one round if duration is 0. Clock jumps are in no round, and recur throughout.
 func (n *Nemesis) InjectFaults(ctx context.Context, names []string, duration time.Duration) error {
 	status, err := n.Simulation.GetStatus()
 	if err != nil {
 		return err
 	}
-	n.random, n.sites = rand.New(rand.NewPCG(n.Seed, 0)), status.Sites
+	n.random, n.sites = rand.New(rand.NewPCG(n.Seed, streamRounds)), status.Sites
+	n.overlapper = n.forkStream(streamOverlaps)
+	jumpContext, stopJumps := context.WithCancel(ctx)
+	var jumps errgroup.Group
+	if slices.Contains(names, clockJumpName) {
+		jumper := n.forkStream(streamClockJumps)
+		jumps.Go(func() error { return jumper.jumpClocks(jumpContext) })
+	}
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == clockJumpName })
+	if len(names) == 0 && duration == 0 {
+		duration = clockJumpsDuration
+	}
+	err = n.injectRounds(ctx, names, duration)
+	stopJumps()
+	return errors.Join(err, jumps.Wait())
+}
+
+func (n *Nemesis) injectRounds(ctx context.Context, names []string, duration time.Duration) error {
 	deadline := time.Now().Add(duration)
 	for len(names) > 0 {
 		for _, index := range n.random.Perm(len(names)) {
@@ -99,29 +142,50 @@ func (n *Nemesis) RestartAllSites() error {
 	}})
 }
 
+// injectFault returns once the cluster has recovered from the fault and from any that overlaps it.
 func (n *Nemesis) injectFault(d definition) error {
+	var overlap errgroup.Group
+	if n.HasOverlaps && !d.stopsNodes() {
+		overlap.Go(n.overlapper.applyNodeFault)
+	}
+	if err := errors.Join(n.applyFault(d), overlap.Wait()); err != nil {
+		return err
+	}
+	if d.kind == history.FaultPartition || d.kind == history.FaultSiteDown {
+		time.Sleep(check.RecoveryLimit) // Otherwise this fault would excuse errors during the next.
+	}
+	if err := n.WaitUntilReplicated(); err != nil {
+		return fmt.Errorf("after the fault %s: %w", d.name, err)
+	}
+	return nil
+}
+
+func (n *Nemesis) applyNodeFault() error {
+	time.Sleep(min(n.drawDuration(0, longestOverlapDelay), n.drawDuration(0, longestOverlapDelay)))
+	return n.applyFault(nodeFaults[n.random.IntN(len(nodeFaults))])
+}
+
+func (n *Nemesis) applyFault(d definition) error {
 	targets := d.chooseTargets(n)
 	fmt.Fprintf(n.Progress, "%s Injecting %s into %v\n", history.FormatTime(time.Now().UnixNano()), d.name, targets)
-	var err error
-	for repetition := 0; repetition < d.repetitionCount && err == nil; repetition++ {
+	for repetition := range d.repetitionCount {
 		if repetition > 0 {
 			time.Sleep(n.drawDuration(100*time.Millisecond, time.Second))
 		}
-		fault := &history.Fault{Kind: d.kind, Name: d.name, Targets: targets, StartNs: history.GetTimeNs()}
-		err = d.inject(n, targets)
-		fault.EndNs = history.GetTimeNs()
-		n.Recorder.RecordFault(fault)
-	}
-	if err == nil && (d.kind == history.FaultPartition || d.kind == history.FaultSiteDown) {
-		time.Sleep(check.RecoveryLimit) // Otherwise this fault would excuse errors during the next.
-	}
-	if err == nil {
-		err = n.WaitUntilReplicated()
-	}
-	if err != nil {
-		return fmt.Errorf("fault %s of %v: %w", d.name, targets, err)
+		if err := n.recordFault(d.kind, d.name, targets, func() error { return d.inject(n, targets) }); err != nil {
+			return fmt.Errorf("fault %s of %v: %w", d.name, targets, err)
+		}
 	}
 	return nil
+}
+
+// recordFault records a fault that lasts as long as the call of inject.
+func (n *Nemesis) recordFault(kind history.FaultKind, name string, targets []string, inject func() error) error {
+	fault := &history.Fault{Kind: kind, Name: name, Targets: targets, StartNs: history.GetTimeNs()}
+	err := inject()
+	fault.EndNs = history.GetTimeNs()
+	n.Recorder.RecordFault(fault)
+	return err
 }
 
 func (n *Nemesis) drawDuration(shortest, longest time.Duration) time.Duration {
