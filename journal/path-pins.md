@@ -23,8 +23,8 @@ below. Unused pins are found by a periodic search.
 A history check once reported a refused rename of `held-tokyo/renamed-directory`, which tokyo owned with all its content, and the record was lost.
 Reading the code gave a cause, and `TestRenamesDoNotKeepUnusedPin` reproduced it on 4 of 4 seeds. The directory's creator keeps a pin from the
 release. A rename before the first search revokes that pin, the creator renews it, and the search spares a pin that was requested in the last 4 s.
-The old program then showed it on real processes, in 1 of 4 runs with `--rtt 20ms --think-time 1ms --faults partition,partition-one-way`
-(seed 1031124: 9 renames refused, with "vancouver owns fragments below").
+The old program then showed it on real processes, in 2 of 5 runs with `--rtt 20ms --think-time 1ms --faults partition,partition-one-way`
+(seeds 1031124 and 1031119: 9 and 2 renames refused, with "vancouver owns fragments below").
 So renames kept the pin, still after 2 minutes, and in a cut the owner could not revoke it.
 
 | Option | Result |

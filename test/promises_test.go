@@ -26,6 +26,7 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	for _, kind := range []history.Kind{
 		history.KindRead, history.KindWrite, history.KindAppend, history.KindTruncate, history.KindSync, history.KindReplace,
 		history.KindRename, history.KindList, history.KindUnlink, history.KindLock, history.KindMove,
+		history.KindSetAttribute, history.KindGetAttribute,
 	} {
 		if report.KindCounts[kind] == 0 {
 			t.Errorf("no operation of the kind %s succeeded", kind)

@@ -24,6 +24,8 @@ const (
 	ClassName Class = "name"
 	// ClassLock is a file that is only locked.
 	ClassLock Class = "lock"
+	// ClassAttribute is the mode or one extended attribute of a file or directory.
+	ClassAttribute Class = "attribute"
 )
 
 // Kind is the type of an operation.
@@ -58,6 +60,10 @@ const (
 	// KindRename renames Position to Target with RENAME_NOREPLACE.
 	KindRename Kind = "rename"
 
+	// KindSetAttribute sets the attribute to Value, and KindGetAttribute returns it in Value.
+	KindSetAttribute Kind = "set_attribute"
+	KindGetAttribute Kind = "get_attribute"
+
 	// KindLock and KindLockShared try to lock Handle, until it is closed.
 	KindLock       Kind = "lock"
 	KindLockShared Kind = "lock_shared"
@@ -65,10 +71,10 @@ const (
 	KindMove Kind = "move"
 )
 
-// IsMutation reports whether operations of this kind change content or names.
+// IsMutation reports whether operations of this kind change content, attributes or names.
 func (k Kind) IsMutation() bool {
 	switch k {
-	case KindWrite, KindAppend, KindTruncate, KindReplace, KindCreate, KindUnlink, KindRename:
+	case KindWrite, KindAppend, KindTruncate, KindReplace, KindCreate, KindUnlink, KindRename, KindSetAttribute:
 		return true
 	}
 	return false
@@ -102,6 +108,7 @@ type Operation struct {
 	Offset     int64 `json:"offset,omitempty"`
 	Count      int64 `json:"count,omitempty"`
 	Size       int64 `json:"size,omitempty"`
+	Value      int64 `json:"value,omitempty"`
 	Runs       Runs  `json:"runs,omitempty"`
 	Position   int   `json:"position,omitempty"`
 	Target     int   `json:"target,omitempty"`
@@ -170,6 +177,8 @@ func (o *Operation) String() string {
 		fmt.Fprintf(&text, " position=%d", o.Position)
 	case KindRename:
 		fmt.Fprintf(&text, " position=%d target=%d", o.Position, o.Target)
+	case KindSetAttribute, KindGetAttribute:
+		fmt.Fprintf(&text, " value=%d", o.Value)
 	case KindList:
 		fmt.Fprintf(&text, " candidates=%v found=%v", o.Candidates, o.Found)
 	}

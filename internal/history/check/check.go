@@ -29,7 +29,7 @@ type Rule string
 
 // The rules.
 const (
-	// RuleLinearizable: content and size are linearizable, and saved writes survive.
+	// RuleLinearizable: content, size and attributes are linearizable, and saved writes survive.
 	RuleLinearizable Rule = "linearizable"
 	// RuleAppend: appends appear whole, exactly once and in real-time order.
 	RuleAppend Rule = "append_once"
@@ -169,6 +169,8 @@ func (c *checker) checkObject(operations []*history.Operation) {
 		c.checkName(operations)
 	case history.ClassLock:
 		c.checkLocks(operations)
+	case history.ClassAttribute:
+		c.checkAttribute(operations)
 	default:
 		c.addViolation(RuleComplete, object.Path, fmt.Sprintf("unknown class %q", object.Class))
 	}
@@ -186,7 +188,7 @@ func (c *checker) checkAgreement(operations []*history.Operation) {
 		first := firstByArguments[arguments]
 		if first == nil {
 			firstByArguments[arguments] = operation
-		} else if first.Errno != operation.Errno || first.Size != operation.Size ||
+		} else if first.Errno != operation.Errno || first.Size != operation.Size || first.Value != operation.Value ||
 			!slices.Equal(first.Runs, operation.Runs) || !slices.Equal(first.Found, operation.Found) {
 			c.addViolation(RuleAgreement, operation.Path, "two mounts read different final states", first, operation)
 		}

@@ -302,6 +302,27 @@ func TestNameHistories(t *testing.T) {
 	})
 }
 
+func TestAttributeHistories(t *testing.T) {
+	// The value 1 is set, then 2 with errno, and then another mount reads values.
+	readAfterChange := func(errno syscall.Errno, values ...int64) func(*builder) {
+		return func(b *builder) {
+			b.addFault(history.FaultPartition, "a", time.Second)
+			b.add("a", history.Operation{Kind: history.KindSetAttribute, Value: 1})
+			b.add("a", history.Operation{Kind: history.KindSetAttribute, Value: 2, Errno: errno})
+			for _, value := range values {
+				b.add("b", history.Operation{Kind: history.KindGetAttribute, Value: value})
+			}
+		}
+	}
+	runCases(t, history.ClassAttribute, map[string]historyCase{
+		"current value":                    {"", readAfterChange(0, 2)},
+		"stale value":                      {RuleLinearizable, readAfterChange(0, 1)},
+		"value that nobody set":            {RuleLinearizable, readAfterChange(syscall.EHOSTUNREACH, 3)},
+		"refused change takes effect late": {"", readAfterChange(syscall.EHOSTUNREACH, 1, 2)},
+		"refused change is undone":         {RuleLinearizable, readAfterChange(syscall.EHOSTUNREACH, 2, 1)},
+	})
+}
+
 func TestLockHistories(t *testing.T) {
 	overlap := func(first, second history.Kind, fault history.FaultKind) func(*builder) {
 		return func(b *builder) {

@@ -20,18 +20,6 @@ type contentState struct {
 
 // checkContent checks that the reads, sizes and mutations of one file are linearizable.
 func (c *checker) checkContent(operations []*history.Operation) {
-	var entries []porcupine.Operation
-	for index, operation := range operations {
-		isObservation := operation.Kind == history.KindRead || operation.Kind == history.KindSize
-		if !operation.Kind.IsMutation() && (!isObservation || !operation.IsSuccessful()) {
-			continue
-		}
-		entry := buildEntry(operation)
-		if !operation.IsSuccessful() {
-			entry.Return = min(entry.Return, c.findNextSavedMutation(operation, operations[index+1:]))
-		}
-		entries = append(entries, entry)
-	}
 	specification := model[contentState]{
 		initial: contentState{versions: []history.Runs{nil}},
 		step:    c.stepContent,
@@ -39,7 +27,7 @@ func (c *checker) checkContent(operations []*history.Operation) {
 			return a.writerMount == b.writerMount && slices.EqualFunc(a.versions, b.versions, slices.Equal)
 		},
 	}.buildPorcupineModel()
-	entries = splitCachedReads(entries)
+	entries := splitCachedReads(c.buildEntries(operations, history.KindRead, history.KindSize))
 	if operations[0].Class == history.ClassSave {
 		// Each failed replacement doubles the search, and a cut refuses dozens.
 		if c.isLinearizable(specification, dropUnreadReplacements(entries, func(porcupine.Operation) bool { return false })) {
@@ -48,6 +36,21 @@ func (c *checker) checkContent(operations []*history.Operation) {
 		entries = dropUnreadReplacements(entries, func(replacement porcupine.Operation) bool { return mayBeObservedBySize(replacement, entries) })
 	}
 	c.checkLinearizable(RuleLinearizable, specification, entries)
+}
+
+// buildEntries returns the intervals of the mutations, and of the successful operations of observationKinds.
+func (c *checker) buildEntries(operations []*history.Operation, observationKinds ...history.Kind) (entries []porcupine.Operation) {
+	for index, operation := range operations {
+		if !operation.Kind.IsMutation() && (!slices.Contains(observationKinds, operation.Kind) || !operation.IsSuccessful()) {
+			continue
+		}
+		entry := buildEntry(operation)
+		if !operation.IsSuccessful() {
+			entry.Return = min(entry.Return, c.findNextSavedMutation(operation, operations[index+1:]))
+		}
+		entries = append(entries, entry)
+	}
+	return entries
 }
 
 // findNextSavedMutation returns when the same mount's next saved mutation returned. The failed

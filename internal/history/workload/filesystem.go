@@ -1,6 +1,9 @@
 package workload
 
-import "context"
+import (
+	"context"
+	"io/fs"
+)
 
 // FileSystem is one mount. Paths are relative to its root. Each method makes as few calls as it
 // can and never retries, and its errors wrap a syscall.Errno. It is safe for concurrent use.
@@ -9,6 +12,11 @@ type FileSystem interface {
 	OpenFile(path string, flags int) (File, error)
 	// GetSize is stat(2).
 	GetSize(path string) (int64, error)
+	// GetMode returns at least the permission bits.
+	GetMode(path string) (fs.FileMode, error)
+	SetMode(path string, mode fs.FileMode) error
+	GetXattr(path, name string) ([]byte, error)
+	SetXattr(path, name string, value []byte) error
 	ListNames(path string) ([]string, error)
 	MakeDirectory(path string) error
 	Unlink(path string) error

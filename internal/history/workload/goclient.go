@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -52,6 +53,26 @@ func (g goClient) GetSize(path string) (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (g goClient) GetMode(path string) (fs.FileMode, error) {
+	info, err := g.Stat(context.Background(), path)
+	if err != nil {
+		return 0, err
+	}
+	return info.Mode(), nil
+}
+
+func (g goClient) SetMode(path string, mode fs.FileMode) error {
+	return g.Chmod(context.Background(), path, mode)
+}
+
+func (g goClient) GetXattr(path, name string) ([]byte, error) {
+	return g.Client.GetXattr(context.Background(), path, name)
+}
+
+func (g goClient) SetXattr(path, name string, value []byte) error {
+	return g.Client.SetXattr(context.Background(), path, name, value)
 }
 
 func (g goClient) ListNames(path string) (names []string, err error) {

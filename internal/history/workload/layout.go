@@ -32,12 +32,16 @@ type object struct {
 	isDirectory bool
 	// isFlock selects the kind of lock of a ClassLock.
 	isFlock bool
+	// isXattr selects an extended attribute instead of the mode for a ClassAttribute.
+	isXattr bool
 }
 
 // area is a directory with objects of every class.
 type area struct {
 	path    string
 	objects []*object
+	// attributes are the objects of ClassAttribute, which have their own clients.
+	attributes []*object
 }
 
 // layout is the areas of one group of clients.
@@ -88,7 +92,11 @@ func buildArea(directory, heldAt string) *area {
 	a := &area{path: directory}
 	add := func(name string, class history.Class, parameters object) {
 		parameters.Object, parameters.area = history.Object{Path: path.Join(directory, name), Class: class, HeldAt: heldAt}, a
-		a.objects = append(a.objects, &parameters)
+		if class == history.ClassAttribute {
+			a.attributes = append(a.attributes, &parameters)
+		} else {
+			a.objects = append(a.objects, &parameters)
+		}
 	}
 	listPositions := func(name string, parents ...string) (positions []string) {
 		for index, parent := range parents {
@@ -107,6 +115,10 @@ func buildArea(directory, heldAt string) *area {
 	add("b/flock", history.ClassLock, object{isFlock: true})
 	add("b/c/cache", history.ClassSave, object{maxBlocks: 20 * blocksPerMiB})
 	add("a/fcntl", history.ClassLock, object{})
+	add("a/file-mode", history.ClassAttribute, object{})
+	add("b/directory-mode", history.ClassAttribute, object{isDirectory: true})
+	add("b/c/file-xattr", history.ClassAttribute, object{isXattr: true})
+	add("a/directory-xattr", history.ClassAttribute, object{isXattr: true, isDirectory: true})
 	return a
 }
 

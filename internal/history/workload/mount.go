@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -66,9 +67,39 @@ func (m *Mount) OpenFile(path string, flags int) (File, error) {
 
 // GetSize implements FileSystem.
 func (m *Mount) GetSize(path string) (int64, error) {
-	var attributes unix.Stat_t
-	err := unix.Fstatat(m.root, path, &attributes, 0)
-	return attributes.Size, m.wrapError("stat", path, err)
+	attributes, err := m.statPath(path)
+	return attributes.Size, err
+}
+
+func (m *Mount) statPath(path string) (attributes unix.Stat_t, err error) {
+	err = unix.Fstatat(m.root, path, &attributes, 0)
+	return attributes, m.wrapError("stat", path, err)
+}
+
+// GetMode implements FileSystem.
+func (m *Mount) GetMode(path string) (fs.FileMode, error) {
+	attributes, err := m.statPath(path)
+	return fs.FileMode(attributes.Mode).Perm(), err
+}
+
+// SetMode implements FileSystem.
+func (m *Mount) SetMode(path string, mode fs.FileMode) error {
+	return m.wrapError("chmod", path, unix.Fchmodat(m.root, path, uint32(mode), 0))
+}
+
+// joinRoot returns path below the root's descriptor, for the calls that take no directory descriptor.
+func (m *Mount) joinRoot(path string) string { return fmt.Sprintf("/proc/self/fd/%d/%s", m.root, path) }
+
+// GetXattr implements FileSystem, for values of up to 256 bytes.
+func (m *Mount) GetXattr(path, name string) ([]byte, error) {
+	value := make([]byte, 256)
+	length, err := unix.Getxattr(m.joinRoot(path), name, value)
+	return value[:max(0, length)], m.wrapError("getxattr", path, err)
+}
+
+// SetXattr implements FileSystem.
+func (m *Mount) SetXattr(path, name string, value []byte) error {
+	return m.wrapError("setxattr", path, unix.Setxattr(m.joinRoot(path), name, value, 0))
 }
 
 // ListNames implements FileSystem.

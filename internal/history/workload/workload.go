@@ -18,6 +18,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -46,7 +47,7 @@ type Options struct {
 	// Site is the site of this process.
 	Site string
 	// FirstClient is the number of this process's first client. The numbers of all processes and
-	// phases of a run must differ and be below 1<<31. A client's group is its number modulo GroupCount.
+	// phases of a run must differ and be below 1<<30. A client's group is its number modulo GroupCount.
 	FirstClient uint32
 	Seed        uint64
 	// ThinkTime is the mean pause of a client between two steps.
@@ -66,8 +67,8 @@ type Target struct {
 	HasCachedReads bool
 }
 
-// Run runs one client per target. The load phase adds a saver on the first target, and lasts until
-// ctx ends and the calls in progress have returned.
+// Run runs one client per target. The load phase adds a saver and a client of attributes on the first
+// target, and lasts until ctx ends and the calls in progress have returned.
 func Run(ctx context.Context, options *Options, targets []Target, recorder *history.Recorder) error {
 	runPhase, isKnown := map[string]func(*client, context.Context) error{
 		PhasePrepare: (*client).prepareAreas, PhaseLoad: (*client).runLoad, PhaseFinal: (*client).readFinalState,
@@ -89,9 +90,11 @@ func Run(ctx context.Context, options *Options, targets []Target, recorder *hist
 		})
 	}
 	if options.Phase == PhaseLoad {
-		group.Go(func() error {
-			newClient(options, options.FirstClient|saverNumberFlag, targets[0], recorder).runSaver(ctx)
-			return nil
+		var extraClients sync.WaitGroup
+		defer extraClients.Wait()
+		extraClients.Go(func() { newClient(options, options.FirstClient|saverNumberFlag, targets[0], recorder).runSaver(ctx) })
+		extraClients.Go(func() {
+			newClient(options, options.FirstClient|attributeNumberFlag, targets[0], recorder).runAttributeLoad(ctx)
 		})
 	}
 	return group.Wait()
@@ -181,6 +184,11 @@ func (c *client) prepareAreas(ctx context.Context) error {
 		for _, o := range a.objects {
 			c.prepareObject(o)
 		}
+		for _, o := range a.attributes {
+			if err := c.prepareAttribute(o); err != nil {
+				return err
+			}
+		}
 	}
 	var holds errgroup.Group
 	for site, a := range c.layout.held {
@@ -218,6 +226,9 @@ func (c *client) readFinalState(context.Context) error {
 				c.statPath(o)
 				c.loadFile(o)
 			}
+		}
+		for _, o := range a.attributes {
+			c.getAttribute(o)
 		}
 	}
 	return nil
