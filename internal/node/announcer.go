@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -29,10 +30,12 @@ type peerRecord struct {
 
 // announcer exchanges pb.SiteUpdate messages. It pushes this node's leaderships and site map to the
 // site's nodes and to subscribed mounts when they change and on each new connection, so nobody polls.
-// One goroutine sends all updates, which keeps them in order.
+// One goroutine numbers and sends all updates.
 type announcer struct {
 	node *Node
 	wake chan struct{}
+	// processID and lastSequence number the updates. Only the sender uses them.
+	processID, lastSequence uint64
 
 	mutex sync.Mutex
 	// terms has the groups that this node leads.
@@ -48,7 +51,7 @@ type announcer struct {
 
 func newAnnouncer(node *Node) *announcer {
 	return &announcer{
-		node: node, wake: make(chan struct{}, 1), terms: map[uint32]uint64{}, peers: map[uint32]peerRecord{},
+		node: node, processID: rand.Uint64(), wake: make(chan struct{}, 1), terms: map[uint32]uint64{}, peers: map[uint32]peerRecord{},
 		subscribers: map[*transport.Conn]uint64{}, dueNodes: map[uint32]bool{}, dueSubscribers: map[*transport.Conn]bool{},
 	}
 }
@@ -111,7 +114,7 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 		announcer.node.offerMap(update.Map)
 		update.Map = nil
 	}
-	announcer.node.watcher.SetLeaderships(sender, update.Leaderships)
+	announcer.node.watcher.SetLeaderships(update)
 	announcer.node.space.recordCapacity(sender, update.Capacity)
 	announcer.mutex.Lock()
 	announcer.peers[sender] = peerRecord{update: update, heardAt: clock.Now()}
@@ -158,10 +161,10 @@ func (announcer *announcer) markPeriodicUpdates(isBroadcast bool) {
 
 func (announcer *announcer) sendUpdates() {
 	node, siteMap := announcer.node, announcer.node.watcher.GetMap()
-	update := &pb.SiteUpdate{Node: node.number, MapVersion: siteMap.Version}
-	nodeUpdate := &pb.SiteUpdate{
-		Node: node.number, MapVersion: siteMap.Version, ReadyLearners: node.learners.listReady(), Capacity: node.getCapacity(),
-	}
+	announcer.lastSequence++
+	update := &pb.SiteUpdate{Node: node.number, MapVersion: siteMap.Version, ProcessId: announcer.processID, Sequence: announcer.lastSequence}
+	nodeUpdate := update.CloneVT()
+	nodeUpdate.ReadyLearners, nodeUpdate.Capacity = node.learners.listReady(), node.getCapacity()
 	announcer.mutex.Lock()
 	for group, term := range announcer.terms {
 		update.Leaderships = append(update.Leaderships, &pb.Leadership{Group: group, Term: term})
@@ -172,7 +175,7 @@ func (announcer *announcer) sendUpdates() {
 	announcer.sendToSubscribersLocked(newUpdateEncoder(update, siteMap))
 	announcer.hasChanged = false
 	announcer.mutex.Unlock()
-	node.watcher.SetLeaderships(node.number, update.Leaderships)
+	node.watcher.SetLeaderships(update)
 }
 
 // sendToNodesLocked ignores a dropped frame, because the next connection or broadcast repeats it.

@@ -465,6 +465,10 @@ type SiteUpdate struct {
 	MapVersion uint64   `protobuf:"varint,3,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// leaderships lists all groups that the sender leads.
 	Leaderships []*Leadership `protobuf:"bytes,4,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
+	// sequence orders the updates of the sender's process, which process_id identifies. A closed
+	// connection can still deliver older ones after its successor.
+	ProcessId uint64 `protobuf:"fixed64,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Sequence  uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The remaining fields are sent only to nodes.
 	ReadyLearners []*ReadyLearner `protobuf:"bytes,5,rep,name=ready_learners,json=readyLearners,proto3" json:"ready_learners,omitempty"`
 	Capacity      *Capacity       `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
@@ -528,6 +532,20 @@ func (x *SiteUpdate) GetLeaderships() []*Leadership {
 		return x.Leaderships
 	}
 	return nil
+}
+
+func (x *SiteUpdate) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *SiteUpdate) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 func (x *SiteUpdate) GetReadyLearners() []*ReadyLearner {
@@ -737,14 +755,17 @@ const file_sitemap_proto_rawDesc = "" +
 	"addedNodes\x12!\n" +
 	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
-	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\"\x85\x02\n" +
+	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\"\xc0\x02\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
 	"\x03map\x18\x02 \x01(\v2\x0f.roamfs.SiteMapR\x03map\x12\x1f\n" +
 	"\vmap_version\x18\x03 \x01(\x04R\n" +
 	"mapVersion\x124\n" +
-	"\vleaderships\x18\x04 \x03(\v2\x12.roamfs.LeadershipR\vleaderships\x12;\n" +
+	"\vleaderships\x18\x04 \x03(\v2\x12.roamfs.LeadershipR\vleaderships\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\a \x01(\x06R\tprocessId\x12\x1a\n" +
+	"\bsequence\x18\b \x01(\x04R\bsequence\x12;\n" +
 	"\x0eready_learners\x18\x05 \x03(\v2\x14.roamfs.ReadyLearnerR\rreadyLearners\x12,\n" +
 	"\bcapacity\x18\x06 \x01(\v2\x10.roamfs.CapacityR\bcapacity\"M\n" +
 	"\fReadyLearner\x12\x14\n" +

@@ -187,13 +187,26 @@ func TestWatcherIgnoresDeposedLeader(t *testing.T) {
 		if step.term != 0 {
 			update.Leaderships = []*pb.Leadership{{Group: 3, Term: step.term}}
 		}
-		watcher.SetLeaderships(update.Node, update.Leaderships)
+		watcher.SetLeaderships(update)
 		if leader := watcher.GetLeader(3); leader != step.expectedLeader {
 			t.Fatalf("step %d: leader is %d, expected %d", index, leader, step.expectedLeader)
 		}
 	}
 	if !slices.Equal(announced, []uint32{1, 2}) {
 		t.Errorf("OnLeader reported nodes %v, expected [1 2]", announced)
+	}
+}
+
+func TestWatcherIgnoresOvertakenUpdate(t *testing.T) {
+	watcher := NewWatcher(BuildInitial(buildConfig(3, 4), 1), Hooks{})
+	watcher.SetLeaderships(&pb.SiteUpdate{Node: 2, ProcessId: 7, Sequence: 9, Leaderships: []*pb.Leadership{{Group: 3, Term: 6}}})
+	watcher.SetLeaderships(&pb.SiteUpdate{Node: 2, ProcessId: 7, Sequence: 8})
+	if leader := watcher.GetLeader(3); leader != 2 {
+		t.Errorf("after an older update the leader is %d, expected 2", leader)
+	}
+	watcher.SetLeaderships(&pb.SiteUpdate{Node: 2, ProcessId: 8, Sequence: 1})
+	if leader := watcher.GetLeader(3); leader != 0 {
+		t.Errorf("after the first update of a restarted node the leader is %d, expected 0", leader)
 	}
 }
 

@@ -33,15 +33,20 @@ type Watcher struct {
 	// terms holds the highest announced term of each group, so that a deposed leader that has not
 	// noticed cannot replace the hint of its successor.
 	terms []uint64
+	// positions identifies the newest update of each node.
+	positions map[uint32]updatePosition
 }
+
+type updatePosition struct{ processID, sequence uint64 }
 
 // NewWatcher returns a Watcher that starts from initial, which it never modifies.
 func NewWatcher(initial *pb.SiteMap, hooks Hooks) *Watcher {
 	groupCount := len(initial.Shards) + 1
 	watcher := &Watcher{
-		hooks:   hooks,
-		leaders: make([]atomic.Uint32, groupCount),
-		terms:   make([]uint64, groupCount),
+		hooks:     hooks,
+		leaders:   make([]atomic.Uint32, groupCount),
+		terms:     make([]uint64, groupCount),
+		positions: map[uint32]updatePosition{},
 	}
 	watcher.current.Store(initial)
 	return watcher
@@ -60,7 +65,7 @@ func (watcher *Watcher) GetLeader(group uint32) uint32 {
 	return watcher.leaders[index].Load()
 }
 
-// Receive applies an encoded pb.SiteUpdate. The updates of one sender must arrive in order.
+// Receive applies an encoded pb.SiteUpdate.
 func (watcher *Watcher) Receive(payload []byte) error {
 	update := &pb.SiteUpdate{}
 	if err := update.UnmarshalVT(payload); err != nil {
@@ -71,15 +76,16 @@ func (watcher *Watcher) Receive(payload []byte) error {
 			return err
 		}
 	}
-	watcher.SetLeaderships(update.Node, update.Leaderships)
+	watcher.SetLeaderships(update)
 	return nil
 }
 
-// SetLeaderships records that node leads exactly the given groups.
-func (watcher *Watcher) SetLeaderships(node uint32, leaderships []*pb.Leadership) {
-	for _, group := range watcher.recordLeaderships(node, leaderships) {
+// SetLeaderships records that the sender of update leads exactly the groups that it lists, unless a
+// later update of the same process has overtaken it.
+func (watcher *Watcher) SetLeaderships(update *pb.SiteUpdate) {
+	for _, group := range watcher.recordLeaderships(update) {
 		if watcher.hooks.OnLeader != nil {
-			watcher.hooks.OnLeader(group, node)
+			watcher.hooks.OnLeader(group, update.Node)
 		}
 	}
 }
@@ -113,11 +119,16 @@ func (watcher *Watcher) SetMap(siteMap *pb.SiteMap) error {
 }
 
 // recordLeaderships returns the groups whose leader or term changed.
-func (watcher *Watcher) recordLeaderships(node uint32, leaderships []*pb.Leadership) (changedGroups []uint32) {
+func (watcher *Watcher) recordLeaderships(update *pb.SiteUpdate) (changedGroups []uint32) {
 	watcher.mutex.Lock()
 	defer watcher.mutex.Unlock()
+	node := update.Node
+	if newest := watcher.positions[node]; update.ProcessId == newest.processID && update.Sequence < newest.sequence {
+		return nil
+	}
+	watcher.positions[node] = updatePosition{update.ProcessId, update.Sequence}
 	isAnnounced := make([]bool, len(watcher.leaders))
-	for _, leadership := range leaderships {
+	for _, leadership := range update.Leaderships {
 		index, isValid := watcher.getGroupIndex(leadership.Group)
 		if !isValid || leadership.Term < watcher.terms[index] {
 			continue

@@ -142,6 +142,28 @@ func TestPeerSendsOnConnectFirstAndSurvivesARestart(t *testing.T) {
 	}
 }
 
+// A node announces its leaderships in this way, and repeats a lost announcement only after seconds.
+func TestPeerThatWasDownDeliversWhatOnConnectCausesToBeSent(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.server.Close()
+	var peer atomic.Pointer[transport.Peer]
+	peer.Store(p.client.NewPeer(transport.PeerConfig{Address: p.address, Node: 1, OnConnect: func(*transport.Conn) {
+		if !peer.Load().Send(serviceCustom, []byte("announcement")) {
+			t.Error("Send during OnConnect dropped its message")
+		}
+	}}))
+	if _, err := peer.Load().Connect(t.Context()); !errors.Is(err, transport.ErrDisconnected) {
+		t.Fatalf("got error %v without a listener, expected ErrDisconnected", err)
+	}
+	received := make(chan string, 1)
+	restarted := transporttest.NewEndpoint(t, p.serverCredentials)
+	restarted.HandleMessages(serviceCustom, pki.AllRoles, func(_ *transport.Conn, payload []byte) { received <- string(payload) })
+	_, err := restarted.Listen(p.address)
+	p.requireNoError(err)
+	receiveValue(t, received)
+}
+
 func TestRefusedPeerBacksOff(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)

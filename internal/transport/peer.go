@@ -184,6 +184,7 @@ func (peer *Peer) maintainConn(ctx context.Context) {
 		}
 		connectTime := time.Now()
 		if peer.config.OnConnect != nil {
+			peer.setState(nil, nil, false) // What OnConnect causes to be sent must wait, not fail.
 			peer.config.OnConnect(conn)
 		}
 		peer.setState(conn, nil, false)
