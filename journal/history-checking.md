@@ -103,3 +103,26 @@ Each change was compiled in with `go build -overlay`, and run once with `--rtt 2
 
 A node's own `fsync` cannot be tested this way, because SIGKILL keeps the page cache. That takes the
 simulated disks, or a power cut with `bench promises run` on separate machines.
+
+## Runs with overlapping faults and clock jumps
+
+All with `--overlap` and the default faults, on a shared machine. None showed a wrong answer.
+
+| Seed | Round trip | Load average | Verdict |
+|---|---|---|---|
+| 2001 | 20 ms | 55 | Valid, 125,846 operations |
+| 1031133 | 130 ms | 28 | Four refusals after 6.1 to 6.3 s, before the refusal timeout of a cut became 3 s |
+| 1031134 | 130 ms | 16 | One rename refused after 5.04 s |
+| 1031119 | 130 ms | 50 | Five calls refused after a node's pause, with no other fault |
+| 1031136 | 130 ms | up to 270 | One rename refused after 5.02 s |
+
+**The late renames** (inferred from the times) ended 3.6 s after a node fault that came 1.4 s into the cut: one election and one lease.
+A transaction waits for all its participants, and a new leader for the leases of the other side. Ending that wait from the gateway's
+silence was rejected, because that is an estimate and the wait decides safety. Aborting at the first refused participant would help a
+rename, but not a call of several requests. It is open, the guarantees state it, and the rule `refusal` still reports it.
+
+**The five refusals** were of one shard, whose heartbeats got no answer from the moment a resumed node became the gateway until the
+next broadcast of leaderships, 4.2 s later. So that node had no hint of the shard's leader. The logs do not show which of two races lost it,
+and both are fixed. A `Peer` still counted as down during `OnConnect`, and dropped the announcement that this triggers
+(`TestPeerThatWasDownDeliversWhatOnConnectCausesToBeSent`). And a closed connection could deliver an older announcement after it
+(`TestWatcherIgnoresOvertakenUpdate`). A broadcast every 500 ms would have hidden both, at a cost that grows with the square of a site's nodes.

@@ -17,7 +17,7 @@ seed, built from a clean clone, on a shared 32-core VM. No seed was run twice.
 | Reads, sizes, names and listings are linearizable, also during moves | P2 | Rules `linearizable`, `atomic_name`; sim |
 | A `read` of up to 1 MiB is atomic | guarantees | Rule `linearizable`, from the second run on |
 | Appends never overlap | guarantees | Rule `append_once` |
-| Modes and extended attributes are not stale | P2 | Sim (modes) and end-to-end tests; no recorded history |
+| Modes and extended attributes are not stale | P2 | Rule `linearizable`; sim (modes) |
 | Mapped pages are dropped on a change | guarantees | `TestRecallDropsMappedPages`, `TestReportedBugsAreAbsent`; no recorded history |
 | One owner, also when a cut interrupts handoffs | P3, F3 | `fsck` after each run; sim after each step; `TestCutHandoffsKeepOneOwner`; `spec/handoff.pml` |
 | `EHOSTUNREACH` within 5 s, and no divergence | P3 | Rules `refusal`, `agreement`. Under a flapping cut, the time counts from the latest cut. |
@@ -28,13 +28,13 @@ seed, built from a clean clone, on a shared 32-core VM. No seed was run twice.
 | Rename is atomic, and directories form no cycle | P5 | Rule `atomic_name`; sim (cycles) |
 | Locks exclude each other, and end with their holder | posix | Rule `lock` |
 | No ping-pong; no pointer storm | F1, F2 | `TestContendedFilesStayUntilOneSiteStops`, `TestStalePointersAreRepairedInBulk`, and their benchmarks |
-| Clocks may drift by 2% and jump | guarantees | Sim only |
+| Clocks may drift by 2% and jump | guarantees | Sim; jumps also by the fault `clock-jump` |
 | POSIX calls; roles, revocation and root squash | posix, security | `TestFileSemantics*`, `test/security_test.go`; without faults |
 | A node's loss stalls calls for at most 1.5 s | target | `bench node-kill`. The checker's limit is 10 s. See below. |
 
 **No check was found for:** `EMLINK`, `ENOLCK`, and the limits on directory entries, slices, symbolic link targets and
 extended attributes; `O_SYNC`; the 5 s timer that saves buffered writes; kernels before 6.6; round trips near
-600 ms. **No recorded history has:** overlapping faults (only the sim), files above 20 MiB and so data beyond the
+600 ms. **No recorded history has:** files above 20 MiB and so data beyond the
 first 256 MiB, `--cached-reads` mounts after the first run, or more than one machine.
 
 ## Runs
@@ -68,7 +68,7 @@ Two more runs followed the `EIO` fix, at 2939fd8, while the whole test suite ran
 | 1100417 | none | 52,609 | Valid |
 | 1031119 | as above | 55,877 | **Failed:** one `available` report on `held-tokyo/renamed-directory`, **not examined**; and a timeout ended the check |
 
-The second run's records were not kept. Its report is open.
+The second run's records were not kept. Two later runs of that program gave the same report, and [path-pins.md](path-pins.md) has the cause and the fix.
 
 ## Findings
 
@@ -121,13 +121,13 @@ failed the same way just after a heal, because `mutateUnbuffered` commits the bu
 
 One file had 53 refused replacements, each of which may take effect late, and the search gave up after 2 minutes. Nobody
 read 52 of them. Without those, which only removes explanations, the file's 4,134 operations are linearizable. The
-checker does not prune them itself, so a short round trip with a short think time can fail the rule `complete`.
+checker now prunes them itself ([history-checking.md](history-checking.md)).
 
 ### Three sites saved nothing (seed 1013903, a limit of the checker)
 
 With six sites of six clients, the rule `progress` found no save by three sites in the second half of a partition. The
 record shows that they attempted none. Their 5 to 22 calls on their own files all succeeded within 0.2 s, and where
-examined, the clients spent the time on calls across the WAN. The workload should make each site attempt a save.
+examined, the clients spent the time on calls across the WAN. Each process now has a thread that saves every second.
 
 ### Stalls of 4 to 9 s under node faults were a protocol wait (fixed in 95ca283)
 

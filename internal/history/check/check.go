@@ -198,7 +198,7 @@ func (c *checker) checkAgreement(operations []*history.Operation) {
 	}
 }
 
-// addViolation adds the faults around the evidence to it.
+// addViolation adds the faults around the evidence to it, except the frequent clock jumps.
 func (c *checker) addViolation(rule Rule, path, message string, evidence ...*history.Operation) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -208,7 +208,7 @@ func (c *checker) addViolation(rule Rule, path, message string, evidence ...*his
 	}
 	violation := Violation{Rule: rule, Path: path, Message: message}
 	for _, fault := range c.Faults {
-		if slices.ContainsFunc(evidence, func(o *history.Operation) bool { return isDuringFault(fault, o.CallNs, o.ReturnNs) }) {
+		if fault.Kind != history.FaultClockJump && slices.ContainsFunc(evidence, func(o *history.Operation) bool { return isDuringFault(fault, o.CallNs, o.ReturnNs) }) {
 			violation.Evidence = append(violation.Evidence, fault.String())
 		}
 	}
