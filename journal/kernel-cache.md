@@ -36,6 +36,19 @@ absolute timeouts. The loop therefore reads the clock after the write, and revok
 over 125 ms late. The kernel's timeouts also stand still during suspend, so a `CLOCK_BOOTTIME` timer
 invalidates everything on resume (not tested with a real suspend).
 
+The window between a late reply and its revocation cannot be closed. The kernel adds the timeout to
+`jiffies` in the calling thread, after the mount's `write` has woken it, and reports nothing back. These were examined:
+
+| Idea | Why it fails |
+|---|---|
+| Read the clock again just before the `write` | The pause can fall between the two. |
+| Revoke first, when the process resumes | A Go signal handler is not ordered before the other threads, a frozen cgroup or virtual machine sends no signal, and a first LOOKUP has no inode to notify. |
+| Make the check and the `write` one step: a restartable sequence that ends at the system call, or an io_uring chain that reads an expired `timerfd` over the reply | It covers SIGSTOP, but not a stall inside the call or of the calling thread. It needs assembly or io_uring, which hosts often disable. |
+| Send the revocation in the same `writev` | The device takes one message for each call, and the caller is woken by the first. |
+| A watchdog process that revokes at the horizon | A notification affects only requests that the kernel has sent. That covers a reply whose caller already has the inode, and names with the epoch, but not the attributes of a first LOOKUP. The watchdog can be paused as well. |
+| The kernel's request timeout | It is checked every 15 s, and aborts the whole mount. |
+| No timeouts | Exact, but 18 requests for an open at depth 6. |
+
 ## Names
 
 The first plan was `NOTIFY_INC_EPOCH` for every recall, since it never blocks. But the kernel then drops
@@ -80,11 +93,54 @@ recall of a file that has cached handles open, and 1 ms for a local append that 
 
 ### Truncation on the same mount
 
-During a truncation the kernel ignores the size in every reply. A short READ then reads as zeros, and on
-Linux 7.3 `fstat` reports the kernel's own size, which another mount may have changed. Both replies now
-wait until 20 ms after the truncation. That alone did not fix `fstat`: a trace showed that a truncation
-begins with a GETXATTR of `security.capability`, whose reply came together with that of the GETATTR, just
-before the SETATTR. That GETXATTR now counts as part of the truncation.
+During a truncation the kernel ignores the size in every reply. A short READ then reads as zeros, so it
+waits until 20 ms after the truncation.
+
+On Linux 7.3, `fstat` also returned a size that another mount had replaced. The first fix guessed that
+the kernel reports its own size during any truncation, and delayed the GETATTR, also behind the GETXATTR
+that precedes a truncation. That left a window of microseconds. The guess was wrong: the source of
+6.1 and 6.12 does no such thing, and that of 7.3 was not available. A matrix of 36 cases with delayed replies gave the rule:
+
+| Kernel's size | `ftruncate` in progress, to | Reply | `fstat` returns |
+|---|---|---|---|
+| 10 | 2, 7 or 10 | 4, 20, 40 | the reply |
+| 10 | 30 | 4 | 4 |
+| 10 | 30 | 20, 40 | **10** |
+
+So the result is the smaller of the two sizes, and only while a call extends the file; `fallocate` does
+the same. The kernel's type information has a flag `FUSE_I_GROWING`. The mount therefore raises the kernel's size
+before it replies, which needs no timing, and the delay is gone.
+
+- Only `NOTIFY_STORE` of at least one byte raises the size. Reading the true byte needs a handle and perhaps
+  a remote extent, and a wrong byte could reach a mapping. The kernel sets the size before it copies, so
+  the byte comes from an unreadable page and the copy fails with EFAULT. This replaced the stored last byte above.
+- The notification makes the kernel ignore the reply for its inode, and a permission check sends the same
+  GETATTR. If the mode or owner has changed too, the size is therefore raised only when a local write or truncation
+  is known to run.
+
+### Attributes that are valid before they are stored
+
+The stress test for that fix (six threads in `fstat`) found outdated sizes with no truncation at all. Those
+calls took 1 to 2 µs, so they were cache hits, and one had the new time with the old size.
+`fuse_change_attributes_common` sets the timeout and clears `inval_mask` first and stores the fields
+afterwards, and `stat` takes no lock. Changed attributes now get no timeout for 250 ms.
+
+| Outdated `fstat` results, per remote changes | Before | After |
+|---|---|---|
+| One file, changed continuously | 6 of 13,797; 2 of 10,834 | 0 of 33,830 |
+| 3,000 files in turn, each cached and then shrunk | 16 of 11,275 | 75 of 30,604 |
+
+The second row remains because Debian's 6.12 and later kernels clear
+the mask before they replace the timeout, and a notification only sets the mask: the previous timeout counts
+again for a few instructions. In 6.1 the order is the other way round. The real fix is in the kernel. Not built:
+
+| Idea | Why not |
+|---|---|
+| Make the kernel ignore replies until the previous timeout has ended | Its inode keeps the old mode, and a size that is too large, to which it would pad the write-back of a mapping. |
+| Delay the reply until then | Sound, but the first `stat` or `open` after each change waits up to 2.75 s. |
+| During the recall, make the kernel fetch the old attributes with no timeout | It looks sound for files. The mount would have to look up each inode in its own file system, under a reserved name, in every recall. |
+
+For directories only a change of mode or owner withholds the timeout, because each path walk needs their attributes.
 
 ### No scheme without timing
 
@@ -106,6 +162,11 @@ tests saw no bad read. But one history run on an overloaded machine did return z
 must cost time, never a right answer. So all handles are direct by default, at the price of the `hot`
 target, and `mount --cached-reads` turns the page cache on. Mappings use it either way.
 
+Kernels before 6.6 refuse `MAP_SHARED` on direct handles, and at first kept the page cache for that reason.
+They now get direct handles too: ENODEV is an error that the user sees, and zeros are not. Private mappings
+and programs work. Refusing to mount would also have excluded the users who map nothing shared. The test
+leaves out `DIRECT_IO_ALLOW_MMAP` on a new kernel; no old kernel was run.
+
 ## Locks of closed descriptors
 
 The kernel queues RELEASE during `close` but does not wait for it. Before the owner refuses a lock or
@@ -118,8 +179,9 @@ and handled the RELEASE requests of that file. A contended lock request costs on
 - With `--cached-reads`, a `read` can return zeros past the old or new end of file if, while the size changes,
   its thread or a truncating one stalls inside the call for over 20 ms (1 ms for a local append), or if the
   file gets no lease for 500 ms.
-- A `stat` can report an outdated size if its reply is processed in the first or last microseconds of a
-  truncation on the same mount, and another mount has changed the size since the kernel last saw it.
+- On Linux 6.12 and later, a `stat` can return outdated attributes while another thread stores the new ones.
+- For 250 ms after a remote extension together with a change of mode or owner, a `stat` that ends as a local
+  extension begins can miss the new size.
 - After a pause or a suspend past the horizon, outdated state can be served between the late reply or
   the resume and its revocation. A calling thread that waits over 125 ms for a CPU extends a timeout too.
 - `mmap` and `sendfile` see recalls but do not revalidate, so they serve old pages while cut off.
@@ -128,5 +190,5 @@ and handled the RELEASE requests of that file. A contended lock request costs on
 - The lock of a closed descriptor stays visible while the kernel withholds its RELEASE: during read-ahead
   on that descriptor, or behind 256 other background requests. So does that of a holder that is silent for 1.5 s.
 - A mount process that is killed while a notification blocks in the kernel exits only after `umount -f`.
-- Before Linux 6.6, a writable handle cannot be mapped shared. `O_TMPFILE`, hole punching and access
+- Before Linux 6.6, a direct handle cannot be mapped shared. `O_TMPFILE`, hole punching and access
   control lists fail with EOPNOTSUPP.

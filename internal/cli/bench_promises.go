@@ -134,13 +134,9 @@ func (w *workerFlags) openTargets() (targets []workload.Target, closeTargets fun
 	if err != nil {
 		return nil, nil, err
 	}
-	canBypassPageCache, err := workload.CanBypassPageCache()
-	if err != nil {
-		return nil, nil, err
-	}
 	mount, err := workload.OpenMount(w.mountPath, operator.Program(executable))
 	for range w.clientCount {
-		targets = append(targets, workload.Target{FileSystem: mount, Name: w.name, HasCachedReads: w.hasCachedReads || !canBypassPageCache})
+		targets = append(targets, workload.Target{FileSystem: mount, Name: w.name, HasCachedReads: w.hasCachedReads})
 	}
 	return targets, mount.Close, err
 }

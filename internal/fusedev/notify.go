@@ -1,7 +1,12 @@
 package fusedev
 
 import (
+	"errors"
+	"os"
+	"sync"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // A notification about an inode fails with ENOENT if the kernel does not have that inode.
@@ -22,6 +27,26 @@ func (device *Device) InvalidatePages(nodeID uint64, offset, length int64) error
 // blocks behind a READ of those pages.
 func (device *Device) StoreBytes(nodeID, offset uint64, data []byte) error {
 	return device.notify(fuse.NOTIFY_STORE_CACHE, getBytes(&fuse.NotifyStoreOut{Nodeid: nodeID, Offset: offset, Size: uint32(len(data))}), data)
+}
+
+var mapUnreadablePage = sync.OnceValues(func() ([]byte, error) {
+	return unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+})
+
+// RaiseSize makes the kernel's file size at least size, which must not be 0, and changes no byte.
+// It blocks behind a READ of the last page, and may leave an empty page there.
+//
+// Only a store of at least one byte sets the size. The kernel does that before it copies the byte, so
+// the byte is taken from a page that cannot be read.
+func (device *Device) RaiseSize(nodeID, size uint64) error {
+	page, err := mapUnreadablePage()
+	if err != nil {
+		return err
+	}
+	if err := device.StoreBytes(nodeID, size-1, page[:1]); !errors.Is(err, unix.EFAULT) {
+		return err
+	}
+	return nil
 }
 
 // InvalidateName removes a name from the dentry cache. With expireOnly, a kernel that is able to

@@ -21,6 +21,7 @@ type Notifier interface {
 	InvalidateAttributes(nodeID uint64) error
 	InvalidatePages(nodeID uint64, offset, length int64) error
 	StoreBytes(nodeID, offset uint64, data []byte) error
+	RaiseSize(nodeID, size uint64) error
 	InvalidateName(directoryNodeID uint64, name string, expireOnly bool) error
 	HasEpoch() bool
 	IncrementEpoch() error
@@ -58,7 +59,7 @@ type stripe struct {
 type node struct {
 	lookupCount uint64
 	openCount   int
-	mode        uint32
+	sent        sentAttributes
 	attributes  validity
 	// contendedUntil is contentionDuration after the latest recall or own mutation of a name.
 	contendedUntil instant
@@ -106,7 +107,7 @@ func (cache *Cache) Forget(nodeID, count uint64) {
 
 // GetMode returns the mode in the latest attributes of file that the kernel was sent.
 func (cache *Cache) GetMode(file uint64) (mode uint32) {
-	cache.updateNode(file, func(node *node) { mode = node.mode })
+	cache.updateNode(file, func(node *node) { mode = node.sent.permissions.mode })
 	return mode
 }
 

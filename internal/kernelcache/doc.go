@@ -12,6 +12,8 @@
 //     for read(2), which revalidates the attributes first.
 //   - The pages of a file belong to one data version. Before the kernel receives the attributes of
 //     another version for an open file, or opens the file, they are dropped.
+//   - The kernel's file size is raised before a GETATTR reports a larger one, unless the kernel must
+//     apply new permissions from that reply.
 //   - The kernel's file size is consistent with the pages that a read(2) copies, unless its thread
 //     stalls inside the call for longer than settleDuration while the size changes (size.go).
 package kernelcache

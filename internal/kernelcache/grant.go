@@ -52,8 +52,10 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 // AddAttributes records that the reply carries the attributes of nodeID, and returns their timeout.
 func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) (timeout time.Duration) {
 	grant.cache.updateNode(nodeID, func(node *node) {
-		node.mode = attributes.Mode
 		node.pages.size.announce(attributes.Size)
+		if node.sent.record(attributes); node.sent.isChanging() {
+			return
+		}
 		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Horizon); timeout > 0 {
 			grant.nodeIDs = append(grant.nodeIDs, nodeID)
 		}

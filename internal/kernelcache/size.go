@@ -2,6 +2,7 @@ package kernelcache
 
 import (
 	"context"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -10,7 +11,7 @@ import (
 // A cached read(2) takes the attributes, the pages and the file size in three steps, under no lock,
 // and the kernel ignores a size in any reply that raced with a notification or with another reply.
 // A size that is too small is a false end of file; one that is too large for a page reads as zeros.
-// The first is prevented by storing the last byte. Against the second, the changes to a file that
+// The first is prevented by raising the size first. Against the second, the changes to a file that
 // has cached handles are kept settleDuration apart, so that each read(2) overlaps at most one:
 //
 //	new size sent | attributes expired, pages dropped | recall acknowledged | next size sent
@@ -18,12 +19,9 @@ const (
 	settleDuration = 20 * time.Millisecond
 	// localSettleDuration separates dropping the last page from the end of a local write past it.
 	localSettleDuration = time.Millisecond
-	// leaseWaitTimeout is how long attributes without a lease are withheld from a file with cached
-	// handles. They can become outdated at any time, which breaks the order above.
+	// leaseWaitTimeout is how long attributes that have no lease, or overlap a truncation, are withheld
+	// from a file with cached handles. They can become outdated at any time, which breaks the order above.
 	leaseWaitTimeout = 500 * time.Millisecond
-	// minTruncationWaitCount is how often attributes wait for a truncation even after leaseWaitTimeout.
-	// One ftruncate(2) is two requests that count as such, and the wait may begin in the middle of one.
-	minTruncationWaitCount = 3
 	// openFileTimeout is how long a recall waits for the pages of an open file to be dropped. Only
 	// mmap(2) and sendfile(2) can use them afterwards.
 	openFileTimeout = 500 * time.Millisecond
@@ -35,6 +33,8 @@ type sizeState struct {
 	// announced is the size that the kernel was last sent, first at announcedAt.
 	announced   uint64
 	announcedAt instant
+	// loweringCount counts the decreases of announced.
+	loweringCount uint64
 	// droppedAt is when pages that a read(2) may still hold were last dropped.
 	droppedAt instant
 	// truncationCount counts this mount's truncations in progress. The latest ended at truncatedAt.
@@ -49,9 +49,17 @@ type sizeState struct {
 }
 
 func (size *sizeState) announce(value uint64) {
+	if value < size.announced {
+		size.loweringCount++
+	}
 	if size.lowerBound = min(size.lowerBound, value); size.announced != value {
 		size.announced, size.announcedAt = value, getNow()
 	}
+}
+
+// isTruncatedSince reports whether a truncation is in progress or has ended after start.
+func (size *sizeState) isTruncatedSince(start instant) bool {
+	return size.truncationCount > 0 || size.truncatedAt > max(start, 0)
 }
 
 func (size *sizeState) recordEndOfFile(value uint64) {
@@ -60,8 +68,8 @@ func (size *sizeState) recordEndOfFile(value uint64) {
 	}
 }
 
-// BeginTruncation precedes a change of the size of file that the kernel requests and applies itself.
-// FinishTruncation must follow.
+// BeginTruncation precedes a request after which the kernel sets the size of file itself, even if the
+// reply is outdated. size is the requested size, or math.MaxUint64. FinishTruncation must follow.
 func (cache *Cache) BeginTruncation(file, size uint64) {
 	cache.updateNode(file, func(node *node) {
 		node.pages.size.truncationCount++
@@ -80,100 +88,113 @@ func (cache *Cache) FinishTruncation(file uint64) {
 // waitForTruncations delays a short reply to a READ until the kernel has the size of a concurrent
 // truncation. Until then the kernel ignores the reply's size, and reads its padding as data.
 func (cache *Cache) waitForTruncations(file uint64) {
-	cache.waitForRunningTruncation(file, getNow())
+	for start, mustWait := getNow(), true; mustWait; {
+		mustWait = false
+		cache.updateNode(file, func(node *node) {
+			mustWait = node.pages.size.truncationCount > 0 && node.pages.size.truncatedAt <= start
+		})
+		if mustWait {
+			time.Sleep(localSettleDuration)
+		}
+	}
 	cache.waitForSettling(file, func(size *sizeState) instant { return size.truncatedAt })
 }
 
-// waitForRunningTruncation reports whether a truncation of file has ended after since. If none has,
-// it first waits for one that is in progress.
-func (cache *Cache) waitForRunningTruncation(file uint64, since instant) bool {
-	for {
-		var isRunning, hasEnded bool
-		cache.updateNode(file, func(node *node) {
-			isRunning, hasEnded = node.pages.size.truncationCount > 0, node.pages.size.truncatedAt > since
-		})
-		if hasEnded || !isRunning {
-			return hasEnded
-		}
-		time.Sleep(localSettleDuration)
-	}
-}
+// SizeUse says how the caller of a request uses the file size in the reply.
+type SizeUse int
+
+const (
+	// SizeUnused is for LOOKUP.
+	SizeUnused SizeUse = iota
+	// SizeFromReply is for stat(2), whose GETATTR looks like that of a permission check. While a call
+	// on this mount extends the file, recent kernels limit the reply's size to their own.
+	SizeFromReply
+	// SizeFromKernel is for read(2) and SEEK_END, which use the kernel's size even if it ignores the reply.
+	SizeFromKernel
+)
 
 // FetchAttributes calls fetch, perhaps repeatedly, and prepares the kernel's pages and file size for
-// its last result. It returns the Grant of that result. read is nil unless the caller goes on to use
-// the kernel's file size, as read(2) and SEEK_END do.
-func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.Attributes, error), read ReadFunc) (Grant, error) {
-	truncationWaitCount := 0
+// its last result. It returns the Grant of that result.
+func (cache *Cache) FetchAttributes(fetch func() (volume.Attributes, error), use SizeUse) (Grant, error) {
 	for start, pause := getNow(), time.Millisecond; ; pause = min(2*pause, settleDuration) {
 		grant, fetchedAt := cache.BeginGrant(), getNow()
 		attributes, err := fetch()
-		if err != nil {
-			return grant, err
-		}
-		// Until it has processed a truncation, the kernel reports its own, possibly outdated, size
-		// instead. After one, that size is no older than this request.
-		mayRefuse := getNow() < start.add(leaseWaitTimeout)
-		if (mayRefuse || truncationWaitCount < minTruncationWaitCount) && cache.waitForRunningTruncation(attributes.ID, fetchedAt) {
-			truncationWaitCount++
-			time.Sleep(settleDuration)
-			continue
-		}
-		if isAdmitted, err := grant.admitAttributes(ctx, &attributes, read, mayRefuse); isAdmitted || err != nil {
+		if err != nil || grant.admitAttributes(&attributes, use, fetchedAt, fetchedAt < start.add(leaseWaitTimeout)) {
 			return grant, err
 		}
 		time.Sleep(pause)
 	}
 }
 
-func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, read ReadFunc, mayRefuse bool) (bool, error) {
+func (grant *Grant) admitAttributes(attributes *volume.Attributes, use SizeUse, fetchedAt instant, mayRefuse bool) bool {
 	cache, file := grant.cache, attributes.ID
 	pages := cache.updatePages(file, func(*node) {})
 	if pages == nil {
-		return true, nil
+		cache.raiseSize(attributes, use)
+		return true
 	}
 	pages.changeMutex.Lock()
 	defer pages.changeMutex.Unlock()
-	var isRefused, isLarger, mustStore bool
+	var isRefused, isLarger, isTruncated bool
 	cache.updateNode(file, func(*node) {
 		isLeased := attributes.IsBuffered || attributes.Horizon != 0 && pages.size.recallCount <= grant.invalidationCount
-		if isRefused = mayRefuse && !isLeased && pages.cachedHandleCount > 0; isRefused {
-			return
-		}
+		isTruncated = pages.cachedHandleCount > 0 && pages.size.isTruncatedSince(fetchedAt)
+		isRefused = mayRefuse && (isTruncated || !isLeased && pages.cachedHandleCount > 0)
 		isLarger = attributes.Size > pages.size.announced
-		if mustStore = read != nil && attributes.Size > pages.size.lowerBound; mustStore {
-			pages.size.lowerBound = attributes.Size
-		}
 	})
 	if isRefused {
-		return false, nil
+		return false
 	}
 	cache.dropOutdatedPages(attributes)
+	if isTruncated { // Raising could undo the truncation, whose size is no older than this request.
+		cache.waitForTruncations(file)
+		return true
+	}
 	if isLarger {
 		cache.waitForSettling(file, func(size *sizeState) instant { return size.droppedAt })
 	}
 	cache.updateNode(file, func(*node) { pages.size.announce(attributes.Size) })
-	if mustStore {
-		return true, cache.storeLastByte(ctx, attributes, read)
-	}
-	return true, nil
+	cache.raiseSize(attributes, use)
+	return true
 }
 
-// storeLastByte raises the kernel's file size, whatever happens to the reply. It requires changeMutex.
-func (cache *Cache) storeLastByte(ctx context.Context, attributes *volume.Attributes, read ReadFunc) error {
-	file, offset, lastByte := attributes.ID, attributes.Size-1, make([]byte, 1)
-	// This writes back a dirty last page, and makes the kernel ignore older replies.
-	cache.checkNotification(cache.kernel.InvalidatePages(file, int64(offset), 1))
-	length, _, err := read(ctx, lastByte, offset)
-	isStored := length == 1 && cache.checkNotification(cache.kernel.StoreBytes(file, offset, lastByte))
-	// The incomplete page would split the next read-ahead. If the kernel's size is too large, the
-	// reply to the part past the end could then set it to that page's end, which reads as zeros.
-	cache.checkNotification(cache.kernel.InvalidatePages(file, int64(offset), 1))
+// mustRaiseSize reports whether the kernel's file size must be raised before attributes are sent.
+func (file *node) mustRaiseSize(attributes *volume.Attributes, use SizeUse) bool {
+	pages := &file.pages
+	if use == SizeUnused || attributes.Mode&syscall.S_IFMT != syscall.S_IFREG || attributes.Size <= pages.size.lowerBound {
+		return false
+	}
+	// Raising makes the kernel ignore the reply, which a permission check needs if it has new permissions.
+	return use == SizeFromKernel || file.sent.hasPermissions(attributes) || pages.size.truncationCount+pages.writeCount > 0
+}
+
+// raiseSize makes the kernel's file size at least that of attributes, whatever happens to the reply.
+func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse) {
+	file, size := attributes.ID, attributes.Size
+	var mustRaise bool
+	var loweringCount uint64
 	cache.updateNode(file, func(node *node) {
-		if node.pages.mayExist, node.pages.size.hasLastPage = true, true; !isStored {
-			node.pages.size.lowerBound = 0
+		if mustRaise = node.mustRaiseSize(attributes, use); mustRaise {
+			node.pages.size.announce(size)
+			loweringCount = node.pages.size.loweringCount
 		}
 	})
-	return err
+	if !mustRaise {
+		return
+	}
+	// This makes the kernel ignore older replies, which could lower the size again.
+	cache.checkNotification(cache.kernel.InvalidateAttributes(file))
+	isRaised := cache.checkNotification(cache.kernel.RaiseSize(file, size))
+	// The empty page would split the next read-ahead. If the kernel's size is too large, the
+	// reply to the part past the end could then set it to that page's end, which reads as zeros.
+	cache.checkNotification(cache.kernel.InvalidatePages(file, int64(size-1), 1))
+	cache.updateNode(file, func(node *node) {
+		state := &node.pages.size
+		// The kernel applies the size of a truncation whatever has happened since its request.
+		if isRaised && !state.isTruncatedSince(getNow().add(-ReplyMargin)) && state.loweringCount == loweringCount {
+			state.lowerBound = max(state.lowerBound, size)
+		}
+	})
 }
 
 // invalidateOpenFile returns once the kernel uses no attributes of file that have a timeout now.

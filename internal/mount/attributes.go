@@ -2,6 +2,7 @@ package mount
 
 import (
 	"encoding/binary"
+	"math"
 	"syscall"
 	"time"
 
@@ -49,15 +50,15 @@ func joinTime(seconds uint64, nanoseconds uint32) int64 {
 
 func (fs *fileSystem) getAttributes(request request) error {
 	input, _ := fusedev.ParseInput[fuse.GetAttrIn](request.Request)
-	var read kernelcache.ReadFunc
-	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 && !fragment.IsDirectory(request.id) {
-		read = fs.getHandle(input.Fh()).Read
+	use := kernelcache.SizeFromReply
+	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		use = kernelcache.SizeFromKernel
 	}
 	var attributes volume.Attributes
-	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
+	grant, err := fs.cache.FetchAttributes(func() (_ volume.Attributes, err error) {
 		attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
 		return attributes, err
-	}, read)
+	}, use)
 	if err != nil {
 		return err
 	}
@@ -75,10 +76,12 @@ func (request request) replyAttributes(grant *kernelcache.Grant, attributes *vol
 func (fs *fileSystem) setAttributes(request request) error {
 	input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request)
 	change := convertChange(input)
+	size := uint64(math.MaxUint64)
 	if change.Size != nil {
-		fs.cache.BeginTruncation(request.id, *change.Size)
-		defer fs.cache.FinishTruncation(request.id)
+		size = *change.Size
 	}
+	fs.cache.BeginTruncation(request.id, size)
+	defer fs.cache.FinishTruncation(request.id)
 	attributes, err := fs.backend.SetAttributes(uninterruptible, request.getCaller(), request.id, change)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
@@ -26,6 +28,10 @@ const (
 	mountPointVariable = "ROAMFS_TEST_MOUNT_POINT"
 	// noEpochVariable makes it behave as on a kernel without NOTIFY_INC_EPOCH.
 	noEpochVariable = "ROAMFS_TEST_NO_EPOCH"
+	// noSharedMappingVariable leaves out the capability that kernels before Linux 6.6 lack.
+	noSharedMappingVariable = "ROAMFS_TEST_NO_SHARED_MAPPING"
+	// directReadsVariable selects the default of Mount.HasCachedReads. The other mode is the harder one.
+	directReadsVariable = "ROAMFS_TEST_DIRECT_READS"
 )
 
 func TestMain(m *testing.M) {
@@ -55,6 +61,8 @@ type RemoteWrite struct {
 	Name         string
 	Data         []byte
 	Offset, Size int
+	// Mode, if not 0, replaces the permission bits of an existing file.
+	Mode uint32
 	// IsExpired omits the recall.
 	IsExpired bool
 }
@@ -72,11 +80,15 @@ type Counts struct {
 }
 
 func runDaemon(mountPoint string) error {
-	mount, err := Attach(mountPoint, fusedev.Options{Source: "memory"}, slog.Default())
+	options := fusedev.Options{Source: "memory", Capabilities: capabilities}
+	if os.Getenv(noSharedMappingVariable) != "" {
+		options.Capabilities &^= fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	}
+	device, err := fusedev.Mount(mountPoint, options)
 	if err != nil {
 		return err
 	}
-	mount.HasCachedReads = true // It is the harder mode. The end-to-end tests run the default.
+	mount := &Mount{HasCachedReads: os.Getenv(directReadsVariable) == "", device: device, logger: slog.Default()}
 	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1)}
 	mount.cache = kernelcache.New(daemon, slog.Default())
 	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}}
@@ -120,7 +132,10 @@ func (daemon *Daemon) WriteFile(write RemoteWrite, _ *bool) error {
 	if file == nil {
 		backend.changeRemotely(fragment.RootID, write.IsExpired, func() { backend.createLocked(write.Name).writeLocked(write.Data, write.Offset, write.Size) })
 	} else {
-		backend.changeRemotely(file.id, write.IsExpired, func() { file.writeLocked(write.Data, write.Offset, write.Size) })
+		backend.changeRemotely(file.id, write.IsExpired, func() {
+			file.writeLocked(write.Data, write.Offset, write.Size)
+			file.mode = cmp.Or(write.Mode, file.mode)
+		})
 	}
 	return nil
 }

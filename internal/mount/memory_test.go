@@ -35,6 +35,7 @@ type memoryFile struct {
 	Handle
 	backend *memoryBackend
 	id      uint64
+	mode    uint32
 	version uint64
 	data    []byte
 }
@@ -50,13 +51,13 @@ func (backend *memoryBackend) getHorizonLocked(id uint64) clock.Instant {
 func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
 	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, LinkCount: 1, Horizon: backend.getHorizonLocked(id)}
 	if file := backend.files[id]; file != nil {
-		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|0o666, uint64(len(file.data)), file.version
+		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|file.mode, uint64(len(file.data)), file.version
 	}
 	return attributes
 }
 
 func (backend *memoryBackend) createLocked(name string) *memoryFile {
-	file := &memoryFile{backend: backend, id: fragment.NewID(1, 0, uint64(len(backend.files)+1), false)}
+	file := &memoryFile{backend: backend, mode: 0o666, id: fragment.NewID(1, 0, uint64(len(backend.files)+1), false)}
 	backend.names[name], backend.files[file.id] = file.id, file
 	return file
 }
@@ -167,6 +168,10 @@ func (file *memoryFile) Write(_ context.Context, data []byte, offset uint64) err
 	defer file.backend.mutex.Unlock()
 	file.writeLocked(data, int(offset), max(len(file.data), int(offset)+len(data)))
 	return nil
+}
+
+func (file *memoryFile) Extend(ctx context.Context, size uint64) error {
+	return file.Write(ctx, nil, size)
 }
 
 func (file *memoryFile) writeLocked(data []byte, offset, size int) {

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - The kernel checks permissions; root squash adds checks. The kernel caches no writes, except in shared memory mappings.
-//   - Handles that are writable, or opened on a contended file, bypass the page cache.
+//   - Handles bypass the page cache. Only Mount.HasCachedReads exempts read-only ones.
 //   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
 //   - The process never uses its own mount.
 package mount
@@ -72,18 +72,21 @@ func (mount *Mount) WaitForCloses(file uint64) {
 
 func (mount *Mount) chooseReadPolicy() kernelcache.CachePolicy {
 	switch {
-	case !mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
-		return kernelcache.CacheAlways // The kernel refuses shared mappings of handles that bypass the page cache.
-	case mount.HasCachedReads:
+	case !mount.HasCachedReads:
+		return kernelcache.CacheNever
+	case mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
 		return kernelcache.CacheUnlessContended
 	default:
-		return kernelcache.CacheNever
+		return kernelcache.CacheAlways // A shared mapping would otherwise fail whenever its file is contended.
 	}
 }
 
 // Serve answers the kernel's requests until the file system is unmounted, or until ctx ends, when it
 // unmounts. After it returns, the kernel serves nothing from its caches but memory mappings.
 func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
+	if !mount.HasCachedReads && !mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
+		mount.logger.Warn("mmap with MAP_SHARED fails with ENODEV before Linux 6.6; --cached-reads allows it on read-only descriptors")
+	}
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	var group errgroup.Group
 	group.Go(func() error {

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"math"
 	"strings"
 	"syscall"
 
@@ -39,10 +38,6 @@ func (fs *fileSystem) getXattr(request request) error {
 	input, name, _ := parseName[fuse.GetXAttrIn](request)
 	if err := checkXattrName(name.Name); err != nil {
 		return err
-	}
-	if name.Name == "security.capability" { // The kernel asks for this right before it starts a truncation.
-		fs.cache.BeginTruncation(request.id, math.MaxUint64)
-		defer fs.cache.FinishTruncation(request.id)
 	}
 	value, err := fs.backend.GetXattr(uninterruptible, request.id, name.Name)
 	if err != nil {

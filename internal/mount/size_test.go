@@ -1,0 +1,125 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
+)
+
+// extendingCalls each make a file that the kernel knows with 10 bytes 30 bytes long.
+var extendingCalls = map[string]struct {
+	opcode uint32
+	run    func(path string, file *os.File) error
+}{
+	"truncate":  {fusedev.OpSetattr, func(path string, _ *os.File) error { return os.Truncate(path, 30) }},
+	"ftruncate": {fusedev.OpSetattr, func(_ string, file *os.File) error { return file.Truncate(30) }},
+	"fallocate": {fusedev.OpFallocate, func(_ string, file *os.File) error { return unix.Fallocate(int(file.Fd()), 0, 0, 30) }},
+	"write": {fusedev.OpWrite, func(_ string, file *os.File) error {
+		_, err := file.WriteAt([]byte{1}, 29)
+		return err
+	}},
+}
+
+func TestStatThatOverlapsALocalExtensionSeesTheRemoteSize(t *testing.T) {
+	for name, call := range extendingCalls {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mount := startMount(t, directReadsVariable+"=1")
+			path, flags := mount.addFile("file", strings.Repeat("a", 10)), os.O_RDWR
+			if name == "truncate" {
+				flags = unix.O_PATH // The mount sees no open file.
+			}
+			file := mount.openFile("file", flags)
+			mount.writeRemotely("file", strings.Repeat("b", 20))
+
+			// The reply to the stat is computed before the call begins, and written before it ends.
+			var caller sync.WaitGroup
+			mount.runDuringDelayedReply(ReplyDelay{fusedev.OpGetattr, shortDelay}, func() {
+				var status unix.Stat_t
+				if err := unix.Fstat(int(file.Fd()), &status); err != nil || status.Size != 20 {
+					t.Errorf("size is %d (error %v), expected 20", status.Size, err)
+				}
+			}, func() {
+				mount.callDaemon("DelayReply", ReplyDelay{call.opcode, kernelcache.ReplyMargin})
+				caller.Go(func() {
+					if err := call.run(path, file); err != nil {
+						t.Error(err)
+					}
+				})
+				mount.callDaemon("WaitUntilDelayed", false)
+			})
+			caller.Wait()
+			mount.expectSize("file", 30)
+		})
+	}
+}
+
+func TestPermissionCheckSeesTheModeOfAFileThatHasGrown(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	path := mount.addFile("file", "1")
+	mount.expectSize("file", 1)
+	mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Size: 2, Mode: 0o777})
+	checkError(t, unix.Access(path, unix.X_OK))
+}
+
+func TestChangedAttributesGetNoTimeout(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", "22")
+	file := mount.openFile("file", os.O_RDONLY)
+	mount.writeRemotely("file", "1")
+	mount.takeCounts()
+	for range 2 {
+		_, err := file.Stat()
+		checkError(t, err)
+	}
+	if count := mount.takeCounts().Requests[fusedev.OpGetattr]; count != 2 {
+		t.Errorf("received %d GETATTR requests, expected 2", count)
+	}
+}
+
+func TestOldKernelBypassesThePageCacheByDefault(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1", noSharedMappingVariable+"=1")
+	mount.addFile("file", "content")
+	file := mount.openFile("file", os.O_RDONLY)
+	for range 3 {
+		_, err := readOnce(file, 7, 0)
+		checkError(t, err)
+	}
+	if count := mount.takeCounts().Requests[fusedev.OpRead]; count != 3 {
+		t.Errorf("received %d READ requests, expected 3", count)
+	}
+	expectMapping(t, file, unix.MAP_PRIVATE, nil)
+	expectMapping(t, file, unix.MAP_SHARED, syscall.ENODEV)
+}
+
+func TestOldKernelMapsContendedFileSharedWithCachedReads(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, noSharedMappingVariable+"=1")
+	mount.addFile("file", "old")
+	mount.expectSize("file", 3)
+	mount.writeRemotely("file", "content")
+	expectMapping(t, mount.openFile("file", os.O_RDONLY), unix.MAP_SHARED, nil)
+}
+
+// expectMapping maps a file that holds "content".
+func expectMapping(t *testing.T, file *os.File, flags int, expected error) {
+	t.Helper()
+	mapping, err := unix.Mmap(int(file.Fd()), 0, len("content"), unix.PROT_READ, flags)
+	if !errors.Is(err, expected) || err == nil && string(mapping) != "content" {
+		t.Errorf("mmap with flags %#x returned %q and error %v, expected error %v", flags, mapping, err, expected)
+	}
+	if err == nil {
+		checkError(t, unix.Munmap(mapping))
+	}
+}
