@@ -92,3 +92,10 @@ The question has fence 0, so a node that ignores the new field answers "lost", n
 has been freed meanwhile, so have its outcomes, and the handle reports ESTALE like every call on that file.
 
 The same tests found that the creator of an empty file got EIO after a fence, although it had lost nothing.
+
+## Limits and synchronous writes
+
+The first tests of the limits, of `O_SYNC` and of the timer found three faults. A rename within a full
+directory failed with ENOSPC, because the limit was checked after each operation. A create in a full directory
+was buffered, so it failed only at `close`. `pwritev2` with `RWF_DSYNC` saved nothing: only the flags of the
+handle were read, and the kernel sends no FSYNC after a direct write.

@@ -73,10 +73,11 @@ type ReplyDelay struct {
 	Duration time.Duration
 }
 
-// Counts are the numbers of requests by opcode and of epoch increments.
+// Counts are the numbers of requests by opcode, of epoch increments and of Handle.Sync calls.
 type Counts struct {
 	Requests [fusedev.OpcodeCount]int64
 	Epochs   int64
+	Syncs    int64
 }
 
 func runDaemon(mountPoint string) error {
@@ -160,7 +161,7 @@ func (daemon *Daemon) TakeCounts(_ bool, counts *Counts) error {
 	for opcode := range counts.Requests {
 		counts.Requests[opcode] = daemon.requestCounts[opcode].Swap(0)
 	}
-	counts.Epochs = daemon.epochCount.Swap(0)
+	counts.Epochs, counts.Syncs = daemon.epochCount.Swap(0), daemon.backend.syncCount.Swap(0)
 	return nil
 }
 

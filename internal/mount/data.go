@@ -46,6 +46,9 @@ func (fs *fileSystem) writeFile(request request) error {
 		data = nil
 	}
 	fs.cache.FinishWrite(request.id, offset, input.Offset, data)
+	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // RWF_DSYNC sets it for one call, and no FSYNC follows a direct write.
+		err = handle.Sync(uninterruptible)
+	}
 	return err
 }
 

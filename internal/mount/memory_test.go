@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +22,7 @@ const memoryLeaseDuration = time.Second
 type memoryBackend struct {
 	Backend
 	invalidator volume.Invalidator
+	syncCount   atomic.Int64
 
 	mutex sync.Mutex
 	names map[string]uint64
@@ -180,7 +182,11 @@ func (file *memoryFile) writeLocked(data []byte, offset, size int) {
 	file.version++
 }
 
-func (*memoryFile) Sync(context.Context) error          { return nil }
+func (file *memoryFile) Sync(context.Context) error {
+	file.backend.syncCount.Add(1)
+	return nil
+}
+
 func (*memoryFile) Flush(context.Context, uint64) error { return nil }
 func (*memoryFile) Release(context.Context) error       { return nil }
 

@@ -13,7 +13,7 @@ type change struct {
 	state  *machine
 	origin *pb.Origin
 	timeNs int64
-	// isPrepared skips the limits, which were checked when the intent was stored.
+	// isPrepared skips the checks that were made when the intent was stored.
 	isPrepared bool
 
 	inodes  []*changedInode

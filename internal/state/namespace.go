@@ -72,8 +72,6 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 		return syscall.EEXIST
 	case current.Child != operation.ExpectedChild:
 		return errConflict
-	case current.Child == 0 && directory.EntryCount >= fragment.MaxEntryCount && !edit.isPrepared:
-		return syscall.ENOSPC
 	}
 	countEntry(directory, current, -1)
 	countEntry(directory, entry, 1)
@@ -90,6 +88,16 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 			edit.state.store.Set(key, encodeEntry(entry))
 		}
 	})
+	return nil
+}
+
+// checkEntryCounts follows all operations, so that a rename within a full directory succeeds.
+func (edit *change) checkEntryCounts() error {
+	for _, inode := range edit.inodes {
+		if inode.EntryCount > fragment.MaxEntryCount && inode.EntryCount > edit.state.GetInode(inode.Id).EntryCount {
+			return syscall.ENOSPC
+		}
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -35,7 +36,7 @@ func (edit *change) validateOperations(operations []*pb.Operation) error {
 	if err := edit.applyOperations(operations); err != nil {
 		return err
 	}
-	return edit.checkFloors()
+	return cmp.Or(edit.checkEntryCounts(), edit.checkFloors())
 }
 
 // recordFailure stores a final failure, so that a duplicate of the mutation cannot succeed later.

@@ -177,7 +177,8 @@ func (writer *directoryWriter) acquireIfUncontended(ctx context.Context, caller 
 	writer.setTimer(directoryIdleTimeout)
 }
 
-// addPending completes pending and opens its file, if the lease is valid and the name is known to be free.
+// addPending completes pending and opens its file, if the lease is valid, the name is known to be free
+// and the directory has room.
 func (writer *directoryWriter) addPending(pending *pendingCreate, flags int) (*Handle, clock.Instant) {
 	volume, create, name := writer.volume, pending.create, string(pending.create.Name)
 	writer.mutex.Lock()
@@ -187,7 +188,7 @@ func (writer *directoryWriter) addPending(pending *pendingCreate, flags int) (*H
 	}
 	existing, isKnown := volume.session.Peek(create.Directory, session.Query{Name: name})
 	directory, isHeld := writer.peekLeasedLocked()
-	if !isKnown || existing.Entry != nil || !isHeld {
+	if !isKnown || existing.Entry != nil || !isHeld || directory.Inode.EntryCount+uint64(len(writer.pending)) >= fragment.MaxEntryCount {
 		return nil, 0
 	}
 	writer.lastUse, writer.lastCreateNs = clock.Now(), clock.GetWallTime().UnixNano()

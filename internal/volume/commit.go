@@ -48,15 +48,15 @@ func (writer *fileWriter) hasUnsavedState() bool {
 
 // commitInBackground is the timer's action.
 func (writer *fileWriter) commitInBackground() {
-	mode := commitAndRelease
+	mode, delay := commitAndRelease, commitInterval
 	if writer.pending != nil && !writer.isUncertain {
-		mode = commitCreateOnly
+		mode, delay = commitCreateOnly, commitInterval-createDelay
 	} else if writer.hasUnsavedState() {
 		mode = commitAndKeep
 	}
 	// Handles learn of lost bytes from their failure field, and of a refusal from their own commit.
 	if err := writer.commit(mode); writer.fence != 0 && !session.IsOutcomeUnknown(err) {
-		writer.setTimer(commitInterval)
+		writer.setTimer(delay)
 	}
 }
 
