@@ -32,9 +32,10 @@ It was written against POSIX and the command line before the first mount existed
   that fails, it restores those whose size a `stat` may have seen; the rest are overwritten unobserved in
   any linearization. That second step alone would keep too many, because small sizes repeat. With 60
   refusals the test did not end in 15 s before, and takes milliseconds now.
+  Seed 1007717 then passed, but the old search also finished that new record.
 - **Each process has a saver,** so that `progress` judges attempts. Excusing a site that attempted nothing
   would have weakened the rule. The saver uses the two files of its site that other sites use most,
-  since a private file would have no foreign leases to wait for.
+  since a private file would have no foreign leases to wait for. Seeds 1013903 and 1013904 pass with six sites.
 - **Clock jumps and overlapping faults have their own random streams.** A fifteenth fault in the
   permutation would have changed the order of every seed, and a jump matters most during another fault.
 
@@ -99,6 +100,7 @@ Each change was compiled in with `go build -overlay`, and run once with `--rtt 2
 | `waitForRecalls` does not wait | none, 10 s | 2 `linearizable`, 2 `append_once`, 1 `atomic_name` in 12,339 operations |
 | `FindOutcome` finds no earlier result | node-kill, link-cut | 5 `available` (EEXIST from a repeated create, EIO from repeated commits) in 12,906 |
 | `fsync` and `close` do not commit | mount-kill | 2 `linearizable` (empty saved files) in 5,785 |
+| A change of a mode or an extended attribute recalls no lease | clock-jump | 20 `linearizable`, one for each attribute in use, in 24,810 |
 | A release leaves the fragment's rows at the source, so it still passes the ownership check | none | The first `hold` never ends, and the run fails before the load |
 
 A node's own `fsync` cannot be tested this way, because SIGKILL keeps the page cache. That takes the
@@ -115,6 +117,7 @@ All with `--overlap` and the default faults, on a shared machine. None showed a 
 | 1031134 | 130 ms | 16 | One rename refused after 5.04 s |
 | 1031119 | 130 ms | 50 | Five calls refused after a node's pause, with no other fault |
 | 1031136 | 130 ms | up to 270 | One rename refused after 5.02 s |
+| 1031137 | 130 ms | 50 | Valid, 71,181 operations |
 
 **The late renames** (inferred from the times) ended 3.6 s after a node fault that came 1.4 s into the cut: one election and one lease.
 A transaction waits for all its participants, and a new leader for the leases of the other side. Ending that wait from the gateway's

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// attributeNumberFlag distinguishes the number of a process's attribute client from that of its first client.
+	// attributeNumberFlag distinguishes the number of a client of attributes from that of the client whose target it shares.
 	attributeNumberFlag = 1 << 30
 	xattrName           = "user.history"
 	// The owner keeps all permissions. Those of the group and of others are the value of a mode.
@@ -28,6 +28,14 @@ func (c *client) runAttributeLoad(ctx context.Context) {
 			c.getAttribute(o)
 		}
 		time.Sleep(c.drawPause(c.options.ThinkTime))
+	}
+}
+
+func (c *client) readFinalAttributes() {
+	for _, a := range c.layout.all {
+		for _, o := range a.attributes {
+			c.getAttribute(o)
+		}
 	}
 }
 

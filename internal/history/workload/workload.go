@@ -89,15 +89,26 @@ func Run(ctx context.Context, options *Options, targets []Target, recorder *hist
 			return runPhase(newClient(options, options.FirstClient+uint32(index), target, recorder), ctx)
 		})
 	}
-	if options.Phase == PhaseLoad {
-		var extraClients sync.WaitGroup
-		defer extraClients.Wait()
-		extraClients.Go(func() { newClient(options, options.FirstClient|saverNumberFlag, targets[0], recorder).runSaver(ctx) })
-		extraClients.Go(func() {
-			newClient(options, options.FirstClient|attributeNumberFlag, targets[0], recorder).runAttributeLoad(ctx)
-		})
-	}
+	runExtraClients(ctx, options, targets, recorder)
 	return group.Wait()
+}
+
+// runExtraClients runs the saver and the clients of attributes, which share the targets of others.
+func runExtraClients(ctx context.Context, options *Options, targets []Target, recorder *history.Recorder) {
+	newExtraClient := func(index int, numberFlag uint32) *client {
+		return newClient(options, (options.FirstClient+uint32(index))|numberFlag, targets[index], recorder)
+	}
+	var group sync.WaitGroup
+	switch options.Phase {
+	case PhaseLoad:
+		group.Go(func() { newExtraClient(0, saverNumberFlag).runSaver(ctx) })
+		group.Go(func() { newExtraClient(0, attributeNumberFlag).runAttributeLoad(ctx) })
+	case PhaseFinal:
+		for index := range targets {
+			group.Go(newExtraClient(index, attributeNumberFlag).readFinalAttributes)
+		}
+	}
+	group.Wait()
 }
 
 // client is one thread of an application.
@@ -210,7 +221,7 @@ func (c *client) prepareObject(o *object) {
 	}
 }
 
-// readFinalState reads every object of the client's group.
+// readFinalState reads every object of the client's group, except the attributes.
 func (c *client) readFinalState(context.Context) error {
 	for _, a := range c.layout.all {
 		for _, o := range a.objects {
@@ -226,9 +237,6 @@ func (c *client) readFinalState(context.Context) error {
 				c.statPath(o)
 				c.loadFile(o)
 			}
-		}
-		for _, o := range a.attributes {
-			c.getAttribute(o)
 		}
 	}
 	return nil
