@@ -31,6 +31,9 @@ func NewID(homeSite, shard uint32, sequence uint64, isDirectory bool) uint64 {
 	return id
 }
 
+// GetPinKey returns what lease tables call the path pin of directory. No sequence number reaches its bit.
+func GetPinKey(directory uint64) uint64 { return directory | 1<<63 }
+
 // IsDirectory reports whether id names a directory.
 func IsDirectory(id uint64) bool { return id&1 != 0 }
 

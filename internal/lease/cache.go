@@ -37,6 +37,8 @@ type object struct {
 	// session and stamp are the lease. stamp is 0 without one.
 	session *heldSession
 	stamp   uint64
+	// pin is nil unless the object is a path pin.
+	pin *pb.Grant
 
 	content    []byte
 	hasContent bool
@@ -191,6 +193,9 @@ func (cache *Cache) Accept(grantorSite uint32, reply *pb.Reply) Invalidation {
 	for _, grant := range reply.Grants {
 		if grant.Stamp != 0 && !grant.IsPatch && (session == nil || !cache.storeGrant(session, grant)) {
 			grant.Stamp = 0
+		}
+		if grant.PinStamp != 0 && session != nil {
+			cache.storePin(session, grantorSite, grant)
 		}
 	}
 	return invalidation

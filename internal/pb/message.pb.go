@@ -1232,7 +1232,10 @@ type Grant struct {
 	IsPatch bool `protobuf:"varint,7,opt,name=is_patch,json=isPatch,proto3" json:"is_patch,omitempty"`
 	// is_pinned states that the owner is or just was unreachable, and a path pin answered: the
 	// permissions and the entry are current, the times and counts may not be.
-	IsPinned      bool `protobuf:"varint,8,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	IsPinned bool `protobuf:"varint,8,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
+	// pin_stamp, if not 0, is a lease on that pin, which recalls name by fragment.GetPinKey. It does
+	// not cover the entry.
+	PinStamp      uint64 `protobuf:"varint,15,opt,name=pin_stamp,json=pinStamp,proto3" json:"pin_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1324,13 @@ func (x *Grant) GetIsPinned() bool {
 		return x.IsPinned
 	}
 	return false
+}
+
+func (x *Grant) GetPinStamp() uint64 {
+	if x != nil {
+		return x.PinStamp
+	}
+	return 0
 }
 
 // Mutation is applied at most once per (mount, sequence). Message.fragment must be the first
@@ -3654,7 +3664,7 @@ const file_message_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vmax_content\x18\x03 \x01(\rR\n" +
-	"maxContent\"\xa9\x02\n" +
+	"maxContent\"\xc6\x02\n" +
 	"\x05Grant\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1d\n" +
@@ -3664,7 +3674,8 @@ const file_message_proto_rawDesc = "" +
 	"\aentries\x18\x05 \x03(\v2\r.roamfs.EntryR\aentries\x12&\n" +
 	"\x0fhas_all_entries\x18\x06 \x01(\bR\rhasAllEntries\x12\x19\n" +
 	"\bis_patch\x18\a \x01(\bR\aisPatch\x12\x1b\n" +
-	"\tis_pinned\x18\b \x01(\bR\bisPinnedB\x11\n" +
+	"\tis_pinned\x18\b \x01(\bR\bisPinned\x12\x1b\n" +
+	"\tpin_stamp\x18\x0f \x01(\x04R\bpinStampB\x11\n" +
 	"\x0f_inline_content\"\x88\x04\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +

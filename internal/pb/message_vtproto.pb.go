@@ -413,6 +413,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.HasAllEntries = m.HasAllEntries
 	r.IsPatch = m.IsPatch
 	r.IsPinned = m.IsPinned
+	r.PinStamp = m.PinStamp
 	if rhs := m.InlineContent; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2429,6 +2430,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PinStamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinStamp))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsPinned {
 		i--
@@ -5152,6 +5158,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.IsPinned {
 		n += 2
+	}
+	if m.PinStamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PinStamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8555,6 +8564,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPinned = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinStamp", wireType)
+			}
+			m.PinStamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinStamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15855,6 +15883,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsPinned = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PinStamp", wireType)
+			}
+			m.PinStamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PinStamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,6 +68,9 @@ check_mutant abandoned-mutations RefusedMutation 'after its mount' \
 check_mutant pin-revocation RandomRuns 'stale pin' \
   state/obstacle.go '(changesPermissions || operation.GetChangeLink() != nil)' 'changesPermissions'
 
+check_mutant pin-lease-recall PinLeaseEnds 'stale or wrong read' \
+  shard/pins.go 'defer leader.endPinLeases(revoke.Directory)()' ''
+
 check_mutant extent-claim-of-handoff RandomRuns 'missing or detached extent' \
   shard/extents.go 'leader.moves[file] != nil || ' ''
 

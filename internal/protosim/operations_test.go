@@ -27,7 +27,10 @@ func (mount *mount) readCached(id uint64, asked query) (result view, isCached bo
 		result.content, isCached = cache.GetContent(id, result.inode.DataVersion)
 	}
 	if !isCached {
-		return view{}, false
+		if result, isCached = mount.readLeasedPin(id, asked); !isCached {
+			return view{}, false
+		}
+		mount.sim.counts["read of a leased pin"]++
 	}
 	mount.sim.model.checkView(mount, id, mount.sim.takeTick(), asked, result)
 	for _, slice := range result.inode.GetSlices() {
@@ -36,6 +39,15 @@ func (mount *mount) readCached(id uint64, asked query) (result view, isCached bo
 		}
 	}
 	return result, true
+}
+
+func (mount *mount) readLeasedPin(directory uint64, asked query) (result view, isCached bool) {
+	cache, now := mount.getShard(directory).cache, mount.Now()
+	if result.inode, _ = cache.GetPin(directory, now); result.inode == nil || asked.name == "" {
+		return result, result.inode != nil && !asked.list
+	}
+	result.child = cache.GuessPinnedEntry(directory, asked.name, now).GetChild()
+	return result, result.child != 0 && mount.getShard(result.child).cache.HasLink(result.child, directory, asked.name, now)
 }
 
 // readFragment returns a checked view, or the reply that failed.

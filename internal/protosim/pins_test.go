@@ -38,3 +38,64 @@ func TestRenamesDoNotKeepUnusedPin(t *testing.T) {
 		sim.checkRecovery()
 	})
 }
+
+// startCutWithLeasedPins lets a mount of site 2 walk /a/a, of which its site owns only the last
+// directory, while site 1 is cut off.
+func (sim *simulation) startCutWithLeasedPins() (owner, walker *mount, parent, child uint64, heal func()) {
+	sim.startCluster(topology{siteCount: 2, shardCount: 3, oneWayDelay: time.Millisecond})
+	owner, walker = sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+	owner.runTask(func() {
+		parent = owner.createFragment(subject{fragment.RootID, "a"}, syscall.S_IFDIR)
+		child = owner.createFragment(subject{parent, "a"}, syscall.S_IFDIR)
+		owner.moveFragments(2, child)
+	})
+	sim.runFor(2 * time.Second)
+	heal = sim.network.cutSite(1)
+	sim.runFor(5 * time.Second)
+	walker.requireWalk(child)
+	return owner, walker, parent, child, heal
+}
+
+func (mount *mount) requireWalk(id uint64) {
+	mount.runTask(func() {
+		if failure := mount.walkPath(id); failure != nil {
+			mount.sim.reportViolation("walk to %s: %v", fragment.Format(id), failure)
+		}
+	})
+}
+
+func TestWalksInCutNeedNoRequests(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		_, walker, _, child, heal := sim.startCutWithLeasedPins()
+		walker.runTask(func() { walker.readFragment(child, query{}) })
+		sim.runFor(10 * time.Second)
+		requestCount := sim.counts["pinned read"]
+		walker.requireWalk(child)
+		if requestCount = sim.counts["pinned read"] - requestCount; requestCount != 0 {
+			sim.reportViolation("a repeated walk sent %d requests for pinned directories, expected 0", requestCount)
+		}
+		heal()
+		sim.runFor(time.Second)
+		if inode, _ := walker.getShard(fragment.RootID).cache.GetPin(fragment.RootID, walker.Now()); inode != nil {
+			sim.reportViolation("the pin of the root is still leased after the heal")
+		}
+		sim.checkRecovery()
+	})
+}
+
+func TestPinLeaseEndsBeforePermissionsChange(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		owner, walker, parent, _, heal := sim.startCutWithLeasedPins()
+		sim.network.isDropped = func(message *pb.Message) bool { return message.To.Mount == walker.id }
+		heal()
+		sim.runFor(500 * time.Millisecond)
+		owner.runTask(func() {
+			if reply := owner.setAttributes(parent, &pb.SetAttributes{Mode: new(uint32(0o700))}); reply.Code != pb.Code_CODE_OK {
+				sim.reportViolation("chmod after the heal: %v", reply)
+			}
+		})
+		walker.readCached(parent, query{}) // It checks the mode against the model.
+		sim.network.isDropped = nil
+		sim.checkRecovery()
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
@@ -35,6 +36,8 @@ type Connection struct {
 	watcher      *sitemap.Watcher
 	extents      *extent.Client
 	admin        *admin.Client
+	// extraBudget holds the Read.extra_bytes of the requests in flight.
+	extraBudget *semaphore.Weighted
 
 	// configMutex serialises the updates of config, which is the cluster file merged with the site map.
 	configMutex sync.Mutex
@@ -55,7 +58,7 @@ func Connect(config *cluster.Config, credentials *pki.Credentials, logger *slog.
 	}
 	connection := &Connection{
 		identity: identity, shardCount: config.ShardCount, logger: logger, refusalLogs: rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
-		endpoint: transport.NewEndpoint(credentials, logger), sessions: map[uint64]*Session{},
+		endpoint: transport.NewEndpoint(credentials, logger), sessions: map[uint64]*Session{}, extraBudget: semaphore.NewWeighted(maxPendingExtraBytes),
 	}
 	connection.config.Store(config)
 	connection.pool = connection.endpoint.NewPool(connection.handleConnect)

@@ -11,6 +11,9 @@ import (
 const (
 	// maxExtraBytes bounds what one miss brings besides its own fragment: 16 ms of a 1 Gbit/s link.
 	maxExtraBytes = 2 << 20
+	// maxPendingExtraBytes bounds that for all requests in flight on a Connection. Heartbeats and probes
+	// queue behind the replies, so more than a second of them could get a live mount refused or fenced.
+	maxPendingExtraBytes = 128 << 20
 	// extraCacheDivisor keeps one miss from evicting more than this fraction of a small cache.
 	extraCacheDivisor = 64
 	// firstSiblingBytes is the budget of the second miss in a row among the files of one directory.
@@ -75,6 +78,13 @@ func (shard *shard) buildReadLocked(id uint64, query Query, now clock.Instant) *
 		read.ExtraBytes = uint32(budget)
 	}
 	return read
+}
+
+// reserveExtras charges the extras of read to extraBudget, or removes them.
+func (connection *Connection) reserveExtras(read *pb.Read) {
+	if !connection.extraBudget.TryAcquire(int64(read.ExtraBytes)) {
+		read.Extras, read.ExtraBytes = nil, 0
+	}
 }
 
 func (session *Session) isReadingOnlyMetadata(now clock.Instant) bool {

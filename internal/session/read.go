@@ -49,6 +49,9 @@ func (session *Session) Read(ctx context.Context, id uint64, query Query) (View,
 	shard.queryCount++
 	view, isCached := shard.peekLocked(id, query, now)
 	shard.mutex.Unlock()
+	if !isCached {
+		view, isCached = shard.peekPinned(id, query, now)
+	}
 	if isCached && !query.Uncached {
 		return view, nil
 	}
@@ -161,6 +164,7 @@ func (shard *shard) joinFetch(id uint64, query Query, isRepeated, mayWaitForMuta
 	}
 	table.lastNumber++
 	current = &fetch{number: table.lastNumber, subject: subject, read: shard.buildReadLocked(id, query, now), done: make(chan struct{})}
+	shard.session.connection.reserveExtras(current.read)
 	if !query.Uncached {
 		current.keys = []fetchKey{key}
 		for _, extra := range current.read.Extras {
@@ -184,6 +188,7 @@ func (shard *shard) isKeptLocked(id uint64, now clock.Instant) bool {
 
 func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, current *fetch) error {
 	reply, err := shard.session.Call(ctx, &pb.Message{Fragment: id, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Read{Read: current.read}})
+	shard.session.connection.extraBudget.Release(int64(current.read.ExtraBytes))
 
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/transport"
@@ -206,4 +207,52 @@ func TestDirectoryReadWaitsForOwnMutationInsteadOfReplacingItsLease(t *testing.T
 		{Inode: &pb.Inode{Id: fragment.RootID, Version: 2}, Stamp: 7, IsPatch: true, OwnerSite: testSite},
 	}})
 	site.requireVersion(outcome, 2) // A request would never be answered.
+}
+
+func TestLeasedPinAnswersAnEntryOnlyWhileItsChildIsLeased(t *testing.T) {
+	site := startFakeSite(t)
+	parent, child := fragment.NewID(2, 0, 1, true), fragment.NewID(testSite, 0, 1, true)
+	lookUpChild := func() (View, bool) {
+		return site.session.getShard(parent).peekPinned(parent, Query{Name: "shot"}, clock.Now())
+	}
+	outcome := site.startRead(parent)
+	request := site.receiveAfter(receivedMessage{Message: new(pb.Message)})
+	site.sendReply(request, &pb.Reply{
+		Session: testSession, Renewal: &pb.Renewal{SentAtNs: request.SentAtNs, Horizons: []*pb.Horizon{{OwnerSite: testSite, DurationNs: int64(time.Hour)}}},
+		Grants: []*pb.Grant{
+			{Inode: &pb.Inode{Id: parent, Version: 1}, OwnerSite: 2, IsPinned: true, PinStamp: 1, Entries: []*pb.Entry{{Name: []byte("shot"), Child: child}}},
+			{Inode: &pb.Inode{Id: child, Links: []*pb.ParentLink{{Directory: parent, Name: []byte("shot")}}}, OwnerSite: testSite, Stamp: 2},
+		},
+	})
+	site.requireVersion(outcome, 1)
+	if view := site.requireVersion(site.startRead(parent), 1); view.IsMiss || view.Horizon != 0 {
+		t.Errorf("the second read gave %+v, expected a hit without a horizon", view)
+	}
+	if view, isCached := lookUpChild(); !isCached || view.Entry.Child != child {
+		t.Errorf("the lookup gave %+v, expected the child", view)
+	}
+	site.sendRecalls(testSession, &pb.LeaseStamp{Fragment: child, Stamp: 3})
+	close(receiveValue(t, site.invalidations).finish)
+	if view, isCached := lookUpChild(); isCached {
+		t.Errorf("the lookup gave %+v after the recall of the child, expected a miss", view)
+	}
+}
+
+func TestReadsAskForNoExtrasAboveTheBudgetOfTheConnection(t *testing.T) {
+	site := startFakeSite(t)
+	const directoryExtraBytes = (1 << 20) / extraCacheDivisor
+	site.session.connection.extraBudget.TryAcquire(maxPendingExtraBytes - directoryExtraBytes)
+	previous := receivedMessage{Message: new(pb.Message)}
+	startMiss := func(sequence uint64, expectedBytes uint32) (<-chan readOutcome, receivedMessage) {
+		outcome := site.startRead(fragment.NewID(testSite, 0, sequence, true))
+		if previous = site.receiveAfter(previous); previous.GetRead().ExtraBytes != expectedBytes {
+			t.Errorf("miss %d asks for %d extra bytes, expected %d", sequence, previous.GetRead().ExtraBytes, expectedBytes)
+		}
+		return outcome, previous
+	}
+	outcome, request := startMiss(1, directoryExtraBytes)
+	startMiss(2, 0)
+	site.sendGrant(request, 1, 0)
+	site.requireVersion(outcome, 1)
+	startMiss(3, directoryExtraBytes)
 }

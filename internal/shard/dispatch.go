@@ -104,8 +104,7 @@ func (leader *Leader) serve(request *pb.Message) *pb.Reply {
 	case *pb.Message_PullMoves:
 		return leader.servePullMoves(body.PullMoves)
 	case *pb.Message_RevokePin:
-		leader.propose(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: body.RevokePin}})
-		return new(pb.Reply)
+		return leader.serveRevokePin(body.RevokePin)
 	case *pb.Message_EnsureAnchor:
 		return replyOrSuccess(leader.ensureAnchor(body.EnsureAnchor.Directory))
 	case *pb.Message_FindChildren:

@@ -18,6 +18,7 @@ const (
 	lockTargetName // directory, hash of the name
 	lockGatherFile // file
 	lockPin        // directory
+	lockPinLeases  // directory
 	lockRoster     // site, mount
 	lockPullMoves  // site
 	lockChannel    // site

@@ -1,17 +1,23 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/state"
 	"github.com/guhl-pictures/roamfs/internal/task"
 )
 
+// childSearchInterval keeps the steady lookups of a name that is at another site from occupying all shards.
+const childSearchInterval = 100 * time.Millisecond
+
 // readPinned answers a read of a remote directory without its owner, or returns nil.
 //
 // The pin has the permissions. An entry is current if this site owns or pins its child: every
 // mutation of the entry prepares the child or revokes its pin before it commits.
-func (leader *Leader) readPinned(directory uint64, read *pb.Read) *pb.Reply {
+func (leader *Leader) readPinned(request *pb.Message) *pb.Reply {
+	directory, read := request.Fragment, request.GetRead()
 	if !fragment.IsDirectory(directory) || read.List || leader.view.GetPin(directory).GetInode() == nil {
 		return nil
 	}
@@ -28,7 +34,36 @@ func (leader *Leader) readPinned(directory uint64, read *pb.Read) *pb.Reply {
 		return nil
 	}
 	grant.Inode.Writer = nil
-	return &pb.Reply{Grants: []*pb.Grant{grant}}
+	session, key := leader.getSession(getHolder(request.From)), fragment.GetPinKey(directory)
+	if session != nil && leader.frozen[key] == 0 && leader.isOwnerSuspect(directory) {
+		grant.PinStamp = leader.table.Grant(session, key, leader.config.Site)
+		leader.startExclusive(lockKey{lockPinLeases, directory, 0}, func() { leader.watchPinLeases(directory) })
+	}
+	return leader.attachSession(&pb.Reply{Grants: []*pb.Grant{grant}}, session, request)
+}
+
+func (leader *Leader) isOwnerSuspect(directory uint64) bool {
+	return !leader.view.IsOwned(directory) && leader.isSuspect(leader.locate(directory).Site)
+}
+
+// watchPinLeases recalls the leases on the pin of directory once its owner can give the current times.
+func (leader *Leader) watchPinLeases(directory uint64) {
+	for leader.isOwnerSuspect(directory) {
+		leader.scheduler.Sleep(livenessPollInterval)
+	}
+	leader.table.Recall(fragment.GetPinKey(directory), nil)
+}
+
+// endPinLeases must precede whatever lets the permissions or the parent link of directories change.
+// No lease is granted on their pins until thaw is called.
+func (leader *Leader) endPinLeases(directories ...uint64) (thaw func()) {
+	keys := make([]uint64, len(directories))
+	for index, directory := range directories {
+		keys[index] = fragment.GetPinKey(directory)
+	}
+	frozen := leader.freezeFragments(keys, exemptNobody)
+	frozen.waitForHolders(leader.waitForMountRecovery)
+	return frozen.thaw
 }
 
 // readPinnedAndFetch is readPinned just after a heal, and starts the fetch of a lease for later reads.
@@ -38,7 +73,7 @@ func (leader *Leader) readPinnedAndFetch(request *pb.Message) *pb.Reply {
 	if read.Uncached || len(read.Name) > 0 && !leader.childShards.Contains(linkKey{directory, string(read.Name)}) {
 		return nil
 	}
-	reply := leader.readPinned(directory, read)
+	reply := leader.readPinned(request)
 	if reply != nil && leader.fetches[directory] == nil {
 		leader.startFetch(directory, read, getReader(request), request.Class)
 	}
@@ -65,7 +100,13 @@ func (leader *Leader) findPinnedEntry(link *pb.ParentLink) *pb.Entry {
 	}
 	finished := new(task.Signal)
 	leader.childSearches[key] = finished
+	if failedAt, hasFailed := leader.failedChildSearches.Get(key); hasFailed {
+		leader.scheduler.Sleep(failedAt.Add(childSearchInterval).Sub(leader.env.Now()))
+	}
 	entry := leader.findEntryInShards(leader.listShards(), link)
+	if entry == nil {
+		leader.failedChildSearches.Add(key, leader.env.Now())
+	}
 	delete(leader.childSearches, key)
 	finished.Notify()
 	return entry

@@ -30,6 +30,8 @@ type anchors struct {
 	childShards *simplelru.LRU[linkKey, uint32]
 	// childSearches has the names for which all shards are being asked.
 	childSearches map[linkKey]*task.Signal
+	// failedChildSearches has the end of the last such search that found nothing.
+	failedChildSearches *simplelru.LRU[linkKey, clock.Instant]
 	// pinCollectionInterval and lastPinActivity pace collectPins.
 	pinCollectionInterval time.Duration
 	lastPinActivity       uint64
@@ -43,6 +45,7 @@ type linkKey struct {
 func newAnchors() anchors {
 	return anchors{
 		revoking: counterMap{}, lastEnsured: newLRU[uint64, clock.Instant](maxRecentCount), childSearches: map[linkKey]*task.Signal{}, childShards: newLRU[linkKey, uint32](maxRecentCount),
+		failedChildSearches: newLRU[linkKey, clock.Instant](maxRecentCount),
 	}
 }
 
@@ -60,6 +63,8 @@ func (leader *Leader) revokePins(operations []*pb.Operation) (unmark func(), fai
 			continue
 		}
 		unmarks = append(unmarks, leader.revoking.mark(operation.Fragment))
+		// This site's own pin may have been leased before the directory moved here.
+		unmarks = append(unmarks, leader.endPinLeases(operation.Fragment))
 		if inode := leader.view.GetInode(operation.Fragment); inode.GetPinSites() != 0 {
 			if failure := leader.revokeSitePins(inode, inode.PinSites); failure != nil {
 				return unmark, failure
@@ -89,6 +94,12 @@ func (leader *Leader) revokeSitePins(directory *pb.Inode, siteMask uint32) (fail
 		}
 	})
 	return failure
+}
+
+func (leader *Leader) serveRevokePin(revoke *pb.RevokePin) *pb.Reply {
+	defer leader.endPinLeases(revoke.Directory)()
+	leader.propose(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: revoke}})
+	return new(pb.Reply)
 }
 
 // serveSetPin grants or removes a peer's pin on an owned directory.
@@ -274,5 +285,6 @@ func (leader *Leader) removePinsAtOwners(directories []uint64) {
 
 // dropPins needs the lockPin locks of directories, so that no grant which a revocation overtook is in flight.
 func (leader *Leader) dropPins(directories []uint64) {
+	defer leader.endPinLeases(directories...)()
 	leader.propose(&pb.Command{Kind: &pb.Command_DropPins{DropPins: &pb.FragmentList{Fragments: directories}}})
 }

@@ -133,7 +133,7 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 		ownerSite := leader.locate(id).Site
 		if !hasTriedPin && (leader.isSuspect(ownerSite) || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
 			hasTriedPin = true
-			if reply := leader.readPinned(id, read); reply != nil {
+			if reply := leader.readPinned(request); reply != nil {
 				return reply
 			}
 		} else if own == nil && joined == nil && leader.isRecovering(ownerSite) {
