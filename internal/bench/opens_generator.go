@@ -98,12 +98,15 @@ func (g *OpensGenerator) listTrees() []loadedTree {
 func (g *OpensGenerator) CreateFiles(ctx context.Context) error {
 	creator := g.Connection.NewClient(client.Options{})
 	err := creator.MkdirAll(ctx, g.Options.Directory, 0o755)
+	// The trees start together: while any generator adds a root, the parent has no lease, and every path
+	// through it costs the other sites a round trip.
+	var creating errgroup.Group
 	for _, tree := range g.listTrees() {
 		if err == nil && (tree.name != "library" || g.Index == 0) {
-			err = tree.createFiles(ctx, creator)
+			creating.Go(func() error { return tree.createFiles(ctx, creator) })
 		}
 	}
-	return errors.Join(err, creator.Close(ctx))
+	return errors.Join(err, creating.Wait(), creator.Close(ctx))
 }
 
 // mountReader is a fileReader that makes system calls.
