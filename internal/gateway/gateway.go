@@ -26,6 +26,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/pki"
@@ -147,6 +148,11 @@ func (g *Gateway) HandleCalls(service transport.Service, handler CallHandler) {
 // Send sends payload to some node of another site and never blocks. The caller must not modify
 // payload afterwards. It returns false if this node already knows that the message is lost.
 func (g *Gateway) Send(site uint32, class pb.Class, service transport.Service, payload []byte) bool {
+	return g.SendDeferred(site, class, service, payload, 0)
+}
+
+// SendDeferred is Send with transport.Conn.SendDeferred on the way to the egress.
+func (g *Gateway) SendDeferred(site uint32, class pb.Class, service transport.Service, payload []byte, maxDelay time.Duration) bool {
 	head := envelope{kind: kindMessage, class: clampClass(class), service: service, source: g.site, destination: site}
 	if len(payload) > MaxPayloadLength {
 		g.logger.Error("dropped message", "site", site, "error", newLengthError(len(payload)))
@@ -155,7 +161,7 @@ func (g *Gateway) Send(site uint32, class pb.Class, service transport.Service, p
 	if service == transport.ServiceShard {
 		payload, head.isCompressed = compressPayload(payload)
 	}
-	return g.routeMessage(head, payload)
+	return g.routeMessage(head, payload, maxDelay)
 }
 
 // Call is CallWithPriority with a class that never changes.
@@ -185,6 +191,6 @@ func (g *Gateway) runTicks() {
 			l.runTick(tickCount)
 		}
 		lastTime = now
-		timer.Reset(tickInterval)
+		timer.Reset(clock.GetTickDelay(tickInterval))
 	}
 }

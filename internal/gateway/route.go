@@ -28,14 +28,14 @@ func (g *Gateway) getLANPeer(egress nodeAddress, lane transport.Lane) *transport
 }
 
 // routeMessage passes a message to the egress of its next link.
-func (g *Gateway) routeMessage(head envelope, payload []byte) bool {
+func (g *Gateway) routeMessage(head envelope, payload []byte, maxDelay time.Duration) bool {
 	l := g.getLinks()[head.getNextSite()]
 	if l == nil {
 		return false
 	}
 	if egress := l.getEgress(); egress.node != g.node {
 		frame := head.wrapPayload(transport.NewPayload(payload))
-		return g.getLANPeer(egress, getLANLane(head, len(payload))).SendPayload(transport.ServiceGateway, frame)
+		return g.getLANPeer(egress, getLANLane(head, len(payload))).SendDeferred(transport.ServiceGateway, frame, maxDelay)
 	}
 	return g.transmitMessage(l, head, payload)
 }
@@ -49,14 +49,14 @@ func (g *Gateway) transmitMessage(l *link, head envelope, payload []byte) bool {
 		return false
 	}
 	head.via = g.findRelay(head.destination)
-	return head.via != 0 && g.routeMessage(head, payload)
+	return head.via != 0 && g.routeMessage(head, payload, 0)
 }
 
 // deliverMessage handles a message that has crossed a link.
 func (g *Gateway) deliverMessage(head envelope, payload []byte) (err error) {
 	if head.destination != g.site {
 		head.via = head.destination
-		g.routeMessage(head, payload)
+		g.routeMessage(head, payload, 0)
 		return nil
 	}
 	if head.isCompressed {

@@ -133,12 +133,13 @@ func (announcer *announcer) getPeers() map[uint32]peerRecord {
 }
 
 func (announcer *announcer) run(ctx context.Context) {
-	ticker := time.NewTicker(reportInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(reportInterval)
+	defer timer.Stop()
 	for tickCount := time.Duration(0); ; {
 		select {
 		case <-announcer.wake:
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(clock.GetTickDelay(reportInterval))
 			tickCount++
 			announcer.markPeriodicUpdates(tickCount%(broadcastInterval/reportInterval) == 0)
 		case <-ctx.Done():

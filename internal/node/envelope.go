@@ -3,14 +3,22 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/state"
 )
 
-// destinationField is the field number of pb.Message.To.
-const destinationField = 2
+// The numbers of the fields of pb.Message that routing needs.
+const (
+	destinationField = 2
+	isPeriodicField  = 15
+)
+
+// periodicDelay covers the time in which a node handles one round of heartbeats.
+const periodicDelay = time.Millisecond
 
 // destination is a pb.Address as a plain value.
 type destination struct {
@@ -27,26 +35,45 @@ type envelope struct {
 	to      destination
 	payload []byte
 	// hopCount is the number of times that the message has crossed the site's LAN.
-	hopCount int
+	hopCount   int
+	isPeriodic bool
 }
 
-// parseDestination reads only Message.To, so that a node forwards a message without decoding it.
-func parseDestination(payload []byte) (destination, error) {
-	for len(payload) > 0 {
-		number, wireType, fieldLength := protowire.ConsumeField(payload)
-		if fieldLength < 0 {
-			return destination{}, fmt.Errorf("decode message: %w", protowire.ParseError(fieldLength))
-		}
-		if number == destinationField && wireType == protowire.BytesType {
-			_, _, tagLength := protowire.ConsumeTag(payload)
-			encoded, _ := protowire.ConsumeBytes(payload[tagLength:])
-			var address pb.Address
-			err := address.UnmarshalVT(encoded)
-			return convertAddress(&address), err
-		}
-		payload = payload[fieldLength:]
+func newEnvelope(message *pb.Message, hopCount int) envelope {
+	return envelope{to: convertAddress(message.To), payload: state.Encode(message), hopCount: hopCount, isPeriodic: message.IsPeriodic}
+}
+
+// getMaxDelay returns how long the next hop may wait for other messages.
+func (message envelope) getMaxDelay() time.Duration {
+	if message.isPeriodic {
+		return periodicDelay
 	}
-	return destination{}, errors.New("message has no destination")
+	return 0
+}
+
+// parseEnvelope reads only what routing needs, so that a node forwards a message without decoding it.
+func parseEnvelope(payload []byte, hopCount int) (envelope, error) {
+	var address *pb.Address
+	isPeriodic := false
+	for rest := payload; len(rest) > 0; {
+		number, wireType, fieldLength := protowire.ConsumeField(rest)
+		if fieldLength < 0 {
+			return envelope{}, fmt.Errorf("decode message: %w", protowire.ParseError(fieldLength))
+		}
+		if number == destinationField && wireType == protowire.BytesType && address == nil {
+			_, _, tagLength := protowire.ConsumeTag(rest)
+			encoded, _ := protowire.ConsumeBytes(rest[tagLength:])
+			address = new(pb.Address)
+			if err := address.UnmarshalVT(encoded); err != nil {
+				return envelope{}, fmt.Errorf("decode destination: %w", err)
+			}
+		}
+		isPeriodic, rest = isPeriodic || number == isPeriodicField, rest[fieldLength:]
+	}
+	if address == nil {
+		return envelope{}, errors.New("message has no destination")
+	}
+	return envelope{to: convertAddress(address), payload: payload, hopCount: hopCount, isPeriodic: isPeriodic}, nil
 }
 
 // decodeMessage returns a message that aliases payload.

@@ -26,9 +26,10 @@ func (lan *lan) getPeer(node uint32, lane transport.Lane) *transport.Peer {
 	return lan.pool.GetPeer(node, address, lane)
 }
 
-func (lan *lan) sendToNode(node uint32, lane transport.Lane, service transport.Service, payload []byte) bool {
-	peer := lan.getPeer(node, lane)
-	return peer != nil && peer.Send(service, payload)
+func (lan *lan) sendToNode(node uint32, lane transport.Lane, service transport.Service, payload []byte) {
+	if peer := lan.getPeer(node, lane); peer != nil {
+		peer.Send(service, payload)
+	}
 }
 
 func (lan *lan) callService(ctx context.Context, node uint32, lane transport.Lane, service transport.Service, request ...[]byte) ([]byte, error) {

@@ -149,13 +149,13 @@ func FuzzMessageParsers(f *testing.F) {
 		Body: &pb.Message_Mutation{Mutation: &pb.Mutation{Mount: 7, Site: 1}},
 	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		_, _ = parseDestination(payload)
+		_, _ = parseEnvelope(payload, 0)
 		message, err := decodeMessage(payload)
 		if err != nil {
 			return
 		}
-		if to, err := parseDestination(state.Encode(message)); err == nil && to != convertAddress(message.To) {
-			t.Fatalf("destination is %v, expected {%v}", to, message.To)
+		if parsed, err := parseEnvelope(state.Encode(message), 0); err == nil && parsed.to != convertAddress(message.To) {
+			t.Fatalf("destination is %v, expected {%v}", parsed.to, message.To)
 		}
 		if authorizeMessage(pki.Identity{Site: 1, RootSquash: true}, message) == nil && message.GetMutation() != nil {
 			if credentials := message.GetMutation().Credentials; credentials.GetUid() == 0 || credentials.GetGid() == 0 || slices.Contains(credentials.Groups, 0) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/pb"
-	"github.com/guhl-pictures/roamfs/internal/state"
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
@@ -57,35 +56,35 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 
 // receiveFromNode routes a message that has crossed the site's LAN hopCount times.
 func (router *router) receiveFromNode(payload []byte, hopCount int) error {
-	to, err := parseDestination(payload)
+	message, err := parseEnvelope(payload, hopCount)
 	if err != nil {
 		return err
 	}
-	if to.site != router.node.site {
-		return fmt.Errorf("a message for site %d arrived at site %d", to.site, router.node.site)
+	if message.to.site != router.node.site {
+		return fmt.Errorf("a message for site %d arrived at site %d", message.to.site, router.node.site)
 	}
-	if err := router.checkShard(to.shard); err != nil {
+	if err := router.checkShard(message.to.shard); err != nil {
 		return err
 	}
 	router.node.metrics.nodeMessages.Inc()
-	router.routeEnvelope(envelope{to: to, payload: payload, hopCount: hopCount})
+	router.routeEnvelope(message)
 	return nil
 }
 
 // sendMessage routes a message of this node. It keeps no reference to message.
 func (router *router) sendMessage(message *pb.Message) {
-	to, payload := convertAddress(message.To), state.Encode(message)
-	if to.site != router.node.site {
-		router.node.gateway.Send(to.site, message.Class, transport.ServiceShard, payload)
+	encoded := newEnvelope(message, 0)
+	if encoded.to.site != router.node.site {
+		router.node.gateway.SendDeferred(encoded.to.site, message.Class, transport.ServiceShard, encoded.payload, encoded.getMaxDelay())
 		return
 	}
-	router.routeEnvelope(envelope{to: to, payload: payload})
+	router.routeEnvelope(encoded)
 }
 
 // redirectMessage handles a message for a shard that this node does not lead.
 func (router *router) redirectMessage(message *pb.Message) {
 	if message.From.GetMount() == 0 || message.From.Site != router.node.site {
-		router.routeEnvelope(envelope{to: convertAddress(message.To), payload: state.Encode(message), hopCount: maxHopCount - 1})
+		router.routeEnvelope(newEnvelope(message, maxHopCount-1))
 		return
 	}
 	if message.RequestId == 0 || message.GetReply() != nil {
@@ -104,7 +103,8 @@ func (router *router) redirectMessage(message *pb.Message) {
 func (router *router) routeEnvelope(message envelope) {
 	switch to := message.to; {
 	case to.mount != 0:
-		if conn := router.mounts.getConn(to.mount); conn == nil || !conn.Send(transport.ServiceShard, message.payload) {
+		conn := router.mounts.getConn(to.mount)
+		if conn == nil || !conn.SendDeferred(transport.ServiceShard, transport.NewPayload(message.payload), message.getMaxDelay()) {
 			router.node.metrics.undeliverableMessages.Inc()
 		}
 	case to.node == router.node.number:
@@ -169,7 +169,8 @@ func (router *router) forwardEnvelope(node uint32, message envelope) bool {
 	if len(message.payload) > maxControlLaneBytes {
 		lane = transport.LaneBulk
 	}
-	return router.node.lan.sendToNode(node, lane, service, message.payload)
+	peer := router.node.lan.getPeer(node, lane)
+	return peer != nil && peer.SendDeferred(service, transport.NewPayload(message.payload), message.getMaxDelay())
 }
 
 func (router *router) decodeEnvelope(message envelope) *pb.Message {

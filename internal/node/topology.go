@@ -7,12 +7,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/sitemap"
 )
 
-const maintenanceInterval = 250 * time.Millisecond
+const maintenanceInterval = 200 * time.Millisecond
 
 // topology is the cluster file merged with one version of the site map. It is immutable.
 type topology struct {
@@ -53,8 +54,6 @@ func (node *Node) offerMap(siteMap *pb.SiteMap) {
 
 // runMaintenance adopts new site maps and supervises the replicas that are joining a group.
 func (node *Node) runMaintenance(ctx context.Context) {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
 	for {
 		if offered := node.offeredMap.Load(); offered.GetVersion() > node.watcher.GetMap().Version {
 			if err := node.adoptMap(offered); err != nil {
@@ -66,7 +65,7 @@ func (node *Node) runMaintenance(ctx context.Context) {
 		node.checkSpace()
 		select {
 		case <-node.mapOffered:
-		case <-ticker.C:
+		case <-time.After(clock.GetTickDelay(maintenanceInterval)):
 		case <-ctx.Done():
 			return
 		}

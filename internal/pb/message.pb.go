@@ -300,6 +300,9 @@ type Message struct {
 	Expected *Pointer `protobuf:"bytes,7,opt,name=expected,proto3" json:"expected,omitempty"`
 	// may_forward permits one more hop.
 	MayForward bool `protobuf:"varint,8,opt,name=may_forward,json=mayForward,proto3" json:"may_forward,omitempty"`
+	// is_periodic marks a regular heartbeat and its reply, which each hop may delay briefly to send
+	// several in one packet.
+	IsPeriodic bool `protobuf:"varint,15,opt,name=is_periodic,json=isPeriodic,proto3" json:"is_periodic,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Reply
@@ -411,6 +414,13 @@ func (x *Message) GetExpected() *Pointer {
 func (x *Message) GetMayForward() bool {
 	if x != nil {
 		return x.MayForward
+	}
+	return false
+}
+
+func (x *Message) GetIsPeriodic() bool {
+	if x != nil {
+		return x.IsPeriodic
 	}
 	return false
 }
@@ -3579,7 +3589,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xaa\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xcb\n" +
 	"\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
@@ -3592,7 +3602,9 @@ const file_message_proto_rawDesc = "" +
 	"\bfragment\x18\x06 \x01(\x06R\bfragment\x12+\n" +
 	"\bexpected\x18\a \x01(\v2\x0f.roamfs.PointerR\bexpected\x12\x1f\n" +
 	"\vmay_forward\x18\b \x01(\bR\n" +
-	"mayForward\x12%\n" +
+	"mayForward\x12\x1f\n" +
+	"\vis_periodic\x18\x0f \x01(\bR\n" +
+	"isPeriodic\x12%\n" +
 	"\x05reply\x18\x10 \x01(\v2\r.roamfs.ReplyH\x00R\x05reply\x12\"\n" +
 	"\x04read\x18\x11 \x01(\v2\f.roamfs.ReadH\x00R\x04read\x12.\n" +
 	"\bmutation\x18\x12 \x01(\v2\x10.roamfs.MutationH\x00R\bmutation\x121\n" +

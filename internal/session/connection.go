@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -22,7 +23,11 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
-const refusalLogsPerSecond = 10
+const (
+	refusalLogsPerSecond = 10
+	// heartbeatDelay lets the heartbeats to one node, of all shards and sessions, share packets.
+	heartbeatDelay = 20 * time.Millisecond
+)
 
 // Connection holds the connections to all nodes of one site. It is safe for concurrent use.
 type Connection struct {
@@ -138,7 +143,11 @@ func (connection *Connection) broadcastFrame(service transport.Service, payload 
 
 // sendMessage may drop message, like the network.
 func (connection *Connection) sendMessage(node uint32, message *pb.Message) {
-	connection.getPeer(node, transport.LaneControl).Send(transport.ServiceShard, encodeMessage(message))
+	var maxDelay time.Duration
+	if message.IsPeriodic {
+		maxDelay = heartbeatDelay
+	}
+	connection.getPeer(node, transport.LaneControl).SendDeferred(transport.ServiceShard, transport.NewPayload(encodeMessage(message)), maxDelay)
 }
 
 func encodeMessage(message *pb.Message) []byte {

@@ -87,7 +87,7 @@ func newShard(session *Session, number uint32) *shard {
 func (shard *shard) sendMessage(node uint32, message *pb.Message) {
 	shard.session.connection.sendMessage(node, &pb.Message{
 		From: shard.session.address, To: shard.address, RequestId: message.RequestId, SentAtNs: int64(clock.Now()),
-		Class: message.Class, Fragment: message.Fragment, Body: message.Body,
+		Class: message.Class, Fragment: message.Fragment, IsPeriodic: message.IsPeriodic, Body: message.Body,
 	})
 }
 

@@ -114,7 +114,9 @@ func (shard *shard) runTick(current tick) (usedBytes int) {
 	silence := shard.checkSilenceLocked(current)
 	messages := shard.listDueRequestsLocked(current.now)
 	if current.isRenewalDue && (shard.isActiveLocked(current.now) || len(shard.usage) > 0) {
-		messages, shard.usage = append(messages, shard.session.newHeartbeat(shard.usage)), nil
+		heartbeat := shard.session.newHeartbeat(shard.usage)
+		heartbeat.IsPeriodic = true
+		messages, shard.usage = append(messages, heartbeat), nil
 		shard.expectAnswerLocked(current.now)
 	}
 	if len(shard.requests) > 0 {

@@ -148,7 +148,7 @@ func (leader *Leader) sendReply(request *pb.Message, reply *pb.Reply) {
 		class = pb.Class_CLASS_CONTROL
 	}
 	leader.sendOneWay(request.From, &pb.Message{
-		RequestId: request.RequestId, SentAtNs: request.SentAtNs, Class: class, Body: &pb.Message_Reply{Reply: reply},
+		RequestId: request.RequestId, SentAtNs: request.SentAtNs, Class: class, IsPeriodic: request.IsPeriodic, Body: &pb.Message_Reply{Reply: reply},
 	})
 }
 

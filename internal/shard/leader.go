@@ -27,6 +27,9 @@ const (
 	maxRequestCount = 1 << 14
 )
 
+// sitePhaseStep keeps the heartbeats of different sites from arriving together.
+const sitePhaseStep = 77 * time.Millisecond
+
 // leaderLeasePollInterval applies only while the leader lease has lapsed.
 const leaderLeasePollInterval = 5 * time.Millisecond
 
@@ -189,7 +192,7 @@ func (leader *Leader) runMaintenance() {
 		leader.startOnce(lockCollectOrphans, leader.collectOrphans)
 		leader.startOnce(lockGatherExtents, leader.gatherExtents)
 		// All shards of a site wake at the same wall time, so their heartbeats share system calls and packets.
-		wallTime := time.Duration(leader.env.GetWallTime())
+		wallTime := time.Duration(leader.env.GetWallTime()) + time.Duration(leader.config.Site)*sitePhaseStep
 		leader.scheduler.Sleep((wallTime + lease.RenewalInterval).Round(lease.RenewalInterval) - wallTime)
 	}
 }

@@ -5,7 +5,8 @@
 // per node and Lane.
 //
 // Invariants:
-//   - Send never blocks. A message is delivered at most once, in order within its connection.
+//   - Send never blocks. A message is delivered at most once, in order within its connection
+//     unless it is deferred.
 //   - Every queue is bounded: messages are dropped at the bound, and calls wait.
 //   - A connection whose traffic stays unanswered for about 1.2 s plus two round trips is closed. An
 //     idle connection exchanges a ping every 10 s.
@@ -30,6 +31,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/pki"
 )
 
@@ -63,6 +65,7 @@ type Endpoint struct {
 	callHandlers    [256]atomic.Pointer[handlerEntry[CallHandler]]
 	requestBudget   *semaphore.Weighted
 	refusalLog      rate.Sometimes
+	deferrals       deferralTimer
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -195,7 +198,7 @@ func (endpoint *Endpoint) runConn(conn *Conn, stream *tls.Conn) error {
 }
 
 func (endpoint *Endpoint) monitorConnections() {
-	// A timer that is reset, unlike a ticker, keeps ticks a full interval apart after a stall.
+	// A timer that is reset, unlike a ticker, keeps ticks apart after a stall.
 	timer := time.NewTimer(tickInterval)
 	defer timer.Stop()
 	var conns []*Conn
@@ -215,7 +218,7 @@ func (endpoint *Endpoint) monitorConnections() {
 		if tickCount%reloadTicks == 0 {
 			endpoint.goroutines.Go(endpoint.reloadCredentials)
 		}
-		timer.Reset(tickInterval)
+		timer.Reset(clock.GetTickDelay(tickInterval))
 	}
 }
 

@@ -246,3 +246,29 @@ func TestRevocationClosesAndRefusesConnections(t *testing.T) {
 	_, err = p.dialServer().Call(t.Context(), serviceEcho)
 	p.requireNoError(err)
 }
+
+func TestDeferredMessagesWaitForTheEarliestDeadlineOrAFullRecord(t *testing.T) {
+	p := startPair(t)
+	received := make(chan []byte, 10)
+	p.server.HandleMessages(serviceEcho, pki.RoleMount, func(_ *transport.Conn, payload []byte) { received <- payload })
+	conn := p.dialServer()
+	sendDeferred := func(length int, maxDelay time.Duration) {
+		conn.SendDeferred(serviceEcho, transport.NewPayload(make([]byte, length)), maxDelay)
+	}
+	expectLengths := func(lengths ...int) {
+		t.Helper()
+		for _, expected := range lengths {
+			if actual := len(receiveValue(t, received)); actual != expected {
+				t.Fatalf("received a message of %d bytes, expected %d", actual, expected)
+			}
+		}
+	}
+	sendDeferred(1, time.Hour)
+	sendDeferred(2, 0)
+	expectLengths(2)
+	sendDeferred(3, time.Millisecond)
+	expectLengths(1, 3)
+	sendDeferred(10_000, time.Hour)
+	sendDeferred(10_001, time.Hour)
+	expectLengths(10_000, 10_001)
+}

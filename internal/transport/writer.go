@@ -31,6 +31,9 @@ type writer struct {
 	isRoleTaken   bool // The queue is empty unless isRoleTaken.
 	isClosed      bool
 	lastWriteTime time.Time
+	// deferred waits for Endpoint.deferrals, or until it fills a record.
+	deferred      []frame
+	deferredBytes int
 
 	// encodeMutex is held while payloads are read, and never while blocked on the socket.
 	encodeMutex sync.Mutex
@@ -53,7 +56,7 @@ func (w *writer) enqueue(next frame) bool {
 	w.isRoleTaken = true
 	if wasIdle && next.length <= recordLength && (w.conn.socket.isTurnToWrite.Swap(false) || time.Since(w.lastWriteTime) > burstInterval) {
 		w.mutex.Unlock()
-		w.writeDirectly(&next)
+		w.writeDirectly([]frame{next})
 		return true
 	}
 	w.queue = append(w.queue, next)
@@ -68,8 +71,8 @@ func (w *writer) enqueue(next frame) bool {
 }
 
 // writeDirectly saves the switch to the writer goroutine, which takes over if the socket is full.
-func (w *writer) writeDirectly(next *frame) {
-	w.encodeFrames([]frame{*next})
+func (w *writer) writeDirectly(batch []frame) {
+	w.encodeFrames(batch)
 	isFlushed := false
 	if w.err == nil {
 		isFlushed, w.err = w.conn.socket.tryFlush()

@@ -53,11 +53,13 @@ type Config struct {
 // Environment is the I/O of a Node. The Node calls it while holding its lock, so no method may block
 // or run a callback on the caller's stack.
 type Environment struct {
-	Now     func() clock.Instant
-	Seed    uint64 // must differ between starts of one node
-	Network Network
-	Log     Log
-	Store   Store
+	Now func() clock.Instant
+	// TickOrigin is the phase of the heartbeats. It must not be later than Now.
+	TickOrigin clock.Instant
+	Seed       uint64 // must differ between starts of one node
+	Network    Network
+	Log        Log
+	Store      Store
 }
 
 // Lane selects the connection that carries an envelope.

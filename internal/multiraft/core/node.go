@@ -104,7 +104,7 @@ func (node *Node) runTimers() clock.Instant {
 		node.postponeTimeouts(delay)
 	}
 	if node.now >= node.heartbeatTime {
-		node.heartbeatTime = node.now.Add(heartbeatInterval)
+		node.heartbeatTime = node.now.GetNextTick(node.environment.TickOrigin, heartbeatInterval)
 		node.runHeartbeatTimer()
 	}
 	node.timerTime = node.heartbeatTime
@@ -140,7 +140,7 @@ func (node *Node) runHeartbeatTimer() {
 		}
 	}
 	if node.identity.phase == phaseVerified && node.now >= node.statusTime {
-		node.statusTime = node.now.Add(statusInterval)
+		node.statusTime = node.now.Add(statusInterval - heartbeatInterval/2)
 		node.writer.needsBatch = true
 		node.sendStatus()
 		for local := range node.iterateReplicas {

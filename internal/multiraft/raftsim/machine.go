@@ -54,7 +54,7 @@ func (machine *Machine) Start() error {
 	if isReadyToVote := site.config.IsReadyToVote; isReadyToVote != nil {
 		config.IsReadyToVote = func(group uint32) bool { return isReadyToVote(machine.Node, group) }
 	}
-	environment := core.Environment{Now: machine.Now, Seed: site.loop.Random.Uint64(), Network: network{process}, Log: diskLog{process}, Store: process.store}
+	environment := core.Environment{Now: machine.Now, TickOrigin: machine.Now(), Seed: site.loop.Random.Uint64(), Network: network{process}, Log: diskLog{process}, Store: process.store}
 	var err error
 	if process.Raft, err = core.NewNode(config, environment, machine.Disk.buildRecovery()); err != nil {
 		return err
