@@ -35,21 +35,27 @@ func (leader *Leader) readPinned(request *pb.Message) *pb.Reply {
 	}
 	grant.Inode.Writer = nil
 	session, key := leader.getSession(getHolder(request.From)), fragment.GetPinKey(directory)
-	if session != nil && leader.frozen[key] == 0 && leader.isOwnerSuspect(directory) {
+	if session != nil && leader.frozen[key] == 0 && leader.isPinLeasable(directory) {
 		grant.PinStamp = leader.table.Grant(session, key, leader.config.Site)
 		leader.startExclusive(lockKey{lockPinLeases, directory, 0}, func() { leader.watchPinLeases(directory) })
 	}
 	return leader.attachSession(&pb.Reply{Grants: []*pb.Grant{grant}}, session, request)
 }
 
-func (leader *Leader) isOwnerSuspect(directory uint64) bool {
-	return !leader.view.IsOwned(directory) && leader.isSuspect(leader.locate(directory).Site)
+// isPinLeasable is true while the owner of directory is suspect, and afterwards until the site has a
+// lease or the recovery ends.
+func (leader *Leader) isPinLeasable(directory uint64) bool {
+	site := leader.locate(directory).Site
+	_, _, horizon := leader.cache.GetInode(directory, leader.env.Now())
+	return !leader.view.IsOwned(directory) && (leader.isSuspect(site) || leader.isRecovering(site) && horizon == 0)
 }
 
-// watchPinLeases recalls the leases on the pin of directory once its owner can give the current times.
+// watchPinLeases recalls the leases on the pin of directory once mounts can get the current times.
 func (leader *Leader) watchPinLeases(directory uint64) {
-	for leader.isOwnerSuspect(directory) {
-		leader.scheduler.Sleep(livenessPollInterval)
+	for ; leader.isPinLeasable(directory); leader.scheduler.Sleep(livenessPollInterval) {
+		if !leader.isSuspect(leader.locate(directory).Site) && leader.fetches[directory] == nil {
+			leader.startFetch(directory, new(pb.Read), 0, pb.Class_CLASS_DEMAND)
+		}
 	}
 	leader.table.Recall(fragment.GetPinKey(directory), nil)
 }
