@@ -24,6 +24,7 @@ const (
 	thirdSite  = "london"
 	fourthSite = "montreal"
 	fifthSite  = "paris"
+	sixthSite  = "seoul"
 )
 
 const (

@@ -14,13 +14,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/client"
+	"github.com/guhl-pictures/roamfs/internal/admin"
 	"github.com/guhl-pictures/roamfs/internal/fsck"
 	"github.com/guhl-pictures/roamfs/internal/sim"
 	"github.com/guhl-pictures/roamfs/internal/tomlfile"
 )
 
 const (
-	splitSiteCount = 3
+	minSplitSiteCount = 3
 	// splitDirectoryCount is the number of directories of a set, so that every shard has some.
 	splitDirectoryCount = 64
 	// maxProbeCount bounds the files that are probed at once, each from both sides.
@@ -83,7 +84,7 @@ func (l Launcher) RunSplitOwnership(ctx context.Context, options SplitOwnershipO
 			continue
 		}
 		result := &SplitResult{Name: round.name}
-		err := l.runWithClients(ctx, round.name, sim.NewTopology(splitSiteCount), func(c *clientCluster) error {
+		err := l.runWithClients(ctx, round.name, sim.NewTopology(max(minSplitSiteCount, len(round.routes)+1)), func(c *clientCluster) error {
 			return (&splitRun{clientCluster: c, options: options, round: round, result: result}).measureCut(ctx)
 		})
 		if err != nil {
@@ -100,7 +101,8 @@ type splitRun struct {
 	options SplitOwnershipOptions
 	round   splitRound
 	result  *SplitResult
-	sets    []*fileSet
+	// sets has the inline files of each route, and then the files with an extent of each route.
+	sets []movingSet
 	// files has the files of all sets.
 	files []setFile
 	// moves has the Move calls that the cut interrupts.
@@ -109,8 +111,13 @@ type splitRun struct {
 	mutex sync.Mutex
 }
 
+type movingSet struct {
+	*fileSet
+	handoffRoute
+}
+
 type setFile struct {
-	set   *fileSet
+	set   movingSet
 	index int
 }
 
@@ -138,28 +145,41 @@ func (r *splitRun) measureCut(ctx context.Context) error {
 
 func (r *splitRun) prepareFiles(ctx context.Context) error {
 	r.result.FragmentCount = 1 // The root.
-	addSet := func(root string, fileCount int, drawLength func(*rand.Rand) int) {
-		if fileCount == 0 {
-			return
+	inlineCount, extentCount := r.round.getFileCounts(r.options.HandoffCount)
+	r.addSets("inline", inlineCount, drawTinyLength)
+	r.addSets("extents", extentCount, drawExtentLength)
+	for _, set := range r.sets {
+		if err := r.createSets(ctx, set.source, set.fileSet); err != nil {
+			return err
 		}
-		set := newFileSet(root, fileCount, max(1, fileCount/splitDirectoryCount), r.options.Seed, drawLength)
+	}
+	if r.round.leaseStride == 0 {
+		return nil
+	}
+	var group errgroup.Group
+	for _, inline := range r.sets[:len(r.round.routes)] {
+		holder := r.newClient(inline.leaseHolder)
+		for directory := 0; directory < inline.getDirectoryCount(); directory += r.round.leaseStride {
+			group.Go(func() error { return holder.Prefetch(ctx, inline.getDirectoryPath(directory), nil) })
+		}
+	}
+	return group.Wait()
+}
+
+// addSets divides totalCount files among the routes.
+func (r *splitRun) addSets(prefix string, totalCount int, drawLength func(*rand.Rand) int) {
+	if totalCount == 0 {
+		return
+	}
+	fileCount := (totalCount + len(r.round.routes) - 1) / len(r.round.routes)
+	for _, route := range r.round.routes {
+		root := fmt.Sprintf("%s-%s-%s", prefix, route.source, route.destination)
+		set := movingSet{newFileSet(root, fileCount, max(1, fileCount/splitDirectoryCount), r.options.Seed, drawLength), route}
 		r.sets, r.result.FragmentCount = append(r.sets, set), r.result.FragmentCount+set.getFragmentCount()
 		for index := range fileCount {
 			r.files = append(r.files, setFile{set, index})
 		}
 	}
-	inlineCount, extentCount := r.round.getFileCounts(r.options.HandoffCount)
-	addSet("inline", inlineCount, drawTinyLength)
-	addSet("extents", extentCount, drawExtentLength)
-	if err := r.createSets(ctx, sourceSite, r.sets...); err != nil || r.round.leaseStride == 0 {
-		return err
-	}
-	holder, inline := r.newClient(thirdSite), r.sets[0]
-	var group errgroup.Group
-	for directory := 0; directory < inline.getDirectoryCount(); directory += r.round.leaseStride {
-		group.Go(func() error { return holder.Prefetch(ctx, inline.getDirectoryPath(directory), nil) })
-	}
-	return group.Wait()
 }
 
 // cutHandoffs cuts as soon as the handoffs are at the round's steps, and restores the links' shapes.
@@ -176,7 +196,8 @@ func (r *splitRun) cutHandoffs(ctx context.Context) error {
 	}
 	_, err = r.waitForStatus(ctx, "the handoffs are at the steps to cut", func(status clusterStatus) bool {
 		r.result.Steps = status.countSteps()
-		return r.round.isReached(r.result.Steps, r.options.HandoffCount)
+		installedCount := status.sumMobility(func(m admin.Mobility) uint64 { return m.InstalledCount })
+		return r.round.isReached(r.result.Steps, int(installedCount), r.options.HandoffCount)
 	})
 	if err != nil {
 		return err
@@ -193,17 +214,20 @@ func (r *splitRun) cutHandoffs(ctx context.Context) error {
 	return err
 }
 
-// probeFiles calls probe for each file with a new client of each side, and then finish under the mutex.
+// probeFiles calls probe for each file with a new client at each end of its route, and then finish under the mutex.
 func (r *splitRun) probeFiles(files []setFile, concurrency int, probe func(file setFile, side *client.Client, slot int) error, finish func(setFile, []error)) {
-	sides := [slotCount]*client.Client{r.newClient(contendingSites[0]), r.newClient(contendingSites[1])}
+	clients := map[string]*client.Client{}
+	for _, site := range r.topology.GetSiteNames() {
+		clients[site] = r.newClient(site)
+	}
 	var group errgroup.Group
 	group.SetLimit(concurrency)
 	for _, file := range files {
 		group.Go(func() error {
 			var results [slotCount]error
 			var calls sync.WaitGroup
-			for slot, side := range sides {
-				calls.Go(func() { results[slot] = probe(file, side, slot) })
+			for slot, site := range [slotCount]string{file.set.source, file.set.destination} {
+				calls.Go(func() { results[slot] = probe(file, clients[site], slot) })
 			}
 			calls.Wait()
 			r.mutex.Lock()
@@ -278,7 +302,12 @@ func (r *splitRun) finishMoves(ctx context.Context) error {
 	if _, err := r.waitForStatus(ctx, "all links are up", hasAllLinksUp); err != nil {
 		return err
 	}
-	if err := moveSets(ctx, r.newClient(sourceSite), destinationSite, r.sets...); err != nil {
+	var moves errgroup.Group
+	for _, set := range r.sets {
+		mover := r.newClient(set.source)
+		moves.Go(func() error { return moveSets(ctx, mover, set.destination, set.fileSet) })
+	}
+	if err := moves.Wait(); err != nil {
 		return err
 	}
 	r.probeFiles(r.files, maxProbeCount, func(file setFile, side *client.Client, _ int) error {

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
@@ -16,13 +17,15 @@ const (
 	slowRTT = 400 * time.Millisecond
 	// slowRecallRTT is no multiple of the other steps' lengths, so the shards' steps drift apart.
 	slowRecallRTT = 300 * time.Millisecond
-	// slowMbit stages 16 extents a second.
+	// slowMbit, which the routes share, stages 16 extents a second.
 	slowMbit = 10.0
 )
 
 const (
 	// spreadSurplus is the number of handoffs that may finish before all steps are occupied.
 	spreadSurplus = 1500
+	// minInstalledCount handoffs finish before a cut of all steps, so that the release windows are open.
+	minInstalledCount = spreadSurplus / 5
 	// backlogFactor is the number of handoffs in flight for each that is held after the staging: a
 	// source admits only a thirteenth of its handoffs to the later steps, and some finish early.
 	backlogFactor = 17
@@ -32,12 +35,36 @@ const (
 	contactExpiry = time.Second
 )
 
-// splitRound is one way to cut handoffs from sourceSite to destinationSite.
+// handoffRoute is a link that carries handoffs. One of its ends is destinationSite.
+type handoffRoute struct {
+	source, destination string
+	// leaseHolder is a third site, whose leases the source must recall.
+	leaseHolder string
+}
+
+var singleRoute = []handoffRoute{{sourceSite, destinationSite, thirdSite}}
+
+// listStarRoutes returns a route between destinationSite and each other site of the default topology.
+func listStarRoutes(isInbound bool) (routes []handoffRoute) {
+	others := []string{sourceSite, thirdSite, fourthSite, fifthSite, sixthSite}
+	for index, site := range others {
+		route := handoffRoute{site, destinationSite, others[(index+1)%len(others)]}
+		if !isInbound {
+			route.source, route.destination = route.destination, route.source
+		}
+		routes = append(routes, route)
+	}
+	return routes
+}
+
+// splitRound is one way to cut handoffs.
 type splitRound struct {
 	name string
-	// isRelayed cuts only the direct link, instead of all links of the destination.
+	// routes share the handoffs equally.
+	routes []handoffRoute
+	// isRelayed cuts only the direct link of singleRoute, instead of all links of destinationSite.
 	isRelayed bool
-	// leaseStride, if not 0, gives thirdSite leases on the inline files of one in this many directories.
+	// leaseStride, if not 0, gives each lease holder the inline files of one in this many directories.
 	leaseStride int
 	// getFileCounts returns the numbers of inline files and of files with an extent.
 	getFileCounts func(handoffCount int) (inlineCount, extentCount int)
@@ -61,34 +88,44 @@ func (s StepCounts) getTotal() int {
 	return s.Staging + s.Staged + s.Recalling + s.Released + s.Installed
 }
 
-func (s clusterStatus) countSteps() StepCounts {
-	source, destination := s.getMobility(sourceSite), s.getMobility(destinationSite)
-	// The two sites answer at different instants.
-	released := min(max(0, int(source.ReleasedCount)-int(destination.InstalledCount)), int(source.MovesInTransfer))
-	return StepCounts{int(source.MovesStaging), int(source.MovesStaged), int(source.MovesRecalling), released, int(source.MovesInTransfer) - released}
+func (s clusterStatus) countSteps() (steps StepCounts) {
+	inTransferCount, uninstalledCount := 0, 0
+	for _, site := range s.Sites {
+		moves := site.Mobility
+		steps.Staging += int(moves.MovesStaging)
+		steps.Staged += int(moves.MovesStaged)
+		steps.Recalling += int(moves.MovesRecalling)
+		inTransferCount += int(moves.MovesInTransfer)
+		uninstalledCount += int(moves.ReleasedCount) - int(moves.InstalledCount)
+	}
+	steps.Released = min(max(0, uninstalledCount), inTransferCount) // The sites answer at different instants.
+	steps.Installed = inTransferCount - steps.Released
+	return steps
 }
 
 var splitRounds = []splitRound{
-	{name: "link", isRelayed: true, leaseStride: 2, getFileCounts: getSpreadCounts, holdHandoffs: (*splitRun).startMoves},
-	{name: "site", leaseStride: 2, getFileCounts: getSpreadCounts, holdHandoffs: (*splitRun).startMoves},
+	{name: "link", routes: singleRoute, isRelayed: true, leaseStride: 2, getFileCounts: getSpreadCounts, holdHandoffs: (*splitRun).startMoves},
+	{name: "site", routes: singleRoute, leaseStride: 2, getFileCounts: getSpreadCounts, holdHandoffs: (*splitRun).startMoves},
+	{name: "sources", routes: listStarRoutes(true), leaseStride: 2, getFileCounts: getSpreadCounts, holdHandoffs: (*splitRun).startMoves},
+	{name: "destinations", routes: listStarRoutes(false), leaseStride: 2, getFileCounts: getSpreadCounts, holdHandoffs: (*splitRun).startMoves},
 	{
-		name: "staging", getFileCounts: func(count int) (int, int) { return 0, count },
+		name: "staging", routes: singleRoute, getFileCounts: func(count int) (int, int) { return 0, count },
 		holdHandoffs: (*splitRun).startMoves, countHeld: func(s StepCounts) int { return s.Staging },
 	},
 	{
-		name: "staged", getFileCounts: func(count int) (int, int) { return count, 0 },
+		name: "staged", routes: singleRoute, getFileCounts: func(count int) (int, int) { return count, 0 },
 		holdHandoffs: (*splitRun).holdBeforeRelease, countHeld: func(s StepCounts) int { return s.Staged },
 	},
 	{
-		name: "recalling", leaseStride: 1, getFileCounts: getBacklogCounts,
+		name: "recalling", routes: singleRoute, leaseStride: 1, getFileCounts: getBacklogCounts,
 		holdHandoffs: holdByOneWayCut(thirdSite, sourceSite), countHeld: func(s StepCounts) int { return s.Recalling },
 	},
 	{
-		name: "released", getFileCounts: getBacklogCounts,
+		name: "released", routes: singleRoute, getFileCounts: getBacklogCounts,
 		holdHandoffs: holdByOneWayCut(sourceSite, destinationSite), countHeld: func(s StepCounts) int { return s.Released },
 	},
 	{
-		name: "installed", getFileCounts: getBacklogCounts,
+		name: "installed", routes: singleRoute, getFileCounts: getBacklogCounts,
 		holdHandoffs: holdByOneWayCut(destinationSite, sourceSite), countHeld: func(s StepCounts) int { return s.Installed },
 	},
 }
@@ -113,20 +150,26 @@ func getBacklogCounts(count int) (inlineCount, extentCount int) {
 func drawExtentLength(random *rand.Rand) int { return fragment.MaxInlineLength + random.IntN(16<<10) }
 
 // isReached reports whether handoffCount handoffs are where the round cuts them.
-func (round splitRound) isReached(steps StepCounts, handoffCount int) bool {
+func (round splitRound) isReached(steps StepCounts, installedCount, handoffCount int) bool {
 	if round.countHeld != nil {
 		return round.countHeld(steps) >= handoffCount
 	}
-	return steps.getTotal() >= handoffCount && min(steps.Staging, steps.Staged, steps.Recalling, steps.Released, steps.Installed) > 0
+	return installedCount >= minInstalledCount && steps.getTotal() >= handoffCount &&
+		min(steps.Staging, steps.Staged, steps.Recalling, steps.Released, steps.Installed) > 0
 }
 
 // slowLinks also limits the bandwidth to the destination if there are extents to stage.
 func (r *splitRun) slowLinks() error {
-	direct := sim.LinkTopology{A: sourceSite, B: destinationSite, RTT: &tomlfile.Duration{Duration: slowRTT}}
-	if _, extentCount := r.round.getFileCounts(r.options.HandoffCount); extentCount > 0 {
-		direct.Mbit = new(slowMbit)
+	var recallLinks, directLinks []sim.LinkTopology
+	for _, route := range r.round.routes {
+		direct := sim.LinkTopology{A: route.source, B: route.destination, RTT: &tomlfile.Duration{Duration: slowRTT}}
+		if _, extentCount := r.round.getFileCounts(r.options.HandoffCount); extentCount > 0 {
+			direct.Mbit = new(slowMbit / float64(len(r.round.routes)))
+		}
+		directLinks = append(directLinks, direct)
+		recallLinks = append(recallLinks, sim.LinkTopology{A: route.source, B: route.leaseHolder, RTT: &tomlfile.Duration{Duration: slowRecallRTT}})
 	}
-	return r.changeLinks(direct, sim.LinkTopology{A: sourceSite, B: thirdSite, RTT: &tomlfile.Duration{Duration: slowRecallRTT}})
+	return r.changeLinks(append(recallLinks, directLinks...)...) // A link that has both roles gets slowRTT.
 }
 
 func (r *splitRun) changeLinks(links ...sim.LinkTopology) error {
@@ -150,15 +193,18 @@ func (r *splitRun) cutDirection(from, to string) error {
 	return r.cutLink(from, to, true)
 }
 
-// startMoves requests the handoffs of one set after the other, so that the inline files are not
-// staged in the same batches as extents.
+// startMoves requests the handoffs of the inline files first, so that they are not staged in the same
+// batches as extents.
 func (r *splitRun) startMoves(ctx context.Context) error {
-	mover, startedCount := r.newClient(sourceSite), 0
-	for _, set := range r.sets {
-		r.moves.Go(func() error { return moveSets(ctx, mover, destinationSite, set) })
-		startedCount += len(set.files)
+	var startedCount uint64
+	for sets := range slices.Chunk(r.sets, len(r.round.routes)) {
+		for _, set := range sets {
+			mover := r.newClient(set.source)
+			r.moves.Go(func() error { return moveSets(ctx, mover, set.destination, set.fileSet) })
+			startedCount += uint64(len(set.files))
+		}
 		_, err := r.waitForStatus(ctx, "all handoffs have started", func(status clusterStatus) bool {
-			return countStarted(status.getMobility(sourceSite)) >= startedCount
+			return status.sumMobility(countStarted) >= startedCount
 		})
 		if err != nil {
 			return err
@@ -167,8 +213,8 @@ func (r *splitRun) startMoves(ctx context.Context) error {
 	return nil
 }
 
-func countStarted(source admin.Mobility) int {
-	return int(source.MovesStaging + source.MovesStaged + source.MovesRecalling + source.ReleasedCount)
+func countStarted(source admin.Mobility) uint64 {
+	return source.MovesStaging + source.MovesStaged + source.MovesRecalling + source.ReleasedCount
 }
 
 // holdBeforeRelease silences the destination, so the source sees no round trip that permits a release.

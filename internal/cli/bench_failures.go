@@ -93,9 +93,10 @@ func newBenchSplitOwnershipCommand() *cobra.Command {
 		Short: "Cut handoffs in flight, and audit their owners",
 		Long: `Cut handoffs from vancouver to tokyo, write and read every file from both sides, and audit the
 stored state during the cut and after the heal. In the rounds "link" and "site" the handoffs are
-spread over all steps, and one link or all links of tokyo fail. Each other round first holds
-them at the step that it is named for. A source admits only a thirteenth of its handoffs to the
-last three steps, so those rounds start 17 times as many.`,
+spread over all steps, and one link or all links of tokyo fail. "sources" is "site" with handoffs
+from five sites to tokyo, and "destinations" with handoffs from tokyo to five sites. Each other
+round first holds them at the step that it is named for. A source admits only a thirteenth of its
+handoffs to the last three steps, so those rounds start 17 times as many.`,
 		Example: `  roamfs bench split-ownership --json
   roamfs bench split-ownership --rounds link,site`,
 	}
