@@ -802,6 +802,8 @@ type Reply struct {
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	// outbox_end, if not 0, is the end of the sender's outbox for the receiver when it made grants.
 	OutboxEnd uint64 `protobuf:"varint,16,opt,name=outbox_end,json=outboxEnd,proto3" json:"outbox_end,omitempty"`
+	// release_window answers Deliver: the number of fragments that the sender's next release may have.
+	ReleaseWindow uint32 `protobuf:"varint,17,opt,name=release_window,json=releaseWindow,proto3" json:"release_window,omitempty"`
 	// placement answers Inspect: why Message.fragment is staying or moving, as text for people.
 	Placement     string `protobuf:"bytes,30,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -946,6 +948,13 @@ func (x *Reply) GetTerm() uint64 {
 func (x *Reply) GetOutboxEnd() uint64 {
 	if x != nil {
 		return x.OutboxEnd
+	}
+	return 0
+}
+
+func (x *Reply) GetReleaseWindow() uint32 {
+	if x != nil {
+		return x.ReleaseWindow
 	}
 	return 0
 }
@@ -3193,7 +3202,9 @@ type Deliver struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	// Each element is an encoded Transfer.
-	Transfers     [][]byte `protobuf:"bytes,2,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	Transfers [][]byte `protobuf:"bytes,2,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	// move_count is the number of the sender's handoffs to the receiver that are in flight.
+	MoveCount     uint32 `protobuf:"varint,3,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3240,6 +3251,13 @@ func (x *Deliver) GetTransfers() [][]byte {
 		return x.Transfers
 	}
 	return nil
+}
+
+func (x *Deliver) GetMoveCount() uint32 {
+	if x != nil {
+		return x.MoveCount
+	}
+	return 0
 }
 
 // Transfer carries stored rows of released fragments. A fragment's Inode row is its last, and
@@ -3630,7 +3648,7 @@ const file_message_proto_rawDesc = "" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04pushB\x06\n" +
-	"\x04body\"\xb7\x04\n" +
+	"\x04body\"\xde\x04\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -3650,7 +3668,8 @@ const file_message_proto_rawDesc = "" +
 	"\x05links\x18\x0e \x03(\v2\x11.roamfs.ChildLinkR\x05links\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"outbox_end\x18\x10 \x01(\x04R\toutboxEnd\x12\x1c\n" +
+	"outbox_end\x18\x10 \x01(\x04R\toutboxEnd\x12%\n" +
+	"\x0erelease_window\x18\x11 \x01(\rR\rreleaseWindow\x12\x1c\n" +
 	"\tplacement\x18\x1e \x01(\tR\tplacement\"\xdc\x02\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -3832,10 +3851,12 @@ const file_message_proto_rawDesc = "" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\"4\n" +
 	"\x05Stage\x12+\n" +
-	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\"N\n" +
+	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\"m\n" +
 	"\aDeliver\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1c\n" +
-	"\ttransfers\x18\x02 \x03(\fR\ttransfers\"+\n" +
+	"\ttransfers\x18\x02 \x03(\fR\ttransfers\x12\x1d\n" +
+	"\n" +
+	"move_count\x18\x03 \x01(\rR\tmoveCount\"+\n" +
 	"\bTransfer\x12\x1f\n" +
 	"\x04rows\x18\x01 \x03(\v2\v.roamfs.RowR\x04rows\"-\n" +
 	"\x03Row\x12\x10\n" +

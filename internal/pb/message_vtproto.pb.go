@@ -283,6 +283,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Sequence = m.Sequence
 	r.Term = m.Term
 	r.OutboxEnd = m.OutboxEnd
+	r.ReleaseWindow = m.ReleaseWindow
 	r.Placement = m.Placement
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
@@ -1095,6 +1096,7 @@ func (m *Deliver) CloneVT() *Deliver {
 	}
 	r := new(Deliver)
 	r.FirstSequence = m.FirstSequence
+	r.MoveCount = m.MoveCount
 	if rhs := m.Transfers; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2056,6 +2058,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.ReleaseWindow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseWindow))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.OutboxEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutboxEnd))
@@ -4281,6 +4290,11 @@ func (m *Deliver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MoveCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Transfers) > 0 {
 		for iNdEx := len(m.Transfers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Transfers[iNdEx])
@@ -5047,6 +5061,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.OutboxEnd != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutboxEnd))
+	}
+	if m.ReleaseWindow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseWindow))
 	}
 	l = len(m.Placement)
 	if l > 0 {
@@ -5871,6 +5888,9 @@ func (m *Deliver) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MoveCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7766,6 +7786,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OutboxEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseWindow", wireType)
+			}
+			m.ReleaseWindow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseWindow |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12703,6 +12742,25 @@ func (m *Deliver) UnmarshalVT(dAtA []byte) error {
 			m.Transfers = append(m.Transfers, make([]byte, postIndex-iNdEx))
 			copy(m.Transfers[len(m.Transfers)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveCount", wireType)
+			}
+			m.MoveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoveCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15107,6 +15165,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OutboxEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseWindow", wireType)
+			}
+			m.ReleaseWindow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseWindow |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20035,6 +20112,25 @@ func (m *Deliver) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Transfers = append(m.Transfers, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveCount", wireType)
+			}
+			m.MoveCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MoveCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,18 +8,13 @@ import (
 )
 
 const (
-	// A cut leaves the fragments between release and install unusable, so a link has at most
-	// linkReleaseWindow of them, or one in releaseWindowDivisor of its handoffs if that is more.
-	linkReleaseWindow    = 192
-	releaseWindowDivisor = 13
-	maxReleaseCount      = 4096
 	// maxDeliveryBytes is the size at which a Deliver message takes no further transfer.
 	maxDeliveryBytes = 4 << 20
 	// freshContactAge is the oldest round trip after which a release may start.
 	freshContactAge = lease.RenewalInterval + 200*time.Millisecond
 )
 
-// channel is the sending side of the handoffs to one peer.
+// channel is the state of the handoffs between this shard and one peer.
 type channel struct {
 	// unstaged and staged are queues. moveCount also counts the moves that a task has taken from them.
 	unstaged, staged []*move
@@ -27,6 +22,10 @@ type channel struct {
 	stagerCount      int
 	// isOutboxEmpty is true only if the outbox is known to be empty.
 	isOutboxEmpty bool
+	// batchLength counts the moves that are being recalled, released or delivered.
+	batchLength int
+	// outboundGrant is from the peer, and inboundGrant for it.
+	outboundGrant, inboundGrant windowGrant
 }
 
 // startChannel makes sure that a task releases the staged moves and empties the outbox.
@@ -48,15 +47,15 @@ func (leader *Leader) startChannel(peer *peer) {
 
 // releaseBatch releases the next staged moves and waits until the peer has installed them.
 func (leader *Leader) releaseBatch(peer *peer) (failure *pb.Reply) {
-	window := max(linkReleaseWindow/int(leader.config.ShardCount), min(peer.moveCount/releaseWindowDivisor, maxReleaseCount), 1)
-	batch := peer.staged[:min(window, len(peer.staged))]
-	peer.staged = peer.staged[len(batch):]
+	batch := peer.staged[:min(leader.getReleaseWindow(peer), len(peer.staged))]
+	peer.staged, peer.batchLength = peer.staged[len(batch):], len(batch)
 	released, failure := leader.releaseMoves(peer, batch)
 	if failure == nil {
 		leader.status.MovesInTransfer += released
 		failure = leader.deliverOutbox(peer)
 		leader.status.MovesInTransfer -= released
 	}
+	peer.batchLength = 0
 	for _, attempt := range batch {
 		leader.finishMove(attempt, failure)
 	}
@@ -103,7 +102,7 @@ func (leader *Leader) deliverOutbox(peer *peer) (failure *pb.Reply) {
 		if peer.isOutboxEmpty = trimmed == end; peer.isOutboxEmpty {
 			break
 		}
-		deliver := &pb.Deliver{FirstSequence: trimmed + 1}
+		deliver := &pb.Deliver{FirstSequence: trimmed + 1, MoveCount: uint32(peer.moveCount)}
 		for sequence, byteCount := trimmed+1, 0; sequence <= end && byteCount < maxDeliveryBytes; sequence++ {
 			transfer := leader.view.GetTransfer(peer.site, sequence)
 			deliver.Transfers, byteCount = append(deliver.Transfers, transfer), byteCount+len(transfer)
@@ -113,6 +112,7 @@ func (leader *Leader) deliverOutbox(peer *peer) (failure *pb.Reply) {
 			return reply
 		}
 		peer.lastContact = leader.env.Now()
+		peer.outboundGrant = windowGrant{window: int(reply.ReleaseWindow), expiresAt: peer.lastContact.Add(grantValidity)}
 		trim := &pb.TrimOutbox{DestinationSite: peer.site, ThroughSequence: reply.Sequence}
 		leader.propose(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: trim}})
 	}
@@ -130,5 +130,9 @@ func (leader *Leader) serveDeliver(source uint32, deliver *pb.Deliver) *pb.Reply
 		leader.status.InstalledCount += uint64(len(result.Fragments))
 		leader.startOnce(lockRequestedAnchors, leader.ensureRequestedAnchors)
 	}
-	return &pb.Reply{Sequence: leader.view.GetReceived(source)}
+	reply := &pb.Reply{Sequence: leader.view.GetReceived(source)}
+	if peer := leader.getPeer(source); peer != nil {
+		reply.ReleaseWindow = uint32(leader.grantWindow(peer, int(deliver.MoveCount)))
+	}
+	return reply
 }
