@@ -242,6 +242,27 @@ func TestIsolatedSiteBecomesUnreachableAndRecovers(t *testing.T) {
 	c.expectRead(c.nodes[11], 2, 1<<20)
 }
 
+func TestOutageDiscardsALowRateEstimate(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1, testShape)
+	l := c.nodes[11].getLinks()[2]
+	c.setSiteIsolated(2, true)
+	c.waitUntil("the sessions are closed", func() bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return len(l.sessions) == 0
+	})
+	l.rate.Store(minRate)
+	c.setSiteIsolated(2, false)
+	c.waitUntilConnected()
+	s := l.getSession()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.pacer.rate < initialRate {
+		t.Errorf("the session after the outage has the rate %g, expected %g", s.pacer.rate, initialRate)
+	}
+}
+
 func TestSetClusterMovesTheGatewayOffARemovedNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 3, testShape)

@@ -162,6 +162,11 @@ func (l *link) openSession(id uint64, remote nodeAddress) (*session, error) {
 	case len(l.sessions) >= maxSessionCount:
 		return nil, fmt.Errorf("link to site %d has reached the limit of %d sessions", l.site, maxSessionCount)
 	}
+	if l.gateway.getTime()-l.contactTime >= suspectTicks*tickInterval {
+		// A link often degrades before an outage and returns on another path. An estimate that is too
+		// high is corrected in one round trip, and one that is too low only in seconds.
+		l.rate.Store(max(l.rate.Load(), initialRate))
+	}
 	l.sessions[id] = startSession(l, id, remote)
 	return l.sessions[id], nil
 }
