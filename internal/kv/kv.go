@@ -8,6 +8,10 @@ package kv
 type Reader interface {
 	// Get returns the value of key. The caller may keep the value but must not change it.
 	Get(key []byte) (value []byte, found bool)
+	// GetMany is Get for each key. It calls visit, in the order of keys, for those that have a row, and
+	// is several times faster than Get if the keys ascend in small steps. value is valid only during
+	// the call, and visit must not write to the store.
+	GetMany(keys [][]byte, visit func(index int, value []byte))
 	// Scan calls visit for each row whose key has prefix and is not below start, in key order, until
 	// visit returns false. start may be nil. key and value are valid only during the call, and visit
 	// must not write to the store.

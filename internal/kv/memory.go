@@ -25,6 +25,15 @@ func (memory *Memory) Get(key []byte) ([]byte, bool) {
 	return stored.value, found
 }
 
+// GetMany implements Reader.
+func (memory *Memory) GetMany(keys [][]byte, visit func(index int, value []byte)) {
+	for index, key := range keys {
+		if value, found := memory.Get(key); found {
+			visit(index, value)
+		}
+	}
+}
+
 // Scan implements Reader.
 func (memory *Memory) Scan(prefix, start []byte, visit func(key, value []byte) bool) {
 	if bytes.Compare(start, prefix) < 0 {

@@ -39,7 +39,7 @@ check_mutant ownership-check-at-apply RandomRuns 'stale or wrong read|was confir
 
 check_mutant pointer-epoch-check RandomRuns 'stored pointer|is deleted|stuck tasks|CODE_UNREACHABLE' \
   state/movelog.go 'stored == nil || stored.Epoch >= move.Epoch' 'stored == nil' \
-  shard/locate.go 'stored != nil && stored.Epoch < move.Epoch' 'stored != nil'
+  shard/repair.go 'stored != nil && stored.Epoch < move.Epoch' 'stored != nil'
 
 check_mutant receive-cursor RandomRuns 'two owners|has no owner|stale or wrong read' \
   state/handoff.go 'command.Deliver.FirstSequence+uint64(index) != received+1' 'index < 0' \

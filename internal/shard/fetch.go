@@ -45,12 +45,10 @@ func (started *fetch) isWriterOnly() bool {
 
 // listMissing returns the files that are neither here, with their content, nor on their way.
 func (leader *Leader) listMissing(files []uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(files), func(id uint64) bool {
-		if grant := leader.describeCached(id); grant.GetInlineContent() != nil {
-			return true
-		}
-		return leader.fetches[id] != nil || fragment.GetShard(id) != leader.config.Shard || leader.view.IsOwned(id)
-	})
+	now := leader.env.Now()
+	return leader.view.ListUnowned(slices.DeleteFunc(slices.Clone(files), func(id uint64) bool {
+		return leader.fetches[id] != nil || fragment.GetShard(id) != leader.config.Shard || leader.describeCached(id, now).GetInlineContent() != nil
+	}))
 }
 
 // startFetch sends a read of mount to the owner. The reply that it stores has no lease, and answers

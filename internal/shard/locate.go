@@ -12,12 +12,6 @@ import (
 )
 
 const (
-	// maxMovesPerPull keeps a reply near 150 KB.
-	maxMovesPerPull = 8192
-	// maxMovesPerUpdate keeps one log entry of a repair from delaying the shard's other requests.
-	maxMovesPerUpdate = 128
-	// pullPause lets the shard serve requests between two parts of a move log that change no row.
-	pullPause = time.Millisecond
 	// installTimeout bounds the wait for a transfer from a reachable site.
 	installTimeout = time.Minute
 	// searchValidity is how long a failed search for an owner answers later requests.
@@ -240,53 +234,6 @@ func (leader *Leader) hasSearchFailed(pointer *pb.Pointer, progress *search) boo
 	}
 	leader.hints.Add(pointer.Fragment, &hint{pointer, now})
 	return true
-}
-
-// pullMoves repairs pointers from the move log of peer, up to at least the sequence number end.
-func (leader *Leader) pullMoves(peer *peer, end uint64) {
-	for peer.pulledMoves < end {
-		leader.status.LocationMessageCount++
-		reply := leader.callShard(leader.getPeerAddress(peer.site), &pb.Message{
-			Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_PullMoves{PullMoves: &pb.PullMoves{AfterSequence: peer.pulledMoves}},
-		})
-		if reply.Code != pb.Code_CODE_OK || len(reply.Moves) == 0 {
-			return
-		}
-		for _, move := range reply.Moves {
-			leader.learnPointer(move)
-		}
-		sequence := reply.Sequence - uint64(len(reply.Moves))
-		for moves := range slices.Chunk(reply.Moves, maxMovesPerUpdate) {
-			sequence += uint64(len(moves))
-			leader.repairPointers(peer.site, moves, sequence)
-			peer.pulledMoves = sequence
-		}
-	}
-}
-
-// repairPointers stores a part of the move log of site, which ends at sequence. It skips a move that
-// a hint has superseded, because the later move is in a log too.
-func (leader *Leader) repairPointers(site uint32, moves []*pb.Pointer, sequence uint64) {
-	update := &pb.UpdatePointers{PeerSite: site, Sequence: sequence}
-	for _, move := range moves {
-		if known, found := leader.hints.Peek(move.Fragment); found && known.pointer.Epoch > move.Epoch {
-			continue
-		}
-		if stored := leader.view.GetPointer(move.Fragment); stored != nil && stored.Epoch < move.Epoch {
-			update.Moves = append(update.Moves, move)
-		}
-	}
-	if len(update.Moves) == 0 {
-		leader.scheduler.Sleep(pullPause)
-		return
-	}
-	leader.propose(&pb.Command{Kind: &pb.Command_UpdatePointers{UpdatePointers: update}})
-}
-
-func (leader *Leader) servePullMoves(pull *pb.PullMoves) *pb.Reply {
-	leader.status.LocationMessageCount++
-	moves, last := leader.view.ListMoves(pull.AfterSequence, maxMovesPerPull)
-	return &pb.Reply{Moves: moves, Sequence: last}
 }
 
 func (leader *Leader) serveInspect(request *pb.Message) *pb.Reply {

@@ -11,6 +11,7 @@ const (
 	lockCollectPins
 	lockProbeSuspects
 	lockCollectOrphans
+	lockUpdatePointers
 	lockGatherExtents
 	// Locks on one subject.
 	lockMutation   // mount, sequence

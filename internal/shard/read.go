@@ -16,8 +16,6 @@ const (
 	// each further miss costs it a WAN round trip.
 	maxMountListing = 2048
 	maxPeerListing  = 1 << 17
-	// maxExtraBytes bounds Read.extra_bytes.
-	maxExtraBytes = 8 << 20
 	// listingStarvationDelay is how long a listing waits for intents before it refuses new ones.
 	listingStarvationDelay = 50 * time.Millisecond
 )
@@ -117,60 +115,4 @@ func (leader *Leader) waitUntilReadable(request *pb.Message) (inode *pb.Inode, i
 			leader.recallWriter(id, inode.Writer)
 		}
 	}
-}
-
-// addExtras adds the optional grants of a read. entries is the listing that the reply carries, or nil.
-func (leader *Leader) addExtras(reply *pb.Reply, request *pb.Message, session *lease.Session, entries []*pb.Entry) {
-	read, mount := request.GetRead(), getReader(request)
-	if request.From.Site != leader.config.Site {
-		_, reply.OutboxEnd = leader.view.GetOutboxRange(request.From.Site)
-	}
-	budget := int(min(read.ExtraBytes, maxExtraBytes))
-	addExtra := func(id uint64) {
-		if fragment.IsDirectory(id) || fragment.GetShard(id) != leader.config.Shard || id == request.Fragment {
-			return
-		}
-		grant := leader.loadExtra(id, session.Holder, min(budget, int(cmp.Or(read.MaxExtraContent, fragment.MaxInlineLength))))
-		if grant == nil || grant.Inode.Writer != nil {
-			return
-		}
-		if leader.stampGrant(grant, session, mount); grant.Stamp != 0 {
-			leader.noticeRead(grant.Inode, mount)
-			reply.Grants = append(reply.Grants, grant)
-			budget -= grant.SizeVT()
-		}
-	}
-	if session == nil || leader.isShared(request.Fragment) {
-		return
-	}
-	for index := 0; index < len(read.Extras) && budget > 0; index++ {
-		addExtra(read.Extras[index])
-	}
-	for index := 0; len(read.Extras) == 0 && index < len(entries) && budget > 0; index++ {
-		// The holder of a lease has the file, or asks for it by name.
-		if child := entries[index].Child; session.GetStamp(child) == 0 {
-			addExtra(child)
-		}
-	}
-}
-
-// loadExtra returns the current state of a file that is owned or, for a mount, cached. It includes
-// the inline content if that is at most maxContent bytes.
-func (leader *Leader) loadExtra(file uint64, holder lease.Holder, maxContent int) *pb.Grant {
-	if inode, ownerSite, horizon := leader.cache.GetInode(file, leader.env.Now()); horizon != 0 && holder.Mount != 0 {
-		grant := &pb.Grant{Inode: inode, OwnerSite: ownerSite}
-		if int(inode.InlineLength) <= maxContent {
-			grant.InlineContent, _ = leader.cache.GetContent(file, inode.DataVersion)
-		}
-		return grant
-	}
-	inode := leader.view.GetInode(file)
-	if inode == nil || len(leader.view.GetIntents(file)) > 0 {
-		return nil
-	}
-	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site}
-	if int(inode.InlineLength) <= maxContent {
-		grant.InlineContent = leader.getOwnedContent(inode)
-	}
-	return grant
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -29,7 +30,10 @@ func (leader *Leader) serveWarm(request *pb.Message, warm *pb.Warm) *pb.Reply {
 	}
 	for _, file := range files {
 		leader.waitForFetch(file)
-		if grant := leader.describeCached(file); grant != nil {
+	}
+	now := leader.env.Now()
+	for _, file := range files {
+		if grant := leader.describeCached(file, now); grant != nil {
 			reply.Grants = append(reply.Grants, grant)
 		}
 	}
@@ -44,10 +48,10 @@ func (leader *Leader) warmDirectory(directory uint64, read *pb.Read, reply *pb.R
 		}
 		return nil
 	}
-	if leader.describeCached(directory) == nil {
+	if leader.describeCached(directory, leader.env.Now()) == nil {
 		reply.Sequence = uint64(leader.runFetch(directory, read).byteCount)
 	}
-	grant := leader.describeCached(directory)
+	grant := leader.describeCached(directory, leader.env.Now())
 	if grant == nil {
 		return nil
 	}
@@ -68,7 +72,7 @@ func (leader *Leader) runFetch(id uint64, read *pb.Read) *fetch {
 		started = leader.startFetch(id, read, 0, pb.Class_CLASS_PREFETCH)
 	}
 	// A push may bring a directory first.
-	for started.reply == nil && (!fragment.IsDirectory(id) || leader.describeCached(id) == nil) {
+	for started.reply == nil && (!fragment.IsDirectory(id) || leader.describeCached(id, leader.env.Now()) == nil) {
 		leader.waitForChange(id, livenessPollInterval)
 	}
 	return started
@@ -81,8 +85,8 @@ func (leader *Leader) waitForFetch(id uint64) {
 }
 
 // describeCached returns the grant of a Warm reply for id, or nil if the site has no lease on it.
-func (leader *Leader) describeCached(id uint64) *pb.Grant {
-	inode, ownerSite, horizon := leader.cache.GetInode(id, leader.env.Now())
+func (leader *Leader) describeCached(id uint64, now clock.Instant) *pb.Grant {
+	inode, ownerSite, horizon := leader.cache.GetInode(id, now)
 	if horizon == 0 {
 		return nil
 	}

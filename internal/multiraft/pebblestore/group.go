@@ -30,6 +30,23 @@ func (reader *rowReader) Get(key []byte) ([]byte, bool) {
 	return getValue(reader.source, buildKey(reader.group, kindRow, key))
 }
 
+// GetMany shares one iterator, which steps to a nearby key without searching each level again. The
+// comparer's prefix is the whole key, so SeekPrefixGE finds only that key and uses the bloom filters.
+func (reader *rowReader) GetMany(keys [][]byte, visit func(index int, value []byte)) {
+	iterator, err := reader.source.NewIter(nil)
+	stopOnError(err)
+	defer func() { stopOnError(iterator.Close()) }()
+	for index, key := range keys {
+		if !iterator.SeekPrefixGE(buildKey(reader.group, kindRow, key)) {
+			stopOnError(iterator.Error()) // The next seek would clear it.
+			continue
+		}
+		value, err := iterator.ValueAndErr()
+		stopOnError(err)
+		visit(index, value)
+	}
+}
+
 func (reader *rowReader) Scan(prefix, start []byte, visit func(key, value []byte) bool) {
 	if bytes.Compare(start, prefix) < 0 {
 		start = prefix

@@ -32,6 +32,11 @@ func listRows(reader kv.Reader, prefix, start []byte) (rows []string) {
 	return rows
 }
 
+func getRows(reader kv.Reader, keys [][]byte) (rows []string) {
+	reader.GetMany(keys, func(index int, value []byte) { rows = append(rows, fmt.Sprintf("%d=%q", index, value)) })
+	return rows
+}
+
 func TestGroupsBehaveLikeSeparateMemoryStores(t *testing.T) {
 	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler))
 	requireNoError(t, err)
@@ -59,6 +64,10 @@ func TestGroupsBehaveLikeSeparateMemoryStores(t *testing.T) {
 			}
 			if actualValue, expectedValue := fmt.Sprint(actual.Get(start)), fmt.Sprint(expected.Get(start)); actualValue != expectedValue {
 				t.Fatalf("Get returned %s, expected %s", actualValue, expectedValue)
+			}
+			selected := rapid.SliceOfN(keys, 0, 8).Draw(t, "keys")
+			if actualRows, expectedRows := getRows(actual, selected), getRows(expected, selected); !slices.Equal(actualRows, expectedRows) {
+				t.Fatalf("GetMany returned %v, expected %v", actualRows, expectedRows)
 			}
 		}
 	})
