@@ -13,7 +13,9 @@ type priority int
 const (
 	priorityControl priority = iota
 	priorityRead
-	// priorityPrefetch has requests and replies that each cover hundreds of files, and that no caller waits for.
+	// priorityBulk has the requests and replies between shards that each cover hundreds of files.
+	priorityBulk
+	// priorityPrefetch has such messages that no caller waits for. It waits for the node's throttle.
 	priorityPrefetch
 	// priorityMutation waits while the group's log is congested.
 	priorityMutation
@@ -23,13 +25,19 @@ const (
 const (
 	maxQueuedMessages = 16384
 	maxQueuedBytes    = 64 << 20
-	// maxPrefetchBatchLength bounds how long other messages and applies wait for a burst of prefetching.
-	maxPrefetchBatchLength = 1
+	// minBulkLength is the number of fragments from which a message has priorityBulk.
+	minBulkLength = 32
+	// A round takes one bulk message, and one more for each bulkShareDivisor of the messages before it.
+	// Other messages and applies then wait for one of a burst, and a flood of them does not starve it.
+	bulkShareDivisor = 16
 )
 
 func getPriority(message *pb.Message) priority {
-	if message.Class == pb.Class_CLASS_PREFETCH {
+	if message.Class == pb.Class_CLASS_PREFETCH || message.GetPush() != nil {
 		return priorityPrefetch
+	}
+	if isBulk(message) {
+		return priorityBulk
 	}
 	switch message.Body.(type) {
 	case *pb.Message_Read, *pb.Message_Warm, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren:
@@ -39,6 +47,14 @@ func getPriority(message *pb.Message) priority {
 	default:
 		return priorityControl
 	}
+}
+
+func isBulk(message *pb.Message) bool {
+	if read := message.GetRead(); read != nil {
+		isForDirectory := read.ExtraBytes > 0 && len(read.Extras) == 0
+		return message.From.GetMount() == 0 && (isForDirectory || len(read.Extras) >= minBulkLength)
+	}
+	return len(message.GetReply().GetGrants()) >= minBulkLength
 }
 
 type queuedMessage struct {
@@ -51,6 +67,34 @@ type messageQueue struct {
 	elements  []queuedMessage
 	head      int
 	byteCount int
+	// warmRequests has the queued Warm requests. Their mounts repeat them while they wait here.
+	warmRequests map[mountRequest]bool
+}
+
+type mountRequest struct{ mount, id uint64 }
+
+func getMountRequest(message *pb.Message) mountRequest {
+	return mountRequest{message.From.GetMount(), message.RequestId}
+}
+
+// add returns false if the queue is full. It drops the repetition of a queued Warm request.
+func (queue *messageQueue) add(message *pb.Message, byteCount int) bool {
+	if queue.getLength() >= maxQueuedMessages || queue.byteCount >= maxQueuedBytes {
+		return false
+	}
+	if message.GetWarm() != nil {
+		request := getMountRequest(message)
+		if queue.warmRequests[request] {
+			return true
+		}
+		if queue.warmRequests == nil {
+			queue.warmRequests = map[mountRequest]bool{}
+		}
+		queue.warmRequests[request] = true
+	}
+	queue.elements = append(queue.elements, queuedMessage{message, byteCount})
+	queue.byteCount += byteCount
+	return true
 }
 
 func (queue *messageQueue) getLength() int { return len(queue.elements) - queue.head }
@@ -60,6 +104,7 @@ func (queue *messageQueue) take(batch []*pb.Message, limit int) []*pb.Message {
 		element := &queue.elements[queue.head]
 		batch = append(batch, element.message)
 		queue.byteCount -= element.byteCount
+		delete(queue.warmRequests, getMountRequest(element.message))
 		*element = queuedMessage{}
 		queue.head++
 	}
@@ -97,11 +142,7 @@ func (box *mailbox) Post(function func()) {
 func (box *mailbox) addMessage(message *pb.Message, byteCount int) bool {
 	queue := &box.queues[getPriority(message)]
 	box.mutex.Lock()
-	hasRoom := queue.getLength() < maxQueuedMessages && queue.byteCount < maxQueuedBytes
-	if hasRoom {
-		queue.elements = append(queue.elements, queuedMessage{message, byteCount})
-		queue.byteCount += byteCount
-	}
+	hasRoom := queue.add(message, byteCount)
 	box.mutex.Unlock()
 	signal(box.wake)
 	return hasRoom
@@ -118,18 +159,22 @@ func (box *mailbox) runFunctions() {
 	}
 }
 
-// takeMessages appends up to limit messages of each priority below end to batch. If any of those
-// priorities has more, the mailbox stays awake. hasSkipped reports messages of other priorities.
-func (box *mailbox) takeMessages(batch []*pb.Message, end priority, limit int) (_ []*pb.Message, hasSkipped bool) {
+// takeMessages appends up to limit messages of each priority that is not paused to batch. If any of
+// those priorities has more, the mailbox stays awake. hasSkipped reports messages of paused priorities.
+func (box *mailbox) takeMessages(batch []*pb.Message, isPaused func(priority) bool, limit int) (_ []*pb.Message, hasSkipped bool) {
 	box.mutex.Lock()
 	defer box.mutex.Unlock()
 	for index := range priorityCount {
 		queue, queueLimit := &box.queues[index], limit
-		if index == priorityPrefetch {
-			queueLimit = maxPrefetchBatchLength
+		switch index {
+		case priorityBulk:
+			queueLimit = 1 + len(batch)/bulkShareDivisor
+		case priorityPrefetch:
+			queueLimit = 1
+		default:
 		}
-		if index >= end {
-			hasSkipped = hasSkipped || queue.getLength() > 0
+		if queue.getLength() > 0 && isPaused(index) {
+			hasSkipped = true
 		} else if batch = queue.take(batch, queueLimit); queue.getLength() > 0 {
 			signal(box.wake)
 		}

@@ -64,12 +64,13 @@ type Config struct {
 
 // Node is a running storage node.
 type Node struct {
-	site, number uint32
-	clusterFile  *cluster.Config
-	logger       *slog.Logger
-	startedAt    clock.Instant
-	directory    *os.File
-	cacheBudget  shard.CacheBudget
+	site, number     uint32
+	clusterFile      *cluster.Config
+	logger           *slog.Logger
+	startedAt        clock.Instant
+	directory        *os.File
+	cacheBudget      shard.CacheBudget
+	prefetchThrottle *throttle
 
 	topology atomic.Pointer[topology]
 	watcher  *sitemap.Watcher
@@ -107,7 +108,8 @@ func Start(config Config) (_ *Node, err error) {
 	node := &Node{
 		clusterFile: config.Cluster, logger: config.Logger, startedAt: clock.Now(), mapOffered: make(chan struct{}, 1),
 		replicas: make([]atomic.Pointer[shardReplica], config.Cluster.ShardCount), failure: make(chan error, 1),
-		cacheBudget: shard.CacheBudget{MaxBytes: cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes)},
+		cacheBudget:      shard.CacheBudget{MaxBytes: cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes)},
+		prefetchThrottle: newPrefetchThrottle(),
 	}
 	defer func() {
 		if err != nil {

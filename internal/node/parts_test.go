@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
@@ -75,13 +76,13 @@ func TestFullMailboxDropsOnlyTheFloodedPriority(t *testing.T) {
 	if !box.addMessage(&pb.Message{Body: &pb.Message_Heartbeat{}}, 1) {
 		t.Fatal("a heartbeat was dropped")
 	}
-	if batch, hasSkipped := box.takeMessages(nil, priorityMutation, 100); len(batch) != 2 || getPriority(batch[0]) != priorityControl || !hasSkipped {
+	if batch, hasSkipped := box.takeMessages(nil, func(queued priority) bool { return queued == priorityMutation }, 100); len(batch) != 2 || getPriority(batch[0]) != priorityControl || !hasSkipped {
 		t.Fatalf("with a congested log, the batch is %v", batch)
 	}
 	var mutations []*pb.Message
 	for len(box.wake) > 0 {
 		<-box.wake
-		mutations, _ = box.takeMessages(mutations, priorityCount, 100)
+		mutations, _ = box.takeMessages(mutations, isNeverPaused, 100)
 	}
 	for index := range uint64(maxQueuedMessages) {
 		if mutations[index].RequestId != index {
@@ -171,8 +172,66 @@ func TestDemandReadOvertakesPrefetching(t *testing.T) {
 		box.addMessage(&pb.Message{Class: class, Body: &pb.Message_Read{Read: new(pb.Read)}}, 1)
 	}
 	<-box.wake
-	batch, _ := box.takeMessages(nil, priorityCount, 100)
+	batch, _ := box.takeMessages(nil, isNeverPaused, 100)
 	if len(batch) != 2 || batch[0].Class != pb.Class_CLASS_DEMAND || len(box.wake) == 0 {
 		t.Errorf("got %v and %d wake signals, expected the demand read, one prefetch and a signal for the other", batch, len(box.wake))
+	}
+}
+
+func isNeverPaused(priority) bool { return false }
+
+func TestMutationOvertakesABurstOfBulkMessages(t *testing.T) {
+	peer := &pb.Address{Site: 2}
+	for name, bulk := range map[string]*pb.Message{
+		"directory read": {From: peer, Body: &pb.Message_Read{Read: &pb.Read{ExtraBytes: 1 << 20}}},
+		"sibling read":   {From: peer, Body: &pb.Message_Read{Read: &pb.Read{ExtraBytes: 1 << 20, Extras: make([]uint64, 200)}}},
+		"reply":          {From: peer, Body: &pb.Message_Reply{Reply: &pb.Reply{Grants: make([]*pb.Grant, 200)}}},
+		"push":           {From: peer, Body: &pb.Message_Push{Push: new(pb.Push)}},
+	} {
+		box, mutation := newMailbox(), &pb.Message{Body: &pb.Message_Mutation{}}
+		for range 50 {
+			box.addMessage(bulk, 1)
+		}
+		box.addMessage(mutation, 1)
+		if batch, _ := box.takeMessages(nil, isNeverPaused, 100); !slices.Equal(batch, []*pb.Message{bulk, mutation}) {
+			t.Errorf("%s: the first round has %d messages, expected one bulk message and the mutation", name, len(batch))
+		}
+	}
+}
+
+func TestRepeatedWarmRequestIsQueuedOnce(t *testing.T) {
+	box := newMailbox()
+	addWarm := func(mount uint64) {
+		box.addMessage(&pb.Message{From: &pb.Address{Mount: mount}, RequestId: 7, Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Warm{Warm: new(pb.Warm)}}, 1)
+	}
+	for round := range 2 { // The second round repeats requests whose replies were lost.
+		addWarm(1)
+		addWarm(2)
+		addWarm(1)
+		var batch []*pb.Message
+		for range 3 {
+			batch, _ = box.takeMessages(batch, isNeverPaused, 100)
+		}
+		if len(batch) != 2 || batch[0].From.Mount == batch[1].From.Mount {
+			t.Errorf("round %d has %v, expected one request of each mount", round, batch)
+		}
+	}
+}
+
+func TestThrottleAdmitsItsShareOfTime(t *testing.T) {
+	limit, start := throttle{coreCount: 0.25}, clock.Instant(time.Hour)
+	var workTime time.Duration
+	for now := start; now.Sub(start) < time.Second; now = now.Add(time.Millisecond) {
+		if !limit.isExhausted(now) {
+			limit.chargeWork(now, now.Add(time.Millisecond))
+			workTime += time.Millisecond
+		}
+	}
+	if workTime < 250*time.Millisecond || workTime > 250*time.Millisecond+throttleBurst {
+		t.Errorf("the throttle admitted %s of work in 1 s, expected 250 ms and at most the burst", workTime)
+	}
+	resumeTime := start.Add(time.Minute)
+	if limit.chargeWork(start.Add(time.Second), resumeTime); limit.isExhausted(resumeTime) {
+		t.Error("a pause of the process exhausted the throttle")
 	}
 }

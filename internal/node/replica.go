@@ -25,8 +25,8 @@ import (
 const (
 	// maxBatchLength limits the messages of one priority between two rounds of applies and timers.
 	maxBatchLength = 128
-	// congestionPollInterval is how often waiting mutations are offered to a congested log again.
-	congestionPollInterval = 5 * time.Millisecond
+	// pausePollInterval is how often the messages of a paused priority are considered again.
+	pausePollInterval = 5 * time.Millisecond
 )
 
 // shardReplica runs the local replica of one shard, and its leader, on one goroutine. It is the
@@ -40,6 +40,8 @@ type shardReplica struct {
 	// isLeader is true exactly while leader is not nil. Any goroutine may read it.
 	isLeader atomic.Bool
 	leader   *shard.Leader
+	// lastPrefetch is when the leader last got a message of priorityPrefetch.
+	lastPrefetch clock.Instant
 }
 
 func (replica *shardReplica) run() {
@@ -57,16 +59,12 @@ func (replica *shardReplica) run() {
 			return
 		}
 		replica.runFunctions()
-		end := priorityCount
-		if replica.leader != nil && replica.group.IsCongested() {
-			end = priorityMutation
-		}
 		var hasSkipped bool
-		batch, hasSkipped = replica.takeMessages(batch[:0], end, maxBatchLength)
+		batch, hasSkipped = replica.takeMessages(batch[:0], replica.isPaused, maxBatchLength)
 		deadline := replica.dispatchMessages(batch)
 		clear(batch)
 		if hasSkipped {
-			deadline = min(deadline, clock.Now().Add(congestionPollInterval))
+			deadline = min(deadline, clock.Now().Add(pausePollInterval))
 		}
 		// A timer that fires early costs one idle round, which is cheaper than a reset per round.
 		if deadline < timerDeadline {
@@ -74,6 +72,17 @@ func (replica *shardReplica) run() {
 			timer.Reset(deadline.Sub(clock.Now()))
 		}
 	}
+}
+
+func (replica *shardReplica) isPaused(queued priority) bool {
+	if replica.leader == nil {
+		return false
+	}
+	if queued == priorityPrefetch {
+		now := clock.Now()
+		return replica.node.prefetchThrottle.isExhausted(now) && now.Sub(replica.lastPrefetch) < maxPrefetchPause
+	}
+	return queued == priorityMutation && replica.group.IsCongested()
 }
 
 // dispatchMessages returns when the leader's next timer is due.
@@ -85,9 +94,23 @@ func (replica *shardReplica) dispatchMessages(batch []*pb.Message) clock.Instant
 		return task.Never
 	}
 	for _, message := range batch {
-		replica.leader.Receive(message)
+		replica.dispatchMessage(message)
 	}
 	return replica.leader.RunTimers()
+}
+
+func (replica *shardReplica) dispatchMessage(message *pb.Message) {
+	queued := getPriority(message)
+	if queued != priorityBulk && queued != priorityPrefetch {
+		replica.leader.Receive(message)
+		return
+	}
+	start := clock.Now()
+	replica.leader.Receive(message)
+	replica.node.prefetchThrottle.chargeWork(start, clock.Now())
+	if queued == priorityPrefetch {
+		replica.lastPrefetch = start
+	}
 }
 
 // Apply implements multiraft.Application.
