@@ -30,7 +30,7 @@ imitated, by not using it.
 
 ## Timeouts
 
-A timeout ends 250 ms before the lease horizon. The kernel counts it from when it processes the reply,
+A timeout ends 250 ms before the lease horizon, and one of attributes after at most 500 ms. The kernel counts it from when it processes the reply,
 so a process that is paused between computing and writing a reply would extend it. FUSE has no
 absolute timeouts. The loop therefore reads the clock after the write, and revokes a reply that was
 over 125 ms late. The kernel's timeouts also stand still during suspend, so a `CLOCK_BOOTTIME` timer
@@ -130,17 +130,24 @@ afterwards, and `stat` takes no lock. Changed attributes now get no timeout for 
 | One file, changed continuously | 6 of 13,797; 2 of 10,834 | 0 of 33,830 |
 | 3,000 files in turn, each cached and then shrunk | 16 of 11,275 | 75 of 30,604 |
 
-The second row remains because Debian's 6.12 and later kernels clear
+The second row remained because Debian's 6.12 and later kernels clear
 the mask before they replace the timeout, and a notification only sets the mask: the previous timeout counts
-again for a few instructions. In 6.1 the order is the other way round. The real fix is in the kernel. Not built:
+again for a few instructions. In 6.1 the order is the other way round.
 
-| Idea | Why not |
+| Idea | Result |
 |---|---|
-| Make the kernel ignore replies until the previous timeout has ended | Its inode keeps the old mode, and a size that is too large, to which it would pad the write-back of a mapping. |
-| Delay the reply until then | Sound, but the first `stat` or `open` after each change waits up to 2.75 s. |
-| During the recall, make the kernel fetch the old attributes with no timeout | It looks sound for files. The mount would have to look up each inode in its own file system, under a reserved name, in every recall. |
+| Make the kernel ignore replies until the previous timeout has ended | Not built. Its inode keeps the old mode, and a size that is too large, to which it would pad the write-back of a mapping. |
+| During the recall, make the kernel fetch the old attributes with no timeout | Not built. The mount would have to look up each inode in its own file system, and would then hang when it is killed. |
+| Delay the reply until the previous timeout has ended | Rejected at first, because that is up to 2.75 s. |
+| The same, with attribute timeouts of 500 ms, and none on a file for 2 s after a recall | Built. The delay is at most 750 ms, and only for the first of a series of changes. |
 
-For directories only a change of mode or owner withholds the timeout, because each path walk needs their attributes.
+With the timeout shortened to 8 ms, so that a run has thousands of changes, six threads got 48 outdated sizes in 18,600
+changes without the delay, and none in 9,594 with it. The price is one GETATTR per inode in use every 500 ms.
+The delay applies only after a recall, and for directories only to a change of mode or owner. Otherwise each save would
+stall the path walks through its directory.
+
+The stress tests ran only with `--cached-reads`, and could fail under load through that mode's documented race. They now
+run in both modes. The default mode must make no error, and the other may return zeros only from a call that took 1 ms.
 
 ### No scheme without timing
 
@@ -179,7 +186,8 @@ and handled the RELEASE requests of that file. A contended lock request costs on
 - With `--cached-reads`, a `read` can return zeros past the old or new end of file if, while the size changes,
   its thread or a truncating one stalls inside the call for over 20 ms (1 ms for a local append), or if the
   file gets no lease for 500 ms.
-- On Linux 6.12 and later, a `stat` can return outdated attributes while another thread stores the new ones.
+- On Linux 6.12 and later, a `stat` can return outdated times of a directory, or of a file that this mount wrote,
+  while another thread stores the new ones.
 - For 250 ms after a remote extension together with a change of mode or owner, a `stat` that ends as a local
   extension begins can miss the new size.
 - After a pause or a suspend past the horizon, outdated state can be served between the late reply or

@@ -1,6 +1,8 @@
 package kernelcache
 
 import (
+	"time"
+
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
@@ -11,6 +13,8 @@ type sentAttributes struct {
 	content     contentStamp
 	// The kernel may still be applying a change of those until these times.
 	permissionsSettleAt, contentSettlesAt instant
+	// expiry is the end of all timeouts that were given. recalledExpiry is its value at the latest recall.
+	expiry, recalledExpiry instant
 }
 
 // permissions are the attributes that the kernel reads from its inode, and not from a reply, to check access.
@@ -26,24 +30,44 @@ func getPermissions(attributes *volume.Attributes) permissions {
 	return permissions{attributes.Mode, attributes.UID, attributes.GID}
 }
 
-func (sent *sentAttributes) record(attributes *volume.Attributes) {
-	next := *sent
-	if next.permissions = getPermissions(attributes); !fragment.IsDirectory(attributes.ID) {
-		next.content = contentStamp{attributes.Size, attributes.CtimeNs}
+func getContentStamp(attributes *volume.Attributes) contentStamp {
+	if fragment.IsDirectory(attributes.ID) {
+		return contentStamp{}
 	}
-	if isFirst := sent.permissions.mode == 0; !isFirst && next != *sent {
-		if next.contentSettlesAt = getNow().add(ReplyMargin); next.permissions != sent.permissions {
-			next.permissionsSettleAt = next.contentSettlesAt
-		}
-	}
-	*sent = next
+	return contentStamp{attributes.Size, attributes.CtimeNs}
 }
 
-// isChanging reports whether a reply must have no timeout. The kernel marks an inode's attributes as
-// valid before it stores them, and a stat(2) in between would take the old ones from the cache.
-// On Linux 6.12 and later that is still possible while the previous timeout lasts (journal/kernel-cache.md).
+func (sent *sentAttributes) differsFrom(attributes *volume.Attributes) bool {
+	isFirst := sent.permissions.mode == 0
+	return !isFirst && (sent.permissions != getPermissions(attributes) || sent.content != getContentStamp(attributes))
+}
+
+func (sent *sentAttributes) record(attributes *volume.Attributes) {
+	if sent.differsFrom(attributes) {
+		if sent.contentSettlesAt = getNow().add(ReplyMargin); sent.permissions != getPermissions(attributes) {
+			sent.permissionsSettleAt = sent.contentSettlesAt
+		}
+	}
+	sent.permissions, sent.content = getPermissions(attributes), getContentStamp(attributes)
+}
+
+// isChanging reports whether a reply must have no timeout, because the kernel may be storing a change.
 func (sent *sentAttributes) isChanging() bool {
 	return sent.contentSettlesAt != 0 && getNow() < sent.contentSettlesAt
+}
+
+// GetChangeDelay returns how long a reply with attributes must be withheld. The kernel marks an inode's
+// attributes as valid before it stores them and their timeout. A stat(2) in between takes the old ones
+// from the cache if the previous timeout, which no notification resets, has not ended.
+func (cache *Cache) GetChangeDelay(attributes *volume.Attributes) (delay time.Duration) {
+	for _, nodeID := range cache.listNodeIDs(attributes.ID) {
+		cache.updateNode(nodeID, func(node *node) {
+			if sent := &node.sent; sent.recalledExpiry != 0 && sent.differsFrom(attributes) {
+				delay = max(delay, sent.recalledExpiry.getRemainingTime())
+			}
+		})
+	}
+	return delay
 }
 
 // hasPermissions reports whether the kernel's inode has the permissions of attributes.

@@ -7,6 +7,7 @@
 //     The kernel counts a timeout from when it processes the reply; one that was written too late
 //     for the margin is revoked at once.
 //   - A result gets no timeout if an invalidation began after its Grant did.
+//   - Attributes that another mount has changed are sent only after the timeouts of the old ones.
 //   - No invalidation depends on a notification that can block. Attributes have one that never
 //     does. Names fall back to the kernel's epoch, or to waiting for their timeouts. Pages need none
 //     for read(2), which revalidates the attributes first.
@@ -24,8 +25,10 @@ const (
 	// ReplyMargin is the time allowed between computing a timeout and the kernel's processing of
 	// it: one half for writing the reply, and one half for scheduling the calling thread.
 	ReplyMargin = 250 * time.Millisecond
+	// maxAttributeValidity is the longest timeout of attributes, with its margin. It bounds GetChangeDelay.
+	maxAttributeValidity = 500*time.Millisecond + ReplyMargin
 	// contentionDuration is how long after a recall or a mutation the names of a directory get no
-	// timeout, and after a recall a file is opened without the page cache.
+	// timeout, and after a recall a file gets neither a timeout nor the page cache.
 	contentionDuration = 2 * time.Second
 	// maxNameCount limits the names of one directory that have a timeout.
 	maxNameCount = 1 << 16

@@ -53,11 +53,13 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) (timeout time.Duration) {
 	grant.cache.updateNode(nodeID, func(node *node) {
 		node.pages.size.announce(attributes.Size)
-		if node.sent.record(attributes); node.sent.isChanging() {
+		// A timeout on a file that other mounts keep changing would delay each change.
+		isContended := node.contendedUntil != 0 && !fragment.IsDirectory(attributes.ID) && getNow() < node.contendedUntil
+		if node.sent.record(attributes); isContended || node.sent.isChanging() {
 			return
 		}
-		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Horizon); timeout > 0 {
-			grant.nodeIDs = append(grant.nodeIDs, nodeID)
+		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Horizon, maxAttributeValidity); timeout > 0 {
+			grant.nodeIDs, node.sent.expiry = append(grant.nodeIDs, nodeID), max(node.sent.expiry, node.attributes.expiry)
 		}
 	})
 	return timeout
@@ -69,7 +71,7 @@ func (grant *Grant) AddName(name Name, child uint64, horizon clock.Instant, isLi
 	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
 		record, isRecorded := directory.names[name.Name]
 		if getNow() >= directory.contendedUntil && (isRecorded || directory.reserveName()) {
-			timeout = grant.extendValidity(grant.cache.getStripe(name.DirectoryNodeID), &record.validity, horizon)
+			timeout = grant.extendValidity(grant.cache.getStripe(name.DirectoryNodeID), &record.validity, horizon, lease.Duration)
 		}
 		switch {
 		case timeout > 0:
@@ -111,7 +113,7 @@ func (grant *Grant) Revoke() {
 }
 
 // extendValidity returns the timeout for horizon, and adds it to current. The caller holds the lock of stripe.
-func (grant *Grant) extendValidity(stripe *stripe, current *validity, horizon clock.Instant) time.Duration {
+func (grant *Grant) extendValidity(stripe *stripe, current *validity, horizon clock.Instant, maxValidity time.Duration) time.Duration {
 	if horizon == 0 || stripe.lastInvalidation > grant.invalidationCount || grant.cache.isDisabled.Load() {
 		return 0
 	}
@@ -119,7 +121,7 @@ func (grant *Grant) extendValidity(stripe *stripe, current *validity, horizon cl
 		grant.now = getNow()
 		grant.leaseNow = clock.Now()
 	}
-	remaining := min(horizon.Sub(grant.leaseNow), lease.Duration)
+	remaining := min(horizon.Sub(grant.leaseNow), maxValidity)
 	if remaining <= ReplyMargin {
 		return 0
 	}

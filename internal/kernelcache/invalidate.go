@@ -35,6 +35,7 @@ func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 	var hasNames bool
 	pages := cache.updatePages(nodeID, func(node *node) {
 		node.contendedUntil, hasNames = getNow().add(contentionDuration), len(node.names) > 0
+		node.sent.recalledExpiry = node.sent.expiry
 	})
 	if pages != nil {
 		waits.Go(func() error { cache.invalidateOpenFile(nodeID, pages); return nil })

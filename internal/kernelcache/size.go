@@ -119,6 +119,10 @@ func (cache *Cache) FetchAttributes(fetch func() (volume.Attributes, error), use
 	for start, pause := getNow(), time.Millisecond; ; pause = min(2*pause, settleDuration) {
 		grant, fetchedAt := cache.BeginGrant(), getNow()
 		attributes, err := fetch()
+		if delay := cache.GetChangeDelay(&attributes); err == nil && delay > 0 {
+			time.Sleep(delay)
+			continue
+		}
 		if err != nil || grant.admitAttributes(&attributes, use, fetchedAt, fetchedAt < start.add(leaseWaitTimeout)) {
 			return grant, err
 		}

@@ -88,6 +88,7 @@ func (fs *fileSystem) setAttributes(request request) error {
 	}
 	// Older kernels apply this reply even if it raced with an invalidation.
 	attributes.Horizon = 0
+	time.Sleep(fs.cache.GetChangeDelay(&attributes))
 	request.replyAttributes(new(fs.cache.BeginGrant()), &attributes)
 	return nil
 }

@@ -83,7 +83,7 @@ func getListedEntry(directory uint64, listing *volume.Listing, offset uint64) fu
 func (fs *fileSystem) fillListedInode(request request, output *fuse.EntryOut, grant *kernelcache.Grant, entry fuse.DirEntry, horizon clock.Instant) {
 	name, child := kernelcache.Name{DirectoryNodeID: request.NodeId, Name: entry.Name}, entry.Ino
 	attributes, isCached := fs.backend.GetCachedAttributes(child)
-	if !isCached || fs.cache.IsOpen(child) {
+	if !isCached || fs.cache.IsOpen(child) || fs.cache.GetChangeDelay(&attributes) > 0 {
 		return
 	}
 	if timeout := grant.AddName(name, child, horizon, true); timeout > 0 {

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -49,6 +50,7 @@ func (request request) fillInode(output *fuse.EntryOut, grant *kernelcache.Grant
 // with an invalidation.
 func (fs *fileSystem) fillCreatedInode(request request, output *fuse.EntryOut, attributes volume.Attributes) {
 	attributes.Horizon = 0
+	time.Sleep(fs.cache.GetChangeDelay(&attributes))
 	request.fillInode(output, new(fs.cache.BeginGrant()), &attributes)
 }
 

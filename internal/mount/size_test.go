@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -84,6 +85,29 @@ func TestChangedAttributesGetNoTimeout(t *testing.T) {
 	}
 	if count := mount.takeCounts().Requests[fusedev.OpGetattr]; count != 2 {
 		t.Errorf("received %d GETATTR requests, expected 2", count)
+	}
+}
+
+// The kernel would serve the old attributes to a concurrent stat while it stores the new ones.
+func TestRemoteChangeIsSentAfterThePreviousTimeout(t *testing.T) {
+	const attributeTimeout = 500 * time.Millisecond
+	for name, call := range map[string]func(file *os.File) error{
+		"fstat":  func(file *os.File) error { return unix.Fstat(int(file.Fd()), new(unix.Stat_t)) },
+		"fchmod": func(file *os.File) error { return file.Chmod(0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mount := startMount(t, directReadsVariable+"=1")
+			mount.addFile("file", "22")
+			startTime := time.Now()
+			file := mount.openFile("file", os.O_RDONLY)
+			mount.writeRemotely("file", "1")
+			checkError(t, call(file))
+			if elapsed := time.Since(startTime); elapsed < attributeTimeout {
+				t.Errorf("the kernel got the change %v after the old attributes, expected at least %v", elapsed, attributeTimeout)
+			}
+			mount.expectSize("file", 1)
+		})
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var stressDuration = flag.Duration("stress-duration", time.Second, "duration of each stress case")
+var stressDuration = flag.Duration("stress-duration", 2*time.Second, "duration of each stress case")
 
 const (
 	readerCount = 4
@@ -24,7 +24,11 @@ const (
 	recordSize = 24
 	// shrinkStartCount is the number of records of a shrinking file. It limits the versions of each case.
 	shrinkStartCount = 1 << 20
+	minStallDuration = time.Millisecond
 )
+
+// A cached read may fail in these ways if it stalls for minStallDuration (docs/posix.md).
+var errZeroFilled, errPastEnd = errors.New("zero-filled"), errors.New("bytes past the end")
 
 // stressCase changes one file through consecutive versions, from 0.
 type stressCase struct {
@@ -72,7 +76,7 @@ var stressCases = map[string]stressCase{
 			case int(size) <= oldestVersion*recordSize:
 				return errors.New("stale SEEK_END")
 			case bytes.IndexByte(data, 0) >= 0:
-				return errors.New("zero-filled")
+				return errZeroFilled
 			}
 			return nil
 		},
@@ -88,17 +92,29 @@ var stressCases = map[string]stressCase{
 			data, err := readOnce(file, 8*recordSize, (shrinkStartCount-oldestVersion-4)*recordSize)
 			switch {
 			case len(data) > 4*recordSize:
-				return errors.New("bytes past the end")
+				return errPastEnd
 			case bytes.IndexByte(data, 0) >= 0:
-				return errors.New("zero-filled")
+				return errZeroFilled
 			}
 			return err
 		},
 	},
 }
 
-// runStress checks reads through descriptors that were opened before the first change.
-func runStress(t *testing.T, mount *testMount, test stressCase, applyWrite func(RemoteWrite)) {
+// runStress checks reads through descriptors that were opened before the first change, with and without
+// the page cache. newWriter returns the function that makes each change.
+func runStress(t *testing.T, test stressCase, newWriter func(*testMount) func(RemoteWrite)) {
+	t.Run("direct", func(t *testing.T) {
+		mount := startMount(t, directReadsVariable+"=1")
+		checkConcurrentReads(t, mount, test, newWriter(mount), false)
+	})
+	t.Run("cached", func(t *testing.T) {
+		mount := startMount(t)
+		checkConcurrentReads(t, mount, test, newWriter(mount), true)
+	})
+}
+
+func checkConcurrentReads(t *testing.T, mount *testMount, test stressCase, applyWrite func(RemoteWrite), isCached bool) {
 	initial := test.getWrite(0)
 	initial.Name, initial.IsExpired = "file", true
 	mount.callDaemon("WriteFile", initial)
@@ -111,7 +127,10 @@ func runStress(t *testing.T, mount *testMount, test stressCase, applyWrite func(
 		file := mount.openFile("file", os.O_RDONLY)
 		readers.Go(func() {
 			for ; time.Now().Before(deadline); readCount.Add(1) {
-				if err := test.checkRead(file, int(acknowledgedVersion.Load())); err != nil {
+				startTime := time.Now()
+				err := test.checkRead(file, int(acknowledgedVersion.Load()))
+				isDocumented := isCached && (errors.Is(err, errZeroFilled) || errors.Is(err, errPastEnd)) && time.Since(startTime) >= minStallDuration
+				if err != nil && !isDocumented {
 					failureMutex.Lock()
 					failureCounts[err.Error()]++
 					failureMutex.Unlock()
@@ -135,8 +154,9 @@ func runStress(t *testing.T, mount *testMount, test stressCase, applyWrite func(
 func TestOpenDescriptorsSeeRemoteChanges(t *testing.T) {
 	for name, test := range stressCases {
 		t.Run(name, func(t *testing.T) {
-			mount := startMount(t)
-			runStress(t, mount, test, func(write RemoteWrite) { mount.callDaemon("WriteFile", write) })
+			runStress(t, test, func(mount *testMount) func(RemoteWrite) {
+				return func(write RemoteWrite) { mount.callDaemon("WriteFile", write) }
+			})
 		})
 	}
 }
@@ -144,31 +164,35 @@ func TestOpenDescriptorsSeeRemoteChanges(t *testing.T) {
 func TestOpenDescriptorsSeeLocalWrites(t *testing.T) {
 	for _, name := range []string{"overwrite", "grow"} {
 		t.Run(name, func(t *testing.T) {
-			mount := startMount(t)
-			getWriter := sync.OnceValue(func() *os.File { return mount.openFile("file", os.O_WRONLY) })
-			runStress(t, mount, stressCases[name], func(write RemoteWrite) {
-				_, err := getWriter().WriteAt(write.Data, int64(write.Offset))
-				checkError(t, err)
+			runStress(t, stressCases[name], func(mount *testMount) func(RemoteWrite) {
+				getWriter := sync.OnceValue(func() *os.File { return mount.openFile("file", os.O_WRONLY) })
+				return func(write RemoteWrite) {
+					_, err := getWriter().WriteAt(write.Data, int64(write.Offset))
+					checkError(mount.t, err)
+				}
 			})
 		})
 	}
 }
 
 func TestOpenDescriptorsSeeLocalTruncations(t *testing.T) {
-	mount := startMount(t)
-	runStress(t, mount, stressCases["shrink"], func(write RemoteWrite) { checkError(t, os.Truncate(mount.getPath("file"), int64(write.Size))) })
+	runStress(t, stressCases["shrink"], func(mount *testMount) func(RemoteWrite) {
+		return func(write RemoteWrite) { checkError(mount.t, os.Truncate(mount.getPath("file"), int64(write.Size))) }
+	})
 }
 
 func TestOpenDescriptorsSeeLocalRewrites(t *testing.T) {
-	mount, content := startMount(t), bytes.Repeat([]byte{1}, 1000*recordSize)
-	runStress(t, mount, stressCase{
+	content := bytes.Repeat([]byte{1}, 1000*recordSize)
+	runStress(t, stressCase{
 		func(int) RemoteWrite { return RemoteWrite{Data: content, Size: len(content)} },
 		func(file *os.File, _ int) error {
 			data, err := readOnce(file, len(content), 0)
 			if bytes.IndexByte(data, 0) >= 0 {
-				return errors.New("zero-filled")
+				return errZeroFilled
 			}
 			return err
 		},
-	}, func(write RemoteWrite) { checkError(t, os.WriteFile(mount.getPath("file"), write.Data, 0o666)) })
+	}, func(mount *testMount) func(RemoteWrite) {
+		return func(write RemoteWrite) { checkError(mount.t, os.WriteFile(mount.getPath("file"), write.Data, 0o666)) }
+	})
 }

@@ -84,7 +84,9 @@ func TestRenameBetweenShardsKeepsOwnLeasesRegistered(t *testing.T) {
 	for index := 0; fragment.GetShard(directories[0]) == fragment.GetShard(directories[1]); index++ {
 		directories[1] = other.makeDirectory(strconv.Itoa(index))
 	}
-	requireErrno(t, other.createFile(directories[0], "name", nil).Release(t.Context()), 0)
+	// An opened file would have a write lease, whose late release recalls it too.
+	_, err := other.MakeNode(t.Context(), nil, directories[0], "name", syscall.S_IFREG|0o644, 0)
+	requireErrno(t, err, 0)
 	for _, directory := range directories {
 		cluster.WaitUntil("the directory is leased", func() bool {
 			entry, err := own.Lookup(t.Context(), directory, "name")
