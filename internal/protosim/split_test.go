@@ -150,3 +150,70 @@ func (moves *handoffs) checkUsableShare(t *testing.T, description string) {
 		moves.sim.reportViolation("%s: only %d of %d files stayed usable", description, usableCount, handoffCount)
 	}
 }
+
+// listStarRoutes returns the source and destination of each link of site 1, in the selected directions.
+func listStarRoutes(siteCount uint32, hasInbound, hasOutbound bool) (routes [][2]uint32) {
+	for site := uint32(2); site <= siteCount; site++ {
+		if hasInbound {
+			routes = append(routes, [2]uint32{site, 1})
+		}
+		if hasOutbound {
+			routes = append(routes, [2]uint32{1, site})
+		}
+	}
+	return routes
+}
+
+// countHandoffs sums the handoffs of all sites, and those of them that a cut could leave unusable.
+func (sim *simulation) countHandoffs(siteCount uint32) (inFlightCount, inTransferCount int) {
+	for site := uint32(1); site <= siteCount; site++ {
+		status := sim.getSite(site).groups[0].leader.leader.GetStatus()
+		inFlightCount, inTransferCount = inFlightCount+status.MovesInFlight, inTransferCount+status.MovesInTransfer
+	}
+	return inFlightCount, inTransferCount
+}
+
+func TestLinksOfASiteShareOneReleaseWindow(t *testing.T) {
+	const siteCount = 6
+	cases := [][][2]uint32{listStarRoutes(siteCount, true, false), listStarRoutes(siteCount, false, true), listStarRoutes(siteCount, true, true)}
+	runInParallel(t, uint64(len(cases)), func(index uint64) error {
+		_, err := runSimulation(*firstSeed, nil, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: siteCount, shardCount: 1, oneWayDelay: 75 * time.Millisecond})
+			var movers []*mount
+			var startFunctions []func()
+			for _, route := range cases[index] {
+				mover := sim.startMount(route[0], largeCacheBytes)
+				files := mover.createFiles(fmt.Sprint(route), handoffCount/len(cases[index]))
+				startFunctions = append(startFunctions, func() { mover.requestMove(files, route[1], false) })
+				movers = append(movers, mover)
+			}
+			for index, mover := range movers {
+				mover.startTask(startFunctions[index])
+			}
+			peakCount := 0
+			sim.runFor(50 * time.Millisecond)
+			sim.waitUntil("the handoffs finish", time.Minute, func() bool {
+				inFlightCount, inTransferCount := sim.countHandoffs(siteCount)
+				peakCount = max(peakCount, inTransferCount)
+				return inFlightCount == 0
+			})
+			// The lower bound detects a window that does not open.
+			if t.Logf("%d routes: at most %d in transfer", len(movers), peakCount); peakCount > handoffCount/10 || peakCount < handoffCount/20 {
+				sim.reportViolation("up to %d of %d handoffs were in transfer, expected 5%% to 10%%", peakCount, handoffCount)
+			}
+		})
+		return err
+	})
+}
+
+// createFiles returns fileCount new files in a new directory of the root.
+func (creator *mount) createFiles(directoryName string, fileCount int) []uint64 {
+	files := make([]uint64, fileCount)
+	creator.runTask(func() {
+		directory := creator.createFragment(subject{fragment.RootID, directoryName}, syscall.S_IFDIR)
+		for index := range files {
+			files[index] = creator.createFragment(subject{directory, strconv.Itoa(index)}, syscall.S_IFREG)
+		}
+	})
+	return files
+}
