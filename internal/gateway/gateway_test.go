@@ -242,24 +242,23 @@ func TestIsolatedSiteBecomesUnreachableAndRecovers(t *testing.T) {
 	c.expectRead(c.nodes[11], 2, 1<<20)
 }
 
-func TestOutageDiscardsALowRateEstimate(t *testing.T) {
+func TestOnlyTheFirstCutInAMinuteDiscardsALowRateEstimate(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 1, testShape)
 	l := c.nodes[11].getLinks()[2]
-	c.setSiteIsolated(2, true)
-	c.waitUntil("the sessions are closed", func() bool {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		return len(l.sessions) == 0
-	})
-	l.rate.Store(minRate)
-	c.setSiteIsolated(2, false)
-	c.waitUntilConnected()
-	s := l.getSession()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.pacer.rate < initialRate {
-		t.Errorf("the session after the outage has the rate %g, expected %g", s.pacer.rate, initialRate)
+	for _, expectedRate := range []float64{initialRate, minRate} {
+		c.setSiteIsolated(2, true)
+		c.waitUntil("the site is unreachable", func() bool { return l.checkReachability() != nil })
+		l.rate.Store(minRate)
+		c.setSiteIsolated(2, false)
+		c.waitUntilConnected()
+		s := l.getSession()
+		s.mutex.Lock()
+		rate := s.pacer.rate
+		s.mutex.Unlock()
+		if rate < expectedRate/2 || rate > 2*expectedRate {
+			t.Errorf("the session after the cut has the rate %g, expected about %g", rate, expectedRate)
+		}
 	}
 }
 

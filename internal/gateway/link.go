@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
@@ -17,6 +18,9 @@ const (
 	activeTicks = 50
 	// redialInterval bounds the delay between the end of a cut and a new connection attempt.
 	redialInterval = 250 * time.Millisecond
+	// rateResetInterval keeps a link of a few Mbit/s from failing again and again: initialRate can
+	// delay its probes until the session closes.
+	rateResetInterval = time.Minute
 	// maxSessionCount bounds the sessions of one link on one node.
 	maxSessionCount = 1024
 )
@@ -43,6 +47,8 @@ type link struct {
 	ownContactTime time.Duration
 	// refusalOrigin is when this process started or resumed. Earlier silence does not count.
 	refusalOrigin time.Duration
+	// nextRateResetTime is the earliest time at which a cut discards the rate estimate.
+	nextRateResetTime time.Duration
 	// onward are the links of the remote site, as its last probe to this node described them.
 	onward      []contact
 	loggedRoute string
@@ -162,13 +168,20 @@ func (l *link) openSession(id uint64, remote nodeAddress) (*session, error) {
 	case len(l.sessions) >= maxSessionCount:
 		return nil, fmt.Errorf("link to site %d has reached the limit of %d sessions", l.site, maxSessionCount)
 	}
-	if l.gateway.getTime()-l.contactTime >= suspectTicks*tickInterval {
-		// A link often degrades before an outage and returns on another path. An estimate that is too
-		// high is corrected in one round trip, and one that is too low only in seconds.
-		l.rate.Store(max(l.rate.Load(), initialRate))
-	}
+	l.resetRateAfterCut()
 	l.sessions[id] = startSession(l, id, remote)
 	return l.sessions[id], nil
+}
+
+// resetRateAfterCut discards a low rate estimate, because a link often degrades before a cut and
+// returns on another path. An estimate that is too high is corrected in one round trip, and one that is
+// too low only in seconds. It needs the mutex.
+func (l *link) resetRateAfterCut() {
+	now := l.gateway.getTime()
+	if now-l.contactTime >= fragment.CutTimeout && now >= l.nextRateResetTime && l.rate.Load() < initialRate {
+		l.rate.Store(initialRate)
+		l.nextRateResetTime = now + rateResetInterval
+	}
 }
 
 func (l *link) acceptLane(conn *transport.Conn, hello *pb.GatewayHello) error {
