@@ -36,6 +36,8 @@ type (
 	Group = core.Group
 	// InitialGroup is a group as it exists at the first start of a site.
 	InitialGroup = core.InitialGroup
+	// Proposal is a command for Group.ProposeAll.
+	Proposal = core.Proposal
 	// Lane selects the connection that carries a message.
 	Lane = core.Lane
 	// Status describes a node.

@@ -30,6 +30,8 @@ const (
 	// A round takes one bulk message, and one more for each bulkShareDivisor of the messages before it.
 	// Other messages and applies then wait for one of a burst, and a flood of them does not starve it.
 	bulkShareDivisor = 16
+	// maxMutationBatchLength makes the backlog of a saturated shard wait here, where reads pass it.
+	maxMutationBatchLength = 16
 )
 
 func getPriority(message *pb.Message) priority {
@@ -171,6 +173,8 @@ func (box *mailbox) takeMessages(batch []*pb.Message, isPaused func(priority) bo
 			queueLimit = 1 + len(batch)/bulkShareDivisor
 		case priorityPrefetch:
 			queueLimit = 1
+		case priorityMutation:
+			queueLimit = maxMutationBatchLength
 		default:
 		}
 		if queue.getLength() > 0 && isPaused(index) {

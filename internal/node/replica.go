@@ -42,6 +42,9 @@ type shardReplica struct {
 	leader   *shard.Leader
 	// lastPrefetch is when the leader last got a message of priorityPrefetch.
 	lastPrefetch clock.Instant
+	term         uint64
+	// proposals has the commands that leader has proposed in this round of run.
+	proposals []multiraft.Proposal
 }
 
 func (replica *shardReplica) run() {
@@ -63,6 +66,7 @@ func (replica *shardReplica) run() {
 		batch, hasSkipped = replica.takeMessages(batch[:0], replica.isPaused, maxBatchLength)
 		deadline := replica.dispatchMessages(batch)
 		clear(batch)
+		replica.submitProposals()
 		if hasSkipped {
 			deadline = min(deadline, clock.Now().Add(pausePollInterval))
 		}
@@ -113,6 +117,15 @@ func (replica *shardReplica) dispatchMessage(message *pb.Message) {
 	}
 }
 
+// submitProposals passes the commands of one round to Raft together, which costs one message per
+// follower instead of one per command.
+func (replica *shardReplica) submitProposals() {
+	if len(replica.proposals) > 0 {
+		replica.group.ProposeAll(replica.term, replica.proposals)
+		replica.proposals = nil
+	}
+}
+
 // Apply implements multiraft.Application.
 func (replica *shardReplica) Apply(store kv.Store, index uint64, command []byte) any {
 	return state.Apply(replica.node.site, replica.number, store, index, command)
@@ -126,14 +139,14 @@ func (replica *shardReplica) SetLeadership(term uint64, isLeader bool) {
 	replica.stopLeader()
 	if isLeader {
 		config := replica.node.getConfig()
-		environment := &leaderEnvironment{replica: replica, term: term}
+		environment := &leaderEnvironment{replica: replica}
 		replica.leader = shard.NewLeader(shard.Config{
 			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(),
 			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence,
 			CacheBudget: &replica.node.cacheBudget,
 		}, environment)
-		environment.leader = replica.leader
+		environment.leader, replica.term = replica.leader, term
 		replica.isLeader.Store(true)
 	}
 	replica.node.announcer.setLeadership(replica.number, term, isLeader)
@@ -162,13 +175,13 @@ func (replica *shardReplica) stopLeader() {
 		replica.isLeader.Store(false)
 		replica.leader = nil
 		leader.Stop()
+		replica.proposals = nil
 	}
 }
 
 // leaderEnvironment is the shard.Environment of one term. It runs no callback after that term.
 type leaderEnvironment struct {
 	replica *shardReplica
-	term    uint64
 	leader  *shard.Leader
 }
 
@@ -191,11 +204,12 @@ func (environment *leaderEnvironment) Send(message *pb.Message) {
 }
 
 func (environment *leaderEnvironment) Propose(command []byte, done func(result any, err error)) {
-	environment.replica.group.Propose(environment.term, command, func(result any, err error) {
+	replica := environment.replica
+	replica.proposals = append(replica.proposals, multiraft.Proposal{Command: command, Done: func(result any, err error) {
 		if environment.isCurrent() {
 			done(result, err)
 		}
-	})
+	}})
 }
 
 func (environment *leaderEnvironment) StageExtents(claims []*pb.ExtentClaim, class pb.Class, done func(error)) {

@@ -1,7 +1,7 @@
 package core
 
 import (
-	"fmt"
+	"cmp"
 	"sync/atomic"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
@@ -57,24 +57,32 @@ func (group *Group) GetLeader() uint32 { return group.leaderNode.Load() }
 // bounds their memory by admitting no new work until it is false. It takes no lock.
 func (group *Group) IsCongested() bool { return group.isCongested.Load() }
 
-// Propose replicates command if the local replica still leads term. Commands are applied in the
-// order of the calls. done runs through Application.Post, directly after Apply or with an error. The
-// caller must not change command.
+// Propose is ProposeAll for one command.
 func (group *Group) Propose(term uint64, command []byte, done func(result any, err error)) {
-	err := ErrLeadershipLost
-	if len(command) == 0 || len(command) > MaxCommandSize {
-		err = fmt.Errorf("%w: %d bytes, expected 1 to %d", ErrCommandSize, len(command), MaxCommandSize)
-	} else {
-		group.node.runStep(func() {
-			if current := group.getLeader(); current != nil && current.term == term {
-				current.enqueueProposal(proposal{command, done})
-				err = nil
+	group.ProposeAll(term, []Proposal{{command, done}})
+}
+
+// ProposeAll replicates the commands of proposals if the local replica still leads term. Commands are
+// applied in the order in which they were proposed. Those of one call share their messages and log write.
+func (group *Group) ProposeAll(term uint64, proposals []Proposal) {
+	isLeader := false
+	group.node.runStep(func() {
+		current := group.getLeader()
+		if isLeader = current != nil && current.term == term; isLeader {
+			for _, next := range proposals {
+				current.enqueueProposal(next)
 			}
-		})
+		}
+	})
+	if !isLeader {
+		for _, next := range proposals {
+			group.rejectProposal(next, cmp.Or(next.checkSize(), ErrLeadershipLost))
+		}
 	}
-	if err != nil {
-		group.application.Post(func() { done(nil, err) })
-	}
+}
+
+func (group *Group) rejectProposal(rejected Proposal, err error) {
+	group.application.Post(func() { rejected.Done(nil, err) })
 }
 
 // TransferLeadership tries to move the leadership from the local replica to the voter on node.

@@ -8,14 +8,24 @@ import (
 
 type proposalCallback = func(result any, err error)
 
-type proposal struct {
-	command []byte
-	done    proposalCallback
+// Proposal is a command for Group.ProposeAll.
+type Proposal struct {
+	// Command must not be changed after it has been proposed.
+	Command []byte
+	// Done runs through Application.Post, directly after Apply or with an error.
+	Done func(result any, err error)
+}
+
+func (proposal Proposal) checkSize() error {
+	if size := len(proposal.Command); size == 0 || size > MaxCommandSize {
+		return fmt.Errorf("%w: %d bytes, expected 1 to %d", ErrCommandSize, size, MaxCommandSize)
+	}
+	return nil
 }
 
 // proposalQueue holds the proposals of one term, oldest first.
 type proposalQueue struct {
-	waiting     []proposal // not yet in the log
+	waiting     []Proposal // not yet in the log
 	waitingSize int
 	// appended has one callback for each command of the term that is in the log and not yet posted.
 	appended []proposalCallback
@@ -26,7 +36,7 @@ type proposalQueue struct {
 func (queue *proposalQueue) takeAllCallbacks() []proposalCallback {
 	callbacks := queue.appended
 	for _, waiting := range queue.waiting {
-		callbacks = append(callbacks, waiting.done)
+		callbacks = append(callbacks, waiting.Done)
 	}
 	*queue = proposalQueue{}
 	return callbacks
@@ -40,9 +50,13 @@ func takeFirst[Element any](queue *[]Element) Element {
 	return first
 }
 
-func (current *leader) enqueueProposal(next proposal) {
+func (current *leader) enqueueProposal(next Proposal) {
+	if err := next.checkSize(); err != nil {
+		current.replica.group.rejectProposal(next, err)
+		return
+	}
 	current.proposals.waiting = append(current.proposals.waiting, next)
-	current.proposals.waitingSize += len(next.command)
+	current.proposals.waitingSize += len(next.Command)
 	current.replica.markChanged()
 }
 
@@ -52,10 +66,10 @@ func (current *leader) appendProposals() {
 	var entries []*raftpb.Entry
 	for len(queue.waiting) > 0 && queue.windowSize < proposalWindowSize {
 		next := takeFirst(&queue.waiting)
-		queue.waitingSize -= len(next.command)
-		queue.windowSize += len(next.command)
-		queue.appended = append(queue.appended, next.done)
-		entries = append(entries, &raftpb.Entry{Data: next.command})
+		queue.waitingSize -= len(next.Command)
+		queue.windowSize += len(next.Command)
+		queue.appended = append(queue.appended, next.Done)
+		entries = append(entries, &raftpb.Entry{Data: next.Command})
 	}
 	current.replica.group.isCongested.Store(queue.waitingSize > 0)
 	if len(entries) > 0 {
