@@ -3,6 +3,8 @@ package pebblestore
 import (
 	"bytes"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -84,16 +86,32 @@ type groupStore struct {
 	rowReader
 	database *pebble.DB
 	batch    *pebble.Batch
-	cache    rowCache
+	// changes has the writes that are not in batch yet. The commands of one Commit mostly overwrite the
+	// same few rows, and their replies need not wait for the batch.
+	changes map[string]row
+	cache   rowCache
 }
 
 func (store *groupStore) Get(key []byte) ([]byte, bool) {
-	if row, isCached := store.cache.getRow(key); isCached {
-		return row.value, row.isFound
+	current, isKnown := store.changes[string(key)]
+	if !isKnown {
+		current, isKnown = store.cache.getRow(key)
 	}
-	value, isFound := store.rowReader.Get(key)
-	store.cache.setRow(key, value, isFound)
-	return value, isFound
+	if !isKnown {
+		current.value, current.isFound = store.rowReader.Get(key)
+		store.cache.setRow(string(key), current)
+	}
+	return current.value, current.isFound
+}
+
+func (store *groupStore) GetMany(keys [][]byte, visit func(index int, value []byte)) {
+	store.writeChanges()
+	store.rowReader.GetMany(keys, visit)
+}
+
+func (store *groupStore) Scan(prefix, start []byte, visit func(key, value []byte) bool) {
+	store.writeChanges()
+	store.rowReader.Scan(prefix, start, visit)
 }
 
 func (store *groupStore) openBatch() *pebble.Batch {
@@ -104,17 +122,33 @@ func (store *groupStore) openBatch() *pebble.Batch {
 	return store.batch
 }
 
-func (store *groupStore) Set(key, value []byte) {
-	stopOnError(store.openBatch().Set(buildKey(store.group, kindRow, key), value, nil))
-	store.cache.setRow(key, value, true)
+func (store *groupStore) Set(key, value []byte) { store.changeRow(key, row{value, true}) }
+
+func (store *groupStore) Delete(key []byte) { store.changeRow(key, row{}) }
+
+func (store *groupStore) changeRow(key []byte, changed row) {
+	if store.changes == nil {
+		store.changes = map[string]row{}
+	}
+	store.changes[string(key)] = changed
 }
 
-func (store *groupStore) Delete(key []byte) {
-	stopOnError(store.openBatch().Delete(buildKey(store.group, kindRow, key), nil))
-	store.cache.setRow(key, nil, false)
+// writeChanges moves changes to the batch in key order, in which the memory table inserts fastest.
+func (store *groupStore) writeChanges() {
+	for _, key := range slices.Sorted(maps.Keys(store.changes)) {
+		changed, storedKey := store.changes[key], buildKey(store.group, kindRow, []byte(key))
+		if changed.isFound {
+			stopOnError(store.openBatch().Set(storedKey, changed.value, nil))
+		} else {
+			stopOnError(store.openBatch().Delete(storedKey, nil))
+		}
+		store.cache.setRow(key, changed)
+	}
+	store.changes = nil
 }
 
 func (store *groupStore) Commit(state *pb.RaftReplicaState) {
+	store.writeChanges()
 	setState(store.openBatch(), state)
 	commitBatch(store.batch)
 	store.batch, store.source = nil, store.database
@@ -122,7 +156,8 @@ func (store *groupStore) Commit(state *pb.RaftReplicaState) {
 
 func (store *groupStore) Destroy(tombstone *pb.RaftReplicaState) {
 	stopOnError(store.openBatch().DeleteRange(buildKey(store.group, kindRow, nil), buildKey(store.group, kindEnd, nil), nil))
-	store.cache.rows.Purge()
+	store.changes = nil
+	store.cache.dropRows()
 	store.Commit(tombstone)
 	stopOnError(store.database.Flush())
 }

@@ -3,54 +3,66 @@ package pebblestore
 import (
 	"bytes"
 	"sync/atomic"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-// A mutation reads the same few rows about thirty times, so a small cache per group is enough.
 const (
-	maxCachedRowCount = 512
+	// maxRecentBytes holds the rows that several hundred concurrent mutations read again when they are applied.
+	maxRecentBytes = 512 << 10
 	// maxCachedRowLength includes the key.
 	maxCachedRowLength = 1 << 10
+	// cachedRowOverhead is the memory that is charged for a row besides its key and value.
+	cachedRowOverhead = 64
 )
 
-type cachedRow struct {
+// row is the state of a key.
+type row struct {
 	value   []byte
 	isFound bool
 }
 
-// rowCache has the recently used rows of one group, and the keys known to have none. It includes
-// uncommitted writes. It is not safe for concurrent use.
+// rowCache has the recently used rows of one group, and the keys known to have none. It is not safe
+// for concurrent use.
 type rowCache struct {
-	rows *simplelru.LRU[string, cachedRow]
-	// rows is outdated if storeGeneration, which is Store.generation, differs from generation.
+	// recent replaces older when it is full. It takes precedence for a key that both have.
+	recent, older map[string]row
+	recentBytes   int
+	// The rows are outdated if storeGeneration, which is Store.generation, differs from generation.
 	storeGeneration *atomic.Uint64
 	generation      uint64
 }
 
-func newRowCache(storeGeneration *atomic.Uint64) rowCache {
-	rows, _ := simplelru.NewLRU[string, cachedRow](maxCachedRowCount, nil) // It fails only for a size below 1.
-	return rowCache{rows: rows, storeGeneration: storeGeneration}
-}
+func (cache *rowCache) dropRows() { cache.recent, cache.older, cache.recentBytes = nil, nil, 0 }
 
 func (cache *rowCache) dropIfOutdated() {
 	if current := cache.storeGeneration.Load(); current != cache.generation {
-		cache.rows.Purge()
+		cache.dropRows()
 		cache.generation = current
 	}
 }
 
-func (cache *rowCache) getRow(key []byte) (row cachedRow, isCached bool) {
+func (cache *rowCache) getRow(key []byte) (cached row, isCached bool) {
 	cache.dropIfOutdated()
-	return cache.rows.Get(string(key))
+	if cached, isCached = cache.recent[string(key)]; isCached {
+		return cached, true
+	}
+	if cached, isCached = cache.older[string(key)]; isCached {
+		cache.setRow(string(key), cached)
+	}
+	return cached, isCached
 }
 
-// setRow copies value, which may be part of a large command.
-func (cache *rowCache) setRow(key, value []byte, isFound bool) {
+// setRow copies the value, which may be part of a large command.
+func (cache *rowCache) setRow(key string, current row) {
 	cache.dropIfOutdated()
-	if len(key)+len(value) > maxCachedRowLength {
-		cache.rows.Remove(string(key))
+	length := len(key) + len(current.value)
+	if length > maxCachedRowLength {
+		delete(cache.recent, key)
+		delete(cache.older, key)
 		return
 	}
-	cache.rows.Add(string(key), cachedRow{bytes.Clone(value), isFound})
+	if cache.recent == nil || cache.recentBytes >= maxRecentBytes {
+		cache.recent, cache.older, cache.recentBytes = make(map[string]row, len(cache.recent)), cache.recent, 0
+	}
+	cache.recent[key] = row{bytes.Clone(current.value), current.isFound}
+	cache.recentBytes += length + cachedRowOverhead
 }

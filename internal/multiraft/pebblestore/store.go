@@ -184,7 +184,7 @@ func (store *Store) StartFlush() {
 
 // OpenGroup implements core.Store.
 func (store *Store) OpenGroup(group uint32) core.GroupStore {
-	return &groupStore{rowReader: rowReader{group, store.database}, database: store.database, cache: newRowCache(&store.generation)}
+	return &groupStore{rowReader: rowReader{group, store.database}, database: store.database, cache: rowCache{storeGeneration: &store.generation}}
 }
 
 // ViewGroup calls view with a consistent snapshot of a group. state is nil if none is stored.
