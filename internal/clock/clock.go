@@ -4,6 +4,7 @@ package clock
 import (
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,8 +16,9 @@ type Instant int64
 // Now returns the current Instant.
 func Now() Instant {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading); err != nil {
-		panic(fmt.Errorf("clock_gettime(CLOCK_BOOTTIME): %w", err))
+	// The call cannot block. unix.ClockGettime would notify the scheduler, which may wake another thread.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&reading)), 0); errno != 0 {
+		panic(fmt.Errorf("clock_gettime(CLOCK_BOOTTIME): %w", errno))
 	}
 	return Instant(reading.Nano())
 }

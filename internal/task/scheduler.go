@@ -20,7 +20,7 @@ import (
 const Never = clock.Instant(math.MaxInt64)
 
 // maxIdleCoroutines bounds the coroutines that are kept, with their grown stacks, for later tasks.
-const maxIdleCoroutines = 8
+const maxIdleCoroutines = 64
 
 // Scheduler owns a set of tasks. It is not safe for concurrent use.
 type Scheduler struct {
