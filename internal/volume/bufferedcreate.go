@@ -70,6 +70,15 @@ func (history *createHistory) recordCreate(directory uint64, now clock.Instant) 
 	return record.streakLength >= minCreateStreak && now >= record.backoffEnd
 }
 
+// recordNewDirectory makes the next create in directory acquire its write lease. No other mount uses a
+// new directory yet, and the acquisition takes as long as the unbuffered create that it replaces.
+func (history *createHistory) recordNewDirectory(directory uint64, now clock.Instant) {
+	history.mutex.Lock()
+	defer history.mutex.Unlock()
+	record := history.getRecordLocked(directory)
+	record.streakLength, record.lastCreate = minCreateStreak-1, now
+}
+
 func (history *createHistory) isInBackoff(directory uint64) bool {
 	history.mutex.Lock()
 	defer history.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -92,7 +93,11 @@ func (volume *Volume) MakeNode(ctx context.Context, caller *pb.Credentials, dire
 	if mode&syscall.S_IFMT == 0 {
 		mode |= syscall.S_IFREG
 	}
-	return volume.createClosed(ctx, caller, &pb.Create{Directory: directory, Name: []byte(name), Mode: mode, Rdev: rdev})
+	entry, err := volume.createClosed(ctx, caller, &pb.Create{Directory: directory, Name: []byte(name), Mode: mode, Rdev: rdev})
+	if err == nil && fragment.IsDirectory(entry.Attributes.ID) {
+		volume.creates.recordNewDirectory(entry.Attributes.ID, clock.Now())
+	}
+	return entry, err
 }
 
 // MakeSymlink creates a symbolic link to target.
