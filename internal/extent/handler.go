@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/extent/store"
@@ -112,7 +113,9 @@ func (service *Service) storeReplica(claim *pb.ExtentClaim, run block.Run, isBac
 	defer release()
 	// Unknown fields would make the record header unbounded.
 	extent := &pb.Extent{Mount: claim.Extent.Mount, Sequence: claim.Extent.Sequence, Length: claim.Extent.Length, Site: claim.Extent.Site, Epoch: claim.Extent.Epoch}
-	if err := service.store.Put(&pb.ExtentClaim{Extent: extent, File: claim.File, Fence: claim.Fence}, run, isBackground); err != nil {
+	voters := orderVoters(service.config.Shards.GetReplicas(service.getShard(extent)), block.GetID(extent))
+	options := store.PutOptions{IsBackground: isBackground, IsSecondary: slices.Index(voters, service.config.Node) != 0}
+	if err := service.store.Put(&pb.ExtentClaim{Extent: extent, File: claim.File, Fence: claim.Fence}, run, options); err != nil {
 		return err
 	}
 	service.cache.Remove(block.GetID(extent))

@@ -45,7 +45,7 @@ func newClaim(sequence uint64, length int) *pb.ExtentClaim {
 func fillStore(b *testing.B, store *Store, count, writerCount int, data []byte) {
 	runConcurrently(b, count, writerCount, func(_ int, sequence uint64) error {
 		claim := newClaim(sequence, len(data))
-		return store.Put(claim, block.NewRun(block.GetID(claim.Extent), data), false)
+		return store.Put(claim, block.NewRun(block.GetID(claim.Extent), data), PutOptions{})
 	})
 }
 

@@ -21,6 +21,8 @@ type FileSystem interface {
 	PunchHoles(path string, ranges []ByteRange) error
 	// StartWriteback starts to write dirty bytes of file to the disk. It makes nothing durable.
 	StartWriteback(file vfs.File, dirty ByteRange) error
+	// DropCachedPages advises the kernel to free the clean pages of a range of file.
+	DropCachedPages(file vfs.File, clean ByteRange)
 }
 
 // LocalFileSystem is the operating system's FileSystem. It needs FALLOC_FL_PUNCH_HOLE, which ext4,
@@ -48,6 +50,10 @@ func (localFileSystem) PunchHoles(path string, ranges []ByteRange) error {
 // fsync must report.
 func (localFileSystem) StartWriteback(file vfs.File, dirty ByteRange) error {
 	return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(file.Fd()), dirty.Offset, dirty.Length, unix.SYNC_FILE_RANGE_WRITE))
+}
+
+func (localFileSystem) DropCachedPages(file vfs.File, clean ByteRange) {
+	_ = unix.Fadvise(int(file.Fd()), clean.Offset, clean.Length, unix.FADV_DONTNEED) // After a failure the pages stay cached.
 }
 
 func syncDirectory(fileSystem FileSystem, path string) error {

@@ -86,13 +86,15 @@ type lane struct {
 type commitGroup struct {
 	file     vfs.File
 	replicas []*pb.ExtentReplica
+	// uncached has the records that leave the page cache after the fsync.
+	uncached []ByteRange
 	// err is set before done is closed.
 	err  error
 	done chan struct{}
 }
 
 // putRecord returns once the record is durable and indexed.
-func (lane *lane) putRecord(claim *pb.ExtentClaim, run block.Run) error {
+func (lane *lane) putRecord(claim *pb.ExtentClaim, run block.Run, isCached bool) error {
 	lane.putCount.Add(1)
 	defer lane.putCount.Add(-1)
 	header, err := encodeHeader(&pb.ExtentRecordHeader{Claim: claim, Checksums: run.Checksums})
@@ -100,7 +102,7 @@ func (lane *lane) putRecord(claim *pb.ExtentClaim, run block.Run) error {
 		return err
 	}
 	replica := &pb.ExtentReplica{Claim: claim, Checksums: run.Checksums, HeaderLength: uint32(len(header))}
-	group, err := lane.appendRecord(replica, header, run.Data)
+	group, err := lane.appendRecord(replica, header, run.Data, isCached)
 	if err != nil {
 		return err
 	}
@@ -117,7 +119,7 @@ func (lane *lane) putRecord(claim *pb.ExtentClaim, run block.Run) error {
 	return group.err
 }
 
-func (lane *lane) appendRecord(replica *pb.ExtentReplica, header, data []byte) (group *commitGroup, err error) {
+func (lane *lane) appendRecord(replica *pb.ExtentReplica, header, data []byte, isCached bool) (group *commitGroup, err error) {
 	lane.appendMutex.Lock()
 	defer lane.appendMutex.Unlock()
 	if lane.length >= lane.store.config.SegmentBytes {
@@ -143,6 +145,9 @@ func (lane *lane) appendRecord(replica *pb.ExtentReplica, header, data []byte) (
 		lane.nextGroup = &commitGroup{file: lane.file, done: make(chan struct{})}
 	}
 	lane.nextGroup.replicas = append(lane.nextGroup.replicas, replica)
+	if !isCached {
+		lane.nextGroup.uncached = append(lane.nextGroup.uncached, ByteRange{replica.RecordOffset, getRecordLength(replica)})
+	}
 	return lane.nextGroup, nil
 }
 
@@ -189,6 +194,9 @@ func (lane *lane) flushNextGroup() {
 	}
 	group.err = lane.flushErr
 	close(group.done)
+	for _, record := range group.uncached {
+		lane.store.config.FileSystem.DropCachedPages(group.file, record)
+	}
 }
 
 // sealLocked flushes and closes the open segment, if any. It requires appendMutex.

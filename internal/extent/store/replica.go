@@ -29,9 +29,17 @@ func IsDurable(replica *pb.ExtentReplica) bool {
 	return replica != nil && !replica.IsDemoted && !replica.IsDamaged
 }
 
+// PutOptions describes the use of a replica.
+type PutOptions struct {
+	// IsBackground keeps the put from delaying the fsync of one that is not.
+	IsBackground bool
+	// IsSecondary states that reads go to another node. A large record then leaves the page cache once it is durable.
+	IsSecondary bool
+}
+
 // Put durably stores run, which is the verified whole content of the claim's extent. It replaces
-// any earlier replica with the same content. A background put never delays the fsync of another kind.
-func (store *Store) Put(claim *pb.ExtentClaim, run block.Run, isBackground bool) error {
+// any earlier replica with the same content.
+func (store *Store) Put(claim *pb.ExtentClaim, run block.Run, options PutOptions) error {
 	id := block.GetID(claim.Extent)
 	previous, err := store.GetReplica(id)
 	if err != nil && !errors.Is(err, ErrNotFound) {
@@ -41,7 +49,7 @@ func (store *Store) Put(claim *pb.ExtentClaim, run block.Run, isBackground bool)
 	if previous != nil && (previous.Claim.File != claim.File || previous.Claim.Extent.Length != claim.Extent.Length || !slices.Equal(previous.Checksums, run.Checksums)) {
 		return fmt.Errorf("%w: %v", ErrConflict, id)
 	}
-	return store.lanes.selectLane(len(run.Data), isBackground).putRecord(claim, run)
+	return store.lanes.selectLane(len(run.Data), options.IsBackground).putRecord(claim, run, !options.IsSecondary || len(run.Data) <= maxSmallLength)
 }
 
 // Touch has the effect of Put on each claim that has an undamaged replica, demoted or not, and

@@ -41,6 +41,8 @@ func (fileSystem memoryFileSystem) PunchHoles(path string, ranges []ByteRange) e
 
 func (memoryFileSystem) StartWriteback(vfs.File, ByteRange) error { return nil }
 
+func (memoryFileSystem) DropCachedPages(vfs.File, ByteRange) {}
+
 func requireError(test testing.TB, actual, expected error) {
 	test.Helper()
 	if !errors.Is(actual, expected) {
@@ -79,7 +81,7 @@ func newExtent(sequence uint64) (*pb.ExtentClaim, block.Run) {
 
 func putExtent(store *Store, sequence uint64) error {
 	claim, run := newExtent(sequence)
-	return store.Put(claim, run, sequence%3 == 0)
+	return store.Put(claim, run, PutOptions{IsBackground: sequence%3 == 0})
 }
 
 func readExtent(store *Store, sequence uint64) error {
