@@ -25,8 +25,8 @@ const (
 	maxListedEntries = 64 << 10
 
 	// The write lease is acquired for the minCreateStreak-th create in a row, each within
-	// directoryIdleTimeout of the one before. After a recall it is not acquired for a time that
-	// doubles with each further recall.
+	// directoryIdleTimeout of the one before, and for the first in a new directory. After a recall
+	// it is not acquired for a time that doubles with each further recall.
 	minCreateStreak  = 3
 	minRecallBackoff = 2 * time.Second
 	maxRecallBackoff = 2 * time.Minute

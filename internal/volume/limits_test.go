@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,6 +26,19 @@ func TestSymlinkTargetLimit(t *testing.T) {
 	if actual, err := startVolume(t, cluster, 1, Config{}).ReadSymlink(t.Context(), entry.Attributes.ID); string(actual) != target {
 		t.Errorf("got a target of %d bytes (error %v), expected %d", len(actual), err, len(target))
 	}
+}
+
+func TestFirstCreateInOwnNewDirectoryIsBuffered(t *testing.T) {
+	cluster, own := startOneSite(t)
+	attempt := 0
+	cluster.WaitUntil("the first create in a directory is buffered", func() bool {
+		attempt++
+		directory := own.makeDirectory(strconv.Itoa(attempt))
+		own.lookUpName(directory, "first")
+		handle := own.createFile(directory, "first", nil)
+		defer func() { requireErrno(t, handle.Release(t.Context()), 0) }()
+		return stopTimer(handle).isPending()
+	})
 }
 
 func TestCreateIsNotBufferedBeyondTheEntryLimit(t *testing.T) {

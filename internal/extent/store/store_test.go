@@ -325,6 +325,34 @@ func TestFailedFsyncIsFatal(t *testing.T) {
 	requireError(t, store.Close(), syscall.EIO)
 }
 
+// dropRecorder sums the lengths that are passed to DropCachedPages.
+type dropRecorder struct {
+	memoryFileSystem
+	byteCount *int64
+}
+
+func (recorder dropRecorder) DropCachedPages(_ vfs.File, clean ByteRange) {
+	*recorder.byteCount += clean.Length
+}
+
+func TestOnlyLargeSecondaryReplicasLeaveThePageCache(t *testing.T) {
+	var droppedBytes int64
+	store := openStore(t, newConfig(dropRecorder{memoryFileSystem{vfs.NewMem()}, &droppedBytes}, "/extents"))
+	defer store.Close()
+	const largeLength = 2 * maxSmallLength
+	for index, put := range []struct {
+		length        uint32
+		isSecondary   bool
+		expectedBytes int64
+	}{{largeLength, false, 0}, {maxSmallLength, true, 0}, {largeLength, true, largeLength + recordAlignment}} {
+		claim := &pb.ExtentClaim{Extent: &pb.Extent{Mount: 1, Sequence: uint64(index), Length: put.length}}
+		requireError(t, store.Put(claim, block.NewRun(block.GetID(claim.Extent), make([]byte, put.length)), PutOptions{IsSecondary: put.isSecondary}), nil)
+		if droppedBytes != put.expectedBytes {
+			t.Errorf("%d bytes left the page cache after the put %+v", droppedBytes, put)
+		}
+	}
+}
+
 func TestOpenRefusesOtherShardCount(t *testing.T) {
 	config := newConfig(memoryFileSystem{vfs.NewMem()}, "/data")
 	requireError(t, openStore(t, config).Close(), nil)

@@ -73,6 +73,34 @@ func TestGroupsBehaveLikeSeparateMemoryStores(t *testing.T) {
 	})
 }
 
+// The rows exceed both generations of the cache, and some are too long for it.
+func TestGetReturnsTheLatestWriteOfManyRows(t *testing.T) {
+	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler))
+	requireNoError(t, err)
+	defer store.Close()
+	actual, expected, random := store.OpenGroup(1), kv.NewMemory(), rand.New(rand.NewPCG(1, 1))
+	for step := range 50_000 {
+		key := fmt.Append(nil, random.IntN(1+random.IntN(8*maxRecentBytes/maxCachedRowLength)))
+		switch choice := random.IntN(20); {
+		case choice == 0:
+			actual.Commit(&pb.RaftReplicaState{Group: 1})
+		case choice < 3:
+			actual.Delete(key)
+			expected.Delete(key)
+		case choice < 10:
+			value := fmt.Appendf(nil, "%*d", random.IntN(maxCachedRowLength*5/4), step)
+			actual.Set(key, value)
+			expected.Set(key, value)
+		default:
+			actualValue, isFound := actual.Get(key)
+			if expectedValue, isExpected := expected.Get(key); isFound != isExpected || !bytes.Equal(actualValue, expectedValue) {
+				t.Fatalf("Get of %s in step %d returned %q, expected %q", key, step, bytes.TrimSpace(actualValue), bytes.TrimSpace(expectedValue))
+			}
+		}
+	}
+	actual.Commit(&pb.RaftReplicaState{Group: 1})
+}
+
 // crashModel writes random rows, some of which are large enough to be stored outside the LSM tree.
 // The rows of a group are a function of its applied index.
 type crashModel struct {
