@@ -3503,10 +3503,12 @@ func (x *EnsureAnchor) GetDirectory() uint64 {
 // FindChildren looks for fragments that the receiver owns or pins by their parent link. An empty
 // name matches any one child of the directory.
 type FindChildren struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Links         []*ParentLink          `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Links []*ParentLink          `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	// ignores_intents asks only where the children are, so that no transaction delays the reply.
+	IgnoresIntents bool `protobuf:"varint,2,opt,name=ignores_intents,json=ignoresIntents,proto3" json:"ignores_intents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindChildren) Reset() {
@@ -3544,6 +3546,13 @@ func (x *FindChildren) GetLinks() []*ParentLink {
 		return x.Links
 	}
 	return nil
+}
+
+func (x *FindChildren) GetIgnoresIntents() bool {
+	if x != nil {
+		return x.IgnoresIntents
+	}
+	return false
 }
 
 type ChildLink struct {
@@ -3868,9 +3877,10 @@ const file_message_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1b\n" +
 	"\tpin_clock\x18\x02 \x01(\x04R\bpinClock\",\n" +
 	"\fEnsureAnchor\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\"8\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\"a\n" +
 	"\fFindChildren\x12(\n" +
-	"\x05links\x18\x01 \x03(\v2\x12.roamfs.ParentLinkR\x05links\"N\n" +
+	"\x05links\x18\x01 \x03(\v2\x12.roamfs.ParentLinkR\x05links\x12'\n" +
+	"\x0fignores_intents\x18\x02 \x01(\bR\x0eignoresIntents\"N\n" +
 	"\tChildLink\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry*U\n" +

@@ -1,6 +1,7 @@
 package protosim
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -96,6 +97,34 @@ func TestPinLeaseEndsBeforePermissionsChange(t *testing.T) {
 		})
 		walker.readCached(parent, query{}) // It checks the mode against the model.
 		sim.network.isDropped = nil
+		sim.checkRecovery()
+	})
+}
+
+func TestLookupsOfRemoteNamesInCutShareSearches(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		const lookupCount = 500
+		_, walker, parent, _, heal := sim.startCutWithLeasedPins()
+		searchMessageCount, refusalCount := 0, 0
+		sim.network.isDropped = func(message *pb.Message) bool {
+			if message.GetFindChildren() != nil && message.To.Shard != message.From.Shard {
+				searchMessageCount++
+			}
+			return false
+		}
+		for index := range lookupCount {
+			walker.startTask(func() {
+				if _, failure := walker.readFragment(parent, query{name: fmt.Sprint("remote", index)}); failure.GetCode() == pb.Code_CODE_UNREACHABLE {
+					refusalCount++
+				}
+			})
+			sim.runFor(time.Millisecond)
+		}
+		sim.runFor(time.Second)
+		if refusalCount != lookupCount || searchMessageCount > lookupCount/10 {
+			sim.reportViolation("%d lookups gave %d refusals and sent %d messages to other shards", lookupCount, refusalCount, searchMessageCount)
+		}
+		heal()
 		sim.checkRecovery()
 	})
 }

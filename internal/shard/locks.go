@@ -10,6 +10,7 @@ const (
 	lockRequestedAnchors
 	lockCollectPins
 	lockProbeSuspects
+	lockSearchChildren
 	lockCollectOrphans
 	lockUpdatePointers
 	lockGatherExtents

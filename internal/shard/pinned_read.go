@@ -9,8 +9,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/task"
 )
 
-// childSearchInterval keeps the steady lookups of a name that is at another site from occupying all shards.
-const childSearchInterval = 100 * time.Millisecond
+// childSearchInterval keeps the steady lookups of names that are at another site from occupying all shards.
+const childSearchInterval = 200 * time.Millisecond
 
 // readPinned answers a read of a remote directory without its owner, or returns nil.
 //
@@ -86,44 +86,60 @@ func (leader *Leader) readPinnedAndFetch(request *pb.Message) *pb.Reply {
 	return reply
 }
 
-// findPinnedEntry asks the shard that last had the child, and then all shards. The reads of one name
-// share that search, which costs a message per shard, but each confirms its result for itself.
+// findPinnedEntry asks the shard that last had the child, and then the one that a search finds.
 func (leader *Leader) findPinnedEntry(link *pb.ParentLink) *pb.Entry {
 	key := linkKey{link.Directory, string(link.Name)}
 	likelyShard, found := leader.childShards.Get(key)
 	if !found {
 		likelyShard = leader.config.Shard
 	}
-	if entry := leader.findEntryInShards([]uint32{likelyShard}, link); entry != nil {
+	if entry := leader.findEntryInShard(likelyShard, link); entry != nil {
 		return entry
 	}
-	if finished := leader.childSearches[key]; finished != nil {
-		leader.scheduler.Wait(finished, task.Never)
-		if foundShard, found := leader.childShards.Get(key); found {
-			return leader.findEntryInShards([]uint32{foundShard}, link)
-		}
+	if leader.nextChildSearch == nil {
+		leader.nextChildSearch = &childSearch{children: map[linkKey]uint64{}}
+		leader.startOnce(lockSearchChildren, leader.runChildSearches)
+	}
+	search := leader.nextChildSearch
+	if _, isListed := search.children[key]; !isListed {
+		search.children[key], search.links = 0, append(search.links, link)
+	}
+	if leader.scheduler.Wait(&search.finished, task.Never); search.children[key] == 0 {
 		return nil
 	}
-	finished := new(task.Signal)
-	leader.childSearches[key] = finished
-	if failedAt, hasFailed := leader.failedChildSearches.Get(key); hasFailed {
-		leader.scheduler.Sleep(failedAt.Add(childSearchInterval).Sub(leader.env.Now()))
-	}
-	entry := leader.findEntryInShards(leader.listShards(), link)
-	if entry == nil {
-		leader.failedChildSearches.Add(key, leader.env.Now())
-	}
-	delete(leader.childSearches, key)
-	finished.Notify()
-	return entry
+	return leader.findEntryInShard(fragment.GetShard(search.children[key]), link)
 }
 
-func (leader *Leader) findEntryInShards(shards []uint32, link *pb.ParentLink) *pb.Entry {
-	children, _ := leader.findChildren(shards, []*pb.ParentLink{link})
+// childSearch asks all shards of the site for a batch of names. It costs a message per shard, so a
+// leader runs one at a time, however many names its mounts look up.
+type childSearch struct {
+	links []*pb.ParentLink
+	// children has an element for each of links, which is 0 until the child is found.
+	children map[linkKey]uint64
+	finished task.Signal
+}
+
+func (leader *Leader) runChildSearches() {
+	for leader.nextChildSearch != nil {
+		search := leader.nextChildSearch
+		leader.nextChildSearch = nil
+		children, _ := leader.findChildren(leader.listShards(), &pb.FindChildren{Links: search.links, IgnoresIntents: true})
+		for _, child := range children {
+			search.children[linkKey{child.Directory, string(child.Entry.Name)}] = child.Entry.Child
+		}
+		search.finished.Notify()
+		if len(children) < len(search.links) {
+			leader.scheduler.Sleep(childSearchInterval)
+		}
+	}
+}
+
+func (leader *Leader) findEntryInShard(shard uint32, link *pb.ParentLink) *pb.Entry {
+	children, _ := leader.findChildren([]uint32{shard}, &pb.FindChildren{Links: []*pb.ParentLink{link}})
 	if len(children) == 0 {
 		return nil
 	}
-	leader.childShards.Add(linkKey{link.Directory, string(link.Name)}, fragment.GetShard(children[0].Entry.Child))
+	leader.childShards.Add(linkKey{link.Directory, string(link.Name)}, shard)
 	return children[0].Entry
 }
 
@@ -135,10 +151,10 @@ func (leader *Leader) listShards() []uint32 {
 	return shards
 }
 
-// findChildren asks local shards for links. isComplete is false if one of them did not answer.
-func (leader *Leader) findChildren(shards []uint32, links []*pb.ParentLink) (children []*pb.ChildLink, isComplete bool) {
+// findChildren asks local shards. isComplete is false if one of them did not answer.
+func (leader *Leader) findChildren(shards []uint32, find *pb.FindChildren) (children []*pb.ChildLink, isComplete bool) {
 	isComplete = true
-	request := &pb.Message{Body: &pb.Message_FindChildren{FindChildren: &pb.FindChildren{Links: links}}}
+	request := &pb.Message{Body: &pb.Message_FindChildren{FindChildren: find}}
 	leader.scheduler.RunAll(len(shards), func(index int) {
 		reply := leader.callShard(&pb.Address{Site: leader.config.Site, Shard: shards[index]}, request)
 		children, isComplete = append(children, reply.Links...), isComplete && reply.Code == pb.Code_CODE_OK
@@ -149,7 +165,7 @@ func (leader *Leader) findChildren(shards []uint32, links []*pb.ParentLink) (chi
 func (leader *Leader) serveFindChildren(find *pb.FindChildren) *pb.Reply {
 	reply := new(pb.Reply)
 	for _, link := range find.Links {
-		entry, failure := leader.findChild(link)
+		entry, failure := leader.findChild(link, find.IgnoresIntents)
 		if failure != nil {
 			return failure
 		}
@@ -160,7 +176,7 @@ func (leader *Leader) serveFindChildren(find *pb.FindChildren) *pb.Reply {
 	return reply
 }
 
-func (leader *Leader) findChild(link *pb.ParentLink) (entry *pb.Entry, failure *pb.Reply) {
+func (leader *Leader) findChild(link *pb.ParentLink, ignoresIntents bool) (entry *pb.Entry, failure *pb.Reply) {
 	for {
 		leader.waitForLeaderLease()
 		entry = nil
@@ -168,7 +184,7 @@ func (leader *Leader) findChild(link *pb.ParentLink) (entry *pb.Entry, failure *
 			entry = first
 			return false
 		})
-		if entry == nil || len(link.Name) == 0 {
+		if entry == nil || len(link.Name) == 0 || ignoresIntents {
 			return entry, nil
 		}
 		intent := state.FindReadConflict(leader.view.GetIntents(entry.Child), new(pb.Read))

@@ -10,7 +10,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/state"
-	"github.com/guhl-pictures/roamfs/internal/task"
 )
 
 // Unused pins are looked for often after a change, and rarely otherwise.
@@ -28,10 +27,8 @@ type anchors struct {
 	lastEnsured *simplelru.LRU[uint64, clock.Instant]
 	// childShards remembers which local shard answered a lookup from a pin.
 	childShards *simplelru.LRU[linkKey, uint32]
-	// childSearches has the names for which all shards are being asked.
-	childSearches map[linkKey]*task.Signal
-	// failedChildSearches has the end of the last such search that found nothing.
-	failedChildSearches *simplelru.LRU[linkKey, clock.Instant]
+	// nextChildSearch collects the names for the search that starts next, or is nil.
+	nextChildSearch *childSearch
 	// pinCollectionInterval and lastPinActivity pace collectPins.
 	pinCollectionInterval time.Duration
 	lastPinActivity       uint64
@@ -44,8 +41,7 @@ type linkKey struct {
 
 func newAnchors() anchors {
 	return anchors{
-		revoking: counterMap{}, lastEnsured: newLRU[uint64, clock.Instant](maxRecentCount), childSearches: map[linkKey]*task.Signal{}, childShards: newLRU[linkKey, uint32](maxRecentCount),
-		failedChildSearches: newLRU[linkKey, clock.Instant](maxRecentCount),
+		revoking: counterMap{}, lastEnsured: newLRU[uint64, clock.Instant](maxRecentCount), childShards: newLRU[linkKey, uint32](maxRecentCount),
 	}
 }
 
@@ -259,7 +255,7 @@ func (leader *Leader) listUnusedPins(directories []uint64) []uint64 {
 	for index, directory := range directories {
 		links[index] = &pb.ParentLink{Directory: directory}
 	}
-	children, isComplete := leader.findChildren(leader.listShards(), links)
+	children, isComplete := leader.findChildren(leader.listShards(), &pb.FindChildren{Links: links})
 	return slices.DeleteFunc(directories, func(directory uint64) bool {
 		return !isComplete || leader.isLocked(lockKey{lockPin, directory, 0}) ||
 			leader.isSuspect(leader.locate(directory).Site) && leader.locate(directory).Site != 0 ||
