@@ -122,9 +122,7 @@ func (r *toolRun) measureSite(ctx context.Context, site string) error {
 		{"git", true, r.getGitCommand(getRoot(4), "status", "--short")},
 		{"cp", false, []string{"cp", "-a", getRoot(2), getRoot(2) + ".copy"}},
 		{"tar", false, []string{"tar", "-C", getRoot(1) + ".extracted", "-xf", archive}},
-	}
-	if site == sourceSite {
-		steps = append(steps, step{"move", false, []string{string(r.Program), "move", sourceRoot, "--to", destinationSite, "--wait"}})
+		{"move", false, []string{string(r.Program), "move", getRoot(1), "--to", destinationSite, "--wait"}},
 	}
 	for _, s := range steps {
 		if err := r.measureTool(ctx, s.name, site, s.listsFiles, s.arguments...); err != nil {
@@ -139,7 +137,7 @@ func (r *toolRun) measureSite(ctx context.Context, site string) error {
 			return err
 		}
 	}
-	if site == sourceSite && r.isSelected("move") {
+	if r.isSelected("move") {
 		if _, err := runProgram(ctx, string(r.Program), "move", sourceRoot, "--to", sourceSite, "--wait"); err != nil {
 			return err
 		}

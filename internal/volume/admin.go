@@ -2,23 +2,14 @@ package volume
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/session"
-)
-
-// A move that waits fails after this many rounds in a row without progress, if they also took moveStallTimeout.
-const (
-	maxStalledRounds = 10
-	moveStallTimeout = time.Minute
 )
 
 // A Warm of warmBatchSize files has room for all their inline content.
@@ -98,64 +89,6 @@ func (volume *Volume) validateSite(site uint32) error {
 		return fmt.Errorf("the cluster has no site %d: %w", site, syscall.EINVAL)
 	}
 	return nil
-}
-
-// MoveTree hands subtree to site. With wait, it returns once site owns it and has pinned its paths.
-func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {
-	if err := volume.validateSite(site); err != nil {
-		return err
-	}
-	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}}
-	walk.visit = func(ctx context.Context, grants []*pb.Grant) error { return walk.moveBatch(ctx, grants, site, wait) }
-	return walk.run(ctx)
-}
-
-// moveBatch repeats a Move for the fragments that its reply lists.
-func (walk *walk) moveBatch(ctx context.Context, remaining []*pb.Grant, site uint32, wait bool) error {
-	lastProgress := clock.Now()
-	for stalledCount := 0; len(remaining) > 0; {
-		unfinished, err := walk.volume.sendMove(ctx, remaining, site, wait)
-		if err != nil {
-			return err
-		}
-		// The first fragment selects the owner, so it must not always be the same one.
-		previousCount := len(remaining)
-		remaining = slices.DeleteFunc(slices.Concat(remaining[1:], remaining[:1]), func(grant *pb.Grant) bool {
-			if !unfinished[grant.Inode.Id] {
-				walk.markDone(1, grant.Inode.Size)
-			}
-			return !unfinished[grant.Inode.Id]
-		})
-		if len(remaining) < previousCount {
-			stalledCount, lastProgress = 0, clock.Now()
-			continue
-		}
-		if stalledCount++; stalledCount >= maxStalledRounds && clock.Now().Sub(lastProgress) > moveStallTimeout {
-			return fmt.Errorf("%q and %d more did not move, which a lock or a writer at another site prevents: %w",
-				walk.volume.formatInodePath(remaining[0].Inode), len(remaining)-1, syscall.EBUSY)
-		}
-		if err := waitBeforeRetry(ctx, stalledCount); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (volume *Volume) sendMove(ctx context.Context, grants []*pb.Grant, site uint32, wait bool) (unfinished map[uint64]bool, err error) {
-	move := &pb.Move{DestinationSite: site, Wait: wait}
-	for _, grant := range grants {
-		move.Fragments = append(move.Fragments, grant.Inode.Id)
-	}
-	reply, err := volume.session.Call(ctx, &pb.Message{Fragment: move.Fragments[0], Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Move{Move: move}})
-	listed := reply.GetFragments()
-	if errors.Is(err, syscall.ESTALE) {
-		listed, err = move.Fragments[1:], nil
-	}
-	unfinished = map[uint64]bool{}
-	for _, id := range listed {
-		unfinished[id] = true
-	}
-	return unfinished, err
 }
 
 // HoldTree excludes subtree from automatic placement, and moves it to site. Site 0 clears the hold.
