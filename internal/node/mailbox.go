@@ -44,7 +44,7 @@ func getPriority(message *pb.Message) priority {
 	switch message.Body.(type) {
 	case *pb.Message_Read, *pb.Message_Warm, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren:
 		return priorityRead
-	case *pb.Message_Mutation, *pb.Message_Move:
+	case *pb.Message_Mutation, *pb.Message_Move, *pb.Message_ExpectRemoval:
 		return priorityMutation
 	default:
 		return priorityControl

@@ -313,6 +313,7 @@ type Message struct {
 	//	*Message_Inspect
 	//	*Message_Move
 	//	*Message_Warm
+	//	*Message_ExpectRemoval
 	//	*Message_Recalls
 	//	*Message_Probe
 	//	*Message_AuditExtents
@@ -504,6 +505,15 @@ func (x *Message) GetWarm() *Warm {
 	return nil
 }
 
+func (x *Message) GetExpectRemoval() *ExpectRemoval {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ExpectRemoval); ok {
+			return x.ExpectRemoval
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRecalls() *Recalls {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Recalls); ok {
@@ -667,6 +677,10 @@ type Message_Warm struct {
 	Warm *Warm `protobuf:"bytes,26,opt,name=warm,proto3,oneof"`
 }
 
+type Message_ExpectRemoval struct {
+	ExpectRemoval *ExpectRemoval `protobuf:"bytes,27,opt,name=expect_removal,json=expectRemoval,proto3,oneof"`
+}
+
 type Message_Recalls struct {
 	// Requests to lease holders and write lease holders.
 	Recalls *Recalls `protobuf:"bytes,23,opt,name=recalls,proto3,oneof"`
@@ -741,6 +755,8 @@ func (*Message_Inspect) isMessage_Body() {}
 func (*Message_Move) isMessage_Body() {}
 
 func (*Message_Warm) isMessage_Body() {}
+
+func (*Message_ExpectRemoval) isMessage_Body() {}
 
 func (*Message_Recalls) isMessage_Body() {}
 
@@ -1891,9 +1907,7 @@ type Remove struct {
 	// entry is the expected current entry.
 	Entry *Entry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	// is_closed states that the sender has no open handle on the child.
-	IsClosed bool `protobuf:"varint,3,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
-	// is_recursive is a hint for placement: the sender has been removing a tree for some seconds.
-	IsRecursive   bool `protobuf:"varint,4,opt,name=is_recursive,json=isRecursive,proto3" json:"is_recursive,omitempty"`
+	IsClosed      bool `protobuf:"varint,3,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1945,13 +1959,6 @@ func (x *Remove) GetEntry() *Entry {
 func (x *Remove) GetIsClosed() bool {
 	if x != nil {
 		return x.IsClosed
-	}
-	return false
-}
-
-func (x *Remove) GetIsRecursive() bool {
-	if x != nil {
-		return x.IsRecursive
 	}
 	return false
 }
@@ -2689,6 +2696,45 @@ func (x *Move) GetWait() bool {
 	return false
 }
 
+// ExpectRemoval is a hint for placement: the sender will probably remove the directory
+// Message.fragment with its files. It fails with EBUSY while another site uses the directory, or
+// just after it has moved.
+type ExpectRemoval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectRemoval) Reset() {
+	*x = ExpectRemoval{}
+	mi := &file_message_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectRemoval) ProtoMessage() {}
+
+func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectRemoval.ProtoReflect.Descriptor instead.
+func (*ExpectRemoval) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{24}
+}
+
 // AuditExtents asks what the sender's site must do with its replicas of extents. The reply has one
 // verdict per claim.
 type AuditExtents struct {
@@ -2701,7 +2747,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2759,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2772,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -2755,7 +2801,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2813,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2826,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -2817,7 +2863,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2875,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2888,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -2888,7 +2934,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2946,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2959,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -2973,7 +3019,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3031,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3044,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -3050,7 +3096,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3108,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3121,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -3110,7 +3156,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3168,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3181,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -3162,7 +3208,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3220,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3233,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -3211,7 +3257,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3269,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3282,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -3271,7 +3317,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3329,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3342,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -3316,7 +3362,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3374,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3387,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3367,7 +3413,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3425,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3438,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -3413,7 +3459,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3471,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3484,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -3465,7 +3511,7 @@ type EnsureAnchor struct {
 
 func (x *EnsureAnchor) Reset() {
 	*x = EnsureAnchor{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3523,7 @@ func (x *EnsureAnchor) String() string {
 func (*EnsureAnchor) ProtoMessage() {}
 
 func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3536,7 @@ func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsureAnchor.ProtoReflect.Descriptor instead.
 func (*EnsureAnchor) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EnsureAnchor) GetDirectory() uint64 {
@@ -3513,7 +3559,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3571,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3584,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -3565,7 +3611,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3623,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3636,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -3616,8 +3662,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xcb\n" +
-	"\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\x8b\v\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -3640,7 +3685,8 @@ const file_message_proto_rawDesc = "" +
 	"recall_ack\x18\x14 \x01(\v2\x11.roamfs.RecallAckH\x00R\trecallAck\x12+\n" +
 	"\ainspect\x18\x15 \x01(\v2\x0f.roamfs.InspectH\x00R\ainspect\x12\"\n" +
 	"\x04move\x18\x16 \x01(\v2\f.roamfs.MoveH\x00R\x04move\x12\"\n" +
-	"\x04warm\x18\x1a \x01(\v2\f.roamfs.WarmH\x00R\x04warm\x12+\n" +
+	"\x04warm\x18\x1a \x01(\v2\f.roamfs.WarmH\x00R\x04warm\x12>\n" +
+	"\x0eexpect_removal\x18\x1b \x01(\v2\x15.roamfs.ExpectRemovalH\x00R\rexpectRemoval\x12+\n" +
 	"\arecalls\x18\x17 \x01(\v2\x0f.roamfs.RecallsH\x00R\arecalls\x12%\n" +
 	"\x05probe\x18\x18 \x01(\v2\r.roamfs.ProbeH\x00R\x05probe\x12;\n" +
 	"\raudit_extents\x18\x19 \x01(\v2\x14.roamfs.AuditExtentsH\x00R\fauditExtents\x12+\n" +
@@ -3763,12 +3809,11 @@ const file_message_proto_rawDesc = "" +
 	"attributes\"I\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
-	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\"\x8b\x01\n" +
+	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\"n\n" +
 	"\x06Remove\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\x12\x1b\n" +
-	"\tis_closed\x18\x03 \x01(\bR\bisClosed\x12!\n" +
-	"\fis_recursive\x18\x04 \x01(\bR\visRecursive\"\xe7\x02\n" +
+	"\tis_closed\x18\x03 \x01(\bR\bisClosedJ\x04\b\x04\x10\x05\"\xe7\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x06R\x0fsourceDirectory\x12%\n" +
 	"\x06source\x18\x02 \x01(\v2\r.roamfs.EntryR\x06source\x12)\n" +
@@ -3824,7 +3869,8 @@ const file_message_proto_rawDesc = "" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"O\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\"\x0f\n" +
+	"\rExpectRemoval\"O\n" +
 	"\fAuditExtents\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\"_\n" +
@@ -3920,7 +3966,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_message_proto_goTypes = []any{
 	(Class)(0),            // 0: roamfs.Class
 	(Code)(0),             // 1: roamfs.Code
@@ -3949,38 +3995,39 @@ var file_message_proto_goTypes = []any{
 	(*Probe)(nil),         // 24: roamfs.Probe
 	(*Inspect)(nil),       // 25: roamfs.Inspect
 	(*Move)(nil),          // 26: roamfs.Move
-	(*AuditExtents)(nil),  // 27: roamfs.AuditExtents
-	(*ExtentClaim)(nil),   // 28: roamfs.ExtentClaim
-	(*TransactionID)(nil), // 29: roamfs.TransactionID
-	(*Origin)(nil),        // 30: roamfs.Origin
-	(*Prepare)(nil),       // 31: roamfs.Prepare
-	(*Resolve)(nil),       // 32: roamfs.Resolve
-	(*QueryDecision)(nil), // 33: roamfs.QueryDecision
-	(*Stage)(nil),         // 34: roamfs.Stage
-	(*Deliver)(nil),       // 35: roamfs.Deliver
-	(*Transfer)(nil),      // 36: roamfs.Transfer
-	(*Row)(nil),           // 37: roamfs.Row
-	(*PullMoves)(nil),     // 38: roamfs.PullMoves
-	(*RevokePin)(nil),     // 39: roamfs.RevokePin
-	(*EnsureAnchor)(nil),  // 40: roamfs.EnsureAnchor
-	(*FindChildren)(nil),  // 41: roamfs.FindChildren
-	(*ChildLink)(nil),     // 42: roamfs.ChildLink
-	(*Pointer)(nil),       // 43: roamfs.Pointer
-	(*SetPin)(nil),        // 44: roamfs.SetPin
-	(*Inode)(nil),         // 45: roamfs.Inode
-	(*Entry)(nil),         // 46: roamfs.Entry
-	(*Operation)(nil),     // 47: roamfs.Operation
-	(*CommitWrite)(nil),   // 48: roamfs.CommitWrite
-	(*SetAttributes)(nil), // 49: roamfs.SetAttributes
-	(*Lock)(nil),          // 50: roamfs.Lock
-	(*Extent)(nil),        // 51: roamfs.Extent
-	(*ParentLink)(nil),    // 52: roamfs.ParentLink
+	(*ExpectRemoval)(nil), // 27: roamfs.ExpectRemoval
+	(*AuditExtents)(nil),  // 28: roamfs.AuditExtents
+	(*ExtentClaim)(nil),   // 29: roamfs.ExtentClaim
+	(*TransactionID)(nil), // 30: roamfs.TransactionID
+	(*Origin)(nil),        // 31: roamfs.Origin
+	(*Prepare)(nil),       // 32: roamfs.Prepare
+	(*Resolve)(nil),       // 33: roamfs.Resolve
+	(*QueryDecision)(nil), // 34: roamfs.QueryDecision
+	(*Stage)(nil),         // 35: roamfs.Stage
+	(*Deliver)(nil),       // 36: roamfs.Deliver
+	(*Transfer)(nil),      // 37: roamfs.Transfer
+	(*Row)(nil),           // 38: roamfs.Row
+	(*PullMoves)(nil),     // 39: roamfs.PullMoves
+	(*RevokePin)(nil),     // 40: roamfs.RevokePin
+	(*EnsureAnchor)(nil),  // 41: roamfs.EnsureAnchor
+	(*FindChildren)(nil),  // 42: roamfs.FindChildren
+	(*ChildLink)(nil),     // 43: roamfs.ChildLink
+	(*Pointer)(nil),       // 44: roamfs.Pointer
+	(*SetPin)(nil),        // 45: roamfs.SetPin
+	(*Inode)(nil),         // 46: roamfs.Inode
+	(*Entry)(nil),         // 47: roamfs.Entry
+	(*Operation)(nil),     // 48: roamfs.Operation
+	(*CommitWrite)(nil),   // 49: roamfs.CommitWrite
+	(*SetAttributes)(nil), // 50: roamfs.SetAttributes
+	(*Lock)(nil),          // 51: roamfs.Lock
+	(*Extent)(nil),        // 52: roamfs.Extent
+	(*ParentLink)(nil),    // 53: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	43, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	44, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	6,  // 5: roamfs.Message.read:type_name -> roamfs.Read
 	10, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
@@ -3989,69 +4036,70 @@ var file_message_proto_depIdxs = []int32{
 	25, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
 	26, // 10: roamfs.Message.move:type_name -> roamfs.Move
 	8,  // 11: roamfs.Message.warm:type_name -> roamfs.Warm
-	22, // 12: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	24, // 13: roamfs.Message.probe:type_name -> roamfs.Probe
-	27, // 14: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	31, // 15: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	32, // 16: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	33, // 17: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	34, // 18: roamfs.Message.stage:type_name -> roamfs.Stage
-	35, // 19: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	38, // 20: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	39, // 21: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	40, // 22: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
-	41, // 23: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	44, // 24: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	7,  // 25: roamfs.Message.push:type_name -> roamfs.Push
-	1,  // 26: roamfs.Reply.code:type_name -> roamfs.Code
-	43, // 27: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	9,  // 28: roamfs.Reply.grants:type_name -> roamfs.Grant
-	20, // 29: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,  // 30: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	43, // 31: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	42, // 32: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	45, // 33: roamfs.Grant.inode:type_name -> roamfs.Inode
-	46, // 34: roamfs.Grant.entries:type_name -> roamfs.Entry
-	12, // 35: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	17, // 36: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	11, // 37: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	17, // 38: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	13, // 39: roamfs.Mutation.create:type_name -> roamfs.Create
-	14, // 40: roamfs.Mutation.link:type_name -> roamfs.Link
-	15, // 41: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	16, // 42: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	47, // 43: roamfs.Mutation.update:type_name -> roamfs.Operation
-	48, // 44: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	49, // 45: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	46, // 46: roamfs.Link.entry:type_name -> roamfs.Entry
-	46, // 47: roamfs.Remove.entry:type_name -> roamfs.Entry
-	46, // 48: roamfs.Rename.source:type_name -> roamfs.Entry
-	46, // 49: roamfs.Rename.target:type_name -> roamfs.Entry
-	19, // 50: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	21, // 51: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	17, // 52: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	17, // 53: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	17, // 54: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	50, // 55: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	28, // 56: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	51, // 57: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	12, // 58: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	11, // 59: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	29, // 60: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	30, // 61: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	47, // 62: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	17, // 63: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	29, // 64: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	29, // 65: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	28, // 66: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	37, // 67: roamfs.Transfer.rows:type_name -> roamfs.Row
-	52, // 68: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	46, // 69: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	27, // 12: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
+	22, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	24, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
+	28, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	32, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	33, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	34, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	35, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
+	36, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	39, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	40, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	41, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
+	42, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	45, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	7,  // 26: roamfs.Message.push:type_name -> roamfs.Push
+	1,  // 27: roamfs.Reply.code:type_name -> roamfs.Code
+	44, // 28: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	9,  // 29: roamfs.Reply.grants:type_name -> roamfs.Grant
+	20, // 30: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,  // 31: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	44, // 32: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	43, // 33: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	46, // 34: roamfs.Grant.inode:type_name -> roamfs.Inode
+	47, // 35: roamfs.Grant.entries:type_name -> roamfs.Entry
+	12, // 36: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	17, // 37: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	11, // 38: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	17, // 39: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
+	13, // 40: roamfs.Mutation.create:type_name -> roamfs.Create
+	14, // 41: roamfs.Mutation.link:type_name -> roamfs.Link
+	15, // 42: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	16, // 43: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	48, // 44: roamfs.Mutation.update:type_name -> roamfs.Operation
+	49, // 45: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	50, // 46: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	47, // 47: roamfs.Link.entry:type_name -> roamfs.Entry
+	47, // 48: roamfs.Remove.entry:type_name -> roamfs.Entry
+	47, // 49: roamfs.Rename.source:type_name -> roamfs.Entry
+	47, // 50: roamfs.Rename.target:type_name -> roamfs.Entry
+	19, // 51: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	21, // 52: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	17, // 53: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	17, // 54: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	17, // 55: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	51, // 56: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	29, // 57: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	52, // 58: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	12, // 59: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	11, // 60: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	30, // 61: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	31, // 62: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	48, // 63: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	17, // 64: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	30, // 65: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	30, // 66: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	29, // 67: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	38, // 68: roamfs.Transfer.rows:type_name -> roamfs.Row
+	53, // 69: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	47, // 70: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -4069,6 +4117,7 @@ func file_message_proto_init() {
 		(*Message_Inspect)(nil),
 		(*Message_Move)(nil),
 		(*Message_Warm)(nil),
+		(*Message_ExpectRemoval)(nil),
 		(*Message_Recalls)(nil),
 		(*Message_Probe)(nil),
 		(*Message_AuditExtents)(nil),
@@ -4098,7 +4147,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,6 +35,7 @@ func newWorkload(sim *simulation) *workload {
 		{8, load.readRandomly}, {1, load.walkRandomPath}, {3, load.writeRandomFile}, {2, load.createRandomly}, {1, load.createBufferedFiles},
 		{1, load.linkRandomFile}, {2, load.removeRandomEntry}, {3, load.renameRandomEntry}, {1, load.changeAttributes},
 		{1, load.lockRandomFile}, {3, load.moveRandomFragments}, {1, load.reportUsage}, {1, load.openRandomFile}, {1, load.warmRandomFragments},
+		{1, load.expectRandomRemoval},
 	} {
 		load.operations = append(load.operations, slices.Repeat([]func(*mount){kind.run}, kind.weight*drawElement(sim, []int{0, 1, 1, 1, 3}))...)
 	}
@@ -125,6 +126,12 @@ func (load *workload) warmRandomFragments(mount *mount) {
 	ids := load.drawShardFragments()
 	warm := &pb.Warm{Files: slices.DeleteFunc(ids[1:], fragment.IsDirectory), MaxBytes: 1 << 10}
 	mount.callShard(&pb.Message{Fragment: ids[0], Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Warm{Warm: warm}})
+}
+
+func (load *workload) expectRandomRemoval(mount *mount) {
+	if directory := load.drawFragment(true); directory != 0 {
+		mount.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_ExpectRemoval{ExpectRemoval: new(pb.ExpectRemoval)}})
+	}
 }
 
 func (load *workload) createRandomly(mount *mount) {

@@ -84,6 +84,8 @@ func (leader *Leader) serve(request *pb.Message) *pb.Reply {
 		return leader.serveRouted(request, leader.serveInspect, leader.relayToOwner)
 	case *pb.Message_Move:
 		return leader.serveRouted(request, leader.serveMove, leader.relayToOwner)
+	case *pb.Message_ExpectRemoval:
+		return leader.serveRouted(request, leader.serveExpectRemoval, leader.relayToOwner)
 	case *pb.Message_AuditExtents:
 		return leader.serveRouted(request, leader.serveAudit, leader.relayToOwner)
 	case *pb.Message_SetPin:

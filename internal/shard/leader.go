@@ -138,8 +138,6 @@ type Leader struct {
 	watches map[watchKey]bool
 	// mutators has the recently changed directories.
 	mutators *simplelru.LRU[uint64, mutatorRecord]
-	// removedDirectories has the directories that followRemoval has considered.
-	removedDirectories *simplelru.LRU[uint64, struct{}]
 }
 
 func newLRU[Key comparable, Value any](size int) *simplelru.LRU[Key, Value] {
@@ -158,7 +156,7 @@ func NewLeader(config Config, env Environment) *Leader {
 		grantor: newGrantor(config.Term), proxy: newProxy(config.CacheBudget.MaxBytes), transactions: newTransactions(), anchors: newAnchors(),
 		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(),
 		moves: map[uint64]*move{}, stagingCounts: counterMap{}, watches: map[watchKey]bool{},
-		mutators: newLRU[uint64, mutatorRecord](maxRecentCount), removedDirectories: newLRU[uint64, struct{}](maxRecentCount),
+		mutators: newLRU[uint64, mutatorRecord](maxRecentCount),
 	}
 	leader.view.ScanRoster(func(site uint32, mount uint64) {
 		holder := lease.Holder{Site: site, Mount: mount}

@@ -77,9 +77,6 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	if failure != nil {
 		return failure
 	}
-	if result.Code == pb.Code_CODE_OK {
-		leader.followRemoval(mutation.Site, mutation.GetRemove())
-	}
 	if lock := mutation.GetUpdate().GetSetLock(); lock != nil && result.Errno == syscall.EAGAIN {
 		leader.watchLockHolders(request.Fragment, lock, mutation.Mount)
 	}

@@ -58,6 +58,7 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 	if err != nil {
 		return Listing{}, err
 	}
+	volume.observeListing(view)
 	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon}
 	if links := view.Inode.Links; len(links) > 0 {
 		listing.Parent = links[0].Directory

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/session"
@@ -101,7 +100,8 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 		case !isDirectory && fragment.IsDirectory(child):
 			return syscall.EISDIR
 		}
-		remove := &pb.Remove{Directory: name.Directory, Entry: current[0], IsRecursive: volume.removals.recordRemoval(isDirectory, clock.Now())}
+		remove := &pb.Remove{Directory: name.Directory, Entry: current[0]}
+		volume.observeRemoval(name.Directory, child)
 		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Remove{Remove: remove}}, child, &remove.IsClosed)
 	})
 }
