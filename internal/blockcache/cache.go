@@ -1,11 +1,11 @@
 // Package blockcache is a mount's bounded cache of extent bytes, with sequential read-ahead.
 //
 // Extents are immutable, so the cache needs no invalidation. Its unit is a run: consecutive blocks
-// of one extent that one request fetched into one pooled buffer.
+// of one extent that one request fetched.
 //
 // Invariants:
 //   - A block is in at most one run, from the start of its fetch, so concurrent misses are coalesced.
-//   - A run's buffer is recycled only when the cache, its fetch and all its readers have dropped it.
+//   - A run's frames are recycled only when the cache, its fetch and all its readers have dropped it.
 //   - A hit takes only a read lock.
 //
 // journal/client-reads.md explains the design.
@@ -21,7 +21,6 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
-	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
 const (
@@ -39,7 +38,7 @@ const (
 
 // Source reads extents. *extent.Client implements it.
 type Source interface {
-	ReadAt(ctx context.Context, claim *pb.ExtentClaim, buffer []byte, offset uint32, class pb.Class) error
+	ReadRange(ctx context.Context, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error
 	Warm(ctx context.Context, claim *pb.ExtentClaim, offset, length uint32, class pb.Class) (wanBytes int64, err error)
 }
 
@@ -53,6 +52,7 @@ type Cache struct {
 	readAheadBytes      *semaphore.Weighted
 	warmSlots           *semaphore.Weighted
 	hitCount, missCount atomic.Uint64
+	frames              framePool
 
 	mutex sync.RWMutex
 	runs  map[blockKey]*run
@@ -68,12 +68,13 @@ type blockKey struct {
 
 type run struct {
 	extent *pb.Extent
-	// offset is the extent offset of data, a multiple of blockLength.
-	offset uint32
-	// data and err are valid once done is closed.
-	data []byte
-	err  error
-	done chan struct{}
+	// The run has the extent's bytes [offset, end). offset is a multiple of blockLength.
+	offset, end uint32
+	pool        *framePool
+	// frames and err are valid once done is closed.
+	frames [][]byte
+	err    error
+	done   chan struct{}
 
 	referenceCount atomic.Int32
 	// hitCount is the number of reads since the run entered the queue. More than one spares it once.
@@ -90,11 +91,15 @@ func New(background context.Context, source Source, site uint32, maxBytes int) *
 	}
 }
 
-func (cached *run) getEnd() uint32 { return cached.offset + uint32(len(cached.data)) }
+func (cached *run) getLength() int { return int(cached.end - cached.offset) }
+
+func (cached *run) getUsedBytes() int {
+	return getFrameCount(cached.getLength())*frameLength + runOverheadBytes
+}
 
 func (cached *run) release() {
 	if cached.referenceCount.Add(-1) == 0 {
-		transport.PutBuffer(cached.data)
+		cached.pool.freeFrames(cached.frames)
 	}
 }
 
@@ -120,7 +125,7 @@ func (cache *Cache) acquireRun(extent *pb.Extent, offset, end uint32) (cached *r
 }
 
 func (cache *Cache) insertRunLocked(extent *pb.Extent, key blockKey, end uint32) *run {
-	added := &run{extent: extent, offset: key.block * blockLength, done: make(chan struct{})}
+	added := &run{extent: extent, offset: key.block * blockLength, pool: &cache.frames, done: make(chan struct{})}
 	added.referenceCount.Store(3) // The cache, the fetch and the caller.
 	for {
 		cache.runs[key] = added
@@ -128,9 +133,9 @@ func (cache *Cache) insertRunLocked(extent *pb.Extent, key blockKey, end uint32)
 			break
 		}
 	}
-	added.data = transport.GetBuffer(int(min(key.block*blockLength, extent.Length) - added.offset))
+	added.end = min(key.block*blockLength, extent.Length)
 	added.element = cache.queue.PushBack(added)
-	cache.usedBytes += cap(added.data) + runOverheadBytes
+	cache.usedBytes += added.getUsedBytes()
 	for cache.usedBytes > cache.maxBytes {
 		oldest := cache.queue.Front().Value.(*run)
 		if oldest.hitCount.Swap(0) > 1 {
@@ -146,17 +151,25 @@ func (cache *Cache) removeRunLocked(cached *run) {
 	if cached.element == nil {
 		return
 	}
-	for offset := cached.offset; offset < cached.getEnd(); offset += blockLength {
+	for offset := cached.offset; offset < cached.end; offset += blockLength {
 		delete(cache.runs, blockKey{fragment.GetExtentID(cached.extent), offset / blockLength})
 	}
 	cache.queue.Remove(cached.element)
 	cached.element = nil
-	cache.usedBytes -= cap(cached.data) + runOverheadBytes
+	cache.usedBytes -= cached.getUsedBytes()
 	cached.release()
 }
 
+func (cached *run) storeBytes(position int, data []byte) {
+	for part := range iterateFrameRange(cached.frames, position, len(data)) {
+		data = data[copy(part, data):]
+	}
+}
+
 func (cache *Cache) fetchRun(ctx context.Context, added *run) {
-	added.err = cache.source.ReadAt(ctx, &pb.ExtentClaim{Extent: added.extent}, added.data, added.offset, pb.Class_CLASS_DEMAND)
+	if added.frames, added.err = cache.frames.allocateFrames(added.getLength()); added.err == nil {
+		added.err = cache.source.ReadRange(ctx, added.extent, added.offset, added.getLength(), pb.Class_CLASS_DEMAND, added.storeBytes)
+	}
 	if added.err != nil {
 		cache.mutex.Lock()
 		cache.removeRunLocked(added)

@@ -37,11 +37,14 @@ func newTestSource() *testSource {
 	return source
 }
 
-func (source *testSource) ReadAt(_ context.Context, claim *pb.ExtentClaim, buffer []byte, offset uint32, _ pb.Class) error {
+func (source *testSource) ReadRange(_ context.Context, read *pb.Extent, offset uint32, length int, _ pb.Class, consume func(int, []byte)) error {
 	if time.Sleep(source.delay); source.isFailing.Load() {
 		return extent.ErrUnreachable
 	}
-	source.readBytes.Add(int64(copy(buffer, source.content[claim.Extent.Sequence:][offset:claim.Extent.Length])))
+	data := source.content[read.Sequence:][offset:read.Length][:length]
+	consume(length/3, data[length/3:])
+	consume(0, data[:length/3])
+	source.readBytes.Add(int64(length))
 	return nil
 }
 
@@ -61,7 +64,7 @@ func buildSlices(extentCount int, site uint32) (slices []*pb.Slice) {
 
 func readAndVerify(ctx context.Context, cache *Cache, file []*pb.Slice, offset uint64, length int) (isMiss bool, err error) {
 	output, slices := make([]byte, length), fragment.ClipSlices(file, offset, offset+uint64(length))
-	if isMiss, err = cache.Read(ctx, slices, output, offset); err != nil {
+	if isMiss, err = cache.Read(ctx, slices, output, offset, nil); err != nil {
 		return isMiss, err
 	}
 	for _, slice := range slices {
@@ -100,6 +103,36 @@ func TestConcurrentReadsDuringEviction(t *testing.T) {
 	}
 	if cache.usedBytes > maxBytes {
 		t.Errorf("the cache has %d bytes, above its limit of %d", cache.usedBytes, maxBytes)
+	}
+}
+
+func TestVectorKeepsItsBytesDuringEviction(t *testing.T) {
+	const sliceCount, sliceLength, gapLength, fileOffset = 2 * maxVectorRuns, 40_000, 7, 1000
+	source := newTestSource()
+	cache, file := New(t.Context(), source, localSite, 2<<20), buildSlices(sliceCount, localSite)
+	expected := bytes.Repeat([]byte{0xaa}, sliceCount*(gapLength+sliceLength)+gapLength)
+	output := bytes.Clone(expected)
+	for index, slice := range file {
+		position := index*(gapLength+sliceLength) + gapLength
+		slice.FileOffset, slice.ExtentOffset, slice.Length = uint64(fileOffset+position), uint32(index*10_001), sliceLength
+		copy(expected[position:], source.content[index:][slice.ExtentOffset:][:sliceLength])
+	}
+	var vector Vector
+	if _, err := cache.Read(t.Context(), file, output, fileOffset, &vector); err != nil {
+		t.Fatal(err)
+	}
+	if bytes.Equal(output, expected) {
+		t.Error("all bytes were copied into output")
+	}
+	if _, err := readAndVerify(t.Context(), cache, buildSlices(4, localSite), 0, 4*testExtentLength); err != nil {
+		t.Fatal(err)
+	}
+	if !bytes.Equal(bytes.Join(vector.GetParts(output), nil), expected) {
+		t.Error("the parts differ from the slices and the gaps between them")
+	}
+	vector.Reset()
+	if allocatedBytes := cache.frames.mappedBytes - len(cache.frames.free)*frameLength; allocatedBytes > cache.usedBytes {
+		t.Errorf("%d bytes of frames are allocated after Reset, but the cache has %d", allocatedBytes, cache.usedBytes)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 
 	"github.com/guhl-pictures/roamfs/internal/extent"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
@@ -17,32 +18,37 @@ const maxBatchRuns = 32
 type piece struct {
 	source *run
 	isNew  bool
-	// offset is the extent offset of output.
-	offset uint32
-	output []byte
+	// The piece has length bytes, at offset in the extent and at position in the read's output.
+	offset           uint32
+	position, length int
 }
 
-// Read copies slices into output, whose first byte has the file offset outputOffset. isMiss reports
-// that it waited for a fetch. Errors are those of the Source.
-func (cache *Cache) Read(ctx context.Context, slices []*pb.Slice, output []byte, outputOffset uint64) (isMiss bool, err error) {
+func (current piece) iterateParts() iter.Seq[[]byte] {
+	return iterateFrameRange(current.source.frames, int(current.offset-current.source.offset), current.length)
+}
+
+// Read copies slices, which are sorted, into output, whose first byte has the file offset outputOffset.
+// If vector is not nil, it must be empty, and takes the place of output for the bytes that it can
+// reference. isMiss reports that the call waited for a fetch. Errors are those of the Source.
+func (cache *Cache) Read(ctx context.Context, slices []*pb.Slice, output []byte, outputOffset uint64, vector *Vector) (isMiss bool, err error) {
 	var storage [4]piece
 	pieces := storage[:0]
 	for _, slice := range slices {
 		if uint64(slice.ExtentOffset)+uint64(slice.Length) > uint64(min(slice.Extent.GetLength(), fragment.MaxExtentLength)) {
 			err = fmt.Errorf("%w: slice at file offset %d exceeds its extent", extent.ErrInvalid, slice.FileOffset)
 		}
-		remaining := output[slice.FileOffset-outputOffset:][:slice.Length]
+		position := int(slice.FileOffset - outputOffset)
 		for offset, end := slice.ExtentOffset, slice.ExtentOffset+slice.Length; offset < end && err == nil; {
 			source, isNew := cache.acquireRun(slice.Extent, offset, end)
-			length := min(source.getEnd(), end) - offset
-			pieces = append(pieces, piece{source, isNew, offset, remaining[:length]})
-			offset, remaining = offset+length, remaining[length:]
+			length := min(source.end, end) - offset
+			pieces = append(pieces, piece{source, isNew, offset, position, int(length)})
+			offset, position = offset+length, position+int(length)
 			if len(pieces) == maxBatchRuns {
-				err, pieces = cache.copyPieces(ctx, pieces, &isMiss), pieces[:0]
+				err, pieces = cache.deliverPieces(ctx, pieces, output, vector, &isMiss), pieces[:0]
 			}
 		}
 	}
-	err = cmp.Or(err, cache.copyPieces(ctx, pieces, &isMiss))
+	err = cmp.Or(err, cache.deliverPieces(ctx, pieces, output, vector, &isMiss))
 	if isMiss {
 		cache.missCount.Add(1)
 	} else if len(slices) > 0 {
@@ -56,8 +62,8 @@ func (cache *Cache) GetCounts() (hitCount, missCount uint64) {
 	return cache.hitCount.Load(), cache.missCount.Load()
 }
 
-// copyPieces fetches the new runs concurrently, copies all pieces and releases their runs.
-func (cache *Cache) copyPieces(ctx context.Context, pieces []piece, isMiss *bool) (err error) {
+// deliverPieces fetches the new runs concurrently, adds each piece to vector or output, and releases the runs.
+func (cache *Cache) deliverPieces(ctx context.Context, pieces []piece, output []byte, vector *Vector, isMiss *bool) (err error) {
 	for index, current := range pieces {
 		switch {
 		case !current.isNew:
@@ -71,14 +77,17 @@ func (cache *Cache) copyPieces(ctx context.Context, pieces []piece, isMiss *bool
 	}
 	for _, current := range pieces {
 		if err == nil {
-			err = current.copyBytes(ctx, isMiss)
+			err = current.waitForBytes(ctx, isMiss)
+		}
+		if err == nil && !vector.addPiece(current, output) {
+			current.copyBytes(output[current.position:])
 		}
 		current.source.release()
 	}
 	return err
 }
 
-func (current piece) copyBytes(ctx context.Context, isMiss *bool) error {
+func (current piece) waitForBytes(ctx context.Context, isMiss *bool) error {
 	source := current.source
 	select {
 	case <-source.done:
@@ -97,6 +106,11 @@ func (current piece) copyBytes(ctx context.Context, isMiss *bool) error {
 	if current.offset == source.offset && source.hitCount.Load() < 2 {
 		source.hitCount.Add(1)
 	}
-	copy(current.output, source.data[current.offset-source.offset:])
 	return nil
+}
+
+func (current piece) copyBytes(destination []byte) {
+	for part := range current.iterateParts() {
+		destination = destination[copy(destination, part):]
+	}
 }

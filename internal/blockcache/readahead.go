@@ -85,7 +85,7 @@ func (cache *Cache) startFetches(slice *pb.Slice) {
 	end := min(slice.ExtentOffset+slice.Length, slice.Extent.Length)
 	for offset := slice.ExtentOffset; offset < end && cache.readAheadBytes.TryAcquire(maxStep); {
 		source, isNew := cache.acquireRun(slice.Extent, offset, end)
-		offset = source.getEnd()
+		offset = source.end
 		source.release()
 		if !isNew {
 			cache.readAheadBytes.Release(maxStep)

@@ -91,15 +91,16 @@ func (client *Client) putRun(ctx context.Context, claim *pb.ExtentClaim, run blo
 	return call.transfers.Wait, nil
 }
 
-// ReadAt fills buffer with the extent's bytes from offset. Only claim.Extent is used. The whole
-// 64 KiB blocks that contain the range are transferred.
-func (client *Client) ReadAt(ctx context.Context, claim *pb.ExtentClaim, buffer []byte, offset uint32, class pb.Class) error {
-	if err := validateByteRange(claim.GetExtent(), offset, int64(len(buffer))); err != nil || len(buffer) == 0 {
+// ReadRange passes disjoint parts of the length bytes at offset of extent to consume, concurrently.
+// position is relative to offset, and data is valid only during that call. The whole 64 KiB blocks
+// that contain the range are transferred.
+func (client *Client) ReadRange(ctx context.Context, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error {
+	if err := validateByteRange(extent, offset, int64(length)); err != nil || length == 0 {
 		return err
 	}
-	return client.readBlocks(ctx, claim.Extent, block.GetCoveringRange(offset, uint32(len(buffer))), class, func(run block.Run) {
-		shift := run.GetRange().GetOffset() - int64(offset)
-		copy(buffer[max(shift, 0):], run.Data[max(-shift, 0):])
+	return client.readBlocks(ctx, extent, block.GetCoveringRange(offset, uint32(length)), class, func(run block.Run) {
+		shift := int(run.GetRange().GetOffset()) - int(offset)
+		consume(max(shift, 0), run.Data[max(-shift, 0):min(len(run.Data), length-shift)])
 	})
 }
 

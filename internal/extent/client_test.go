@@ -36,8 +36,8 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 		"put without extent":    site.client.Put(t.Context(), &pb.ExtentClaim{}, nil),
 		"put of other length":   site.client.Put(t.Context(), extent.claim, extent.data[1:]),
 		"put of other content":  site.client.Put(t.Context(), extent.claim, make([]byte, 100)),
-		"read past the end":     site.client.ReadAt(t.Context(), extent.claim, make([]byte, 2), 99, demand),
-		"read of unknown class": site.client.ReadAt(t.Context(), extent.claim, make([]byte, 1), 0, 9),
+		"read past the end":     site.readAt(t.Context(), extent.claim, make([]byte, 2), 99, demand),
+		"read of unknown class": site.readAt(t.Context(), extent.claim, make([]byte, 1), 0, 9),
 		"warm past the end":     warmErr,
 	} {
 		if !errors.Is(err, ErrInvalid) {

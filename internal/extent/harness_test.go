@@ -255,7 +255,7 @@ func (site *testSite) putExtent(length int) testExtent { return site.putExtents(
 // readRange returns an error unless the range is read and has the bytes that were put.
 func (site *testSite) readRange(extent testExtent, offset, length int) error {
 	buffer := make([]byte, length)
-	if err := site.client.ReadAt(site.cluster.test.Context(), extent.claim, buffer, uint32(offset), demand); err != nil {
+	if err := site.readAt(site.cluster.test.Context(), extent.claim, buffer, uint32(offset), demand); err != nil {
 		return err
 	}
 	if !bytes.Equal(buffer, extent.data[offset:offset+length]) {
@@ -345,4 +345,8 @@ func waitUntil(test testing.TB, description string, condition func() bool) {
 			test.Fatalf("timeout while waiting until %s", description)
 		}
 	}
+}
+
+func (site *testSite) readAt(ctx context.Context, claim *pb.ExtentClaim, buffer []byte, offset uint32, class pb.Class) error {
+	return site.client.ReadRange(ctx, claim.Extent, offset, len(buffer), class, func(position int, data []byte) { copy(buffer[position:][:len(data)], data) })
 }

@@ -187,7 +187,7 @@ func BenchmarkLocalRead(b *testing.B) {
 		visitExtents(b, slices.Repeat(extents, b.N/32+1)[:b.N], workerCount, func(extent testExtent) error {
 			buffer := transport.GetBuffer(length)
 			defer transport.PutBuffer(buffer)
-			return site.client.ReadAt(b.Context(), extent.claim, buffer, 0, demand)
+			return site.readAt(b.Context(), extent.claim, buffer, 0, demand)
 		})
 	})
 }

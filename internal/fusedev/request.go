@@ -24,14 +24,15 @@ const (
 // Request is one request of the kernel. It and its memory are valid until the handler returns.
 type Request struct {
 	*fuse.InHeader
-	server *server
+	worker *worker
 	// descriptor is the one that returned the request, and the only one that accepts its reply.
 	descriptor int
 	// input is the whole message, with its header.
 	input []byte
 	// output is the reply so far, with room for its header.
-	output     []byte
-	isDetached bool
+	output []byte
+	// isAnswered states that the reply is written or left to Detach.
+	isAnswered bool
 	deadline   time.Time
 	onLate     func()
 }
@@ -68,6 +69,10 @@ func (request *Request) TruncateOutput(size int) {
 	request.output = request.output[:outHeaderSize+size]
 }
 
+// WriteVector replies at once with the concatenation of parts, of which there are fewer than 1,024.
+// The handler's result is then ignored, and it must not block again.
+func (request *Request) WriteVector(parts [][]byte) { request.worker.writeReply(0, parts) }
+
 // SetDeadline arranges for onLate to run, right after the reply is written, if that is after deadline.
 func (request *Request) SetDeadline(deadline time.Time, onLate func()) {
 	request.deadline, request.onLate = deadline, onLate
@@ -76,8 +81,9 @@ func (request *Request) SetDeadline(deadline time.Time, onLate func()) {
 // Detach replaces the handler's result with that of wait, which runs on its own goroutine and must
 // not use request. Its context ends when the caller is interrupted or Serve stops.
 func (request *Request) Detach(wait func(context.Context) syscall.Errno) {
-	request.isDetached = true
-	server, descriptor, unique := request.server, request.descriptor, request.Unique
+	request.isAnswered = true
+	request.worker.readerCount.Add(1)
+	server, descriptor, unique := request.worker.server, request.descriptor, request.Unique
 	ctx, cancel := context.WithCancel(server.ctx)
 	server.interrupts.register(unique, cancel)
 	server.goroutines.Go(func() {

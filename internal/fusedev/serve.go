@@ -31,10 +31,11 @@ const (
 	// A reader polls for pollDuration before it sleeps, if its previous wait was below busyWaitLimit.
 	pollDuration  = 50 * time.Microsecond
 	busyWaitLimit = 200 * time.Microsecond
+	// Both times grow by pollExtensionPerMiB for each MiB of the previous reply, which the caller
+	// processes before it reads on.
+	pollExtensionPerMiB = 600 * time.Microsecond
 	// parkTimeout is how long an unneeded worker keeps its buffers.
 	parkTimeout = 10 * time.Second
-	// smallReplySize bounds the replies that are written so quickly that the worker counts as a reader.
-	smallReplySize = 16 << 10
 )
 
 // Handler serves one request. Unless it returns an error number, the reply is the request's output.
@@ -65,6 +66,9 @@ type worker struct {
 	backlog  int
 	lastWait time.Duration
 	release  releaseState
+	iovecs   []unix.Iovec
+	// replyLength is that of the latest reply.
+	replyLength uint32
 }
 
 // Serve passes requests to handle, concurrently, until the file system is unmounted or ctx ends.
@@ -110,11 +114,13 @@ func (server *server) addReader() {
 	server.goroutines.Go(func() {
 		defer server.workerCount.Add(-1)
 		input := make([]byte, inputBufferSize)
-		(&worker{server: server, request: Request{
-			InHeader: (*fuse.InHeader)(unsafe.Pointer(&input[0])), server: server,
+		started := &worker{server: server}
+		started.request = Request{
+			InHeader: (*fuse.InHeader)(unsafe.Pointer(&input[0])), worker: started,
 			descriptor: server.device.clones[uint32(server.startCount.Add(1))%cloneCount],
 			input:      input, output: make([]byte, outHeaderSize, smallReplySize),
-		}}).serveRequests()
+		}
+		started.serveRequests()
 	})
 }
 
@@ -142,7 +148,7 @@ func (worker *worker) serveRequests() {
 }
 
 func (worker *worker) serveRequest(request *Request) {
-	request.output, request.isDetached, request.onLate = request.output[:outHeaderSize], false, nil
+	request.output, request.isAnswered, request.onLate = request.output[:outHeaderSize], false, nil
 	worker.stopReading()
 	errno := worker.handle(request)
 	if request.Opcode == OpRelease {
@@ -152,17 +158,8 @@ func (worker *worker) serveRequest(request *Request) {
 	if errno != 0 {
 		request.TruncateOutput(0)
 	}
-	isSmall := len(request.output) <= smallReplySize
-	if isSmall {
-		worker.readerCount.Add(1)
-	}
-	if !request.isDetached {
-		*(*fuse.OutHeader)(unsafe.Pointer(&request.output[0])) = fuse.OutHeader{Length: uint32(len(request.output)), Status: -int32(errno), Unique: request.Unique}
-		_, err := unix.Write(request.descriptor, request.output)
-		worker.checkReply(err)
-	}
-	if !isSmall {
-		worker.readerCount.Add(1)
+	if !request.isAnswered {
+		worker.writeReply(errno, [][]byte{request.output[outHeaderSize:]})
 	}
 	if request.onLate != nil && time.Until(request.deadline) < 0 {
 		worker.stopReading()
@@ -211,10 +208,11 @@ func (worker *worker) receiveRequest() bool {
 		return true
 	}
 	worker.backlog = 0
-	isBusy := worker.mayPoll && worker.lastWait < busyWaitLimit
+	extension := time.Duration(worker.replyLength) * pollExtensionPerMiB >> 20
+	isBusy := worker.mayPoll && worker.lastWait < busyWaitLimit+extension
 	for start := time.Now(); worker.ctx.Err() == nil; {
 		switch {
-		case isBusy && time.Since(start) < pollDuration:
+		case isBusy && time.Since(start) < pollDuration+extension:
 			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		case worker.readerCount.Load() > idleReaderCount:
 			if !worker.parkIfAbove(idleReaderCount) {

@@ -33,6 +33,7 @@ type Backend interface {
 // Handle is the part of volume.Handle that a mount uses.
 type Handle interface {
 	Read(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
+	ReadVector(ctx context.Context, buffer []byte, offset uint64, writer volume.VectorWriter) error
 	Write(ctx context.Context, data []byte, offset uint64) error
 	Append(ctx context.Context, data []byte) (uint64, error)
 	Extend(ctx context.Context, size uint64) error

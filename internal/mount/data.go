@@ -9,15 +9,13 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 )
 
-func (fs *fileSystem) readFile(request request) (err error) {
+func (fs *fileSystem) readFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
 	handle, buffer := fs.getHandle(input.Fh), request.NewOutputBuffer(int(input.Size))
-	var length int
 	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only direct reads have an owner.
-		length, _, err = handle.Read(uninterruptible, buffer, input.Offset)
-	} else {
-		length, err = fs.cache.FillPages(uninterruptible, request.id, handle.Read, buffer, input.Offset)
+		return handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
 	}
+	length, err := fs.cache.FillPages(uninterruptible, request.id, handle.Read, buffer, input.Offset)
 	request.TruncateOutput(length)
 	return err
 }

@@ -164,6 +164,12 @@ func (file *memoryFile) Read(_ context.Context, buffer []byte, offset uint64) (i
 	return copy(buffer, file.data[min(int(offset), len(file.data)):]), file.backend.getAttributesLocked(file.id), nil
 }
 
+func (file *memoryFile) ReadVector(ctx context.Context, buffer []byte, offset uint64, writer volume.VectorWriter) error {
+	length, _, err := file.Read(ctx, buffer, offset)
+	writer.WriteVector([][]byte{buffer[:length/2], buffer[length/2 : length]})
+	return err
+}
+
 func (file *memoryFile) Write(_ context.Context, data []byte, offset uint64) error {
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()

@@ -211,7 +211,7 @@ func (writer *fileWriter) buildChange() (change *pb.ContentChange, base *pb.Inod
 
 func (writer *fileWriter) readRange(region filebuffer.Range) ([]byte, error) {
 	content := make([]byte, region.End-region.Start)
-	result, err := writer.volume.readFile(writer.volume.background, writer.state.id, content, region.Start, nil)
+	result, err := writer.volume.readFile(writer.volume.background, writer.state.id, content, region.Start, nil, nil)
 	if err == nil && !result.attributes.IsBuffered {
 		err = session.ErrFenced
 	}

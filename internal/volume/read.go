@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -24,8 +25,8 @@ type readResult struct {
 	attributes Attributes
 }
 
-// readFile reads the bytes that file has at one instant. stream may be nil.
-func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, offset uint64, stream *blockcache.Stream) (result readResult, err error) {
+// readFile reads the bytes that file has at one instant. stream and vector may be nil.
+func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, offset uint64, stream *blockcache.Stream, vector *blockcache.Vector) (result readResult, err error) {
 	for attempt := 0; ; attempt++ {
 		var stored []*pb.Slice
 		err := volume.viewInode(ctx, file, session.Query{Content: true, Uncached: attempt > 0}, func(view session.View, buffer *filebuffer.Buffer) {
@@ -38,11 +39,12 @@ func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, 
 		if stream != nil {
 			volume.blocks.ReadAhead(stream, result.view.Inode.Slices, offset, result.length)
 		}
-		isMiss, err := volume.blocks.Read(ctx, stored, output, offset)
+		isMiss, err := volume.blocks.Read(ctx, stored, output, offset, vector)
 		if err == nil {
 			result.view.IsMiss = result.view.IsMiss || isMiss
 			return result, nil
 		}
+		vector.Reset()
 		// The extent was overwritten and freed, or has moved, since the inode was read.
 		if !errors.Is(err, extent.ErrNotFound) || attempt == maxReadAttempts || waitBeforeRetry(ctx, attempt) != nil {
 			return readResult{}, volume.convertExtentError(ctx, file, err)
@@ -53,11 +55,37 @@ func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, 
 // Read is pread: it returns fewer than len(buffer) bytes only at the end of the file. The
 // attributes belong to the same instant as the bytes. It does not check the access mode.
 func (handle *Handle) Read(ctx context.Context, buffer []byte, offset uint64) (int, Attributes, error) {
-	result, err := handle.volume.readFile(ctx, handle.state.id, buffer, offset, &handle.stream)
+	result, err := handle.readAndObserve(ctx, buffer, offset, nil)
+	return result.length, result.attributes, err
+}
+
+// VectorWriter receives the result of ReadVector.
+type VectorWriter interface {
+	// WriteVector must not modify or retain parts.
+	WriteVector(parts [][]byte)
+}
+
+var vectorPool = sync.Pool{New: func() any { return new(blockcache.Vector) }}
+
+// ReadVector is Read without a copy of cached blocks. Unless it fails, it calls writer once, with
+// parts of buffer and of the block cache.
+func (handle *Handle) ReadVector(ctx context.Context, buffer []byte, offset uint64, writer VectorWriter) error {
+	vector := vectorPool.Get().(*blockcache.Vector)
+	result, err := handle.readAndObserve(ctx, buffer, offset, vector)
+	if err == nil {
+		writer.WriteVector(vector.GetParts(buffer[:result.length]))
+	}
+	vector.Reset()
+	vectorPool.Put(vector)
+	return err
+}
+
+func (handle *Handle) readAndObserve(ctx context.Context, buffer []byte, offset uint64, vector *blockcache.Vector) (readResult, error) {
+	result, err := handle.volume.readFile(ctx, handle.state.id, buffer, offset, &handle.stream, vector)
 	if result.length > 0 && (handle.isObserved || result.view.IsMiss && handle.volume.isRemote(result.view)) {
 		handle.volume.prefetcher.ObserveRead(handle.state.id, offset, result.length)
 	}
-	return result.length, result.attributes, err
+	return result, err
 }
 
 // Seek is lseek with unix.SEEK_DATA or unix.SEEK_HOLE.
