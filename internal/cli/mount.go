@@ -65,7 +65,7 @@ revoked_serials from the cluster file.
 	flags := command.Flags()
 	flags.BoolVar(&options.fuse.AllowOther, "allow-other", fusedev.MayAllowOther(), "let all users use the mount; needs root, or user_allow_other in /etc/fuse.conf")
 	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", volume.DefaultMetadataCacheBytes>>20, "memory for cached directories, attributes and small files")
-	flags.Uint32Var(&options.blockCacheMiB, "block-cache-mib", volume.DefaultBlockCacheBytes>>20, "memory for cached and read-ahead bytes of large files")
+	flags.Uint32Var(&options.blockCacheMiB, "block-cache-mib", 0, "memory for cached and read-ahead bytes of large files; 0 for 1/32 of the memory, from 256 to 4096")
 	flags.Uint32Var(&options.fuse.ReadAheadKiB, "read-ahead-kib", 0, "the kernel's read-ahead, 0 for its default of 128; needs root")
 	flags.BoolVar(&options.hasCachedReads, "cached-reads", false, "let read(2) use the page cache: faster, but a read that races with a change of size can return zeros")
 	flags.BoolVar(&options.isBackground, "background", false, "return once mounted, and log to --log-file")
@@ -101,7 +101,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	attached.HasCachedReads = o.hasCachedReads
 	mounted := volume.New(volume.Config{
 		Connection: connection, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses,
-		MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: int(o.blockCacheMiB) << 20,
+		MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(o.blockCacheMiB, getMemoryBytes()),
 	})
 	if mounted.HasRootSquash() {
 		attached.CheckSquashedAccess = mounted.CheckSquashedAccess
