@@ -165,7 +165,7 @@ func TestReadAheadFollowsOnlySequentialReads(t *testing.T) {
 		maxMissCount                 int
 		maxReadBytes, minWarmedBytes int64
 	}{
-		{"sequential", readLength, 1, readLength*readCount + maxMemoryWindow + blockLength, readLength * readCount},
+		{"sequential", readLength, 1, readLength*readCount + maxRemoteMemoryWindow + blockLength, readLength * readCount},
 		{"strided", 8 * readLength, readCount, 2 * readLength * readCount, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {

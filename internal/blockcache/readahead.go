@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// maxMemoryWindow is read into this cache. It covers the latency of a LAN.
-	maxMemoryWindow = 8 << 20
+	// maxMemoryWindow is read into this cache. It spans more than one extent, and so several nodes.
+	maxMemoryWindow = 24 << 20
+	// maxRemoteMemoryWindow replaces it for a file at another site, where it delays other demand reads.
+	maxRemoteMemoryWindow = 8 << 20
 	// maxSiteWindow is copied from another site into the site cache. It is more than twice the
 	// bandwidth-delay product of 1 Gbit/s at 150 ms.
 	maxSiteWindow = 64 << 20
@@ -66,7 +68,11 @@ func (cache *Cache) ReadAhead(stream *Stream, slices []*pb.Slice, offset uint64,
 	if len(slices) == 0 || length == 0 {
 		return
 	}
-	memory, site := stream.recordRead(offset, uint64(length), min(maxMemoryWindow, uint64(cache.maxBytes/readAheadDivisor)))
+	memoryWindow := maxMemoryWindow
+	if slices[len(slices)-1].Extent.Site != cache.site { // The end of a file moves last.
+		memoryWindow = maxRemoteMemoryWindow
+	}
+	memory, site := stream.recordRead(offset, uint64(length), uint64(min(memoryWindow, cache.maxBytes/readAheadDivisor)))
 	for _, slice := range fragment.ClipSlices(slices, memory.start, memory.end) {
 		cache.startFetches(slice)
 	}

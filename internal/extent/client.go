@@ -20,13 +20,16 @@ const (
 	laneRead transport.Lane = 16 + iota
 	laneWrite
 	laneBackground
-	// laneFirstStripe begins the lanes that join laneRead for the later parts of an extent.
+	// laneFirstStripe begins the lanes of large demand reads.
 	laneFirstStripe
 )
 
-// stripeCount connections to a node share the consecutive reads of an extent, because one goroutine
-// decrypts all that a connection carries.
-const stripeCount = 4
+// Reads of at least minStripedBlockCount blocks share stripeCount further connections to a node,
+// because one goroutine decrypts all that a connection carries.
+const (
+	stripeCount          = 3
+	minStripedBlockCount = 4
+)
 
 // LAN reaches the nodes of the caller's site.
 type LAN interface {

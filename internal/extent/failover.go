@@ -68,8 +68,8 @@ func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentReque
 	}
 	if isBackground(read.Class) || request.GetWarm() != nil {
 		call.lane = laneBackground
-	} else if stripe := read.FirstBlock / maxReadBlockCount % stripeCount; stripe > 0 {
-		call.lane = laneFirstStripe + transport.Lane(stripe-1)
+	} else if getBlocks(read).GetCount() >= minStripedBlockCount {
+		call.lane = laneFirstStripe + transport.Lane((read.Extent.Sequence+uint64(read.FirstBlock/maxReadBlockCount))%stripeCount)
 	}
 	err = retryUntilRefusal(ctx, func() (err error) {
 		received, err = client.callAnyVoter(ctx, call)

@@ -34,7 +34,6 @@ func (worker *worker) writeReply(errno syscall.Errno, parts [][]byte) {
 	if !isSmall {
 		worker.readerCount.Add(1)
 	}
-	worker.replyLength = header.Length
 }
 
 func (worker *worker) appendPart(header *fuse.OutHeader, part []byte) {

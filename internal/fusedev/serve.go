@@ -31,9 +31,6 @@ const (
 	// A reader polls for pollDuration before it sleeps, if its previous wait was below busyWaitLimit.
 	pollDuration  = 50 * time.Microsecond
 	busyWaitLimit = 200 * time.Microsecond
-	// Both times grow by pollExtensionPerMiB for each MiB of the previous reply, which the caller
-	// processes before it reads on.
-	pollExtensionPerMiB = 600 * time.Microsecond
 	// parkTimeout is how long an unneeded worker keeps its buffers.
 	parkTimeout = 10 * time.Second
 )
@@ -67,8 +64,6 @@ type worker struct {
 	lastWait time.Duration
 	release  releaseState
 	iovecs   []unix.Iovec
-	// replyLength is that of the latest reply.
-	replyLength uint32
 }
 
 // Serve passes requests to handle, concurrently, until the file system is unmounted or ctx ends.
@@ -208,11 +203,10 @@ func (worker *worker) receiveRequest() bool {
 		return true
 	}
 	worker.backlog = 0
-	extension := time.Duration(worker.replyLength) * pollExtensionPerMiB >> 20
-	isBusy := worker.mayPoll && worker.lastWait < busyWaitLimit+extension
+	isBusy := worker.mayPoll && worker.lastWait < busyWaitLimit
 	for start := time.Now(); worker.ctx.Err() == nil; {
 		switch {
-		case isBusy && time.Since(start) < pollDuration+extension:
+		case isBusy && time.Since(start) < pollDuration:
 			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		case worker.readerCount.Load() > idleReaderCount:
 			if !worker.parkIfAbove(idleReaderCount) {
