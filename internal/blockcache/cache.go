@@ -52,7 +52,7 @@ type Cache struct {
 	readAheadBytes      *semaphore.Weighted
 	warmSlots           *semaphore.Weighted
 	hitCount, missCount atomic.Uint64
-	frames              framePool
+	frames              *framePool
 
 	mutex sync.RWMutex
 	runs  map[blockKey]*run
@@ -86,7 +86,7 @@ type run struct {
 // New returns a cache of maxBytes for a mount at site. Read-ahead stops when background ends.
 func New(background context.Context, source Source, site uint32, maxBytes int) *Cache {
 	return &Cache{
-		source: source, site: site, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{},
+		source: source, site: site, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{}, frames: newFramePool(),
 		readAheadBytes: semaphore.NewWeighted(int64(maxBytes / readAheadDivisor)), warmSlots: semaphore.NewWeighted(maxWarmCount),
 	}
 }
@@ -125,7 +125,7 @@ func (cache *Cache) acquireRun(extent *pb.Extent, offset, end uint32) (cached *r
 }
 
 func (cache *Cache) insertRunLocked(extent *pb.Extent, key blockKey, end uint32) *run {
-	added := &run{extent: extent, offset: key.block * blockLength, pool: &cache.frames, done: make(chan struct{})}
+	added := &run{extent: extent, offset: key.block * blockLength, pool: cache.frames, done: make(chan struct{})}
 	added.referenceCount.Store(3) // The cache, the fetch and the caller.
 	for {
 		cache.runs[key] = added

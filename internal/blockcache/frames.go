@@ -13,50 +13,80 @@ import (
 const (
 	// frameLength is the unit of allocation.
 	frameLength = 16 << 10
-	// A framePool grows by as much as it already has, within these limits.
-	minMappingLength = maxRunBlocks * blockLength
+	// chunkLength is the unit of growth, and the length of a huge page.
+	chunkLength = 2 << 20
+	// maxGrowthCount limits the chunks that are being added, and so the growth beyond the demand.
+	maxGrowthCount = 16
+	// maxMappingLength limits the length of a new mapping, which is otherwise that of all earlier ones.
 	maxMappingLength = 64 << 20
 )
 
 // framePool allocates frames outside the Go heap, where the collector would double their cost. It
 // keeps its peak size until it is unreachable, so the user of a frame must keep the pool reachable.
 type framePool struct {
+	growthSlots chan struct{}
+
 	mutex sync.Mutex
 	// free is a stack, because the latest frames are the most likely to be in the CPU's cache.
-	free        [][]byte
+	free [][]byte
+	// unused is the part of the latest mapping that is not yet divided into frames.
+	unused      []byte
 	mappedBytes int
 }
 
+func newFramePool() *framePool { return &framePool{growthSlots: make(chan struct{}, maxGrowthCount)} }
+
 func getFrameCount(length int) int { return (length + frameLength - 1) / frameLength }
 
-// allocateFrames returns enough frames for length bytes, which is at most minMappingLength.
+// allocateFrames returns enough frames for length bytes, which is 1 to chunkLength.
 func (pool *framePool) allocateFrames(length int) ([][]byte, error) {
 	count := getFrameCount(length)
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	if len(pool.free) < count {
-		if err := pool.addMappingLocked(); err != nil {
-			return nil, err
-		}
+	if frames := pool.takeFreeFrames(count); frames != nil {
+		return frames, nil
 	}
-	first := len(pool.free) - count
-	frames := slices.Clone(pool.free[first:])
-	pool.free = pool.free[:first]
-	return frames, nil
+	pool.growthSlots <- struct{}{}
+	defer func() { <-pool.growthSlots }()
+	if frames := pool.takeFreeFrames(count); frames != nil {
+		return frames, nil
+	}
+	chunk, err := pool.takeChunk()
+	if err != nil {
+		return nil, err
+	}
+	chunk[0] = 0 // Threads that fault on one huge page together each clear a page of their own.
+	frames := slices.Collect(slices.Chunk(chunk, frameLength))
+	pool.freeFrames(frames[count:])
+	return slices.Clone(frames[:count]), nil
 }
 
-func (pool *framePool) addMappingLocked() error {
-	length := min(max(pool.mappedBytes, minMappingLength), maxMappingLength)
-	mapping, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		return fmt.Errorf("map %d bytes for the block cache: %w", length, err)
+// takeFreeFrames returns count frames or nil.
+func (pool *framePool) takeFreeFrames(count int) (frames [][]byte) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if first := len(pool.free) - count; first >= 0 {
+		frames, pool.free = slices.Clone(pool.free[first:]), pool.free[:first]
 	}
-	// The kernel pins each page of a FUSE reply, which is faster in a huge page. It may have none.
-	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE)
-	runtime.AddCleanup(pool, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
-	pool.free = slices.AppendSeq(pool.free, slices.Chunk(mapping, frameLength))
-	pool.mappedBytes += length
-	return nil
+	return frames
+}
+
+func (pool *framePool) takeChunk() (chunk []byte, err error) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if len(pool.unused) == 0 {
+		length := min(max(pool.mappedBytes, chunkLength), maxMappingLength)
+		if pool.unused, err = unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
+			return nil, fmt.Errorf("map %d bytes for the block cache: %w", length, err)
+		}
+		// The kernel pins each page of a FUSE reply, which is faster in a huge page. A pool that stays
+		// small does without them, as does a kernel that has none.
+		if pool.mappedBytes > 0 {
+			_ = unix.Madvise(pool.unused, unix.MADV_HUGEPAGE)
+		}
+		runtime.AddCleanup(pool, func(mapping []byte) { _ = unix.Munmap(mapping) }, pool.unused)
+		pool.mappedBytes += length
+	}
+	chunk, pool.unused = pool.unused[:chunkLength], pool.unused[chunkLength:]
+	return chunk, nil
 }
 
 func (pool *framePool) freeFrames(frames [][]byte) {
