@@ -53,6 +53,7 @@ type Cache struct {
 	warmSlots           *semaphore.Weighted
 	hitCount, missCount atomic.Uint64
 	frames              *framePool
+	history             streamHistory
 
 	mutex sync.RWMutex
 	runs  map[blockKey]*run
@@ -79,6 +80,8 @@ type run struct {
 	referenceCount atomic.Int32
 	// hitCount is the number of reads since the run entered the queue. More than one spares it once.
 	hitCount atomic.Int32
+	// isTransient states that the run leaves the cache once it has been read.
+	isTransient atomic.Bool
 	// element is nil once the run has left the cache.
 	element *list.Element
 }
@@ -86,7 +89,8 @@ type run struct {
 // New returns a cache of maxBytes for a mount at site. Read-ahead stops when background ends.
 func New(background context.Context, source Source, site uint32, maxBytes int) *Cache {
 	return &Cache{
-		source: source, site: site, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{}, frames: newFramePool(),
+		source: source, site: site, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{},
+		frames: newFramePool(), history: newStreamHistory(maxBytes),
 		readAheadBytes: semaphore.NewWeighted(int64(maxBytes / readAheadDivisor)), warmSlots: semaphore.NewWeighted(maxWarmCount),
 	}
 }
@@ -147,6 +151,12 @@ func (cache *Cache) insertRunLocked(extent *pb.Extent, key blockKey, end uint32)
 	return added
 }
 
+func (cache *Cache) removeRun(cached *run) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.removeRunLocked(cached)
+}
+
 func (cache *Cache) removeRunLocked(cached *run) {
 	if cached.element == nil {
 		return
@@ -171,9 +181,7 @@ func (cache *Cache) fetchRun(ctx context.Context, added *run) {
 		added.err = cache.source.ReadRange(ctx, added.extent, added.offset, added.getLength(), pb.Class_CLASS_DEMAND, added.storeBytes)
 	}
 	if added.err != nil {
-		cache.mutex.Lock()
-		cache.removeRunLocked(added)
-		cache.mutex.Unlock()
+		cache.removeRun(added)
 	}
 	close(added.done)
 	added.release()

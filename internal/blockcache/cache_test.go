@@ -136,6 +136,28 @@ func TestVectorKeepsItsBytesDuringEviction(t *testing.T) {
 	}
 }
 
+func TestLongStreamIsKeptFromItsSecondPass(t *testing.T) {
+	const extentCount, readLength = 40, 1 << 20
+	const fileLength = extentCount * testExtentLength
+	cache, file := New(t.Context(), newTestSource(), localSite, 64<<30), buildSlices(extentCount, localSite)
+	readFile := func() (cachedBytes int) {
+		stream := new(Stream)
+		for offset := uint64(0); offset < fileLength; offset += readLength {
+			cache.ReadAhead(stream, file, offset, readLength)
+			if _, err := readAndVerify(t.Context(), cache, file, offset, readLength); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return cache.usedBytes
+	}
+	if cachedBytes := readFile(); cachedBytes < longStreamLength || cachedBytes > longStreamLength+maxMemoryWindow+2*maxStep {
+		t.Errorf("the cache has %d bytes after one pass, expected those before the stream was long", cachedBytes)
+	}
+	if cachedBytes := readFile(); cachedBytes < fileLength*9/10 {
+		t.Errorf("the cache has %d bytes after two passes, expected about %d", cachedBytes, fileLength)
+	}
+}
+
 func TestMissesAreCoalescedAndFailuresAreNotCached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, file := newTestSource(), buildSlices(1, localSite)

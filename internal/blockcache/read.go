@@ -82,6 +82,7 @@ func (cache *Cache) deliverPieces(ctx context.Context, pieces []piece, output []
 		if err == nil && !vector.addPiece(current, output) {
 			current.copyBytes(output[current.position:])
 		}
+		cache.dropIfConsumed(current)
 		current.source.release()
 	}
 	return err

@@ -38,19 +38,19 @@ type byteRange struct{ start, end uint64 }
 func GetReadAhead(length uint64) uint64 { return min(length+length/2, maxSiteWindow) }
 
 // recordRead returns the ranges to read into memory and to copy into the site cache.
-func (stream *Stream) recordRead(offset, length, memoryWindowLimit uint64) (memory, site byteRange) {
+func (stream *Stream) recordRead(offset, length, memoryWindowLimit uint64) (memory, site byteRange, isLong bool) {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	if distance := max(offset, stream.end) - min(offset, stream.end); distance > min(stream.length, maxReordering) {
 		stream.end, stream.length, stream.memoryEnd, stream.siteEnd = offset+length, length, 0, 0
-		return memory, site
+		return memory, site, false
 	}
 	stream.end, stream.length = max(stream.end, offset+length), stream.length+length
 	window := GetReadAhead(stream.length)
 	memory = advanceWindow(&stream.memoryEnd, stream.end, min(window, memoryWindowLimit))
 	site = advanceWindow(&stream.siteEnd, stream.end, window)
 	site.start = max(site.start, stream.memoryEnd)
-	return memory, site
+	return memory, site, stream.length >= longStreamLength
 }
 
 func advanceWindow(started *uint64, position, window uint64) byteRange {
@@ -72,9 +72,9 @@ func (cache *Cache) ReadAhead(stream *Stream, slices []*pb.Slice, offset uint64,
 	if slices[len(slices)-1].Extent.Site != cache.site { // The end of a file moves last.
 		memoryWindow = maxRemoteMemoryWindow
 	}
-	memory, site := stream.recordRead(offset, uint64(length), uint64(min(memoryWindow, cache.maxBytes/readAheadDivisor)))
+	memory, site, isLong := stream.recordRead(offset, uint64(length), uint64(min(memoryWindow, cache.maxBytes/readAheadDivisor)))
 	for _, slice := range fragment.ClipSlices(slices, memory.start, memory.end) {
-		cache.startFetches(slice)
+		cache.startFetches(slice, isLong)
 	}
 	for _, slice := range fragment.ClipSlices(slices, site.start, site.end) {
 		if slice.Extent.Site != cache.site && cache.warmSlots.TryAcquire(1) {
@@ -87,7 +87,7 @@ func (cache *Cache) ReadAhead(stream *Stream, slices []*pb.Slice, offset uint64,
 	}
 }
 
-func (cache *Cache) startFetches(slice *pb.Slice) {
+func (cache *Cache) startFetches(slice *pb.Slice, isLongStream bool) {
 	end := min(slice.ExtentOffset+slice.Length, slice.Extent.Length)
 	for offset := slice.ExtentOffset; offset < end && cache.readAheadBytes.TryAcquire(maxStep); {
 		source, isNew := cache.acquireRun(slice.Extent, offset, end)
@@ -97,6 +97,7 @@ func (cache *Cache) startFetches(slice *pb.Slice) {
 			cache.readAheadBytes.Release(maxStep)
 			continue
 		}
+		source.isTransient.Store(isLongStream && !cache.history.recordRun(source))
 		go func() {
 			defer cache.readAheadBytes.Release(maxStep)
 			cache.fetchRun(cache.background, source)
