@@ -183,7 +183,7 @@ func (mount *testMount) verifyFile(file uint64) error {
 	}
 	content := make([]byte, inode.Size)
 	claim := &pb.ExtentClaim{Extent: inode.Slices[0].Extent, File: file}
-	if err := mount.extents.ReadAt(context.Background(), claim, content, 0, pb.Class_CLASS_DEMAND); err != nil {
+	if err := mount.extents.ReadRange(context.Background(), claim.Extent, 0, len(content), pb.Class_CLASS_DEMAND, func(position int, part []byte) { copy(content[position:], part) }); err != nil {
 		return fmt.Errorf("read %s: %w", fragment.Format(file), err)
 	}
 	if !bytes.Equal(content, buildContent(file)) {
