@@ -45,7 +45,8 @@ type Options struct {
 // Connection holds the sockets to the nodes of one site. It is safe for concurrent use.
 type Connection struct{ site *session.Connection }
 
-// Connect loads the files of config and starts to dial. It does not wait for the nodes.
+// Connect loads the files of config and starts to dial. It does not wait for the nodes. It refuses
+// the nodes that revoked_serials lists now; a later revocation needs a new Connection.
 func Connect(config Config) (*Connection, error) {
 	clusterConfig, err := cluster.Load(config.ClusterFile)
 	if err != nil {
@@ -53,6 +54,9 @@ func Connect(config Config) (*Connection, error) {
 	}
 	credentials, err := pki.LoadCredentials(config.CertificateFile)
 	if err != nil {
+		return nil, err
+	}
+	if err := credentials.SetRevokedSerials(clusterConfig.RevokedSerials); err != nil {
 		return nil, err
 	}
 	site, err := session.Connect(clusterConfig, credentials, cmp.Or(config.Logger, slog.Default()))
@@ -124,7 +128,9 @@ func (client *Client) Close(ctx context.Context) error {
 }
 
 // GetSite returns the name of the client's site.
-func (client *Client) GetSite() string { return client.getSiteName(client.volume.GetSite()) }
+func (client *Client) GetSite() string {
+	return client.getConfig().GetSiteName(client.volume.GetSite())
+}
 
 // CacheCounts has the totals since a client was made.
 type CacheCounts struct {

@@ -110,6 +110,8 @@ func TestSingleSite(t *testing.T) {
 		requireError(t, user.WriteFile(ctx, "sticky/foreign", nil, 0o644), syscall.EACCES)
 		requireError(t, user.Remove(ctx, "sticky/foreign"), syscall.EPERM)
 		requireError(t, user.Chmod(ctx, "sticky/foreign", 0o777), syscall.EPERM)
+		requireError(t, user.Move(ctx, "sticky", "site1", nil), syscall.EACCES)
+		requireError(t, user.Hold(ctx, "sticky/foreign", "site1", nil), syscall.EACCES)
 		_, err = user.LocateTree(ctx, "/")
 		requireError(t, err, syscall.EACCES)
 		requireSuccess(t, user.WriteFile(ctx, "sticky/own", nil, 0o644))
@@ -274,6 +276,19 @@ func TestSustainedUseMovesOwnership(t *testing.T) {
 		requireSuccess(t, err)
 		return distribution.FragmentsBySite["site2"] == 3
 	})
+}
+
+func TestRevokedNodeIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{NodesPerSite: 1, ShardCount: 1})
+	config, revoking := getConfig(cluster, 1), cluster.GetConfig(1)
+	revoking.RevokedSerials = []string{cluster.GetNodeSerial(1)}
+	requireSuccess(t, os.WriteFile(config.ClusterFile, revoking.Format(), 0o644))
+	dialled, err := client.Dial(config, client.Options{})
+	requireSuccess(t, err)
+	_, err = dialled.Stat(t.Context(), "/")
+	requireError(t, err, syscall.EHOSTUNREACH)
+	requireSuccess(t, dialled.Close(t.Context()))
 }
 
 // The examples need a cluster, so go test does not run them by itself.

@@ -2,9 +2,8 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/permission"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
@@ -31,24 +30,8 @@ type Progress struct {
 	DoneFragments, TotalFragments, DoneBytes, TotalBytes uint64
 }
 
-func (client *Client) getSiteName(number uint32) string {
-	return client.volume.GetConnection().GetAdminClient().GetSiteName(number)
-}
-
-func (client *Client) getSiteNumber(name string) (uint32, error) {
-	site := client.volume.GetConnection().GetConfig().GetSiteByName(name)
-	if site == nil {
-		return 0, fmt.Errorf("the cluster has no site %q: %w", name, syscall.EINVAL)
-	}
-	return site.Number, nil
-}
-
-func (client *Client) nameSites(byNumber map[uint32]uint64) map[string]uint64 {
-	byName := make(map[string]uint64, len(byNumber))
-	for number, value := range byNumber {
-		byName[client.getSiteName(number)] = value
-	}
-	return byName
+func (client *Client) getConfig() *cluster.Config {
+	return client.volume.GetConnection().GetAdminClient().GetConfig()
 }
 
 // Locate returns the location of path. It does not count as use.
@@ -56,7 +39,7 @@ func (client *Client) Locate(ctx context.Context, path string) (result Location,
 	err = client.usePermitted(ctx, "locate", path, 0, func(id uint64) error {
 		found, err := client.volume.Locate(ctx, id)
 		if err == nil {
-			result = Location{client.getSiteName(found.OwnerSite), found.Inode.Epoch, found.Replicas, client.nameSites(found.BytesBySite)}
+			result = Location{client.getConfig().GetSiteName(found.OwnerSite), found.Inode.Epoch, found.Replicas, client.getConfig().NameSites(found.BytesBySite)}
 		}
 		return err
 	})
@@ -66,13 +49,7 @@ func (client *Client) Locate(ctx context.Context, path string) (result Location,
 // useSubtree calls use with the subtree at path. Each of its inodes must grant access to the user.
 func (client *Client) useSubtree(ctx context.Context, operation, path string, access permission.Access, report func(Progress), use func(volume.Subtree) error) error {
 	return client.usePermitted(ctx, operation, path, 0, func(id uint64) error {
-		subtree := volume.Subtree{Root: id, Permit: func(mode, uid, gid uint32) error {
-			inode := volume.Attributes{Mode: mode, UID: uid, GID: gid}
-			if isDirectory(inode) {
-				return client.checkAccess(inode, access|permission.Read|permission.Search)
-			}
-			return client.checkAccess(inode, access&^permission.Write)
-		}}
+		subtree := volume.Subtree{Root: id, Permit: permission.NewSubtreeCheck(client.caller, access)}
 		if report != nil {
 			subtree.Report = func(progress volume.Progress) { report(Progress(progress)) }
 		}
@@ -84,19 +61,19 @@ func (client *Client) useSubtree(ctx context.Context, operation, path string, ac
 func (client *Client) LocateTree(ctx context.Context, path string) (result Distribution, err error) {
 	err = client.useSubtree(ctx, "locate", path, 0, nil, func(subtree volume.Subtree) error {
 		found, err := client.volume.LocateTree(ctx, subtree)
-		result = Distribution{client.nameSites(found.FragmentsBySite), client.nameSites(found.BytesBySite)}
+		result = Distribution{client.getConfig().NameSites(found.FragmentsBySite), client.getConfig().NameSites(found.BytesBySite)}
 		return err
 	})
 	return result, err
 }
 
 // Move hands path and everything below it to site, and returns once that site owns them. Automatic
-// placement may move them again. It needs write permission on each directory.
+// placement may move them again. The user must own each file and directory, or be able to write it.
 //
 // report may be nil. Like that of Hold and Prefetch, it is called serially and must not block.
 func (client *Client) Move(ctx context.Context, path, site string, report func(Progress)) error {
 	return client.useSubtree(ctx, "move", path, permission.Write, report, func(subtree volume.Subtree) error {
-		number, err := client.getSiteNumber(site)
+		number, err := client.volume.GetConnection().GetConfig().FindSiteNumber(site)
 		if err != nil {
 			return err
 		}
@@ -107,7 +84,7 @@ func (client *Client) Move(ctx context.Context, path, site string, report func(P
 // Hold is Move that also keeps the subtree, with the files created in it later, at site whatever the demand.
 func (client *Client) Hold(ctx context.Context, path, site string, report func(Progress)) error {
 	return client.useSubtree(ctx, "hold", path, permission.Write, report, func(subtree volume.Subtree) error {
-		number, err := client.getSiteNumber(site)
+		number, err := client.volume.GetConnection().GetConfig().FindSiteNumber(site)
 		if err != nil {
 			return err
 		}

@@ -43,10 +43,7 @@ func (found *location) getName() volume.Name {
 func isDirectory(inode volume.Attributes) bool { return inode.Mode&syscall.S_IFMT == syscall.S_IFDIR }
 
 func (client *Client) checkAccess(inode volume.Attributes, access permission.Access) error {
-	if !permission.IsGranted(client.caller, access, inode.Mode, inode.UID, inode.GID) {
-		return syscall.EACCES
-	}
-	return nil
+	return permission.CheckAccess(client.caller, access, inode.Mode, inode.UID, inode.GID)
 }
 
 func (client *Client) checkOwnership(inode volume.Attributes) error {

@@ -11,6 +11,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/tomlfile"
@@ -153,4 +155,31 @@ func (c *Config) GetSiteName(number uint32) string {
 		return site.Name
 	}
 	return fmt.Sprintf("site %d", number)
+}
+
+// NameSites returns counts, whose keys are site numbers, with the sites' names as keys.
+func (c *Config) NameSites(counts map[uint32]uint64) map[string]uint64 {
+	named := make(map[string]uint64, len(counts))
+	for site, count := range counts {
+		named[c.GetSiteName(site)] = count
+	}
+	return named
+}
+
+// FindSiteNumber returns the number of the site with the given name, or an error that lists the
+// sites and wraps syscall.EINVAL.
+func (c *Config) FindSiteNumber(name string) (uint32, error) {
+	if site := c.GetSiteByName(name); site != nil {
+		return site.Number, nil
+	}
+	return 0, fmt.Errorf("unknown site %q: the sites are %s: %w", name, strings.Join(c.GetSiteNames(), ", "), syscall.EINVAL)
+}
+
+// GetSiteNames returns the names of all sites in the order of the file.
+func (c *Config) GetSiteNames() []string {
+	names := make([]string, len(c.Sites))
+	for index, site := range c.Sites {
+		names[index] = site.Name
+	}
+	return names
 }

@@ -3,8 +3,6 @@ package control
 import (
 	"context"
 	"fmt"
-	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -95,19 +93,9 @@ func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volu
 	return func() { _ = methods.background.Wait() }
 }
 
-// resolveTree returns the subtree at the command's path. The caller needs access to each inode and
-// must be able to list each directory, except for those that it owns and could change the mode of.
+// resolveTree returns the subtree at the command's path. The caller needs access to each inode.
 func (call *Call) resolveTree(ctx context.Context, access permission.Access) (volume.Subtree, error) {
-	permit := func(mode, uid, gid uint32) error {
-		required := access
-		if mode&syscall.S_IFMT == syscall.S_IFDIR {
-			required |= permission.Read | permission.Search
-		}
-		if uid != call.Caller.Uid && !permission.IsGranted(call.Caller, required, mode, uid, gid) {
-			return syscall.EACCES
-		}
-		return nil
-	}
+	permit := permission.NewSubtreeCheck(call.Caller, access)
 	root, err := call.ResolvePath(ctx)
 	if err != nil {
 		return volume.Subtree{}, err
@@ -125,7 +113,7 @@ func (methods *placement) locateInode(ctx context.Context, call *Call, _ struct{
 		return Location{}, err
 	}
 	names := methods.names
-	location := Location{Owner: names.GetSiteName(found.OwnerSite), Epoch: found.Inode.Epoch, Placement: found.Placement, Replicas: found.Replicas, BytesBySite: methods.nameSites(found.BytesBySite)}
+	location := Location{Owner: names.GetSiteName(found.OwnerSite), Epoch: found.Inode.Epoch, Placement: found.Placement, Replicas: found.Replicas, BytesBySite: methods.names.GetConfig().NameSites(found.BytesBySite)}
 	if site := found.Inode.HoldSite; site != 0 {
 		location.HeldAt = names.GetSiteName(site)
 	}
@@ -145,11 +133,11 @@ func (methods *placement) locateTree(ctx context.Context, call *Call, _ struct{}
 }
 
 func (methods *placement) nameDistribution(found volume.Distribution) Distribution {
-	return Distribution{FragmentsBySite: methods.nameSites(found.FragmentsBySite), BytesBySite: methods.nameSites(found.BytesBySite)}
+	return Distribution{FragmentsBySite: methods.names.GetConfig().NameSites(found.FragmentsBySite), BytesBySite: methods.names.GetConfig().NameSites(found.BytesBySite)}
 }
 
 func (methods *placement) moveTree(ctx context.Context, call *Call, parameters MoveParameters) (none struct{}, err error) {
-	site, err := methods.findSite(parameters.Site)
+	site, err := methods.volume.GetConnection().GetConfig().FindSiteNumber(parameters.Site)
 	if err != nil {
 		return none, err
 	}
@@ -163,7 +151,7 @@ func (methods *placement) moveTree(ctx context.Context, call *Call, parameters M
 func (methods *placement) holdTree(ctx context.Context, call *Call, parameters HoldParameters) (none struct{}, err error) {
 	var site uint32
 	if parameters.Site != "" {
-		if site, err = methods.findSite(parameters.Site); err != nil {
+		if site, err = methods.volume.GetConnection().GetConfig().FindSiteNumber(parameters.Site); err != nil {
 			return none, err
 		}
 	}
@@ -192,24 +180,4 @@ func (methods *placement) prefetchTree(ctx context.Context, call *Call, paramete
 		return none, fmt.Errorf("the mount already runs %d prefetches in the background: use --wait", maxBackgroundCount)
 	}
 	return none, nil
-}
-
-func (methods *placement) findSite(name string) (uint32, error) {
-	config := methods.volume.GetConnection().GetConfig()
-	if site := config.GetSiteByName(name); site != nil {
-		return site.Number, nil
-	}
-	var names []string
-	for _, site := range config.Sites {
-		names = append(names, site.Name)
-	}
-	return 0, fmt.Errorf("unknown site %q: the sites are %s", name, strings.Join(names, ", "))
-}
-
-func (methods *placement) nameSites(counts map[uint32]uint64) map[string]uint64 {
-	named := make(map[string]uint64, len(counts))
-	for site, count := range counts {
-		named[methods.names.GetSiteName(site)] = count
-	}
-	return named
 }

@@ -41,10 +41,7 @@ func (call *Call) ResolvePath(ctx context.Context) (volume.Attributes, error) {
 
 // CheckAccess returns EACCES unless the caller has access to inode.
 func (call *Call) CheckAccess(inode volume.Attributes, access permission.Access) error {
-	if !permission.IsGranted(call.Caller, access, inode.Mode, inode.UID, inode.GID) {
-		return syscall.EACCES
-	}
-	return nil
+	return permission.CheckAccess(call.Caller, access, inode.Mode, inode.UID, inode.GID)
 }
 
 func (call *Call) walkPath(ctx context.Context, start volume.Attributes, path string) (volume.Attributes, error) {

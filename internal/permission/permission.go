@@ -4,6 +4,7 @@ package permission
 import (
 	"cmp"
 	"slices"
+	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -53,4 +54,26 @@ func IsGranted(caller *pb.Credentials, access Access, mode, uid, gid uint32) boo
 		mode >>= 3
 	}
 	return Access(mode)&access == access
+}
+
+// CheckAccess returns EACCES unless IsGranted.
+func CheckAccess(caller *pb.Credentials, access Access, mode, uid, gid uint32) error {
+	if !IsGranted(caller, access, mode, uid, gid) {
+		return syscall.EACCES
+	}
+	return nil
+}
+
+// NewSubtreeCheck returns the check that an operation on a subtree makes for each inode: caller needs
+// access to it, and must be able to list a directory. The owner passes, since it could change the mode.
+func NewSubtreeCheck(caller *pb.Credentials, access Access) func(mode, uid, gid uint32) error {
+	return func(mode, uid, gid uint32) error {
+		switch {
+		case uid == caller.GetUid():
+			return nil
+		case mode&syscall.S_IFMT == syscall.S_IFDIR:
+			return CheckAccess(caller, access|Read|Search, mode, uid, gid)
+		}
+		return CheckAccess(caller, access, mode, uid, gid)
+	}
 }

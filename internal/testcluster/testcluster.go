@@ -67,6 +67,8 @@ type Cluster struct {
 	// listeners has the sockets of the nodes that have not started yet.
 	listeners map[uint32]net.Listener
 	nodes     map[uint32]*node.Node
+	// serials has the serial number of each node's latest certificate.
+	serials map[uint32]string
 }
 
 // Start returns once every shard has a leader and all its replicas.
@@ -77,6 +79,7 @@ func Start(test testing.TB, options Options) *Cluster {
 		Logger: slog.New(slog.NewTextHandler(log, nil)), test: test, directory: test.TempDir(), host: chooseHost(), shape: options.Shape,
 		config: &cluster.Config{Name: "test", ShardCount: cmp.Or(options.ShardCount, 4)},
 		links:  map[[2]uint32]*wan.Link{}, routes: map[[2]uint32]string{}, listeners: map[uint32]net.Listener{}, nodes: map[uint32]*node.Node{},
+		serials: map[uint32]string{},
 	}
 	var err error
 	c.authority, err = pki.NewAuthority(c.config.Name)
@@ -220,18 +223,21 @@ func (c *Cluster) GetDataDirectory(number uint32) string {
 // GetNode returns a running node, or nil.
 func (c *Cluster) GetNode(number uint32) *node.Node { return c.nodes[number] }
 
+// GetNodeSerial returns the serial number of the certificate that a node last started with.
+func (c *Cluster) GetNodeSerial(number uint32) string { return c.serials[number] }
+
 // StartNode starts a stopped or declared node and does not wait for it to join.
 func (c *Cluster) StartNode(number uint32) {
 	c.test.Helper()
 	member, site := c.config.GetNode(number)
+	credentials := c.Issue(pki.Identity{Role: pki.RoleNode, Site: site.Number, Name: member.Name, Node: number})
 	started, err := node.Start(node.Config{
 		Cluster: c.GetConfig(site.Number), Name: member.Name, DataDirectory: c.GetDataDirectory(number), Listener: c.listeners[number],
-		Credentials: c.Issue(pki.Identity{Role: pki.RoleNode, Site: site.Number, Name: member.Name, Node: number}),
-		Logger:      c.Logger.With("node", member.Name),
+		Credentials: credentials, Logger: c.Logger.With("node", member.Name),
 	})
 	c.checkError(err)
 	delete(c.listeners, number)
-	c.nodes[number] = started
+	c.nodes[number], c.serials[number] = started, credentials.GetSerial()
 }
 
 // StopNode closes a node's connections and stops it without a leadership transfer, like a crash
