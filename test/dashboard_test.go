@@ -81,6 +81,9 @@ func TestDashboard(t *testing.T) {
 		harness.RequireNoError(t, os.WriteFile(fmt.Sprint(root, "/large/", index), nil, 0o644))
 	}
 	cluster.RunCommand("hold", root+"/"+markupName, "--at", "tokyo")
+	for path, expected := range map[string]string{root + "/missing": "no such file", root + "/large/0": "not a directory"} {
+		expectOutput(t, exec.Command(string(harness.Program), "dashboard", path), false, expected)
+	}
 	address := startServer(t, exec.Command(string(harness.Program), "dashboard", root), findURL)
 
 	t.Run("access", func(t *testing.T) {

@@ -2,12 +2,14 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
 	"github.com/guhl-pictures/roamfs/internal/control"
+	"github.com/guhl-pictures/roamfs/internal/pki"
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
@@ -21,11 +23,15 @@ func (o *adminOptions) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&o.certificatePath, "cert", "", "`file` with an admin certificate")
 }
 
-// runWithCertificate calls run with a client that contacts each site directly.
-func (o *adminOptions) runWithCertificate(run func(*admin.Client) error) error {
+// runWithCertificate calls run with a client that contacts each site directly. The certificate must
+// have one of roles.
+func (o *adminOptions) runWithCertificate(roles pki.Role, run func(*admin.Client) error) error {
 	config, credentials, err := loadCredentials(o.clusterPath, o.certificatePath)
 	if err != nil {
 		return err
+	}
+	if identity := credentials.GetIdentity(); identity.Role&roles == 0 {
+		return fmt.Errorf("--cert %q belongs to %s, expected the role %s", o.certificatePath, identity, roles)
 	}
 	// The errors of calls name the connection failures that matter.
 	endpoint := transport.NewEndpoint(credentials, slog.New(slog.DiscardHandler))
@@ -39,7 +45,7 @@ func (o *adminOptions) runWithClient(command *cobra.Command, arguments []string,
 		return errors.New("give either a PATH inside a mount or --cert")
 	}
 	if len(arguments) == 0 {
-		return o.runWithCertificate(run)
+		return o.runWithCertificate(pki.AllRoles, run)
 	}
 	client, err := control.NewAdminClient(command.Context(), arguments[0])
 	if err != nil {

@@ -30,7 +30,6 @@ func newBenchCommand() *cobra.Command {
 
 func newBenchHandoverCommand() *cobra.Command {
 	options := bench.HandoverOptions{ShotOptions: bench.ShotOptions{FileCount: 5000, Duration: 5 * time.Second}}
-	var asJSON bool
 	command := &cobra.Command{
 		Use:   "handover",
 		Short: "Measure how tokyo takes over a shot that was written at vancouver",
@@ -45,16 +44,13 @@ against those of a shot born at tokyo. The workloads are shotbench's, and verify
 			if err != nil {
 				return err
 			}
-			if asJSON {
-				return printJSON(command.OutOrStdout(), report)
-			}
-			return report.PrintTable(command.OutOrStdout())
+			return printOutput(command, report, report.PrintTable)
 		}),
 	}
 	addShotFlags(command, &options.ShotOptions)
 	command.Flags().BoolVar(&options.HasBackground, "background", false,
 		"meanwhile, every site reads a shared library and works on its own shot")
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	addJSONFlag(command)
 	return command
 }
 

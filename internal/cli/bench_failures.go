@@ -19,18 +19,14 @@ type failureReport interface {
 }
 
 // printReport also returns the report's error.
-func printReport(command *cobra.Command, report failureReport, asJSON bool) error {
-	if asJSON {
-		return errors.Join(printJSON(command.OutOrStdout(), report), report.GetError())
-	}
-	return errors.Join(report.PrintTable(command.OutOrStdout()), report.GetError())
+func printReport(command *cobra.Command, report failureReport) error {
+	return errors.Join(printOutput(command, report, report.PrintTable), report.GetError())
 }
 
 // completeFailureCommand makes command run a scenario with options, whose seed is given too.
 func completeFailureCommand[Options any, Report failureReport](
 	command *cobra.Command, options *Options, seed *uint64, run func(bench.Launcher, context.Context, Options) (Report, error),
 ) *cobra.Command {
-	var asJSON bool
 	command.Args = cobra.NoArgs
 	command.Long += `
 
@@ -41,11 +37,11 @@ on the speed of the machine or on the size, is only reported.`
 		if err != nil {
 			return err
 		}
-		return printReport(command, report, asJSON)
+		return printReport(command, report)
 	})
 	command.Flags().Uint64Var(seed, "seed", 1, "seed of the files' sizes, content and access order")
 	command.Flags().String("dir", "", "new directory for the simulations, which is kept (default: temporary directories)")
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	addJSONFlag(command)
 	return command
 }
 

@@ -33,9 +33,9 @@ The subcommands run generators on an existing cluster, and merge their reports.`
 	}
 	flags := command.Flags()
 	flags.IntVar(&scenario.SiteCount, "sites", sim.DefaultSiteCount, "number of sites")
-	flags.Uint32Var(&scenario.NodeCount, "nodes-per-site", replicaCount, "number of nodes at each site")
+	flags.Uint32Var(&scenario.NodeCount, "nodes-per-site", sim.DefaultNodeCount, "number of nodes at each site")
 	flags.Uint32Var(&scenario.MountCount, "mounts-per-site", 1, "number of loaded FUSE mounts at each site")
-	flags.Uint32Var(&scenario.ShardCount, "shards", 16, "number of shards at each site")
+	flags.Uint32Var(&scenario.ShardCount, "shards", sim.DefaultShardCount, "number of shards at each site")
 	flags.IntVar(&scenario.ReaderCount, "readers", 1000, "number of clients that finally read one file, which is then replaced")
 	addOpensFlags(flags, &scenario.OpensOptions)
 	command.AddCommand(newBenchOpensRunCommand(), newBenchOpensMergeCommand())
@@ -92,7 +92,7 @@ for the files. Generator 0 creates the library.`,
 	flags.Int64Var(&generator.startUnixSeconds, "start", 0, "Unix time at which the first stage starts (default: now)")
 	flags.Uint64Var(&generator.Options.Seed, "seed", 1, "seed of the files' sizes and content")
 	addOpensFlags(flags, &generator.Options)
-	command.MarkFlagsOneRequired("cert")
+	markFlagsRequired(command, "cert")
 	return command
 }
 
@@ -101,9 +101,7 @@ func (g *generatorFlags) runGenerator(ctx context.Context) (*bench.OpensReport, 
 	if err = errors.Join(err, g.Options.Validate()); err != nil {
 		return nil, err
 	}
-	for _, site := range config.Sites {
-		g.Sites = append(g.Sites, site.Name)
-	}
+	g.Sites = config.GetSiteNames()
 	if g.Connection, err = client.Connect(g.config); err != nil {
 		return nil, err
 	}
@@ -120,7 +118,6 @@ func (g *generatorFlags) runGenerator(ctx context.Context) (*bench.OpensReport, 
 }
 
 func newBenchOpensMergeCommand() *cobra.Command {
-	var asJSON bool
 	command := &cobra.Command{
 		Use:     "merge REPORT...",
 		Short:   "Sum the reports of generators that ran at the same time",
@@ -142,9 +139,9 @@ func newBenchOpensMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printReport(command, merged, asJSON)
+			return printReport(command, merged)
 		},
 	}
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	addJSONFlag(command)
 	return command
 }

@@ -100,9 +100,7 @@ With --cluster, each client is an instance of the Go client with its own cache.`
 	flags.DurationVar(&worker.duration, "duration", 0, "length of the load (default: until SIGINT or SIGTERM)")
 	flags.DurationVar(&options.MoveInterval, "move-interval", 4*time.Second, "mean pause of a client between two moves")
 	addClientFlags(flags, &worker.clientCount, &options.GroupCount, &options.Seed, &options.ThinkTime)
-	for _, name := range []string{"record", "name", "site", "site-names"} {
-		command.MarkFlagsOneRequired(name)
-	}
+	markFlagsRequired(command, "record", "name", "site", "site-names")
 	command.MarkFlagsOneRequired("mount", "cluster")
 	command.MarkFlagsMutuallyExclusive("mount", "cluster")
 	command.MarkFlagsRequiredTogether("cluster", "cert")
@@ -152,8 +150,8 @@ recorded fault explains it. Write the faults that you injected as one more recor
   {"header": {"version": 1, "boot_id": "operator"}}
   {"fault": {"kind": "partition", "name": "cut", "targets": ["tokyo"], "start_ns": 1, "end_ns": 2}}
 
-The kinds are clock_jump, tolerated, partition and site_down, whose targets are sites, and mount_kill,
-mount_pause and mount_isolate, whose targets are the --name of a worker.`,
+The targets of the kinds partition and site_down are sites. Those of mount_kill, mount_pause and
+mount_isolate are the --name of a worker. The kinds tolerated and clock_jump explain no error.`,
 		Example: "  roamfs bench promises check --clock-error 2ms records/*.jsonl",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {

@@ -36,7 +36,6 @@ type suiteFunction func(bench.Launcher, context.Context, bench.SuiteOptions) (*b
 
 func newSuiteCommand(name, short, long string, caseNames []string, run suiteFunction) *cobra.Command {
 	var options bench.SuiteOptions
-	var asJSON bool
 	command := &cobra.Command{
 		Use: fmt.Sprintf("%s [%s]...", name, strings.Join(caseNames, "|")), Short: short, Long: long, ValidArgs: caseNames,
 		Example: fmt.Sprintf("  roamfs bench %s --json\n  roamfs bench %[1]s %s --scale 0.1 --seed 7", name, caseNames[0]),
@@ -46,14 +45,11 @@ func newSuiteCommand(name, short, long string, caseNames []string, run suiteFunc
 			if err != nil {
 				return err
 			}
-			if asJSON {
-				return printJSON(command.OutOrStdout(), report)
-			}
-			return report.PrintTable(command.OutOrStdout())
+			return printOutput(command, report, report.PrintTable)
 		}),
 	}
 	addLinkFlags(command, &options.ShotOptions)
 	command.Flags().Float64Var(&options.Scale, "scale", 1, "factor for the number of files")
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	addJSONFlag(command)
 	return command
 }

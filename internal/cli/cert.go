@@ -43,10 +43,9 @@ authority's certificate. Print the serial number, which revoked_serials in the c
 	flags.StringVar(&options.name, "name", "", "the holder's name in logs; for a node, its name in the cluster file")
 	flags.StringVar(&options.siteName, "site", "", "the holder's site; required for a mount")
 	flags.BoolVar(&options.hasRootSquash, "root-squash", false, "treat the mount's user 0 as an unprivileged user")
-	flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "time until the certificate expires")
+	flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "time until the certificate expires, in hours: 720h is 30 days")
 	flags.StringVar(&options.outputPath, "out", "", "`file` to create (default NAME.pem)")
-	command.MarkFlagsOneRequired("role")
-	command.MarkFlagsOneRequired("name")
+	markFlagsRequired(command, "role", "name")
 	return command
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +17,6 @@ const fsckProgressInterval = 2 * time.Second
 func newFsckCommand() *cobra.Command {
 	var options adminOptions
 	var auditOptions fsck.Options
-	var asJSON bool
 	command := &cobra.Command{
 		Use:   "fsck PATH",
 		Short: "Audit ownership, names, replicas and checksums from the stored state",
@@ -43,21 +41,17 @@ missing replicas are reported, but are not damage: the cluster resolves both by 
 				if err != nil {
 					return err
 				}
-				if asJSON {
-					return errors.Join(printJSON(command.OutOrStdout(), report), report.GetError())
-				}
-				return errors.Join(printFsckReport(command.OutOrStdout(), report), report.GetError())
+				return errors.Join(printTableOrJSON(command, report, writeFsckReport), report.GetError())
 			})
 		},
 	}
 	options.addFlags(command)
 	command.Flags().BoolVar(&auditOptions.SkipData, "skip-data", false, "check that the replicas of file data exist, without reading them")
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	addJSONFlag(command)
 	return command
 }
 
-func printFsckReport(output io.Writer, report *fsck.Report) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+func writeFsckReport(table io.Writer, report *fsck.Report) {
 	fmt.Fprintf(table, "fragments\t%d\nextents\t%d\nin transfer\t%d\nunder-replicated\t%d\n",
 		report.Fragments, report.Extents, report.InTransfer, report.UnderReplicated)
 	fmt.Fprintf(table, "multiple owners\t%d\nno owner\t%d\ndangling entries\t%d\ncorrupt\t%d\n",
@@ -68,5 +62,4 @@ func printFsckReport(output io.Writer, report *fsck.Report) error {
 	for _, detail := range report.Details {
 		fmt.Fprintln(table, detail)
 	}
-	return table.Flush()
 }

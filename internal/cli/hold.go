@@ -33,6 +33,6 @@ each file and directory, or be able to write it.`,
 	command.Flags().StringVar(&parameters.Site, "at", "", "owning `site`")
 	command.Flags().BoolVar(&isCleared, "clear", false, "return the subtree to automatic placement")
 	addSiteCompletion(command, "at")
-	addTotalsFlag(command)
+	addJSONFlag(command)
 	return command
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/sitemap"
 )
 
 const (
@@ -19,7 +20,6 @@ const (
 	certificateDirectoryName = "certs"
 	defaultNodePort          = "7400"
 	defaultShardCount        = 256
-	replicaCount             = 3
 )
 
 func newInitCommand() *cobra.Command {
@@ -51,8 +51,8 @@ the default port is ` + defaultNodePort + `. "roamfs cert issue" makes the certi
 				return err
 			}
 			for _, site := range config.Sites {
-				if len(site.Nodes) < replicaCount {
-					fmt.Fprintf(command.ErrOrStderr(), "Warning: site %s has fewer than %d nodes and cannot survive the loss of one.\n", site.Name, replicaCount)
+				if len(site.Nodes) < sitemap.ReplicaCount {
+					fmt.Fprintf(command.ErrOrStderr(), "Warning: site %s has fewer than %d nodes and cannot survive the loss of one.\n", site.Name, sitemap.ReplicaCount)
 				}
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "Created %s, %s and %s/ in %s. Start each node with:\n"+
@@ -66,7 +66,7 @@ the default port is ` + defaultNodePort + `. "roamfs cert issue" makes the certi
 	flags.StringVar(&config.Name, "name", "roamfs", "name of the cluster")
 	flags.Uint32Var(&config.ShardCount, "shards", defaultShardCount, "number of shards at each site; it cannot change later")
 	flags.StringVar(&outputDirectory, "dir", ".", "directory to write to")
-	command.MarkFlagsOneRequired("site")
+	markFlagsRequired(command, "site")
 	return command
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -66,10 +67,22 @@ func TestInitAndCertIssueRejectInvalidInput(t *testing.T) {
 		initCommandLine:                                      "already exists",
 		"init --dir new --site london":                       "must have the form",
 		"init --dir new --site a=127.0.0.1,127.0.0.1":        "already used",
+		"status --cert certs":                                "is a directory",
 		"cert issue --role mount --name a":                   "--site must name a site",
 		"cert issue --role node --name a":                    "is not a node of any site",
 		"cert issue --role node --name tokyo-1 --site paris": "is not a node of paris",
 		"cert issue --role admin --name authority":           "already exists",
 		"cert issue --role admin --name a --root-squash":     "only to --role mount",
 	})
+}
+
+func TestMembershipChangeWithoutAdminCertificateKeepsClusterFile(t *testing.T) {
+	initializeCluster(t)
+	expectCommandErrors(t, map[string]string{
+		"node add added-1 --site tokyo --address 127.0.0.3 --cert certs/tokyo-1.pem": "expected the role admin",
+		"site add added=127.0.0.4 --cert certs/tokyo-1.pem":                          "expected the role admin",
+	})
+	if content, err := os.ReadFile("cluster.toml"); err != nil || strings.Contains(string(content), "added-1") {
+		t.Errorf("got error %v and the cluster file:\n%s", err, content)
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
 	"github.com/guhl-pictures/roamfs/internal/cluster"
+	"github.com/guhl-pictures/roamfs/internal/pki"
 )
 
 const membershipHelp = `
@@ -22,10 +23,10 @@ the change from the cluster; a new node needs the new file. After a failure, rep
 func newMembershipCommand(command *cobra.Command, run func(*membershipChange, string) error) *cobra.Command {
 	var options adminOptions
 	options.addFlags(command)
-	command.MarkFlagsOneRequired("cert")
+	markFlagsRequired(command, "cert")
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return options.runWithCertificate(func(client *admin.Client) error {
+		return options.runWithCertificate(pki.RoleAdmin, func(client *admin.Client) error {
 			// The client's Config is read-only, so the change gets a copy of its own.
 			config, err := cluster.Load(options.clusterPath)
 			if err != nil {
@@ -98,8 +99,7 @@ func newNodeAddCommand() *cobra.Command {
 	command.Flags().StringVar(&siteName, "site", "", "the node's site")
 	command.Flags().StringVar(&address, "address", "", "the `address` that the node listens on")
 	command.Flags().StringVar(&wanAddress, "wan-address", "", "the `address` that other sites dial, if it differs")
-	command.MarkFlagsOneRequired("site")
-	command.MarkFlagsOneRequired("address")
+	markFlagsRequired(command, "site", "address")
 	return command
 }
 
@@ -191,7 +191,7 @@ func parseSite(config *cluster.Config, argument string) (cluster.Site, error) {
 	site := cluster.Site{Number: slices.Max(append(config.GetSiteNumbers(), 0)) + 1, Name: name}
 	for index, address := range strings.Split(addresses, ",") {
 		site.Nodes = append(site.Nodes, cluster.Node{
-			Number: getNextNodeNumber(config) + uint32(index), Name: fmt.Sprintf("%s-%d", name, index+1), Address: addDefaultPort(address),
+			Number: getNextNodeNumber(config) + uint32(index), Name: fmt.Sprintf("%s-%d", name, index+1), Address: addDefaultPort(strings.TrimSpace(address)),
 		})
 	}
 	return site, nil

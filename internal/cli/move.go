@@ -12,8 +12,9 @@ func newMoveCommand() *cobra.Command {
 		Use:   "move PATH --to SITE",
 		Short: "Move the ownership of a subtree to a site",
 		Long: `Hand PATH and everything below it to a site. The files stay usable everywhere during the move,
-and may later follow their use again; "roamfs hold" prevents that. You must own each file and
-directory, or be able to write it.`,
+and may later follow their use again; "roamfs hold" prevents that. Held files move too, and then
+stay at the destination until the next "roamfs hold". You must own each file and directory, or be
+able to write it.`,
 		Example: "  roamfs move /studio/shots/s010 --to tokyo --wait",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -26,8 +27,8 @@ directory, or be able to write it.`,
 	}
 	command.Flags().StringVar(&parameters.Site, "to", "", "destination `site`")
 	command.Flags().BoolVar(&parameters.Wait, "wait", false, "return only when the site owns the subtree")
-	command.MarkFlagsOneRequired("to")
+	markFlagsRequired(command, "to")
 	addSiteCompletion(command, "to")
-	addTotalsFlag(command)
+	addJSONFlag(command)
 	return command
 }

@@ -40,9 +40,7 @@ On SIGHUP it rereads its certificate, and revoked_serials from the cluster file.
 	flags.Uint32Var(&options.capacityMiB, "capacity-mib", 0, "limit of file data and cache (default: the size of the file system)")
 	flags.Uint32Var(&options.cacheMiB, "cache-mib", 0, "limit of the cache of other sites' data (default: a tenth of the capacity)")
 	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", node.DefaultMetadataCacheBytes>>20, "memory for other sites' directories, attributes and small files")
-	for _, name := range []string{"name", "data", "cert"} {
-		command.MarkFlagsOneRequired(name)
-	}
+	markFlagsRequired(command, "name", "data", "cert")
 	command.AddCommand(newNodeAddCommand(), newNodeDrainCommand(), newNodeRemoveCommand())
 	return command
 }

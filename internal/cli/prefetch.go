@@ -25,6 +25,6 @@ and logs any failure.`,
 		},
 	}
 	command.Flags().BoolVar(&parameters.Wait, "wait", false, "return only when the copy is complete")
-	addTotalsFlag(command)
+	addJSONFlag(command)
 	return command
 }

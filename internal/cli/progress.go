@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/guhl-pictures/roamfs/internal/control"
@@ -25,12 +26,7 @@ func newProgressPrinter(command *cobra.Command) func(volume.Progress) {
 	}
 }
 
-// addTotalsFlag adds the --json flag that invokeWithProgress reads.
-func addTotalsFlag(command *cobra.Command) {
-	command.Flags().Bool("json", false, "print the fragments, bytes and seconds as JSON")
-}
-
-// invokeWithProgress calls method, and writes its progress and, at the end, outcome.
+// invokeWithProgress calls method and writes its progress. At the end it writes outcome or, with --json, the totals.
 func invokeWithProgress[Parameters any](command *cobra.Command, method control.Method[Parameters, struct{}], path string, parameters Parameters, outcome string) error {
 	var latest volume.Progress
 	start, printProgress := time.Now(), newProgressPrinter(command)
@@ -42,24 +38,12 @@ func invokeWithProgress[Parameters any](command *cobra.Command, method control.M
 		return err
 	}
 	seconds := time.Since(start).Seconds()
-	if asJSON, _ := command.Flags().GetBool("json"); asJSON {
+	if hasJSONFlag(command) {
 		return printJSON(command.OutOrStdout(), map[string]any{"fragments": latest.TotalFragments, "bytes": latest.TotalBytes, "seconds": seconds})
 	}
 	if latest.TotalFragments > 0 {
-		outcome += fmt.Sprintf(" (%d fragments, %s, %.1f s)", latest.TotalFragments, humanize.IBytes(latest.TotalBytes), seconds)
+		outcome += fmt.Sprintf(" (%s, %s, %.1f s)", english.Plural(int(latest.TotalFragments), "fragment", ""), humanize.IBytes(latest.TotalBytes), seconds)
 	}
 	fmt.Fprintf(command.ErrOrStderr(), "%q %s\n", path, outcome)
 	return nil
-}
-
-// addSiteCompletion completes a flag with the sites of the mount that contains the PATH argument.
-func addSiteCompletion(command *cobra.Command, flagName string) {
-	cobra.CheckErr(command.RegisterFlagCompletionFunc(flagName, func(command *cobra.Command, arguments []string, _ string) (names []string, _ cobra.ShellCompDirective) {
-		if client, err := control.NewAdminClient(command.Context(), append(arguments, ".")[0]); err == nil {
-			for _, site := range client.GetConfig().Sites {
-				names = append(names, site.Name)
-			}
-		}
-		return names, cobra.ShellCompDirectiveNoFileComp
-	}))
 }

@@ -1,4 +1,4 @@
-// Package cli implements the commands of the roamfs program, one file per command.
+// Package cli implements the commands of the roamfs program, one file per command or group of commands.
 //
 // A command writes its result to standard output and its progress to standard error, and returns
 // an error instead of exiting. Every command has an example. The first SIGINT or SIGTERM cancels
@@ -7,9 +7,7 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -44,12 +42,12 @@ func newRootCommand() *cobra.Command {
 		Short: "A shared file system for many sites whose files move to the site that uses them",
 		Example: `  roamfs demo
   roamfs sim up --detach`,
+		Version:       getVersionInfo().Version,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		return fmt.Errorf("%w (see %q)", err, command.CommandPath()+" --help")
-	})
+	root.SetFlagErrorFunc(addHelpHint)
+	root.SetVersionTemplate(getVersionInfo().String() + "\n")
 	root.AddCommand(
 		newInitCommand(),
 		newCertCommand(),
@@ -68,6 +66,7 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(),
 		newVersionCommand(),
 	)
+	explainArgumentErrors(root)
 	return root
 }
 
@@ -85,11 +84,4 @@ func newGroupCommand(name, summary, example string, subcommands ...*cobra.Comman
 	}
 	group.AddCommand(subcommands...)
 	return group
-}
-
-// printJSON writes value as the output of a --json flag.
-func printJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
 }

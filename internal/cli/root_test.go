@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -30,11 +31,37 @@ func expectCommandErrors(t *testing.T, expectedErrors map[string]string) {
 	}
 }
 
-func TestEveryCommandHasSummaryAndExample(t *testing.T) {
+// parseCommandLine makes the checks that precede the run of a command.
+func parseCommandLine(arguments []string) error {
+	command, arguments, err := newRootCommand().Find(arguments)
+	if err != nil {
+		return err
+	}
+	return errors.Join(command.ParseFlags(arguments), command.ValidateArgs(command.Flags().Args()),
+		command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+}
+
+func TestVersionFlagEqualsVersionCommand(t *testing.T) {
+	expected, commandErr := executeCommand(t, "version")
+	actual, flagErr := executeCommand(t, "--version")
+	if err := errors.Join(commandErr, flagErr); err != nil || actual != expected || !strings.HasPrefix(actual, "roamfs ") {
+		t.Errorf("got %q and error %v, expected %q", actual, err, expected)
+	}
+}
+
+func TestEveryCommandHasSummaryAndValidExample(t *testing.T) {
 	var checkCommand func(*cobra.Command)
 	checkCommand = func(command *cobra.Command) {
 		if !command.Hidden && (command.Short == "" || command.Example == "") {
 			t.Errorf("%s needs both Short and Example", command.CommandPath())
+		}
+		for line := range strings.Lines(strings.ReplaceAll(command.Example, "\\\n", "")) {
+			line, _, _ = strings.Cut(line, ">")
+			if words := strings.Fields(line); words[0] == "roamfs" {
+				if err := parseCommandLine(words[1:]); err != nil {
+					t.Errorf("the example %q is invalid: %v", line, err)
+				}
+			}
 		}
 		for _, subcommand := range command.Commands() {
 			checkCommand(subcommand)
@@ -54,6 +81,9 @@ func TestInvalidCommandLinesFail(t *testing.T) {
 		"sim up --nodes-per-site 0": "sites[0].nodes: ",
 		"sim up --topology missing": "read topology file",
 		"sim link a b":              "at least one of the flags",
+		"where":                     "Usage: roamfs where PATH",
+		"move path":                 `required flag(s) "to" not set`,
+		"sim stauts":                "roamfs sim --help",
 		"sim status":                "no simulation is running",
 		"sim down":                  "holds no simulation",
 	})

@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +10,6 @@ import (
 )
 
 func newSimStatusCommand() *cobra.Command {
-	var asJSON bool
 	command := &cobra.Command{
 		Use:     "status",
 		Short:   "List the processes and links, with the bytes that each link has carried",
@@ -22,18 +20,14 @@ func newSimStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if asJSON {
-				return printJSON(command.OutOrStdout(), status)
-			}
-			return printSimStatus(command.OutOrStdout(), status)
+			return printTableOrJSON(command, status, writeSimStatus)
 		}),
 	}
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	addJSONFlag(command)
 	return command
 }
 
-func printSimStatus(output io.Writer, status *sim.Status) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+func writeSimStatus(table io.Writer, status *sim.Status) {
 	fmt.Fprintln(table, "KIND\tID\tSTATE\tPID\tPATH")
 	for _, site := range status.Sites {
 		for _, node := range site.Nodes {
@@ -48,7 +42,6 @@ func printSimStatus(output io.Writer, status *sim.Status) error {
 		fmt.Fprintf(table, "%s\t%s\t%g ms\t%g Mbit/s\t%s\t%s\n", link.A, link.B, link.RTTMillis, link.Mbit,
 			formatLinkDirection(link.IsUpAToB, link.BytesAToB), formatLinkDirection(link.IsUpBToA, link.BytesBToA))
 	}
-	return table.Flush()
 }
 
 func formatProcessState(process sim.ProcessStatus) string {

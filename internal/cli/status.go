@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -15,7 +14,6 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	var options adminOptions
-	var asJSON bool
 	command := &cobra.Command{
 		Use:   "status PATH",
 		Short: "Show sites, nodes, links, capacity, moves in flight and under-replicated shards",
@@ -30,20 +28,16 @@ site directly. The command fails only if no site answers.`,
 				if !slices.ContainsFunc(status.Sites, func(site admin.SiteStatus) bool { return site.IsReachable }) {
 					err = errors.New("no site answers")
 				}
-				if asJSON {
-					return errors.Join(err, printJSON(command.OutOrStdout(), status))
-				}
-				return errors.Join(err, printStatus(command.OutOrStdout(), status))
+				return errors.Join(err, printTableOrJSON(command, status, writeStatus))
 			})
 		},
 	}
 	options.addFlags(command)
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	addJSONFlag(command)
 	return command
 }
 
-func printStatus(output io.Writer, status *admin.Status) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+func writeStatus(table io.Writer, status *admin.Status) {
 	fmt.Fprintln(table, "SITE\tCAPACITY\tAVAILABLE\tMOVES IN FLIGHT\tSHARDS")
 	for _, site := range status.Sites {
 		if site.IsReachable {
@@ -66,7 +60,6 @@ func printStatus(output io.Writer, status *admin.Status) error {
 	for _, link := range status.Links {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", link.From, link.To, link.Gateway, humanize.IBytes(link.SentBytes), formatLinkState(link))
 	}
-	return table.Flush()
 }
 
 func formatShardHealth(site admin.SiteStatus) string {

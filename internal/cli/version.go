@@ -2,8 +2,9 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
+	"io"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -12,26 +13,33 @@ import (
 // releaseVersion is set by packaging/build.sh. Other builds report their module version.
 var releaseVersion string
 
+type versionInfo struct {
+	Version   string `json:"version"`
+	GoVersion string `json:"go_version"`
+}
+
+func (info versionInfo) String() string {
+	return fmt.Sprintf("roamfs %s, built with %s", info.Version, info.GoVersion)
+}
+
+func getVersionInfo() versionInfo {
+	var moduleVersion string
+	if build, hasBuildInfo := debug.ReadBuildInfo(); hasBuildInfo {
+		moduleVersion = build.Main.Version
+	}
+	return versionInfo{Version: cmp.Or(releaseVersion, moduleVersion, "(devel)"), GoVersion: runtime.Version()}
+}
+
 func newVersionCommand() *cobra.Command {
-	var asJSON bool
 	command := &cobra.Command{
 		Use:     "version",
 		Short:   "Print the version of this program",
 		Example: "  roamfs version --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			build, ok := debug.ReadBuildInfo()
-			if !ok {
-				return errors.New("the binary has no build information")
-			}
-			version := cmp.Or(releaseVersion, build.Main.Version)
-			if asJSON {
-				return printJSON(command.OutOrStdout(), map[string]string{"version": version, "go_version": build.GoVersion})
-			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "roamfs %s, built with %s\n", version, build.GoVersion)
-			return err
+			return printTableOrJSON(command, getVersionInfo(), func(output io.Writer, info versionInfo) { fmt.Fprintln(output, info) })
 		},
 	}
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	addJSONFlag(command)
 	return command
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,7 +15,7 @@ import (
 )
 
 func newWhereCommand() *cobra.Command {
-	var asJSON, isRecursive bool
+	var isRecursive bool
 	command := &cobra.Command{
 		Use:   "where PATH",
 		Short: "Show which site owns a file or directory, and why",
@@ -27,28 +26,23 @@ Neither counts as use.`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if isRecursive {
-				return printResult(command, control.LocateTree, arguments[0], asJSON, writeDistribution)
+				return printResult(command, control.LocateTree, arguments[0], writeDistribution)
 			}
-			return printResult(command, control.Locate, arguments[0], asJSON, writeLocation)
+			return printResult(command, control.Locate, arguments[0], writeLocation)
 		},
 	}
-	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	addJSONFlag(command)
 	command.Flags().BoolVarP(&isRecursive, "recursive", "r", false, "sum over the subtree")
 	return command
 }
 
-// printResult prints the result of method as JSON, or as the table that writeRows writes.
-func printResult[Result any](command *cobra.Command, method control.Method[struct{}, Result], path string, asJSON bool, writeRows func(io.Writer, Result)) error {
+// printResult is printTableOrJSON for the result of method.
+func printResult[Result any](command *cobra.Command, method control.Method[struct{}, Result], path string, writeRows func(io.Writer, Result)) error {
 	result, err := method.Invoke(command.Context(), path, struct{}{}, newProgressPrinter(command))
 	if err != nil {
 		return err
 	}
-	if asJSON {
-		return printJSON(command.OutOrStdout(), result)
-	}
-	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-	writeRows(table, result)
-	return table.Flush()
+	return printTableOrJSON(command, result, writeRows)
 }
 
 func writeLocation(table io.Writer, location control.Location) {

@@ -51,11 +51,11 @@ func NewAdminClient(ctx context.Context, path string) (*admin.Client, error) {
 	}
 	return admin.NewForwardingClient(func(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
 		encoded, err := request.MarshalVT()
-		if err == nil {
-			encoded, err = callAdmin.Invoke(ctx, path, encoded, nil)
-		}
 		if err != nil {
 			return nil, err
+		}
+		if encoded, err = callAdmin.Invoke(ctx, path, encoded, nil); err != nil {
+			return nil, errors.Unwrap(err) // The failure does not concern path.
 		}
 		return admin.DecodeResponse(encoded)
 	}, config), nil

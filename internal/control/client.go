@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -33,6 +32,15 @@ func (method Method[Parameters, Result]) Invoke(ctx context.Context, path string
 	return result, nil
 }
 
+// remoteError is an error of the mount process. errors.Is sees its errno, which may be 0.
+type remoteError struct {
+	message string
+	errno   syscall.Errno
+}
+
+func (err remoteError) Error() string { return err.message }
+func (err remoteError) Unwrap() error { return err.errno }
+
 func followRedirects(ctx context.Context, path string, message request, report func(volume.Progress)) (json.RawMessage, error) {
 	for range maxSymlinkCount {
 		mount, relativePath, err := findMount(path)
@@ -47,7 +55,7 @@ func followRedirects(ctx context.Context, path string, message request, report f
 		case err != nil:
 			return nil, err
 		case final.Error != "":
-			return nil, errors.New(final.Error)
+			return nil, remoteError{final.Error, final.Errno}
 		case final.Redirect == nil:
 			return final.Result, nil
 		}

@@ -45,11 +45,13 @@ type request struct {
 	Parameters json.RawMessage `json:"parameters"`
 }
 
-// response has one field set. All but Progress are final.
+// response has one field set, besides Errno. All but Progress are final.
 type response struct {
 	Progress *volume.Progress `json:"progress,omitempty"`
 	Result   json.RawMessage  `json:"result,omitempty"`
 	Error    string           `json:"error,omitempty"`
+	// Errno accompanies an Error that wraps one.
+	Errno syscall.Errno `json:"errno,omitempty"`
 	// Redirect is the rest of a path that leaves the mount: absolute, or relative to the mount point.
 	Redirect []byte `json:"redirect,omitempty"`
 }

@@ -184,7 +184,8 @@ func buildResponse(result any, err error) response {
 		encoded, err = json.Marshal(result)
 	}
 	if err != nil {
-		return response{Error: err.Error()}
+		errno, _ := errors.AsType[syscall.Errno](err)
+		return response{Error: err.Error(), Errno: errno}
 	}
 	return response{Result: encoded}
 }

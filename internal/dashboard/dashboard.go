@@ -14,11 +14,14 @@ import (
 	"crypto/subtle"
 	"embed"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
@@ -40,6 +43,11 @@ type Dashboard struct {
 func New(ctx context.Context, root string) (*Dashboard, error) {
 	client, err := control.NewAdminClient(ctx, root)
 	if err != nil {
+		return nil, err
+	}
+	// Other errors, such as those of an outage, are what the page is for.
+	_, err = control.Survey.Invoke(ctx, root, control.SurveyParameters{Offset: math.MaxUint32}, nil)
+	if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EACCES) {
 		return nil, err
 	}
 	dashboard := &Dashboard{root: root, token: rand.Text(), client: client}

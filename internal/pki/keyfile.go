@@ -28,6 +28,9 @@ func readKeyFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}
+	if info.IsDir() {
+		return nil, fmt.Errorf("key file %q is a directory", path)
+	}
 	if mode := info.Mode().Perm(); mode&0o007 != 0 {
 		return nil, fmt.Errorf("key file %q has mode %04o, which gives access to all users; run chmod 600 on it", path, mode)
 	}

@@ -170,9 +170,11 @@ func (t *Topology) SetRTT(rtt time.Duration) {
 
 // Validate returns a *tomlfile.FieldError for the first invalid field.
 func (t *Topology) Validate() error {
+	if len(t.Sites) == 0 || len(t.Sites) > fragment.MaxSite {
+		return tomlfile.NewFieldError("sites", "needs 1 to %d [[sites]] tables, not %d", fragment.MaxSite, len(t.Sites))
+	}
 	err := cmp.Or(
 		cluster.CheckRange("shards", t.ShardCount, fragment.MaxShardCount),
-		cluster.CheckRange("sites", uint32(len(t.Sites)), fragment.MaxSite),
 		cluster.CheckDuration("replacement_timeout", t.ReplacementTimeout),
 		cluster.CheckDuration("scrub_pause", t.ScrubPause),
 		cluster.CheckPlacement(t.Placement),

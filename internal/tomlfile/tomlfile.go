@@ -1,5 +1,6 @@
-// Package tomlfile decodes TOML files that people edit. Every error names the file, the line and
-// the field. Unknown fields are errors; a UTF-8 byte order mark and CRLF line ends are accepted.
+// Package tomlfile decodes TOML files that people edit. An error names the file and, except for a
+// duration written as a number, the line and the field.
+// Unknown fields are errors; a UTF-8 byte order mark and CRLF line ends are accepted.
 package tomlfile
 
 import (
