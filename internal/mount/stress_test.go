@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,11 +25,38 @@ const (
 	recordSize = 24
 	// shrinkStartCount is the number of records of a shrinking file. It limits the versions of each case.
 	shrinkStartCount = 1 << 20
-	minStallDuration = time.Millisecond
+	// A cached read may return zeros only after a stall of this length (docs/posix.md).
+	minStallDuration            = 20 * time.Millisecond
+	minLocalAppendStallDuration = time.Millisecond
 )
 
-// A cached read may fail in these ways if it stalls for minStallDuration (docs/posix.md).
-var errZeroFilled, errPastEnd = errors.New("zero-filled"), errors.New("bytes past the end")
+var errZeroFilled = errors.New("zero-filled")
+
+// callInterval is the time that one call took.
+type callInterval struct{ start, end time.Time }
+
+func (call callInterval) getDuration() time.Duration { return call.end.Sub(call.start) }
+
+func (call callInterval) hasOverlap(other callInterval) bool {
+	return call.start.Before(other.end) && other.start.Before(call.end)
+}
+
+// zerosExcuse reports whether docs/posix.md permits the zeros that a cached read returned during changes.
+type zerosExcuse func(read callInterval, changes []callInterval) bool
+
+func isReadStalled(read callInterval, _ []callInterval) bool {
+	return read.getDuration() >= minStallDuration
+}
+
+func isReadStalledDuringAppend(read callInterval, _ []callInterval) bool {
+	return read.getDuration() >= minLocalAppendStallDuration
+}
+
+func isReadOrTruncationStalled(read callInterval, truncations []callInterval) bool {
+	return isReadStalled(read, nil) || slices.ContainsFunc(truncations, func(truncation callInterval) bool {
+		return truncation.getDuration() >= minStallDuration && truncation.hasOverlap(read)
+	})
+}
 
 // stressCase changes one file through consecutive versions, from 0.
 type stressCase struct {
@@ -91,8 +119,8 @@ var stressCases = map[string]stressCase{
 		func(file *os.File, oldestVersion int) error {
 			data, err := readOnce(file, 8*recordSize, (shrinkStartCount-oldestVersion-4)*recordSize)
 			switch {
-			case len(data) > 4*recordSize:
-				return errPastEnd
+			case bytes.IndexByte(data[min(len(data), 4*recordSize):], 1) >= 0:
+				return errors.New("stale bytes past the end")
 			case bytes.IndexByte(data, 0) >= 0:
 				return errZeroFilled
 			}
@@ -103,18 +131,19 @@ var stressCases = map[string]stressCase{
 
 // runStress checks reads through descriptors that were opened before the first change, with and without
 // the page cache. newWriter returns the function that makes each change.
-func runStress(t *testing.T, test stressCase, newWriter func(*testMount) func(RemoteWrite)) {
+func runStress(t *testing.T, test stressCase, isExcused zerosExcuse, newWriter func(*testMount) func(RemoteWrite)) {
 	t.Run("direct", func(t *testing.T) {
 		mount := startMount(t, directReadsVariable+"=1")
-		checkConcurrentReads(t, mount, test, newWriter(mount), false)
+		checkConcurrentReads(t, mount, test, newWriter(mount), nil)
 	})
 	t.Run("cached", func(t *testing.T) {
 		mount := startMount(t)
-		checkConcurrentReads(t, mount, test, newWriter(mount), true)
+		checkConcurrentReads(t, mount, test, newWriter(mount), isExcused)
 	})
 }
 
-func checkConcurrentReads(t *testing.T, mount *testMount, test stressCase, applyWrite func(RemoteWrite), isCached bool) {
+// checkConcurrentReads excuses nothing if isExcused is nil.
+func checkConcurrentReads(t *testing.T, mount *testMount, test stressCase, applyWrite func(RemoteWrite), isExcused zerosExcuse) {
 	initial := test.getWrite(0)
 	initial.Name, initial.IsExpired = "file", true
 	mount.callDaemon("WriteFile", initial)
@@ -122,6 +151,7 @@ func checkConcurrentReads(t *testing.T, mount *testMount, test stressCase, apply
 	var readers sync.WaitGroup
 	var failureMutex sync.Mutex
 	failureCounts := map[string]int{}
+	var zeroFilledReads, changes []callInterval
 	deadline := time.Now().Add(*stressDuration)
 	for range readerCount {
 		file := mount.openFile("file", os.O_RDONLY)
@@ -129,22 +159,34 @@ func checkConcurrentReads(t *testing.T, mount *testMount, test stressCase, apply
 			for ; time.Now().Before(deadline); readCount.Add(1) {
 				startTime := time.Now()
 				err := test.checkRead(file, int(acknowledgedVersion.Load()))
-				isDocumented := isCached && (errors.Is(err, errZeroFilled) || errors.Is(err, errPastEnd)) && time.Since(startTime) >= minStallDuration
-				if err != nil && !isDocumented {
-					failureMutex.Lock()
-					failureCounts[err.Error()]++
-					failureMutex.Unlock()
+				if err == nil {
+					continue
 				}
+				read := callInterval{startTime, time.Now()}
+				failureMutex.Lock()
+				if isExcused != nil && errors.Is(err, errZeroFilled) {
+					zeroFilledReads = append(zeroFilledReads, read)
+				} else {
+					failureCounts[err.Error()]++
+				}
+				failureMutex.Unlock()
 			}
 		})
 	}
 	for version := 1; time.Now().Before(deadline); version++ {
 		write := test.getWrite(version)
 		write.Name = "file"
+		startTime := time.Now()
 		applyWrite(write)
 		acknowledgedVersion.Store(int64(version))
+		changes = append(changes, callInterval{startTime, time.Now()})
 	}
 	readers.Wait()
+	for _, read := range zeroFilledReads {
+		if !isExcused(read, changes) {
+			failureCounts[errZeroFilled.Error()]++
+		}
+	}
 	summary := fmt.Sprintf("%d reads of %d versions", readCount.Load(), acknowledgedVersion.Load())
 	if t.Log(summary); len(failureCounts) > 0 {
 		t.Errorf("incorrect reads: %v", failureCounts)
@@ -154,7 +196,7 @@ func checkConcurrentReads(t *testing.T, mount *testMount, test stressCase, apply
 func TestOpenDescriptorsSeeRemoteChanges(t *testing.T) {
 	for name, test := range stressCases {
 		t.Run(name, func(t *testing.T) {
-			runStress(t, test, func(mount *testMount) func(RemoteWrite) {
+			runStress(t, test, isReadStalled, func(mount *testMount) func(RemoteWrite) {
 				return func(write RemoteWrite) { mount.callDaemon("WriteFile", write) }
 			})
 		})
@@ -164,7 +206,7 @@ func TestOpenDescriptorsSeeRemoteChanges(t *testing.T) {
 func TestOpenDescriptorsSeeLocalWrites(t *testing.T) {
 	for _, name := range []string{"overwrite", "grow"} {
 		t.Run(name, func(t *testing.T) {
-			runStress(t, stressCases[name], func(mount *testMount) func(RemoteWrite) {
+			runStress(t, stressCases[name], isReadStalledDuringAppend, func(mount *testMount) func(RemoteWrite) {
 				getWriter := sync.OnceValue(func() *os.File { return mount.openFile("file", os.O_WRONLY) })
 				return func(write RemoteWrite) {
 					_, err := getWriter().WriteAt(write.Data, int64(write.Offset))
@@ -176,7 +218,7 @@ func TestOpenDescriptorsSeeLocalWrites(t *testing.T) {
 }
 
 func TestOpenDescriptorsSeeLocalTruncations(t *testing.T) {
-	runStress(t, stressCases["shrink"], func(mount *testMount) func(RemoteWrite) {
+	runStress(t, stressCases["shrink"], isReadOrTruncationStalled, func(mount *testMount) func(RemoteWrite) {
 		return func(write RemoteWrite) { checkError(mount.t, os.Truncate(mount.getPath("file"), int64(write.Size))) }
 	})
 }
@@ -192,7 +234,7 @@ func TestOpenDescriptorsSeeLocalRewrites(t *testing.T) {
 			}
 			return err
 		},
-	}, func(mount *testMount) func(RemoteWrite) {
+	}, isReadStalledDuringAppend, func(mount *testMount) func(RemoteWrite) {
 		return func(write RemoteWrite) { checkError(mount.t, os.WriteFile(mount.getPath("file"), write.Data, 0o666)) }
 	})
 }
