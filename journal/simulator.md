@@ -15,6 +15,9 @@ correct. This emulator has one 50 ms FIFO per direction. The 50 ms is a choice, 
 Like that proxy it has no per-connection window, so the peers' figures stay comparable; on a real
 link Linux's default 4 MB send buffer limits one connection, and only separate machines will show it.
 
+LAN traffic bypasses the emulator unless `--lan-faults` is given. Isolating one process needs a route per process
+and node, each a listening socket, and every LAN message then pays for the proxy. That cost was not measured.
+
 During a cut, bytes stall and are retransmitted after the heal, even if the sender has since closed
 the connection, as with TCP. So old messages do arrive late. A connection attempt that is abandoned
 during the cut is discarded; otherwise redials would exhaust the emulator's descriptors.

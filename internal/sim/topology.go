@@ -52,7 +52,9 @@ var defaultRTTMillis = [DefaultSiteCount][DefaultSiteCount]int{
 // Topology is the content of a topology file. A nil field has its default value.
 type Topology struct {
 	ShardCount uint32 `toml:"shards"`
-	// HasLANFaults sends LAN traffic through the emulator too, so that a process can be isolated.
+	// HasLANFaults sends LAN traffic through the emulator too, so that a process can be isolated. It is
+	// off because it adds latency, and a socket per process and node. Set it for fault tests of small
+	// clusters (journal/simulator.md).
 	HasLANFaults bool `toml:"lan_faults"`
 	// HasCachedReads starts the mounts with --cached-reads (see mount.Mount.HasCachedReads).
 	HasCachedReads bool `toml:"cached_reads"`

@@ -34,7 +34,9 @@ type Nemesis struct {
 	WaitUntilReplicated func() error
 	Progress            io.Writer
 	Seed                uint64
-	// HasOverlaps adds a node fault to each fault of a link or a mount.
+	// HasOverlaps adds a node fault to each fault of a link or a mount, which tests failovers during
+	// cuts. It is off because a refusal can then take over 5 s, a limit in docs/guarantees.md that the
+	// checker still reports. Set it to search for wrong answers (journal/history-checking.md).
 	HasOverlaps bool
 
 	random *rand.Rand
