@@ -218,30 +218,20 @@ func TestRepeatedWarmRequestIsQueuedOnce(t *testing.T) {
 	}
 }
 
-func TestThrottleAdmitsItsShareOfTimeOnlyUnderContention(t *testing.T) {
-	limit, now := throttle{coreCount: 0.25}, clock.Instant(time.Hour)
-	workForOneSecond := func(isContended bool) (workTime time.Duration) {
-		for end := now.Add(time.Second); now < end; now = now.Add(time.Millisecond) {
-			if isContended {
-				limit.recordContention(now)
-			}
-			if !limit.isExhausted(now) {
-				limit.chargeWork(now, now.Add(time.Millisecond))
-				workTime += time.Millisecond
-			}
+func TestThrottleAdmitsItsShareOfTime(t *testing.T) {
+	limit, start := throttle{coreCount: 0.25}, clock.Instant(time.Hour)
+	var workTime time.Duration
+	for now := start; now.Sub(start) < time.Second; now = now.Add(time.Millisecond) {
+		if !limit.isExhausted(now) {
+			limit.chargeWork(now, now.Add(time.Millisecond))
+			workTime += time.Millisecond
 		}
-		return workTime
 	}
-	if workTime := workForOneSecond(true); workTime < 250*time.Millisecond || workTime > 250*time.Millisecond+throttleBurst {
-		t.Errorf("under contention the throttle admitted %s of work in 1 s, expected 250 ms and at most the burst", workTime)
+	if workTime < 250*time.Millisecond || workTime > 250*time.Millisecond+throttleBurst {
+		t.Errorf("the throttle admitted %s of work in 1 s, expected 250 ms and at most the burst", workTime)
 	}
-	now = now.Add(contentionTimeout)
-	if workTime := workForOneSecond(false); workTime != time.Second {
-		t.Errorf("without contention the throttle admitted %s of work in 1 s, expected all", workTime)
-	}
-	resumeTime := now.Add(time.Minute)
-	limit.recordContention(resumeTime)
-	if limit.chargeWork(now, resumeTime); limit.isExhausted(resumeTime) {
+	resumeTime := start.Add(time.Minute)
+	if limit.chargeWork(start.Add(time.Second), resumeTime); limit.isExhausted(resumeTime) {
 		t.Error("a pause of the process exhausted the throttle")
 	}
 }

@@ -123,7 +123,6 @@ func (replica *shardReplica) submitProposals() {
 	if len(replica.proposals) > 0 {
 		replica.group.ProposeAll(replica.term, replica.proposals)
 		replica.proposals = nil
-		replica.node.prefetchThrottle.recordContention(clock.Now())
 	}
 }
 

@@ -15,9 +15,6 @@ const (
 	minPrefetchCores    = 0.25
 	// maxPrefetchPause keeps the prefetching of a shard from starving.
 	maxPrefetchPause = 100 * time.Millisecond
-	// The limit applies for contentionTimeout after a proposal. A commit needs several rounds on several
-	// nodes, so it suffers most from a saturated one. Without commits, prefetching may use all cores.
-	contentionTimeout = 250 * time.Millisecond
 	// throttleBurst is how far the work may be ahead of its share.
 	throttleBurst = 20 * time.Millisecond
 	// maxThrottleDebt bounds how long the throttle stays exhausted after the work has stopped.
@@ -26,14 +23,12 @@ const (
 	maxThrottleCharge = 50 * time.Millisecond
 )
 
-// throttle limits the time that the goroutines of a node together spend on one kind of work, while
-// other work contends with it. It is safe for concurrent use.
+// throttle limits the time that the goroutines of a node together spend on one kind of work. It is
+// safe for concurrent use.
 type throttle struct {
 	coreCount float64
 	// paidUntil is the clock.Instant at which the work so far is within its share.
 	paidUntil atomic.Int64
-	// contendedUntil is the clock.Instant at which the limit stops applying.
-	contendedUntil atomic.Int64
 }
 
 func newPrefetchThrottle() *throttle {
@@ -41,11 +36,7 @@ func newPrefetchThrottle() *throttle {
 }
 
 func (limit *throttle) isExhausted(now clock.Instant) bool {
-	return now < clock.Instant(limit.contendedUntil.Load()) && clock.Instant(limit.paidUntil.Load()).Sub(now) > throttleBurst
-}
-
-func (limit *throttle) recordContention(now clock.Instant) {
-	limit.contendedUntil.Store(int64(now.Add(contentionTimeout)))
+	return clock.Instant(limit.paidUntil.Load()).Sub(now) > throttleBurst
 }
 
 // chargeWork records work that ran from start to end.
