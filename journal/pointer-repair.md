@@ -7,7 +7,7 @@ Following pointer chains costs a round trip per move, and repairing pointers on 
 ## Design
 A request is forwarded once and then sent to every peer, so it takes at most three extra one-way hops.
 Each shard logs its arrivals. A heartbeat reply carries the end of that log, and a peer that is behind
-pulls 8,192 moves per message. No other design was built.
+pulls 4,096 moves per message (8,192 until change 7). No other design was built.
 
 ## Measurements
 `roamfs bench pointer-storm`: five sites, 201,003 stale stored pointers (half by one move, a quarter by
@@ -40,7 +40,7 @@ extra one-way hops.
 6. **Hints take a whole pull at once**, and only the newest move of a fragment is stored. Forwarded
    requests fell from 454 to 12.
 
-## The target that is missed
+## The p99 target, first attempt
 The p99 of unrelated traffic should stay within 2x. Without the second row, it is 11x to 24x at tokyo and
 3x to 5x at london.
 At tokyo it is above 100 ms from 0.8 s to 2.2 s after the heal, while the median stays under 2 ms.
@@ -53,7 +53,61 @@ All the reads that were refused arrive in the same second, on the goroutine that
 unrelated requests.
 
 Those reads are now skipped: a reply carries the end of the owner's outbox, and only a transfer beyond
-it can have overtaken a grant. `docs/benchmarks.md` has the current figure.
+it can have overtaken a grant. That left 4.4x on an idle machine.
 
-Giving the unrelated clients their own sockets did not help. Not tried: an in-memory filter of the owned
-fragments, and serving the extra files of a demand read at prefetch priority.
+Giving the unrelated clients their own sockets did not help.
+
+## The p99 target, second attempt
+A timeline in 200 ms intervals put the slow operations 1.0 to 2.4 s after the heal, at both sites. In
+profiles of the 4 s after the heal at 338eae9, tokyo used 18.9 s of CPU: 6.6 s for point reads, 5.2 s of
+them for pointers, which the leader and each of three replicas read once. London used 6.1 s, 2.6 s of them
+to load the extra files of directory reads.
+
+7. **One iterator reads the rows of many fragments** (`kv.Reader.GetMany`). In a microbenchmark, adjacent
+   keys took 0.35 µs instead of 2.5 µs, every 16th key 1.3 instead of 1.9, and scattered keys 1.6 instead
+   of 4.2. Pointer reads fell from 5.2 to 1.0 s and london's extra files from 2.6 to 0.65 s.
+8. **The repair is paced**: one log entry per 12 ms for all peers together, and pauses while a pull is
+   listed and learnt. The repair takes 2.9 s instead of 1.9 s. Hints arrive later too, so about 850
+   requests are forwarded once instead of 50, and the messages rose from 310 to 1,300.
+9. **Bulk messages are served one per round.** Directory reads of peers, replies with 32 or more grants,
+   and `Push` had been in queues from which a round takes 128.
+10. **A node throttles prefetching**, and drops the repetitions of a `Warm` that is still queued.
+
+The guess that 7 to 9 would suffice was wrong. A log of the rounds above 8 ms showed single prefetch
+messages, and rounds without any message, taking 10 to 30 ms on all shards of a node at once. The two
+readers' prefetchers fetched all 200,000 files in about a second, which saturated the node's 8 threads and
+its collector. Ordering within a shard cannot help against that.
+
+Each row is one run on an otherwise idle machine, beside three idle clusters of the other variants. All have 7
+to 9.
+
+| Variant | p99 ratio at tokyo | At london |
+|---|---|---|
+| No throttle | 3.8 | 3.0 |
+| No throttle, `GOGC=400` | 2.6 | 2.9 |
+| No throttle, `GOMAXPROCS=16` instead of 8 | 2.3 | 1.8 |
+| Each shard prefetches an eighth of the time | 1.35 | 2.05 |
+| Half a core per node | 7.5 | 4.4 |
+| Half a core, less the time of bulk demand messages | 3.9 | 2.9 |
+| A quarter of a core | 1.34 | 1.78 |
+| A quarter of a core, less the time of bulk demand messages (chosen) | 1.13 | 1.51 |
+
+The first run of each group of four is probably inflated by the writeback of the four setups. A limit
+per shard was rejected because one large directory is in one shard, and would get an eighth of a core on
+an idle node of any size. A shard still takes a prefetch message every 100 ms, so demand cannot starve it.
+
+Three alternating runs on an idle machine, ea5fa6b against 7 to 10:
+
+| | Tokyo | London | Repair | Messages |
+|---|---|---|---|---|
+| Before | 10.3x, 4.7x, 4.9x | 5.3x, 9.2x, 9.0x | 1.8 to 2.1 s | 237 to 335 |
+| After | 1.14x, 1.12x, 0.98x | 1.37x, 1.58x, 1.37x | 2.8 to 2.9 s | 1,120 to 1,516 |
+
+The throttle slows a scattered read. `roamfs bench shapes scatter` took 7.5 s (the first run on its VM) and
+5.8 s before, and 7.8 s after; its target is 10 s. `flat` took 10.4 and 8.1 s before, and 8.4 s after.
+ff7c42b therefore applied the throttle only within 250 ms of a proposal on the node. `scatter` then took
+6.5 s, but two runs of the storm gave 1.51x and 1.52x, then 3.06x and 2.94x, so f5109de reverts it. Other
+changes to the write path had landed in between, so those runs do not prove that it was the cause.
+
+Not fixed: 0.2 to 0.4 s after the heal, tokyo's p99 is 16 to 36 ms. That is when all overlapping
+connection attempts of the gateways reach their TLS handshakes, which is the likely cause.
