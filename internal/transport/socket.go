@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -65,7 +64,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 }
 
 func (s *socket) readDirectly(buffer []byte) (int, error) {
-	length, err := s.Conn.Read(buffer)
+	length, err := readRaw(s.raw, buffer)
 	if length > 0 {
 		s.hasReceived.Store(true)
 		s.isTurnToWrite.Store(true)
@@ -113,18 +112,18 @@ func (s *socket) tryFlush() (bool, error) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
 	var length int
-	var writeErr error
+	var errno syscall.Errno
 	if err := s.raw.Write(func(descriptor uintptr) bool {
-		length, writeErr = syscall.Write(int(descriptor), s.output)
+		length, errno = transferRaw(syscall.SYS_WRITE, descriptor, s.output)
 		return true
 	}); err != nil {
 		return false, err
 	}
 	switch {
-	case errors.Is(writeErr, syscall.EAGAIN) || errors.Is(writeErr, syscall.EINTR):
+	case errno == syscall.EAGAIN:
 		return false, nil
-	case writeErr != nil:
-		return false, writeErr
+	case errno != 0:
+		return false, errno
 	case length < len(s.output):
 		s.output = s.output[:copy(s.output, s.output[length:])]
 		return false, nil
