@@ -43,6 +43,7 @@ a tree for 5 s, a directory of small files that no other site uses now moves at 
 of 100 files took 21.4 s against 45.7 and 46.2 s, in one run on a loaded machine. That is still over 2 s per
 directory; the suspect is the release window of 12 fragments per round trip. Buffering unlinks was rejected
 without a trial: a fenced mount has no handle on which to report their loss. 100,000 files were not run.
+[remote-tools.md](remote-tools.md) describes what replaced this rule.
 
 ## Streams: target missed
 

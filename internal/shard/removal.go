@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxMovedMeanSize bounds the bytes that are copied only to be deleted.
-	maxMovedMeanSize = 128 << 10
+	// maxMovedMeanSize bounds the bytes that are copied only to be deleted. At 100 Mbit/s it takes about
+	// as long as the round trip that it saves.
+	maxMovedMeanSize = 1 << 20
 	// maxSampledFileCount bounds the files from which that mean is estimated.
 	maxSampledFileCount = 256
 )

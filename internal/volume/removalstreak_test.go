@@ -54,7 +54,7 @@ func TestRemovalInListingOrderMovesOnlyDirectoriesOfSmallFiles(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 2, ShardCount: 2})
 	creator, far := startVolume(t, cluster, 1, Config{}), startVolume(t, cluster, 2, Config{})
-	selective, large := creator.makeFilledDirectory(fragment.RootID, "selective", 100), creator.makeFilledDirectory(fragment.RootID, "large", 1<<18)
+	selective, large := creator.makeFilledDirectory(fragment.RootID, "selective", 100), creator.makeFilledDirectory(fragment.RootID, "large", 2<<20)
 	small := creator.makeFilledDirectory(fragment.RootID, "small", 100)
 	far.listAndUnlink(selective, "acd")
 	far.listAndUnlink(large, "abc")

@@ -1,0 +1,71 @@
+# Standard programs on a remote tree
+
+The link has 150 ms and 1 Gbit/s. Figures are from a shared 32-core machine at load averages of 50 to 200,
+where one local durable change took 2 to 10 ms. Compare only within a row.
+
+## `rm -r`
+
+### Problem
+An unlink is durable when it returns, so it costs a round trip unless the site owns both the directory and the
+file. The earlier rule moved a directory at its first unlink, once the removal had lasted 5 s. The removal then
+waited for each move in turn. Directories of fewer than 8 entries never moved, and each `rmdir` cost two or three
+round trips, because it is a transaction and revokes a path pin. `bench tools rm --scale 0.02` (2,000 files in
+1,111 directories) was stopped after about 4 minutes at the remote site, and took 10 s at the owner's.
+
+### Options
+
+| Option | Result |
+|---|---|
+| Buffer unlinks under a write lease | Not built. A fenced mount has no handle on which to report their loss. |
+| Take the directories that the process holds open as the tree | Not built. It is the best evidence, but the Go client opens no directories. |
+| Let the owner walk the tree, like a push | Not built. It cannot follow the removal's order or pace. |
+| **The mount walks ahead of the removal** | Chosen. |
+
+The mount cannot know the top of the tree, so it widens its guess one level at a time. A directory counts as being
+emptied after three unlinks in the order of a listing. Its parent counts as being removed when the same streak has
+listed it, has removed a subdirectory, and lists the first or last remaining one. The walk stays at most 512 entries
+plus four per removal ahead, and never more than 16,384. That bounds a wrong guess such as `rm -r parent/a*`. What it
+moved in vain stays until it is used elsewhere.
+
+| Remote `rm -r`, seconds | Before | After |
+|---|---|---|
+| 3,000 files in 1,111 directories; 10.3 at the owner's site | not run; 2,000 files took over 200 | 27.6 |
+| 2,880 files in 173 directories, fanouts 4, 6, 6 | not run | 14.8 |
+| A shotbench shot, if directories with a mean of up to 128 KiB move | stopped at 150, with 613 files left | 118, 92, 97 |
+| The same, up to 1 MiB (chosen) | | 35, 34, 30 |
+
+The lower limit saved only a fifth of the bytes, because ordinary placement moves a directory after 5 s of
+unlinks anyway. In the second row, 42 calls waited for the WAN, 8 s in all. Each level of the tree costs about 2 s when the
+guess widens: a move takes three round trips, and the source keeps its pin on a directory for a second or two, during which
+`rmdir` must revoke it. Directories of larger files still cost a round trip per file.
+
+## `move`
+
+A directory's batch held one of the walk's 256 tasks until it had arrived. Only about 2,500 handoffs were in flight, so
+the release window stayed at its minimum of 192 per round trip. Batches now merge per shard, and the walk goes on.
+
+| `move --wait` of 10,000 files in 1,111 directories, seconds | Before | After |
+|---|---|---|
+| Requested at the source | 10.6, 12.0, 11.1 | 6.3, 6.4, 5.7 |
+| Requested at the destination | 12.0, 13.8, 11.3 | 8.3, 8.3, 7.8 |
+
+The bytes need 0.3 s, but the [release window](release-window.md) is the roofline. A thirteenth of the remaining
+handoffs per round trip, and at least 192, makes 13 ln(N / 2,496) + 13 round trips: 4.9 s for this tree, and 9.2 s
+for 100,000 files. A window based on the size of the whole move would need 13, but would put all of its last
+3,000 handoffs at risk at once, so it was not built. The destination's walk adds three round trips per directory,
+256 at a time.
+
+## `cp -a` and `tar x`
+
+A new directory is created at its creator's site, so only the first level needs the WAN. With 2,000 files in 1,111
+directories, `cp -a` took 38.8 s against 31.0 s at the owner's site, and `tar x` 35.2 s against 35.5 s. Nothing was changed.
+
+## Single calls
+
+I expected an extra round trip for `security.capability` in `chown` and `ftruncate`. There is none while the file is leased.
+
+| Round trips on a leased remote file | Calls |
+|---|---|
+| 1 | `chown`, `chmod`, `utimes`, `truncate`, `ftruncate`, `unlink`, `rename`, a create, the first `write`, `close` after it |
+| 2 | `mkdir`, `rmdir` |
+| 3 | `ftruncate` after `ftruncate` and a buffered `write`. The commit and the truncation are two; the third was not traced. |
