@@ -74,7 +74,10 @@ type planner struct {
 	spentBytes, readBytes int64
 	scatterCount          int
 	// jumpDebt rises by jumpInterval with each jump and falls with the bytes read.
-	jumpDebt     int64
+	jumpDebt int64
+	// closedFiles has the large files that were closed last. partLength is this round's getPartLength.
+	closedFiles  []*file
+	partLength   uint64
 	hasBulkVisit bool
 	window
 }
@@ -97,7 +100,7 @@ func (planner *planner) isActive(now clock.Instant) bool {
 func (planner *planner) recordActivity(now clock.Instant) {
 	if !planner.isActive(now) {
 		planner.spentBytes = max(planner.spentBytes, planner.getEarnedBytes())
-		planner.roots, planner.scatterCount, planner.jumpDebt = nil, 0, 0
+		planner.roots, planner.scatterCount, planner.jumpDebt, planner.closedFiles = nil, 0, 0, nil
 		planner.reading = slices.DeleteFunc(planner.reading, func(dir *directory) bool { return dir != planner.lastOpened })
 	}
 	planner.lastActivity = now
@@ -121,11 +124,11 @@ func (planner *planner) observeDirectory(id uint64, now clock.Instant) {
 	}
 }
 
-// observeOpen records that a remote file was opened for reading.
-func (planner *planner) observeOpen(inode *pb.Inode, now clock.Instant) {
+// observeOpen records that a remote file was opened for reading. It returns the result of ObserveOpen.
+func (planner *planner) observeOpen(inode *pb.Inode, now clock.Instant) (prefixLength uint64) {
 	opened := planner.getFile(inode.Id)
 	if opened.isOpened || len(inode.Links) == 0 {
-		return
+		return 0
 	}
 	opened.isOpened, opened.inode = true, inode
 	planner.recordActivity(now)
@@ -150,6 +153,10 @@ func (planner *planner) observeOpen(inode *pb.Inode, now clock.Instant) {
 	if inode.Size <= maxSmallLength {
 		planner.lastSmallOpen = dir
 	}
+	if inode.Size > jumpDistance {
+		opened.prefixLength = planner.getPrefixLength()
+	}
+	return opened.prefixLength
 }
 
 // isScatteredOpen reports whether an open in dir leaves another directory after a few small files.
@@ -186,7 +193,11 @@ func (planner *planner) observeRead(id, offset uint64, length int, now clock.Ins
 	read.creditedBytes += newBytes
 	planner.recordActivity(now)
 	planner.readBytes, planner.jumpDebt = planner.readBytes+newBytes, max(planner.jumpDebt-newBytes, 0)
-	switch readAheadEnd := min(end+blockcache.GetReadAhead(end), read.inode.Size); {
+	readAheadEnd := end
+	if end > read.prefixLength {
+		readAheadEnd = min(end+blockcache.GetReadAhead(end), read.inode.Size)
+	}
+	switch {
 	case len(read.inode.Slices) == 0:
 	case offset > read.warmedEnd:
 		planner.spentBytes += newBytes
@@ -195,10 +206,6 @@ func (planner *planner) observeRead(id, offset uint64, length int, now clock.Ins
 		planner.spentBytes += int64(readAheadEnd - read.warmedEnd)
 		read.warmedEnd = readAheadEnd
 	}
-}
-
-func (planner *planner) readsPartsOfFiles() bool {
-	return planner.jumpDebt > jumpInterval
 }
 
 func (planner *planner) getEarnedBytes() int64 {

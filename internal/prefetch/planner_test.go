@@ -171,15 +171,18 @@ func (m *model) read(id, start, end uint64) {
 	inode := m.inodes[id]
 	m.walk(inode.Links[0].Directory)
 	m.demand(func(done *completion) { m.transferFile(done, id, 0) })
-	m.planner.observeOpen(inode, m.now)
+	prefixLength := m.planner.observeOpen(inode, m.now)
 	for offset, end := start, min(end, inode.Size); offset < end; offset += mebibyte {
 		length := min(mebibyte, end-offset)
 		m.planner.observeRead(id, offset, int(length), m.now)
 		m.demand(func(done *completion) { m.transferRange(done, inode, offset, offset+length) })
-		m.transferRange(new(completion), inode, offset, min(offset+length+blockcache.GetReadAhead(offset+length-start), inode.Size))
+		if offset+length > prefixLength {
+			m.transferRange(new(completion), inode, offset, min(offset+length+blockcache.GetReadAhead(offset+length-start), inode.Size))
+		}
 		m.readBytes += int64(length)
 		m.runUntil(m.now + clock.Instant(length) + 50_000)
 	}
+	m.planner.observeClose(id)
 }
 
 func (m *model) readDirectories(directories []uint64) {
@@ -260,6 +263,56 @@ func TestPartsOfLargeFilesWasteLittle(t *testing.T) {
 			}
 		}
 		m.expectBoundedWaste(t)
+	}
+}
+
+func TestStartsOfLargeFilesArriveAhead(t *testing.T) {
+	m := newModel()
+	for _, leaf := range m.addTree(fragment.RootID, []int{5}, 40, func() uint64 { return 64 * mebibyte }) {
+		for _, id := range m.children[leaf] {
+			m.read(id, 0, mebibyte)
+		}
+	}
+	if elapsed := m.finishRun(); elapsed > 30*roundTripTime {
+		t.Errorf("200 files took %s", elapsed)
+	}
+}
+
+func TestFilesArriveWholeAfterAScanOfTheirHeaders(t *testing.T) {
+	m := newModel()
+	frames := m.children[m.addTree(fragment.RootID, nil, 100, func() uint64 { return 8 * mebibyte })[0]]
+	var start time.Duration
+	for _, length := range []uint64{4 << 10, fragment.MaxFileSize} {
+		start = time.Duration(m.now)
+		for _, id := range frames {
+			m.read(id, 0, length)
+		}
+	}
+	limit := time.Duration(float64(m.readBytes) / bytesPerSecond * float64(time.Second))
+	if elapsed := m.finishRun() - start; elapsed > 5*limit/4 {
+		t.Errorf("took %s for a transfer of %s", elapsed, limit)
+	}
+}
+
+func TestWindowCoversTheLatencyOfALongLink(t *testing.T) {
+	const latency, requestBytes = 500 * time.Millisecond, mebibyte
+	type transfer struct{ start, end clock.Instant }
+	var tested window
+	var inFlight []transfer
+	var linkIdle clock.Instant
+	for now := clock.Instant(1); now < clock.Instant(10*time.Second); now = now.Add(planInterval) {
+		for ; len(inFlight) > 0 && inFlight[0].end <= now; inFlight = inFlight[1:] {
+			tested.recordEnd(requestBytes, requestBytes, inFlight[0].start, now)
+		}
+		for tested.hasRoom() {
+			tested.recordStart(requestBytes)
+			linkIdle = max(linkIdle, now.Add(latency)).Add(requestBytes * time.Second / bytesPerSecond)
+			inFlight = append(inFlight, transfer{now, linkIdle})
+		}
+		tested.recordRound()
+	}
+	if product := int64(latency.Seconds() * bytesPerSecond); tested.getLimit() < product || tested.getLimit() > 3*product {
+		t.Errorf("the window is %d bytes for a bandwidth-delay product of %d", tested.getLimit(), product)
 	}
 }
 

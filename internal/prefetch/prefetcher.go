@@ -85,14 +85,25 @@ func (prefetcher *Prefetcher) ObserveLookup(directory uint64) {
 	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeLookup(directory, now) })
 }
 
-// ObserveOpen reports that file was opened for reading.
-func (prefetcher *Prefetcher) ObserveOpen(file *pb.Inode) {
-	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeOpen(file, now) })
+// ObserveOpen reports that file was opened for reading. If only its start will probably be read, it
+// returns that length. Reads within it must not read ahead, which would spend the credit for the next files.
+func (prefetcher *Prefetcher) ObserveOpen(file *pb.Inode) (prefixLength uint64) {
+	prefetcher.observe(func(current *planner, now clock.Instant) { prefixLength = current.observeOpen(file, now) })
+	return prefixLength
 }
 
 // ObserveRead reports a read of an open file.
 func (prefetcher *Prefetcher) ObserveRead(file, offset uint64, length int) {
 	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeRead(file, offset, length, now) })
+}
+
+// ObserveClose reports that a file has been closed after ObserveOpen.
+func (prefetcher *Prefetcher) ObserveClose(file uint64) {
+	prefetcher.mutex.Lock()
+	defer prefetcher.mutex.Unlock()
+	if prefetcher.planner != nil {
+		prefetcher.planner.observeClose(file)
+	}
 }
 
 func (prefetcher *Prefetcher) observe(record func(*planner, clock.Instant)) {

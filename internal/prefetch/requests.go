@@ -20,8 +20,6 @@ const (
 	maxLoadBytes = 512 << 10
 	maxLoadCount = 512
 	maxWarmBytes = 2 << 20
-	// headLength is the part of a large file that is fetched when files are read in parts.
-	headLength = 256 << 10
 )
 
 // request is one unit of work. It lists a directory, loads files or warms a range of one file.
@@ -33,11 +31,13 @@ type request struct {
 	start, end uint64
 	// expectedBytes is what the request was charged.
 	expectedBytes int64
+	startedAt     clock.Instant
 }
 
 // round collects the requests of one call of plan.
 type round struct {
 	*planner
+	now      clock.Instant
 	requests []*request
 	// getBudget returns what the current kind of request may still spend.
 	getBudget func() int64
@@ -49,7 +49,8 @@ func (planner *planner) plan(now clock.Instant) []*request {
 	if !planner.isActive(now) {
 		return nil
 	}
-	current := &round{planner: planner, getBudget: func() int64 { return planner.getBudget(nearAllowance) }}
+	planner.updatePartLength()
+	current := &round{planner: planner, now: now, getBudget: func() int64 { return planner.getBudget(nearAllowance) }}
 	if !planner.isSiteWarm {
 		planner.entered = removeDone(planner.entered, current.listBelow)
 	}
@@ -88,6 +89,7 @@ func removeDone(recent []*directory, advance func(*directory) bool) []*directory
 func (current *round) canRequest() bool { return current.getBudget() > 0 && current.hasRoom() }
 
 func (current *round) add(added *request) {
+	added.startedAt = current.now
 	current.spentBytes += added.expectedBytes
 	current.recordStart(added.expectedBytes)
 	current.requests = append(current.requests, added)
@@ -184,8 +186,8 @@ func (current *round) addToLoad(load *request, next *file) *request {
 // warmExtents requests the extents of next and reports whether all have been requested.
 func (current *round) warmExtents(next *file) bool {
 	end := next.inode.Size
-	if end > jumpDistance && current.readsPartsOfFiles() {
-		end = headLength
+	if end > jumpDistance && current.partLength != 0 {
+		end = min(end, current.partLength)
 	}
 	for next.warmedEnd < end {
 		remaining := fragment.ClipSlices(next.inode.Slices, next.warmedEnd, end)
@@ -204,7 +206,7 @@ func (current *round) warmExtents(next *file) bool {
 
 // finish records the result of a request. grants is the reply to a listing or a load; a failure has none.
 func (planner *planner) finish(done *request, grants []*pb.Grant, wanBytes int64, now clock.Instant) {
-	planner.recordEnd(done.expectedBytes, wanBytes, now)
+	planner.recordEnd(done.expectedBytes, wanBytes, done.startedAt, now)
 	planner.spentBytes += wanBytes - done.expectedBytes
 	if wanBytes > 0 {
 		planner.lastTransfer = now

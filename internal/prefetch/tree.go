@@ -63,6 +63,8 @@ type file struct {
 	warmedEnd uint64
 	// readEnd is the end of the last read.
 	readEnd uint64
+	// prefixLength is what observeOpen returned.
+	prefixLength uint64
 	// creditedBytes is the part of the size that has earned credit.
 	creditedBytes int64
 	isOpened      bool

@@ -11,14 +11,16 @@ const (
 	initialWindow = 40 << 20
 	minWindow     = 6 << 20
 	maxWindow     = 512 << 20
-	// windowDuration is the time of transfer that is kept in flight: two long round trips.
-	windowDuration = 350 * time.Millisecond
-	rateInterval   = 500 * time.Millisecond
+	// The window holds minWindowDuration of transfer, or windowLatencies times the fastest request's
+	// latency if that is more. With less than one latency it would shrink at each measurement.
+	minWindowDuration = 350 * time.Millisecond
+	windowLatencies   = 2
+	rateInterval      = 500 * time.Millisecond
 	// maxRequestCount bounds the requests in flight.
 	maxRequestCount = 768
 )
 
-// window limits what is in flight to what the link delivers in windowDuration, so that a new
+// window limits what is in flight to what the link delivers in getDuration, so that a new
 // directory does not queue behind seconds of older guesses.
 type window struct {
 	inFlightBytes int64
@@ -30,6 +32,12 @@ type window struct {
 	deliveredBytes int64
 	intervalStart  clock.Instant
 	wasUnderused   bool
+	// minLatency is that of the fastest request that crossed the WAN, or 0 before the first.
+	minLatency time.Duration
+}
+
+func (window *window) getDuration() time.Duration {
+	return max(minWindowDuration, windowLatencies*window.minLatency)
 }
 
 func (window *window) getLimit() int64 {
@@ -53,16 +61,19 @@ func (window *window) recordStart(expectedBytes int64) {
 	window.requestCount++
 }
 
-func (window *window) recordEnd(expectedBytes, wanBytes int64, now clock.Instant) {
+func (window *window) recordEnd(expectedBytes, wanBytes int64, startedAt, now clock.Instant) {
 	window.inFlightBytes -= expectedBytes
 	window.requestCount--
 	if wanBytes > 0 {
 		window.deliveredBytes += expectedBytes // The limit is in expected bytes too.
+		if latency := now.Sub(startedAt); window.minLatency == 0 || latency < window.minLatency {
+			window.minLatency = latency
+		}
 	}
 	if elapsed := now.Sub(window.intervalStart); elapsed >= rateInterval {
 		if !window.wasUnderused && elapsed < 2*rateInterval {
 			// Demand reads share the link, so one slow interval only halves the window.
-			measured := int64(float64(window.deliveredBytes) * float64(windowDuration) / float64(elapsed))
+			measured := int64(float64(window.deliveredBytes) * float64(window.getDuration()) / float64(elapsed))
 			window.limit = min(max(measured, window.getLimit()/2, minWindow), maxWindow)
 		}
 		window.intervalStart, window.deliveredBytes, window.wasUnderused = now, 0, false

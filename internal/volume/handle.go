@@ -22,6 +22,8 @@ type Handle struct {
 	stream blockcache.Stream
 	// isObserved states that the prefetcher knows of this open. It is not told of reuse, which must stay cheap.
 	isObserved bool
+	// prefixLength is the result of Prefetcher.ObserveOpen.
+	prefixLength uint64
 	// failure is set for good once bytes that were written through this handle are lost.
 	failure    atomic.Pointer[error]
 	isReleased atomic.Bool
@@ -64,7 +66,7 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 	}
 	isRecent := volume.countOpen(view, isWritable(flags))
 	if handle.isObserved = !isWritable(flags) && volume.isRemote(view) && (!isRecent || view.IsMiss); handle.isObserved {
-		volume.prefetcher.ObserveOpen(view.Inode)
+		handle.prefixLength = volume.prefetcher.ObserveOpen(view.Inode)
 	}
 	return handle, attributes, nil
 }
@@ -190,6 +192,9 @@ func (handle *Handle) Flush(_ context.Context, owner uint64) error {
 func (handle *Handle) Release(context.Context) error {
 	if handle.isReleased.Swap(true) {
 		return syscall.EBADF
+	}
+	if handle.isObserved {
+		handle.volume.prefetcher.ObserveClose(handle.state.id)
 	}
 	err := handle.saveWrites()
 	_ = handle.volume.releaseLocks(handle.state, func(_ lockOwner, holder *Handle) bool { return holder == handle })
