@@ -34,6 +34,15 @@ func (table *Table) Recall(id uint64, exempt *Session) int {
 	return len(sessions)
 }
 
+// RecallHolder recalls the lease of session on id, and reports whether it had one.
+func (table *Table) RecallHolder(session *Session, id uint64) bool {
+	isLeased := session.GetStamp(id) != 0
+	if isLeased {
+		table.recallLease(session, id)
+	}
+	return isLeased
+}
+
 // RecallOwner recalls all leases that were granted on fragments of ownerSite. It returns the
 // fragments of that site which have unacknowledged recalls.
 func (table *Table) RecallOwner(ownerSite uint32) []uint64 {

@@ -145,6 +145,12 @@ func (tracker *Tracker) IsUnusedByOthers(directory uint64, site uint32, now cloc
 	})
 }
 
+// HasUsed reports whether site has reported any use of directory, however long ago, that the tracker retains.
+func (tracker *Tracker) HasUsed(directory uint64, site uint32) bool {
+	use, found := tracker.directories.Peek(directory)
+	return found && slices.ContainsFunc(use.scores, func(entry siteScore) bool { return entry.site == site })
+}
+
 // Postpone keeps Observe from returning the current demand for directory until it lasts duration.
 func (tracker *Tracker) Postpone(directory uint64, duration time.Duration) {
 	if use, found := tracker.directories.Peek(directory); found {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -42,6 +43,8 @@ type grantor struct {
 type contention struct {
 	lastMutation  clock.Instant
 	withheldUntil clock.Instant
+	// pauseBeforeRecall is the time without mutations before the last one that recalled leases.
+	pauseBeforeRecall time.Duration
 }
 
 func newGrantor(term uint64) grantor {
@@ -298,10 +301,13 @@ func (frozen *freeze) thaw() {
 		recent, found := leader.contention.Get(id)
 		switch wasRecalled := slices.Contains(frozen.recalled, id); {
 		case wasRecalled && !found:
-			leader.contention.Add(id, &contention{lastMutation: now})
+			leader.contention.Add(id, &contention{lastMutation: now, pauseBeforeRecall: math.MaxInt64})
 		case found:
 			if wasRecalled && now.Sub(recent.lastMutation) < maxWithholdDuration {
 				recent.withheldUntil = now.Add(min(max(withholdFactor*frozen.duration, minWithholdDuration), maxWithholdDuration))
+			}
+			if wasRecalled {
+				recent.pauseBeforeRecall = frozen.startedAt.Sub(recent.lastMutation)
 			}
 			recent.lastMutation = now
 		}

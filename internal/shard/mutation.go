@@ -164,7 +164,9 @@ func (leader *Leader) attemptExecution(run *execution) (*state.Result, *pb.Reply
 	if failure := leader.clearObstacles(local, run.origin, true); failure != nil {
 		return nil, failure
 	}
-	frozen := leader.freezeFragments(listLeasedFragments(local), run.getExempt)
+	leased := listLeasedFragments(local)
+	leader.recallGuesses(leased, run.origin)
+	frozen := leader.freezeFragments(leased, run.getExempt)
 	defer frozen.thaw()
 	unmark, failure := leader.revokePins(local)
 	defer unmark()

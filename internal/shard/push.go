@@ -12,6 +12,8 @@ import (
 const (
 	// maxPushBytes is the budget of one miss: 33 ms of a 1 Gbit/s link.
 	maxPushBytes = 4 << 20
+	// maxDelayedPushBytes bounds the listing that pushAfterMutations may send in vain.
+	maxDelayedPushBytes = 256 << 10
 	// minPushBytes is the least budget that a subdirectory is given.
 	minPushBytes       = 4 << 10
 	expectedEntryBytes = 48
@@ -37,27 +39,54 @@ func (leader *Leader) pushSubdirectories(entries []*pb.Entry, site uint32, budge
 	}
 }
 
-// servePush never waits: it skips a directory that is elsewhere, busy, too large or already leased.
+func (leader *Leader) servePush(push *pb.Push) {
+	if peer := leader.getPeer(push.Site); peer != nil {
+		budget := int(push.ByteBudget)
+		read := &pb.Read{ExtraBytes: uint32(min(budget/2, fragment.ListedFileBytes)), MaxExtraContent: fragment.MaxListedContent}
+		entries, byteCount := leader.pushDirectory(push.Directory, peer, read, budget)
+		leader.pushSubdirectories(entries, peer.site, budget-byteCount)
+	}
+}
+
+// pushDirectory grants peer a lease on the directory id, with the extras that read asks for, and returns
+// the listing and the size of the message. It never waits: it skips a directory that is elsewhere,
+// busy, larger than budget or already leased.
 //
 // The reply is addressed to the peer's current term. A later leader there has not seen the recalls
 // that may overtake it, and drops it.
-func (leader *Leader) servePush(push *pb.Push) {
-	id, peer, session := push.Directory, leader.getPeer(push.Site), leader.table.GetSession(lease.Holder{Site: push.Site})
-	if peer == nil || session == nil || session.GetStamp(id) != 0 || !leader.env.HasLeaderLease() {
-		return
+func (leader *Leader) pushDirectory(id uint64, peer *peer, read *pb.Read, budget int) (entries []*pb.Entry, byteCount int) {
+	session := leader.table.GetSession(lease.Holder{Site: peer.site})
+	if session == nil || session.GetStamp(id) != 0 || !leader.env.HasLeaderLease() {
+		return nil, 0
 	}
-	inode, budget := leader.view.GetInode(id), int(push.ByteBudget)
+	inode := leader.view.GetInode(id)
 	if inode == nil || int(inode.EntryCount)*expectedEntryBytes > budget || len(leader.view.GetIntents(id)) > 0 {
-		return
+		return nil, 0
 	}
 	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site, Entries: leader.view.ListEntries(id), HasAllEntries: true}
-	if leader.stampGrant(grant, session, 0); grant.Stamp != 0 {
-		reply := &pb.Reply{Session: session.Number, Grants: []*pb.Grant{grant}}
-		read := &pb.Read{ExtraBytes: uint32(min(budget/2, fragment.ListedFileBytes)), MaxExtraContent: fragment.MaxListedContent}
-		origin := leader.getPeerAddress(peer.site)
-		leader.addExtras(reply, &pb.Message{From: origin, Fragment: id, Body: &pb.Message_Read{Read: read}}, session, grant.Entries)
-		leader.sendOneWay(origin, &pb.Message{RequestId: getPushID(peer.term), Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Reply{Reply: reply}})
-		budget -= reply.SizeVT()
+	if leader.stampGrant(grant, session, 0); grant.Stamp == 0 {
+		return grant.Entries, 0
 	}
-	leader.pushSubdirectories(grant.Entries, peer.site, budget)
+	reply := &pb.Reply{Session: session.Number, Grants: []*pb.Grant{grant}}
+	origin := leader.getPeerAddress(peer.site)
+	leader.addExtras(reply, &pb.Message{From: origin, Fragment: id, Body: &pb.Message_Read{Read: read}}, session, grant.Entries)
+	leader.sendOneWay(origin, &pb.Message{RequestId: getPushID(peer.term), Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Reply{Reply: reply}})
+	return grant.Entries, reply.SizeVT()
+}
+
+// pushAfterMutations gives peer the lease that a read of it missed because directory was being changed.
+// Its readers would otherwise wait for another round trip. The next mutation must recall that lease, so
+// the previous pause between mutations must have been longer than a recall. See journal/prefetch.md.
+func (leader *Leader) pushAfterMutations(directory uint64, peer *peer) {
+	for deadline := leader.env.Now().Add(peer.roundTripTime); leader.env.Now() < deadline; {
+		leader.scheduler.Sleep(mutationGap / 4)
+		recent, found := leader.contention.Peek(directory)
+		if !found || leader.frozen[directory] > 0 || leader.env.Now().Sub(recent.lastMutation) < mutationGap {
+			continue
+		}
+		if recent.pauseBeforeRecall > peer.roundTripTime {
+			leader.pushDirectory(directory, peer, new(pb.Read), maxDelayedPushBytes)
+		}
+		return
+	}
 }

@@ -1,0 +1,63 @@
+package protosim
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+)
+
+const longOneWayDelay = 75 * time.Millisecond
+
+// measureTask returns the simulated time that function takes as a task of mount.
+func (mount *mount) measureTask(function func()) time.Duration {
+	start := mount.sim.loop.GetElapsedTime()
+	var end time.Duration
+	mount.runTask(func() {
+		function()
+		end = mount.sim.loop.GetElapsedTime()
+	})
+	return end - start
+}
+
+func TestFirstChangeRecallsThePrefetchedFilesOfItsDirectory(t *testing.T) {
+	for _, isUsed := range []bool{false, true} {
+		runScenario(t, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+			owner, far := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+			directory, first := owner.createPopulated("source")
+			var second uint64
+			owner.runTask(func() { second = owner.createFragment(subject{directory, "b"}, syscall.S_IFREG) })
+			far.runTask(func() {
+				far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Read{Read: &pb.Read{ExtraBytes: 1 << 20}}})
+				if isUsed {
+					usage := &pb.Usage{Directory: directory, OwnerSite: 1, FirstReads: 1}
+					far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: []*pb.Usage{usage}}}})
+				}
+			})
+			sim.runFor(2 * time.Second)
+			for _, file := range []uint64{first, second} {
+				duration := owner.measureTask(func() { owner.setAttributes(file, &pb.SetAttributes{Mode: new(uint32(0o600))}) })
+				if expectsRecall := file == first || isUsed; expectsRecall != (duration >= 2*longOneWayDelay) {
+					sim.reportViolation("the change of %s took %v with isUsed %t", fragment.Format(file), duration, isUsed)
+				}
+			}
+		})
+	}
+}
+
+func TestSiteRegainsItsLeaseOnAChangedDirectoryWithoutAnotherRoundTrip(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+		owner, far := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		directory, _ := owner.createPopulated("source")
+		far.runTask(func() { far.readFragment(directory, query{}) })
+		owner.startTask(func() { owner.createFragment(subject{directory, "b"}, syscall.S_IFREG) })
+		far.runTask(func() { far.readFragment(directory, query{isUncached: true}) })
+		if duration := far.measureTask(func() { far.readFragment(directory, query{name: "b"}) }); duration >= 2*longOneWayDelay {
+			sim.reportViolation("the lookup after the change took %v", duration)
+		}
+	})
+}
