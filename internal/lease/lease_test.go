@@ -149,3 +149,17 @@ func TestCacheEvictsTheLeastRecentlyUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestFullTableEvictsOldFilesBeforeDirectories(t *testing.T) {
+	const directory, oldFile, newFile, addedFile = 1, 2, 4, 6
+	table := NewTable(1, 3)
+	session := table.OpenSession(Holder{Site: 1, Mount: 1}, 1)
+	for _, id := range []uint64{directory, oldFile, newFile, addedFile} {
+		table.Grant(session, id, 1)
+	}
+	for id, expected := range map[uint64]bool{directory: true, oldFile: false, newFile: false, addedFile: true} {
+		if isLeased := session.GetStamp(id) != 0; isLeased != expected {
+			t.Errorf("fragment %d is leased: %t, expected %t", id, isLeased, expected)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -160,16 +161,24 @@ func (table *Table) Grant(session *Session, id uint64, ownerSite uint32) uint64 
 	return table.lastStamp
 }
 
-// evictLeases recalls the older half of the leases of the session that has the most.
+// evictLeases recalls half of the leases of the session that has the most, the oldest first. Those on
+// directories are last, because the holder would lose a listing that may be too large to fetch again.
 func (table *Table) evictLeases() {
 	session := slices.MaxFunc(slices.Collect(maps.Values(table.sessions)), func(a, b *Session) int {
 		return cmp.Or(cmp.Compare(len(a.leases), len(b.leases)), compareSessions(a, b))
 	})
-	ids := slices.SortedFunc(maps.Keys(session.leases), func(a, b uint64) int {
-		return cmp.Compare(session.leases[a].stamp, session.leases[b].stamp)
-	})
-	for _, id := range ids[:(len(ids)+1)/2] {
-		table.recallLease(session, id)
+	type candidate struct{ id, rank uint64 }
+	candidates := make([]candidate, 0, len(session.leases))
+	for id, granted := range session.leases {
+		rank := granted.stamp
+		if fragment.IsDirectory(id) {
+			rank += table.lastStamp
+		}
+		candidates = append(candidates, candidate{id, rank})
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	for _, evicted := range candidates[:(len(candidates)+1)/2] {
+		table.recallLease(session, evicted.id)
 	}
 }
 
