@@ -34,6 +34,9 @@ func (volume *Volume) Lookup(ctx context.Context, directory uint64, name string)
 		} else if err == nil && view.IsMiss && volume.isRemote(view) {
 			volume.prefetcher.ObserveLookup(directory)
 		}
+		if err == nil && view.IsMiss && fragment.IsDirectory(child) {
+			volume.recordDirectoryMiss(view)
+		}
 		return Entry{Attributes: attributes, Horizon: found.Horizon}, err
 	}
 }
@@ -59,6 +62,7 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 		return Listing{}, err
 	}
 	volume.observeListing(view)
+	volume.ahead.addCredit(listingCredit)
 	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon}
 	if links := view.Inode.Links; len(links) > 0 {
 		listing.Parent = links[0].Directory

@@ -66,6 +66,7 @@ type Volume struct {
 	states   stateTable
 	names    nameLocks
 	usage    usageCounter
+	ahead    directoryAhead
 	creates  createHistory
 	removals removalStreak
 	purges   purgeGate
