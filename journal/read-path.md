@@ -82,7 +82,7 @@ machine, these took about 52%, 16% and 30% of its time.
 It was wrong to expect the connection to be the limit at default settings: four of them gain only with
 more kernel read-ahead. That stays off, because it needs root, each page fault of a mapping reads as much,
 and at 1024 `bench shapes heads --scale 0.3` moved 135 to 138 MB over the WAN instead of 101 to 104, for 19.3 read.
-Why direct reads stay so far below their limit was not found.
+[direct-reads.md](direct-reads.md) has the later work on direct reads.
 
 Filling the page cache ahead of the reader with `NOTIFY_STORE` on several threads could approach the first
 limit, and was not built. A store waits uninterruptibly for a page whose READ is unanswered, so a mount that
@@ -117,4 +117,4 @@ mount has read content in the last second:
 | cold `read` of a shot | 0.71, 0.65, 0.65 | 0.73, 0.70, 0.61 |
 
 `ls -l` sends one GETXATTR per file, which the kernel never caches. That was 62% of its time in system
-calls when warm. A cold walk waits for each directory in turn; listing ahead at the owner's site is not built.
+calls when warm. A cold walk waited for each directory in turn, until [direct-reads.md](direct-reads.md).

@@ -8,7 +8,7 @@
 //   - A run's frames are recycled only when the cache, its fetch and all its readers have dropped it.
 //   - A hit takes only a read lock.
 //
-// journal/client-reads.md explains the design.
+// journal/client-reads.md and journal/direct-reads.md explain the design.
 package blockcache
 
 import (

@@ -29,7 +29,7 @@ const (
 // directoryAhead loads the directories that a walk will probably enter next from the site into the
 // mount; package prefetch brings them to the site. A walk is a series of misses of directories, with many
 // opens or with listings between them. Only a miss loads anything, and only below the common ancestor of
-// that miss and the previous one. journal/read-path.md has the measurements.
+// that miss and the previous one. journal/direct-reads.md has the measurements.
 type directoryAhead struct {
 	credit atomic.Int32
 	// mutex is held while directories are loaded, and guards the other fields.
