@@ -18,7 +18,7 @@ alternated. Every run is listed.
 ## Result and rooflines
 
 The roofline is a minimal server under the same shotbench. It uses `internal/fusedev`, holds all files in
-memory, gives timeouts of 1,000 s and direct handles, and replies without a copy.
+memory, gives timeouts of 1,000 s and direct handles, and replies without a copy. It is not in the repository.
 
 | | Before (`ea5fa6b`) | After | Minimal server |
 |---|---|---|---|
@@ -54,6 +54,14 @@ In the real mount, polling for 150 µs gave 105, 132, 146 and 16 readers 101, 13
 A second reader that polls instead of sleeping while the first is busy gave one thread 8.5, 7.5, 8.3 against
 7.7, 8.1, 6.1 (loaded), for a second core. None was kept.
 
+### The p99 after a move
+
+The 1.15x of `bench handover` is within the noise. One new mount read a moved shot and a copy born at its site,
+and then ran `hot` for 0.7 s on each, 20 times in the order moved, born, born, moved (loaded). The p99 was 0.415 ms
+(0.32 to 0.55) for the moved shot and 0.417 ms (0.33 to 0.51) for the other, and neither missed a cache. Eight earlier pairs
+with the moved shot always first had ratios of 0.65 to 1.36, with a median of 1.12. `bench handover` compares
+one run each, on different mounts.
+
 ## Each change by itself
 
 The first row has replies without a copy, huge pages and longer polling. Each other row changes one thing.
@@ -63,7 +71,7 @@ The first row has replies without a copy, huge pages and longer polling. Each ot
 | reference | 0.30, 0.32, 0.27 | 1,085, 1,103, 1,251 | |
 | copy into the reply, instead of `writev` from the cache | 0.31, 0.30, 0.29 | 1,046, 1,062, 1,104 | `writev` |
 | no huge pages | 0.30, 0.28, 0.27 | 1,058, 1,044, 1,248 | huge pages |
-| no polling for 600 µs per MiB of the last reply | 0.31, 0.29, 0.26 | 1,081, 1,125, 1,299 | no such polling |
+| no polling for 600 µs per MiB of the last reply | 0.31, 0.29, 0.26 | 1,081, 1,125, 1,299 | no such polling (`c63fc2b` removes it) |
 | all reads spread over 4 connections per node | 0.29, 0.26, 0.24 | 1,180, 1,009, 1,422 | |
 | reads from 256 KiB spread over 4 | 0.28, 0.25, 0.23 | 1,129, 1,213, 1,249 | |
 | reads from 256 KiB spread over 3 | 0.29, 0.25, 0.23 | 1,191, 1,234, 1,406 | yes |
@@ -101,6 +109,9 @@ a second mount, and a guess that crosses the WAN starts those 10 s again.
 |---|---|---|
 | Cold `read` | 0.78, 0.59, 0.73, 0.85, 0.82, 0.73 | 0.44, 0.46, 0.51, 0.51, 0.50, 0.46 |
 | Cold `find` | 0.47, 0.57, 0.56, 0.59, 0.60, 0.53 | 0.27, 0.27, 0.29, 0.28, 0.28, 0.27 |
+
+On a second mount at another site, the cold `read` took 0.82, 0.98, 0.92, 0.70 s, and that of a local shot right after it
+0.99, 1.00, 0.68, 0.72 s (loaded). `bench shapes tenth heads` moved 223 and 186 MB over the WAN, against 223 and 183 (one run).
 
 Most of the remaining gap is the fetch of each larger file when it is read: a pass with warm metadata and a
 cache of 256 MiB takes 0.25 s. Fetching a directory's extents ahead is not built.
