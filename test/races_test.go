@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/moby/sys/mountinfo"
+
 	"github.com/guhl-pictures/roamfs/internal/sim"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
@@ -41,6 +43,9 @@ func TestAppendLeavesTheKernelTheTrueSize(t *testing.T) {
 // for a page that only the mount's own reply to a slow READ can unlock.
 func TestMountStopsDuringPageInvalidation(t *testing.T) {
 	const fileLength = 8 << 20
+	if hasControl, _ := mountinfo.Mounted("/sys/fs/fuse/connections"); !hasControl && os.Geteuid() != 0 {
+		t.Skip("without fusectl, only root can abort the connection of a killed mount")
+	}
 	cluster := startCachedCluster(t, sim.NewTopology(2))
 	cluster.RunSimCommand("link", "vancouver", "tokyo", "--mbit", "10")
 	writer := openTestFile(t, cluster.GetPath("vancouver-1", "file"), os.O_CREATE|os.O_RDWR)

@@ -19,13 +19,18 @@ import (
 
 const smallDiskMiB = 600
 
-// attachSmallDisk puts the data directory of node on a new tmpfs, and returns a path of its root.
-// The tmpfs is in no mount table, so it ends with the test process.
-func attachSmallDisk(t *testing.T, cluster *harness.Cluster, node string) string {
+func newClusterForSmallDisks(t *testing.T) *harness.Cluster {
 	t.Helper()
 	if os.Geteuid() != 0 {
 		t.Skip("only root can create a tmpfs")
 	}
+	return harness.NewCluster(t)
+}
+
+// attachSmallDisk puts the data directory of node on a new tmpfs, and returns a path of its root.
+// The tmpfs is in no mount table, so it ends with the test process.
+func attachSmallDisk(t *testing.T, cluster *harness.Cluster, node string) string {
+	t.Helper()
 	configuration, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
 	harness.RequireNoError(t, err)
 	defer unix.Close(configuration) //nolint:errcheck // Nothing is written through it.
@@ -116,7 +121,7 @@ func TestFullDisksRefuseWritesAndRecover(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.NewCluster(t)
+			cluster := newClusterForSmallDisks(t)
 			for _, node := range test.fullNodes {
 				attachSmallDisk(t, cluster, node)
 			}
@@ -153,7 +158,7 @@ func waitUntilWritable(t *testing.T, cluster *harness.Cluster, content []byte) {
 
 // TestDisksFilledByAnotherProgram leaves the nodes no free byte, not even their reserve.
 func TestDisksFilledByAnotherProgram(t *testing.T) {
-	cluster := harness.NewCluster(t)
+	cluster := newClusterForSmallDisks(t)
 	var foreignPaths []string
 	for _, node := range firstSiteNodes {
 		foreignPaths = append(foreignPaths, attachSmallDisk(t, cluster, node)+"/foreign")

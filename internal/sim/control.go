@@ -179,8 +179,7 @@ func (c controlService) applyAction(p *process, action Action) error {
 	case action == ActionWipe && run == nil && p.kind == KindNode:
 		return errors.Join(os.RemoveAll(p.getPath()), os.Mkdir(p.getPath(), 0o755))
 	case action == ActionKill && run != nil:
-		run.killProcess()
-		return nil
+		return run.killProcess()
 	case action == ActionPause && run != nil:
 		return run.pauseProcess()
 	case action == ActionResume && run != nil:

@@ -69,7 +69,10 @@ func abortConnection(path string) error {
 	for _, mount := range mounts {
 		err = errors.Join(err, os.WriteFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", mount.Minor), []byte("1"), 0))
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("abort the connection of %q, which needs root or a mounted fusectl: %w; run \"sudo umount -f\" on it", path, err)
+	}
+	return nil
 }
 
 // abortConnections lets the killed processes of the mounts below path exit, see signalTimeout. The

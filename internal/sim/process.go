@@ -180,15 +180,22 @@ func (p *process) waitUntilReady(ctx context.Context, probe func(*process) error
 // sendSignal ignores the only possible error, that the process has already exited.
 func (r *processRun) sendSignal(signal syscall.Signal) { _ = r.command.Process.Signal(signal) }
 
-func (r *processRun) killProcess() {
+func (r *processRun) killProcess() error {
 	r.sendSignal(syscall.SIGKILL)
 	select {
 	case <-r.exited:
+		return nil
 	case <-time.After(signalTimeout):
-		if r.mountPath != "" {
-			slog.Warn("aborting the connection of a killed mount", "path", r.mountPath, "error", abortConnection(r.mountPath))
-		}
-		<-r.exited
+	}
+	var abortErr error
+	if r.mountPath != "" {
+		abortErr = abortConnection(r.mountPath)
+	}
+	select {
+	case <-r.exited:
+		return nil
+	case <-time.After(terminationTimeout):
+		return errors.Join(fmt.Errorf("process %d has not exited %v after SIGKILL", r.command.Process.Pid, terminationTimeout), abortErr)
 	}
 }
 
@@ -197,8 +204,7 @@ func (r *processRun) terminateProcess() {
 	select {
 	case <-r.exited:
 	case <-time.After(terminationTimeout):
-		slog.Warn("process ignored SIGTERM", "arguments", r.command.Args)
-		r.killProcess()
+		slog.Warn("killed a process that ignored SIGTERM", "arguments", r.command.Args, "error", r.killProcess())
 	}
 }
 
