@@ -51,8 +51,42 @@ waste bound avoids: until about 40% is read, the reader cannot be told from one 
 | `heads`: 284 MB for 68 MB read | The mount's read-ahead, twice the bytes read, was not charged | Charge it, and reduce it to 1.5 times | see `docs/benchmarks.md` |
 | `flat`: unfinished after 100 s | 27 KB of credit per 150 ms stall; then 250 MB of inline content thrashed a 128 MB cache per shard | Small files earn 512 KiB per open for their own directory; one cache budget per node | see `docs/benchmarks.md` |
 
+## Later changes
+Old and new ran alternately with new seeds. The machine was shared, at load averages of 50 to 200, unless a row says idle.
+
+| Case | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Cold read of the shot at 500 ms, s | The window held 350 ms of transfer, so it shrank at each measurement | At least twice the fastest request's latency | 18.6, 34.3, 21.6 | 13.2, 11.4, 12.8 |
+| One thread reads the first 300 kB of 60 files of 6 to 12 MB, s | Whole files used up the credit | Learn the length from closed files, and do not read ahead within it | 9.9, 9.8, 9.7; 101 MB | 1.5, 1.5, 2.3; 61 MB |
+| 50 local saves in two directories that another site prefetched, s | One recall per file | The first recall takes the directory's other files along | 8.5, 8.4, 8.4 | 0.69, 0.70, 0.73 |
+| A mount opens five scattered files a second, MB received for 0.3 to 0.5 read | Each directory's first miss brought its files | Only within 2 s of eight misses less than 20 ms apart | 10.5, 10.7, 9.0 | 0.93, 0.88, 1.18 |
+| `published`, six sites, 501 files each, s | The read that follows a recall finds the directory frozen, so a lease took two round trips | The owner pushes one when the mutations pause | 8.3, 6.2, 8.0 | 6.1, 6.8, 5.4 |
+| `flat`, s, idle; the roofline is 4.87 | The transfer ended after 5.7 s with 17% read. Each further file cost two requests, because a mount got no listing above 2,048 entries | List a directory after one missed name per 128 entries, so that siblings come along too | 9.95, 8.21, 8.03 | 5.98, 5.50, 5.85 |
+
+- **Prefixes.** Learning the length alone took the link model from 31 to 5 s, and gained nothing on real processes (10.1, 9.9,
+  9.9 s). The mount's read-ahead spent 2.5 of the 2.6 bytes that each byte earns, so the guesses never got ahead. `heads` has only
+  two files per thread, and did not change with the first version (2.1, 2.2, 1.9 s against 2.2, 2.3, 2.0 s).
+- **The first miss.** The first rule brought files only after three misses in a row in one directory. It slowed `scatter --scale 0.3`
+  from 4.0, 4.2, 3.8 s to 5.6, 5.0, 4.7 s, because one more request costs more than 15 tiny files. With the chosen rule, idle, it took
+  3.25, 2.65, 3.01 s against 3.34, 3.35, 2.93 s. Local cold reads of the shot in those runs took 0.51, 0.85 and 1.0 s against 0.57 s,
+  the last two while the host withheld CPU time. Ten more pairs had medians of 0.69 and 0.70 s. Those runs counted only misses of files.
+  Misses of directories now count too, so that directories which are loaded ahead bring their files.
+- **Large directories.** Once one is listed, each miss can bring 2 MiB of siblings. The waste for a reader of a part of it was not measured.
+- **Guessed leases.** Letting them expire would make the first save free too. It was not built, because a prefetched
+  library is used for minutes afterwards. The first save in each directory still costs one round trip.
+- **The pushed lease** makes the next mutation pay a recall. It is therefore sent only if the previous pause between mutations
+  was longer than the round trip. The gain is within the noise of one pair of the three.
+
 ## Not solved
-A library whose top directory changes five times a second costs remote readers about half a round trip
-per file (`published`: 6.7 s for 101 files). The kernel checks the permissions of that directory with the
-same request as `stat`, so its lease must be recalled for every new name. Publishing below
-subdirectories avoids it.
+- **`published`.** A new name in the library's top directory stops remote readers for at least a round trip. The kernel checks
+  the permissions of that directory with the same request as `stat`, so its lease must be recalled. Publishing below
+  subdirectories avoids it.
+- **`tiles`.** Within the byte limit, at most an eighth of each file may be fetched, so most random tiles miss. A thread that
+  reads 100 of them in turn needs 15 s.
+- **`tenth` and `heads`.** They last about 14 round trips. Each directory or file that the reader enters costs two or three,
+  and the guesses cannot know which tenth comes next.
+- **The shot's last second.** In one trace of 6.30 s, with 5.31 s of transfer, the path walk took two round trips, the first files'
+  inodes one, and their bytes one. The planner then waited 0.2 s for its second whole directory. The last request ended with
+  the read, so there is no tail. Starting earlier would mean fetching subtrees for a reader of one directory.
+- **`scatter`.** The library is at the site after 2 s, of which five round trips pass before the third scattered open. The
+  rest is the time of one thread's misses at its own site.

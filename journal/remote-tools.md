@@ -60,6 +60,23 @@ for 100,000 files. A window based on the size of the whole move would need 13, b
 A new directory is created at its creator's site, so only the first level needs the WAN. With 2,000 files in 1,111
 directories, `cp -a` took 38.8 s against 31.0 s at the owner's site, and `tar x` 35.2 s against 35.5 s. Nothing was changed.
 
+## 100,000 files
+
+One run, on fanouts of 10, 10, 10 and files of up to 16 KiB. The two programs of a row ran at the same time on different
+mounts, and so did all four of `cp` and `tar`. The copies had 100,000 files each, and `fsck` was clean. The load average was 45 to 210.
+
+| Seconds | At the owner's site | Remote |
+|---|---|---|
+| `find` | 1.3 | 4.1 |
+| `ls -lR`, after `find` | 8.4 | 7.9 |
+| `tar x` | 352 | 351 |
+| `cp -a` | 404 | 415 |
+| `rm -r` | 329 | 326 |
+| `move --wait`, one after the other | 19.5 | 14.6 |
+
+The changes take as long as at the owner's site, where each waits about 3.5 ms for its log entry on that machine.
+`git status` took 2.4 s at the owner's site in another run, and was not run remotely at this size.
+
 ## Single calls
 
 I expected an extra round trip for `security.capability` in `chown` and `ftruncate`. There is none while the file is leased.

@@ -25,7 +25,8 @@ changes went in together, so most gains are not separated.
   On one machine the aligned heartbeats of all six sites coincide, which may be the p99 of 38 ms there. A
   phase per site was not tried.
 - **The first miss of a directory brings up to 2 MiB of its files**, also for a client that opens five files a
-  second. With 333 clients on one VM that filled its network at 100 to 130 MB/s.
+  second. With 333 clients on one VM that filled its network at 100 to 130 MB/s. It is now limited to mounts that miss in quick
+  succession ([prefetch](prefetch.md)); that load was not run again.
 - **A miss takes 10 ms and more under load.** The tunnels, the generators and the nodes were not separated.
 - **Cold read over real TCP.** A loss of 0.1% cost 2% in one pair of runs.
   A later cluster (2 sites, `cce2b31`) needed 14.6 to 21.1 s, where 16 plain TCP connections needed 8.2 s.

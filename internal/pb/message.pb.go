@@ -1011,8 +1011,13 @@ type Read struct {
 	PushBytes uint32 `protobuf:"varint,10,opt,name=push_bytes,json=pushBytes,proto3" json:"push_bytes,omitempty"`
 	// is_content_optional lets a site that has the inode without its content answer by itself.
 	IsContentOptional bool `protobuf:"varint,11,opt,name=is_content_optional,json=isContentOptional,proto3" json:"is_content_optional,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// site_extra_bytes replaces a lower extra_bytes if the sender's site has to ask a remote owner. Those
+	// grants stay at the site.
+	SiteExtraBytes uint32 `protobuf:"varint,12,opt,name=site_extra_bytes,json=siteExtraBytes,proto3" json:"site_extra_bytes,omitempty"`
+	// max_listing raises the number of entries up to which a leased grant brings the whole directory.
+	MaxListing    uint32 `protobuf:"varint,13,opt,name=max_listing,json=maxListing,proto3" json:"max_listing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -1120,6 +1125,20 @@ func (x *Read) GetIsContentOptional() bool {
 		return x.IsContentOptional
 	}
 	return false
+}
+
+func (x *Read) GetSiteExtraBytes() uint32 {
+	if x != nil {
+		return x.SiteExtraBytes
+	}
+	return 0
+}
+
+func (x *Read) GetMaxListing() uint32 {
+	if x != nil {
+		return x.MaxListing
+	}
+	return 0
 }
 
 // Push asks a shard of the sender's site to grant leases on a directory and its smallest files to its
@@ -3725,7 +3744,7 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"outbox_end\x18\x10 \x01(\x04R\toutboxEnd\x12%\n" +
 	"\x0erelease_window\x18\x11 \x01(\rR\rreleaseWindow\x12\x1c\n" +
-	"\tplacement\x18\x1e \x01(\tR\tplacement\"\xdc\x02\n" +
+	"\tplacement\x18\x1e \x01(\tR\tplacement\"\xa7\x03\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -3740,7 +3759,10 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"push_bytes\x18\n" +
 	" \x01(\rR\tpushBytes\x12.\n" +
-	"\x13is_content_optional\x18\v \x01(\bR\x11isContentOptional\"Y\n" +
+	"\x13is_content_optional\x18\v \x01(\bR\x11isContentOptional\x12(\n" +
+	"\x10site_extra_bytes\x18\f \x01(\rR\x0esiteExtraBytes\x12\x1f\n" +
+	"\vmax_listing\x18\r \x01(\rR\n" +
+	"maxListing\"Y\n" +
 	"\x04Push\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1f\n" +

@@ -350,6 +350,8 @@ func (m *Read) CloneVT() *Read {
 	r.MaxExtraContent = m.MaxExtraContent
 	r.PushBytes = m.PushBytes
 	r.IsContentOptional = m.IsContentOptional
+	r.SiteExtraBytes = m.SiteExtraBytes
+	r.MaxListing = m.MaxListing
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2286,6 +2288,16 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxListing != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxListing))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.SiteExtraBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteExtraBytes))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IsContentOptional {
 		i--
@@ -5211,6 +5223,12 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.IsContentOptional {
 		n += 2
+	}
+	if m.SiteExtraBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SiteExtraBytes))
+	}
+	if m.MaxListing != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxListing))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8294,6 +8312,44 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsContentOptional = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteExtraBytes", wireType)
+			}
+			m.SiteExtraBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteExtraBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxListing", wireType)
+			}
+			m.MaxListing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxListing |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15766,6 +15822,44 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsContentOptional = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteExtraBytes", wireType)
+			}
+			m.SiteExtraBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteExtraBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxListing", wireType)
+			}
+			m.MaxListing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxListing |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -86,6 +86,10 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 }
 
 func (mount *mount) addExtras(id uint64, read *pb.Read) {
+	if fragment.IsDirectory(id) && mount.sim.drawChance(0.5) {
+		read.SiteExtraBytes = 1 << 10
+		return
+	}
 	read.ExtraBytes = 1 << 10
 	for range mount.sim.random.IntN(3) {
 		if extra := drawElement(mount.sim, mount.sim.model.ids); fragment.GetShard(extra) == fragment.GetShard(id) {

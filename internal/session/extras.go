@@ -1,6 +1,7 @@
 package session
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
@@ -25,6 +26,15 @@ const (
 	maxSiblingScan = 2048
 	// streakTimeout is the longest time between two misses of one streak.
 	streakTimeout = time.Second
+	// A mount is busy for busyDuration after minBusyMisses misses, each within maxBusyGap of the
+	// previous one. Any other mount spends too little time on misses to gain from more extras.
+	minBusyMisses = 8
+	maxBusyGap    = 20 * time.Millisecond
+	busyDuration  = 2 * time.Second
+	// entriesPerLookup entries of a listing cost about as much as one request for a name.
+	entriesPerLookup = 128
+	// cacheBytesPerListedEntry keeps one listing below a quarter of the cache.
+	cacheBytesPerListedEntry = 1 << 10
 )
 
 // missStreak follows consecutive misses among the files of one directory.
@@ -45,8 +55,43 @@ func (streak *missStreak) recordMiss(directory uint64, now clock.Instant, maxBud
 	return streak.budget
 }
 
-// buildReadLocked returns the request for a miss. The first miss of a directory brings its files,
-// and repeated misses of its files bring the siblings that follow them by name.
+// missRate follows the misses in all shards. Concurrent calls may miscount, which only shifts a guess.
+type missRate struct {
+	// lastMiss and busyUntil are clock.Instant values.
+	lastMiss, busyUntil, missCount atomic.Int64
+}
+
+func (rate *missRate) recordMiss(now clock.Instant) {
+	if now.Sub(clock.Instant(rate.lastMiss.Swap(int64(now)))) > maxBusyGap {
+		rate.missCount.Store(0)
+	}
+	if rate.missCount.Add(1) >= minBusyMisses {
+		rate.busyUntil.Store(int64(now.Add(busyDuration)))
+	}
+}
+
+func (rate *missRate) isBusy(now clock.Instant) bool { return int64(now) < rate.busyUntil.Load() }
+
+// lookupStreak counts consecutive misses of names in one directory that is too large to come whole.
+type lookupStreak struct {
+	directory, missCount uint64
+}
+
+// recordMiss reports whether the misses have cost as much as the listing of directory would.
+func (streak *lookupStreak) recordMiss(directory *pb.Inode) (isListingDue bool) {
+	if streak.directory != directory.Id {
+		*streak = lookupStreak{directory: directory.Id}
+	}
+	streak.missCount++
+	if isListingDue = streak.missCount*entriesPerLookup >= directory.EntryCount; isListingDue {
+		streak.missCount = 0
+	}
+	return isListingDue
+}
+
+// buildReadLocked returns the request for a miss. The first miss of a directory brings its files to the
+// site, and to the mount if that is busy. Repeated misses of its names bring its listing,
+// and repeated misses of its files the siblings that follow them by name.
 func (shard *shard) buildReadLocked(id uint64, query Query, now clock.Instant) *pb.Read {
 	read := &pb.Read{
 		Name: []byte(query.Name), List: query.List, Content: query.Content, Uncached: query.Uncached,
@@ -55,6 +100,7 @@ func (shard *shard) buildReadLocked(id uint64, query Query, now clock.Instant) *
 	if query.IsExact || query.Uncached {
 		return read
 	}
+	shard.session.missRate.recordMiss(now)
 	maxBudget := min(maxExtraBytes, shard.session.cacheBytes/extraCacheDivisor)
 	// Content takes most of the time of a walk. A wrong guess must not cost a round trip to another site.
 	isMetadataOnly := shard.session.isReadingOnlyMetadata(now)
@@ -63,8 +109,13 @@ func (shard *shard) buildReadLocked(id uint64, query Query, now clock.Instant) *
 	}
 	retained, _ := shard.cache.GetRetained(id)
 	if fragment.IsDirectory(id) {
-		if retained == nil {
+		switch {
+		case retained == nil && shard.session.missRate.isBusy(now):
 			read.ExtraBytes = uint32(maxBudget)
+		case retained == nil:
+			read.SiteExtraBytes = uint32(maxBudget)
+		case query.Name != "" && shard.fetches.lookups.recordMiss(retained):
+			read.MaxListing = uint32(min(2*retained.EntryCount, uint64(shard.session.cacheBytes/cacheBytesPerListedEntry)))
 		}
 		return read
 	}

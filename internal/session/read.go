@@ -18,6 +18,7 @@ type fetchTable struct {
 	// lastNumber is the number of the latest fetch. Numbers increase.
 	lastNumber uint64
 	misses     missStreak
+	lookups    lookupStreak
 }
 
 type fetchKey struct {

@@ -43,6 +43,7 @@ type Session struct {
 	cacheBytes int
 	// lastContentRead is about the clock.Instant of the latest read of a file's bytes.
 	lastContentRead atomic.Int64
+	missRate        missRate
 	// shards is indexed by shard number. An element is nil until its first use.
 	shards        []atomic.Pointer[shard]
 	lastRequestID atomic.Uint64

@@ -242,6 +242,7 @@ func TestReadsAskForNoExtrasAboveTheBudgetOfTheConnection(t *testing.T) {
 	site := startFakeSite(t)
 	const directoryExtraBytes = (1 << 20) / extraCacheDivisor
 	site.session.connection.extraBudget.TryAcquire(maxPendingExtraBytes - directoryExtraBytes)
+	site.session.missRate.busyUntil.Store(int64(clock.Now().Add(testTimeout)))
 	previous := receivedMessage{Message: new(pb.Message)}
 	startMiss := func(sequence uint64, expectedBytes uint32) (<-chan readOutcome, receivedMessage) {
 		outcome := site.startRead(fragment.NewID(testSite, 0, sequence, true))

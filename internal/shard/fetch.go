@@ -58,10 +58,11 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, MaxExtraContent: original.MaxExtraContent,
 		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original.Extras),
 	}
+	extraBytes := max(original.ExtraBytes, original.SiteExtraBytes)
 	if inFlight := leader.fetches[id]; len(read.Extras) > 0 || len(original.Extras) == 0 && (inFlight == nil || !inFlight.hasExtras) {
-		read.ExtraBytes = original.ExtraBytes
+		read.ExtraBytes = extraBytes
 	}
-	if fragment.IsDirectory(id) && original.ExtraBytes > 0 && class < pb.Class_CLASS_PREFETCH {
+	if fragment.IsDirectory(id) && extraBytes > 0 && class < pb.Class_CLASS_PREFETCH {
 		read.PushBytes = maxPushBytes
 	}
 	leader.fetchCount++

@@ -177,7 +177,7 @@ func (leader *Leader) readCached(request *pb.Message) *pb.Reply {
 	grant := &pb.Grant{Inode: inode, OwnerSite: ownerSite}
 	isKnown := read.KnownDataVersion == inode.DataVersion
 	if fragment.IsDirectory(id) {
-		if !isKnown && (read.List || inode.EntryCount <= maxMountListing) {
+		if !isKnown && (read.List || inode.EntryCount <= getMaxListing(request)) {
 			entries, horizon := leader.cache.ListEntries(id, now)
 			grant.Entries, grant.HasAllEntries = entries, horizon != 0
 		}

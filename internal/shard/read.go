@@ -45,7 +45,7 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 		if read.Content && !isKnown {
 			grant.InlineContent = leader.getOwnedContent(inode)
 		}
-	case !isKnown && (read.List || grant.Stamp != 0 && inode.EntryCount <= getMaxListing(holder)):
+	case !isKnown && (read.List || grant.Stamp != 0 && inode.EntryCount <= getMaxListing(request)):
 		entries = leader.view.ListEntries(id)
 		grant.Entries, grant.HasAllEntries = entries, true
 	case len(read.Name) > 0:
@@ -65,11 +65,11 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	return leader.attachSession(reply, session, request)
 }
 
-func getMaxListing(holder lease.Holder) uint64 {
-	if holder.Mount == 0 {
+func getMaxListing(request *pb.Message) uint64 {
+	if request.From.Mount == 0 {
 		return maxPeerListing
 	}
-	return maxMountListing
+	return uint64(min(max(request.GetRead().MaxListing, maxMountListing), maxPeerListing))
 }
 
 func (leader *Leader) getOwnedContent(inode *pb.Inode) []byte {
