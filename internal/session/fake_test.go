@@ -57,9 +57,13 @@ func startFakeSite(t *testing.T) *fakeSite {
 	site.leader.Store(1)
 	authority := pkitest.NewAuthority(t)
 	config := &cluster.Config{ShardCount: 1, Sites: []cluster.Site{{Number: testSite, Name: "site"}}}
+	hasSession := make(chan struct{}) // A heartbeat can arrive before NewSession has returned.
 	for node := uint32(1); node <= 3; node++ {
 		endpoint, address := transporttest.StartServer(t, authority.IssueNode(testSite, node))
-		endpoint.HandleMessages(transport.ServiceShard, pki.RoleMount, func(conn *transport.Conn, payload []byte) { site.receive(node, conn, payload) })
+		endpoint.HandleMessages(transport.ServiceShard, pki.RoleMount, func(conn *transport.Conn, payload []byte) {
+			<-hasSession
+			site.receive(node, conn, payload)
+		})
 		config.Sites[0].Nodes = append(config.Sites[0].Nodes, cluster.Node{Number: node, Name: fmt.Sprint("node", node), Address: address})
 	}
 	connection, err := Connect(config, authority.IssueMount(testSite), slog.New(slog.DiscardHandler))
@@ -67,6 +71,7 @@ func startFakeSite(t *testing.T) *fakeSite {
 		t.Fatal(err)
 	}
 	site.session = connection.NewSession(site, 1<<20)
+	close(hasSession)
 	site.session.Start()
 	t.Cleanup(connection.Close)
 	t.Cleanup(site.session.Close)
