@@ -87,7 +87,8 @@ func (node *Node) sendEnvelope(remote *peer, lane Lane) {
 	}
 	remote.lastSend = node.now
 	node.identity.stampEnvelope(envelope)
-	node.environment.Network.Send(remote.node, lane, envelope)
+	node.outbox.addEnvelope(outgoingEnvelope{remote.node, lane, envelope})
+	node.hasSent = true
 }
 
 // sendStatus reports the disk generation to the nodes that share a group with this one, which are
