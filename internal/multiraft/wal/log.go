@@ -26,6 +26,9 @@ import (
 // maxKeptBufferSize limits the frame buffer that is kept between writes.
 const maxKeptBufferSize = 4 << 20
 
+// writerCount lets one goroutine write the next batch while the other sends the acknowledgements of the last.
+const writerCount = 2
+
 // Log implements core.Log.
 type Log struct {
 	directory *os.File
@@ -68,7 +71,9 @@ func Open(directory string, logger *slog.Logger, replay func(core.Batch, core.Pl
 		_ = log.closeFiles() // err is the cause
 		return nil, fmt.Errorf("open Raft log %q: %w", directory, err)
 	}
-	log.tasks.Go(log.runWriter)
+	for range writerCount {
+		log.tasks.Go(log.runWriter)
+	}
 	return log, nil
 }
 
