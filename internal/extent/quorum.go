@@ -10,7 +10,6 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/pb"
-	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
 // A transfer to a replica outside the quorum is cancelled beyond these limits. Anti-entropy then
@@ -19,22 +18,6 @@ const (
 	maxStragglerBytes = 128 << 20
 	stragglerTimeout  = 10 * time.Second
 )
-
-// Puts of at least minStripedPutLength bytes alternate between putStripeCount further connections to a
-// node, because one goroutine encrypts all that a connection carries. Small puts then do not wait behind them.
-const (
-	laneFirstPutStripe  = laneFirstStripe + stripeCount
-	putStripeCount      = 2
-	minStripedPutLength = 2 << 20
-)
-
-// selectWriteLane takes a nil extent for a request that is not a put.
-func selectWriteLane(extent *pb.Extent) transport.Lane {
-	if extent.GetLength() < minStripedPutLength {
-		return laneWrite
-	}
-	return laneFirstPutStripe + transport.Lane(extent.Sequence%putStripeCount)
-}
 
 // quorumCall is a put or touch for all members of one replica set.
 type quorumCall struct {
@@ -89,11 +72,10 @@ func (client *Client) callMembers(ctx context.Context, call *quorumCall) error {
 	request, set := call.request, call.request.ReplicaSet
 	nodes := slices.DeleteFunc(listMembers(set), call.hasResponse)
 	parts, results, failures := encodeMessage(request, call.data), make(chan nodeResult, len(nodes)), map[uint32]error{}
-	lane := selectWriteLane(request.GetPut().GetClaim().GetExtent())
 	callContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	for _, node := range nodes {
 		call.transfers.Go(func() {
-			received, err := client.callNode(callContext, node, lane, request, parts)
+			received, err := client.callNode(callContext, node, laneWrite, request, parts)
 			results <- nodeResult{node, received, err}
 		})
 	}

@@ -14,7 +14,6 @@ import (
 type Node struct {
 	config      Config
 	environment Environment
-	outbox      outbox
 
 	// mutex guards the fields below and, unless noted, those of the groups, replicas and peers.
 	mutex    sync.Mutex
@@ -30,7 +29,6 @@ type Node struct {
 
 	changedReplicas []*replica // may have Raft output; empty while mutex is free
 	pendingPeers    []*peer    // have unsent envelopes; empty while mutex is free
-	hasSent         bool       // the current step has added to outbox
 	writer          logWriter
 	trimmer         logTrimmer
 	snapshotCount   int // snapshots being sent
@@ -75,20 +73,11 @@ func (node *Node) SetPlacement(group uint32, nodes []uint32) {
 // runStep runs step under the lock, then starts the I/O that results from it. It reports whether the
 // node was open.
 func (node *Node) runStep(step func()) bool {
-	isOpen, hasSent := node.runUnderLock(step)
-	if hasSent {
-		node.outbox.sendQueued(node.environment.Network)
-	}
-	return isOpen
-}
-
-func (node *Node) runUnderLock(step func()) (isOpen, hasSent bool) {
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
 	if node.isClosed {
-		return false, false
+		return false
 	}
-	node.hasSent = false
 	node.now = node.environment.Now()
 	step()
 	for len(node.changedReplicas) > 0 {
@@ -98,7 +87,7 @@ func (node *Node) runUnderLock(step func()) (isOpen, hasSent bool) {
 	}
 	node.sendEnvelopes()
 	node.startWrite()
-	return true, node.hasSent
+	return true
 }
 
 // RunTimers runs the timers that are due and returns when it should be called next.

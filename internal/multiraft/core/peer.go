@@ -87,8 +87,7 @@ func (node *Node) sendEnvelope(remote *peer, lane Lane) {
 	}
 	remote.lastSend = node.now
 	node.identity.stampEnvelope(envelope)
-	node.outbox.addEnvelope(outgoingEnvelope{remote.node, lane, envelope})
-	node.hasSent = true
+	node.environment.Network.Send(remote.node, lane, envelope)
 }
 
 // sendStatus reports the disk generation to the nodes that share a group with this one, which are

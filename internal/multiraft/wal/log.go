@@ -26,9 +26,6 @@ import (
 // maxKeptBufferSize limits the frame buffer that is kept between writes.
 const maxKeptBufferSize = 4 << 20
 
-// writerCount lets one goroutine write the next batch while the other sends the acknowledgements of the last.
-const writerCount = 2
-
 // Log implements core.Log.
 type Log struct {
 	directory *os.File
@@ -71,9 +68,7 @@ func Open(directory string, logger *slog.Logger, replay func(core.Batch, core.Pl
 		_ = log.closeFiles() // err is the cause
 		return nil, fmt.Errorf("open Raft log %q: %w", directory, err)
 	}
-	for range writerCount {
-		log.tasks.Go(log.runWriter)
-	}
+	log.tasks.Go(log.runWriter)
 	return log, nil
 }
 
