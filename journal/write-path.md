@@ -16,7 +16,7 @@ Measured with `pwrite` and `fdatasync`, one file per thread, two runs:
 - A stream has three replicas, so the disk allows about 1,030 MiB/s, and 80% of that is 825. `generate` writes
   2,145 MiB, or 0.7 s. `O_DIRECT` is no faster, so it was not built.
 - A save is two serial fsyncs, 0.6 ms, but one thread takes 4 ms, and an unlink 2 ms. The disk is not the
-  limit. The suspect is the dozen thread wake-ups per log entry: waking and switching lead the profile. Not fixed.
+  limit. [commit-latency.md](commit-latency.md) traces one log entry.
 
 ## Saves and tools
 
@@ -59,6 +59,23 @@ serial passes (the application's fill, the kernel's copy, the mount's copy) and 
 final fsync. The slow runs have a p99 of 20 to 30 ms, and the nodes' copy into new page cache is the largest item of
 the profile. Replying before the mount's copy was not tried.
 
+In a later profile, on a VM that returns free memory to its host, zeroing new page cache was 68% of the nodes' CPU
+time. Reads of an extent go to one of its three nodes, so the other two now drop a record of over 512 KiB from their
+page cache after its fsync. `O_DIRECT` would need another copy, because a record's header is not aligned.
+
+| | All replicas cached | One cached |
+|---|---|---|
+| `stream` on that VM, under load, MiB/s | 129, 388 | 500, 589 |
+| `stream`, idle; the first figure is the first run on the VM | 391, 765, 774 | 802, 797, 773 |
+| `generate`, idle, s | 3.22, 2.75, 2.90 | 2.74, 2.94, 3.02 |
+| Cold `read` on a second mount, idle, s | 0.85, 0.77, 0.73 | 0.62, 0.61, 0.60 |
+
+So it helps only where new memory is expensive. It also leaves more of a node's cache for bytes that are read.
+
+The mount's own copy and its read of the request were 10% of its CPU time, and encrypting and sending 79%, so
+handing over the request's buffer was not built. I guessed instead that one connection to each node was the limit.
+Two for large puts (`dbc3e86`, reverted) gave 766, 766 and 786 MiB/s against 850, 755 and 787, and did not change `generate`.
+
 ## 500 writers in one directory
 
 Each writer in turn took the directory's write lease, and each reader's lease brought the listing and all files
@@ -70,7 +87,8 @@ again. The owner now grants neither while the mutations alternate between mounts
 | Alone | 381, 978, 516 | 2,029, 1,949, 1,987 |
 | With 100 readers | 259, 458, 408 | 1,930, 1,846, 1,877 |
 
-The writers saturate the shard, so the readers' p99 is 1.0 s locally and 2.6 to 3.0 s remotely.
+The writers saturated the shard, and the readers' p99 was 1.0 s locally and 2.6 to 3.0 s remotely.
+[commit-latency.md](commit-latency.md) has the next steps.
 
 ## A killed node
 
@@ -91,4 +109,15 @@ those in steps of 512 KiB (0ae9069, reverted).
 | Small remote read, ms | 171, 165, 162 | 166, 163, 164 |
 
 Only the first run on the new VM misses the targets, also for cached reads, which use no disk. The steps gain
-nothing beyond the noise, and would limit moves on slow disks. The cause of the remainder is not isolated.
+nothing beyond the noise, and would limit moves on slow disks.
+
+To separate roamfs from the machine, a later run added the same reads and saves on a plain ext4 directory of the same
+disk. It was made after secondary replicas had left the page cache. The added saves also raise the idle figures.
+
+| p99 over idle | roamfs, source | roamfs, destination | ext4 |
+|---|---|---|---|
+| Saves | 1.48, 1.21, 1.36 | 1.11, 1.17, 1.25 | 1.75, 1.14, 1.21 |
+| Reads | 1.90, 1.12, 1.21 | 1.46, 1.34, 1.42 | 0.85, 1.05, 1.54 |
+
+Saves slow down as much without roamfs, so their cause is the shared disk, which takes each moved byte four times:
+in the site cache and in three replicas. The ratios of the reads are too noisy to name a cause.

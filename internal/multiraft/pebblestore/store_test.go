@@ -92,7 +92,13 @@ func TestGetReturnsTheLatestWriteOfManyRows(t *testing.T) {
 			actual.Set(key, value)
 			expected.Set(key, value)
 		default:
-			actualValue, isFound := actual.Get(key)
+			var actualValue []byte
+			var isFound bool
+			if choice == 10 {
+				actual.GetMany([][]byte{key}, func(_ int, value []byte) { actualValue, isFound = bytes.Clone(value), true })
+			} else {
+				actualValue, isFound = actual.Get(key)
+			}
 			if expectedValue, isExpected := expected.Get(key); isFound != isExpected || !bytes.Equal(actualValue, expectedValue) {
 				t.Fatalf("Get of %s in step %d returned %q, expected %q", key, step, bytes.TrimSpace(actualValue), bytes.TrimSpace(expectedValue))
 			}

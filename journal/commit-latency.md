@@ -1,0 +1,124 @@
+# The latency of one durable change
+
+## Problem
+
+One thread's unlink took 2 ms and its save 4 ms, where an fsync takes 0.3 ms. `tar x` took 3.7 ms for each file.
+One directory's shard managed 1,900 creates a second, and its readers waited a second.
+
+"Idle" figures are from a 32-core VM with nothing else on it, but with other tenants on its host: the same
+program varied by 30% between clusters. "Loaded" figures are from a shared one at a load average of 50 to 150.
+The program of the 2 ms took 1.3 ms on these hosts. Variants ran alternately, and cells list every run. "Before" is `ea5fa6b`.
+
+## Where the time goes
+
+Temporary timestamps in all processes, written to one shared mapping. Medians of 400 unlinks, idle; three runs
+agreed within 30 µs at each step.
+
+| Step | µs |
+|---|---|
+| The kernel's lookups and its UNLINK, until the mount sends | 145 |
+| To the leader's connection reader, and through the mailbox | 105 |
+| Checks and encoding | 70 |
+| Raft, and to the first follower's reader | 105 |
+| To its log writer, and `pwrite` | 75 |
+| **`fdatasync`** (alone, three at once take 205 to 285) | **335** |
+| The acknowledgement reaches the leader | 100 |
+| Raft commits, and the shard's goroutine starts | 95 |
+| Apply | 90 |
+| The reply reaches the mount's worker | 145 |
+| The application runs again | 85 |
+| Total | 1,350 |
+
+The roofline is one fsync, 0.3 ms, and six wake-ups of another process at 60 to 100 µs each: about 0.8 ms.
+No step but the fsync has more than 11%. `perf stat` counts 70 context switches for each operation in the mount
+and the three nodes (loaded), and the runtime's monitor thread has 17% of the CPU time, but little of that is on the path.
+Sockets were already written directly, and the log's segments prewritten.
+
+## What did not shorten it
+
+Median µs of 300 unlinks, and saves a second of 16 threads in their second run of 1 s, idle. Each row changes one thing.
+
+| | Unlink | Saves |
+|---|---|---|
+| Reference | 1,212, 1,519, 1,598 | 1,747, 1,675, 1,576 |
+| Socket calls that bypass the scheduler | 1,259, 1,605, 1,704 | 1,980, 1,659, 1,678 |
+| The log with `O_DIRECT` and `O_DSYNC` | 1,222, 1,468, 1,331 | 1,944, 1,701, 1,717 |
+| The leader starts its write before it sends | 1,362, 1,521, 1,370 | 1,845, 1,759, 1,683 |
+| `GOGC=400` | 1,251, 1,487, 1,573 | 2,059, 1,691, 1,706 |
+| Those four together | 1,343, 1,541, 1,560 | 1,854, 1,857, 1,624 |
+| Readers poll their sockets for 2 ms, bypassing the scheduler | 1,528, 1,789, 1,277 | 1,592, 1,514, 2,006 |
+| Busy loops at `SCHED_IDLE` keep all cores awake | 4,740, 2,615, 1,812 | 602, 1,023, 1,223 |
+
+My guess was that sleeping cores cost half of the time. Neither way to keep them awake helped, and no row is
+beyond the noise in the right direction. The socket calls stayed for another reason: three idle nodes used 242 and
+268 ms of CPU time in 3 s against 303 and 329, with 40% fewer context switches (loaded).
+
+Not built: applying an entry that both followers have synced before the leader has. The leader's sync ends
+50 µs before the first acknowledgement arrives, so it would gain only on a slow disk.
+
+## Fewer entries
+
+A directory of ten files cost `tar x` 25 entries: three for `mkdir` (prepare, decide, resolve), five for each of
+the first two files, whose creates were not buffered, one for the write lease, eight for the other files and three
+for the directory's times, owner and mode. A directory that the mount has just made now gets the lease for its
+first create, which leaves 17. Idle, 500 files in 56 directories, with all changes of this entry:
+
+| Seconds | Before | After |
+|---|---|---|
+| `tar x` | 1.98, 2.03, 1.98 | 1.51, 1.54, 1.74 |
+| `cp -a` | 1.92, 1.97, 2.20 | 1.75, 1.84, 2.19 |
+| `rm -r` | 0.71, 0.77, 0.88 | 0.83, 0.88, 1.06 |
+| One unlink, median µs | 1,207, 1,281, 1,391 | 1,300, 1,313, 1,300 |
+
+"After" also has the unrelated commits since `ea5fa6b`, and the timestamps, switched off.
+`rm -r` has the same entries as before; why it is slower is not isolated.
+
+A directory in its parent's shard would need one entry instead of three, 12% of the rest. That was rejected without
+a trial: shots arrive by `cp -a`, and all their later reads and moves would use fewer shards.
+
+## One directory's shard
+
+Each proposal took the Raft lock and wrote to two sockets. The commands of one round of the mailbox now go to Raft
+together. A round takes 16 mutations instead of 128, so the backlog waits where reads pass it.
+
+`roamfs bench shared-directory --duration 2s`, idle:
+
+| | Before | After |
+|---|---|---|
+| Creates a second, alone | 2,026, 1,957, 1,927 | 4,486, 4,473, 3,885 |
+| With 100 readers | 2,052, 1,869, 1,749 | 3,848, 3,930, 3,189 |
+| Local readers' p99, ms | 874, 1,012, 1,105 | 29, 39, 43 |
+| Remote readers' p99, ms | 2,586, 2,607, 2,757 | 2,823, 2,543, 2,530 |
+
+I expected the remote readers to gain too. They do not wait for the writers: each of their operations is several
+serial reads across the link, because the directory gets no leases.
+
+Each change on top of the one before, loaded:
+
+| | Creates a second, alone | Local readers' p99, ms |
+|---|---|---|
+| Parent of `fffd920` | 2,440, 2,123, 2,260 | 869, 1,017, 921 |
+| Batched proposals and rounds of 16 (`fffd920`) | 2,675, 2,729, 2,988 | 123, 53, 63 |
+| A larger row cache, and one write for each row and batch (`63d4df8`) | 3,298, 3,767, 3,382 | 83, 119, 200 |
+| 64 idle coroutines instead of 8, and a raw clock call (`ddcb5e9`) | 3,865, 3,348, 2,604 | 55, 73, 100 |
+
+The last row is within the noise. It removes stack growth and part of the clock's cost, which were 6% and 7% of
+the shard's profile. Pebble's point reads were 23% before the larger cache.
+
+## Saves of 16 threads: no gain
+
+A request took 3.5 to 4.1 ms, of which 2.5 to 3.0 ms were between the shard's dispatch and its apply. A log batch had
+113 kB, and its sync took 0.5 ms at the median and 0.7 ms on average. The writer was busy 80% of the time. A
+proposal held the Raft lock for 0.2 ms, mostly for two socket writes, so I blamed that lock and the writer's gaps.
+
+`shotbench save --duration 1.5s`, the second run on each cluster, idle:
+
+| Saves a second | One site | Six sites |
+|---|---|---|
+| Before | 1,831, 1,995, 1,910 | 1,602, 2,103, 2,000 |
+| The changes that were kept | 1,908, 2,010, 1,861 | not run |
+| And sends outside the lock (`0a9ccae`, reverted) | 2,023, 1,994, 1,939 | not run |
+| And a second writer goroutine (`da8b844`, reverted) | 2,011, 1,946, 1,912 | 2,072, 2,056, 2,045 |
+
+The guess was wrong. The next suspect is the tail of the syncs, which all three replicas share on one disk. It
+was not isolated. The first run on a cluster was about 13% slower, probably because the log still prewrites segments.
