@@ -34,12 +34,11 @@ func runRefusedCalls(t *testing.T, cluster *testcluster.Cluster, isDelivered boo
 }
 
 // createDirtyFile returns a saved file of content's length, with content in its buffer.
-func (volume testVolume) createDirtyFile(name string, content []byte) *Handle {
+func (volume testVolume) createDirtyFile(cluster *testcluster.Cluster, name string, content []byte) *Handle {
 	volume.t.Helper()
-	handle := volume.createFile(fragment.RootID, name, make([]byte, len(content)))
-	requireErrno(volume.t, handle.Sync(volume.t.Context()), 0)
-	requireErrno(volume.t, handle.Write(volume.t.Context(), content, 0), 0)
-	stopTimer(handle)
+	saved := make([]byte, len(content))
+	handle := volume.createFile(fragment.RootID, name, saved)
+	volume.overwriteInBuffer(cluster, handle, saved, content)
 	return handle
 }
 
@@ -53,7 +52,7 @@ func (volume testVolume) replaceContent(file uint64, content string) {
 func TestSavedCommitSucceedsAfterAnotherMountChangedTheFile(t *testing.T) {
 	cluster, near, far := startTwoSites(t)
 	ctx, directory := t.Context(), near.makeDirectory("directory")
-	synced, closed := far.createDirtyFile("synced", []byte("first")), far.createDirtyFile("closed", []byte("first"))
+	synced, closed := far.createDirtyFile(cluster, "synced", []byte("first")), far.createDirtyFile(cluster, "closed", []byte("first"))
 	_, created := far.createPending(cluster, directory, []byte("first"))
 	removedName, removed := far.createPending(cluster, directory, []byte("first"))
 
@@ -84,7 +83,7 @@ func TestSavedCommitSucceedsAfterAnotherMountChangedTheFile(t *testing.T) {
 
 func TestLostCommitFailsAlthoughSizeAndTimeMatch(t *testing.T) {
 	cluster, near, far := startTwoSites(t)
-	handle := far.createDirtyFile("file", []byte("lost!"))
+	handle := far.createDirtyFile(cluster, "file", []byte("lost!"))
 	buffered, err := far.GetAttributes(t.Context(), handle.GetFile())
 	requireErrno(t, err, 0)
 

@@ -68,8 +68,7 @@ func TestFencedHandleFailsForGood(t *testing.T) {
 	for _, handle := range []*Handle{dirty, locked, clean} {
 		requireErrno(t, handle.Sync(ctx), 0)
 	}
-	stopTimer(dirty)
-	requireErrno(t, dirty.Write(ctx, []byte("lost!"), 0), 0)
+	far.overwriteInBuffer(cluster, dirty, []byte("saved"), []byte("lost!"))
 	pendingName, pending := far.createPending(cluster, directory, []byte("lost!"))
 
 	cluster.SetSiteDown(2, true)
@@ -137,14 +136,11 @@ func TestFenceFailsOnlyTheHandleThatWrote(t *testing.T) {
 	var writers, bystanders []*Handle
 	for _, name := range []string{"closed", "truncated"} {
 		handle := far.createFile(fragment.RootID, name, []byte("saved"))
-		requireErrno(t, handle.Sync(ctx), 0)
-		requireErrno(t, handle.Write(ctx, []byte("lost!"), 0), 0)
-		stopTimer(handle)
+		far.overwriteInBuffer(cluster, handle, []byte("saved"), []byte("lost!"))
 		writers, bystanders = append(writers, handle), append(bystanders, far.openFile(handle.GetFile(), syscall.O_RDWR))
 	}
 	witness := far.createFile(fragment.RootID, "witness", []byte("saved"))
-	requireErrno(t, witness.Sync(ctx), 0)
-	requireErrno(t, witness.Write(ctx, []byte("lost!"), 0), 0)
+	far.overwriteInBuffer(cluster, witness, []byte("saved"), []byte("lost!"))
 
 	cluster.SetSiteDown(2, true)
 	var group errgroup.Group

@@ -3,6 +3,7 @@ package volume
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"syscall"
@@ -77,6 +78,19 @@ func (volume testVolume) createPending(cluster *testcluster.Cluster, directory u
 		return false
 	})
 	return name, handle
+}
+
+// overwriteInBuffer commits saved and leaves buffered in the buffer. A write that finds no read lease
+// is committed at once, so it may take several attempts.
+func (volume testVolume) overwriteInBuffer(cluster *testcluster.Cluster, handle *Handle, saved, buffered []byte) {
+	volume.t.Helper()
+	ctx, writer := volume.t.Context(), stopTimer(handle)
+	cluster.WaitUntil("a write is buffered", func() bool {
+		requireErrno(volume.t, errors.Join(handle.Write(ctx, saved, 0), handle.Sync(ctx), handle.Write(ctx, buffered, 0)), 0)
+		writer.operation.Lock()
+		defer writer.operation.Unlock()
+		return writer.buffer.IsDirty()
+	})
 }
 
 // stopTimer keeps the buffer of handle from being committed in the background.
