@@ -57,15 +57,17 @@ Old and new ran alternately with new seeds. The machine was shared, at load aver
 | Case | Cause | Change | Before | After |
 |---|---|---|---|---|
 | Cold read of the shot at 500 ms, s | The window held 350 ms of transfer, so it shrank at each measurement | At least twice the fastest request's latency | 18.6, 34.3, 21.6 | 13.2, 11.4, 12.8 |
-| One thread reads the first 300 kB of 60 files of 6 to 12 MB, s | Whole files used up the credit | Learn the length from closed files, and do not read ahead within it | 9.9, 9.8, 9.7; 101 MB | 1.5, 1.5, 2.3; 61 MB |
+| One thread reads the first 300 kB of 60 files of 6 to 12 MB, s | Whole files used up the credit | Learn the length from closed files, and do not read ahead beyond it | 9.9, 9.8, 9.7; 101 MB | 1.5, 1.5, 1.5; 63 MB |
 | 50 local saves in two directories that another site prefetched, s | One recall per file | The first recall takes the directory's other files along | 8.5, 8.4, 8.4 | 0.69, 0.70, 0.73 |
 | A mount opens five scattered files a second, MB received for 0.3 to 0.5 read | Each directory's first miss brought its files | Only within 2 s of eight misses less than 20 ms apart | 10.5, 10.7, 9.0 | 0.93, 0.88, 1.18 |
 | `published`, six sites, 501 files each, s | The read that follows a recall finds the directory frozen, so a lease took two round trips | The owner pushes one when the mutations pause | 8.3, 6.2, 8.0 | 6.1, 6.8, 5.4 |
 | `flat`, s, idle; the roofline is 4.87 | The transfer ended after 5.7 s with 17% read. Each further file cost two requests, because a mount got no listing above 2,048 entries | List a directory after one missed name per 128 entries, so that siblings come along too | 9.95, 8.21, 8.03 | 5.98, 5.50, 5.85 |
 
 - **Prefixes.** Learning the length alone took the link model from 31 to 5 s, and gained nothing on real processes (10.1, 9.9,
-  9.9 s). The mount's read-ahead spent 2.5 of the 2.6 bytes that each byte earns, so the guesses never got ahead. `heads` has only
-  two files per thread, and did not change with the first version (2.1, 2.2, 1.9 s against 2.2, 2.3, 2.0 s).
+  9.9 s). The mount's read-ahead spent 2.5 of the 2.6 bytes that each byte earns, so the guesses never got ahead. Turning read-ahead off
+  within the prefix then slowed `heads` to 3.9 s, at one round trip per 64 KiB where no guess had arrived. Clipping its slices was worse
+  (5.4, 5.0, 2.5 s), because the stream counted the clipped bytes as requested. With the limit in the stream, `heads`, which has only two
+  files per thread, takes 2.06, 2.24, 2.24 s against 2.22, 2.27, 2.19 s.
 - **The first miss.** The first rule brought files only after three misses in a row in one directory. It slowed `scatter --scale 0.3`
   from 4.0, 4.2, 3.8 s to 5.6, 5.0, 4.7 s, because one more request costs more than 15 tiny files. With the chosen rule, idle, it took
   3.25, 2.65, 3.01 s against 3.34, 3.35, 2.93 s. Local cold reads of the shot in those runs took 0.51, 0.85 and 1.0 s against 0.57 s,
@@ -76,6 +78,9 @@ Old and new ran alternately with new seeds. The machine was shared, at load aver
   library is used for minutes afterwards. The first save in each directory still costs one round trip.
 - **The pushed lease** makes the next mutation pay a recall. It is therefore sent only if the previous pause between mutations
   was longer than the round trip. The gain is within the noise of one pair of the three.
+
+The cold read of the shot at 150 ms did not change. Four pairs that ran at the same time took 7.18, 6.82, 6.18, 6.36 s against
+7.06, 6.80, 6.20, 6.33 s. Three earlier, alternating pairs took 6.30, 6.13, 6.52 s against 6.16, 6.01, 6.07 s.
 
 ## Not solved
 - **`published`.** A new name in the library's top directory stops remote readers for at least a round trip. The kernel checks

@@ -211,3 +211,17 @@ func TestReadAheadFollowsOnlySequentialReads(t *testing.T) {
 		})
 	}
 }
+
+func TestReadAheadStopsAtTheExpectedEndUntilAReadPassesIt(t *testing.T) {
+	const readLength, expectedEnd = 64 << 10, 1 << 20
+	stream, requestedEnd := Stream{ExpectedEnd: expectedEnd}, uint64(0)
+	for offset := uint64(0); offset < 2*expectedEnd; offset += readLength {
+		memory, _, _ := stream.recordRead(offset, readLength, maxMemoryWindow)
+		if memory.start > max(requestedEnd, offset+readLength) {
+			t.Errorf("the read at %d skipped the bytes from %d to %d", offset, requestedEnd, memory.start)
+		}
+		if requestedEnd = max(requestedEnd, memory.end); (requestedEnd > expectedEnd) != (offset >= expectedEnd) {
+			t.Errorf("after the read at %d, read-ahead has reached %d", offset, requestedEnd)
+		}
+	}
+}

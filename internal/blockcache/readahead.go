@@ -24,6 +24,9 @@ const (
 
 // Stream detects sequential reading through one open file. The zero Stream is at offset 0.
 type Stream struct {
+	// ExpectedEnd, if set before the first read, is an offset that read-ahead does not pass until a read does.
+	ExpectedEnd uint64
+
 	mutex sync.Mutex
 	// end is the highest end of the reads of the current sequence, and length their total length.
 	end, length uint64
@@ -47,6 +50,9 @@ func (stream *Stream) recordRead(offset, length, memoryWindowLimit uint64) (memo
 	}
 	stream.end, stream.length = max(stream.end, offset+length), stream.length+length
 	window := GetReadAhead(stream.length)
+	if stream.end <= stream.ExpectedEnd {
+		window = min(window, stream.ExpectedEnd-stream.end)
+	}
 	memory = advanceWindow(&stream.memoryEnd, stream.end, min(window, memoryWindowLimit))
 	site = advanceWindow(&stream.siteEnd, stream.end, window)
 	site.start = max(site.start, stream.memoryEnd)

@@ -193,9 +193,9 @@ func (planner *planner) observeRead(id, offset uint64, length int, now clock.Ins
 	read.creditedBytes += newBytes
 	planner.recordActivity(now)
 	planner.readBytes, planner.jumpDebt = planner.readBytes+newBytes, max(planner.jumpDebt-newBytes, 0)
-	readAheadEnd := end
-	if end > read.prefixLength {
-		readAheadEnd = min(end+blockcache.GetReadAhead(end), read.inode.Size)
+	readAheadEnd := min(end+blockcache.GetReadAhead(end), read.inode.Size)
+	if end <= read.prefixLength {
+		readAheadEnd = min(readAheadEnd, read.prefixLength)
 	}
 	switch {
 	case len(read.inode.Slices) == 0:

@@ -176,9 +176,11 @@ func (m *model) read(id, start, end uint64) {
 		length := min(mebibyte, end-offset)
 		m.planner.observeRead(id, offset, int(length), m.now)
 		m.demand(func(done *completion) { m.transferRange(done, inode, offset, offset+length) })
-		if offset+length > prefixLength {
-			m.transferRange(new(completion), inode, offset, min(offset+length+blockcache.GetReadAhead(offset+length-start), inode.Size))
+		readAheadEnd := min(offset+length+blockcache.GetReadAhead(offset+length-start), inode.Size)
+		if offset+length <= prefixLength {
+			readAheadEnd = min(readAheadEnd, prefixLength)
 		}
+		m.transferRange(new(completion), inode, offset, readAheadEnd)
 		m.readBytes += int64(length)
 		m.runUntil(m.now + clock.Instant(length) + 50_000)
 	}

@@ -86,7 +86,7 @@ func (prefetcher *Prefetcher) ObserveLookup(directory uint64) {
 }
 
 // ObserveOpen reports that file was opened for reading. If only its start will probably be read, it
-// returns that length. Reads within it must not read ahead, which would spend the credit for the next files.
+// returns that length. Reads within it must not read ahead beyond it, which would spend the credit for the next files.
 func (prefetcher *Prefetcher) ObserveOpen(file *pb.Inode) (prefixLength uint64) {
 	prefetcher.observe(func(current *planner, now clock.Instant) { prefixLength = current.observeOpen(file, now) })
 	return prefixLength

@@ -22,8 +22,6 @@ type Handle struct {
 	stream blockcache.Stream
 	// isObserved states that the prefetcher knows of this open. It is not told of reuse, which must stay cheap.
 	isObserved bool
-	// prefixLength is the result of Prefetcher.ObserveOpen.
-	prefixLength uint64
 	// failure is set for good once bytes that were written through this handle are lost.
 	failure    atomic.Pointer[error]
 	isReleased atomic.Bool
@@ -66,7 +64,7 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 	}
 	isRecent := volume.countOpen(view, isWritable(flags))
 	if handle.isObserved = !isWritable(flags) && volume.isRemote(view) && (!isRecent || view.IsMiss); handle.isObserved {
-		handle.prefixLength = volume.prefetcher.ObserveOpen(view.Inode)
+		handle.stream.ExpectedEnd = volume.prefetcher.ObserveOpen(view.Inode)
 	}
 	return handle, attributes, nil
 }

@@ -81,11 +81,7 @@ func (handle *Handle) ReadVector(ctx context.Context, buffer []byte, offset uint
 }
 
 func (handle *Handle) readAndObserve(ctx context.Context, buffer []byte, offset uint64, vector *blockcache.Vector) (readResult, error) {
-	stream := &handle.stream
-	if offset+uint64(len(buffer)) <= handle.prefixLength {
-		stream = nil
-	}
-	result, err := handle.volume.readFile(ctx, handle.state.id, buffer, offset, stream, vector)
+	result, err := handle.volume.readFile(ctx, handle.state.id, buffer, offset, &handle.stream, vector)
 	if result.length > 0 && (handle.isObserved || result.view.IsMiss && handle.volume.isRemote(result.view)) {
 		handle.volume.prefetcher.ObserveRead(handle.state.id, offset, result.length)
 	}
