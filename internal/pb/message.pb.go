@@ -300,7 +300,7 @@ type Message struct {
 	Expected *Pointer `protobuf:"bytes,7,opt,name=expected,proto3" json:"expected,omitempty"`
 	// may_forward permits one more hop.
 	MayForward bool `protobuf:"varint,8,opt,name=may_forward,json=mayForward,proto3" json:"may_forward,omitempty"`
-	// is_periodic marks a regular heartbeat and its reply, which each hop may delay briefly to send
+	// is_periodic marks a recurring heartbeat and its reply, which each hop may delay briefly to send
 	// several in one packet.
 	IsPeriodic bool `protobuf:"varint,15,opt,name=is_periodic,json=isPeriodic,proto3" json:"is_periodic,omitempty"`
 	// Types that are valid to be assigned to Body:

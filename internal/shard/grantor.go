@@ -16,6 +16,8 @@ import (
 
 const (
 	resetInterval = 100 * time.Millisecond
+	// resetSpacing stretches that interval for many holders, whose acknowledgements the repetitions would delay.
+	resetSpacing = time.Millisecond
 	// After a recall, leases are withheld while mutations keep arriving less than mutationGap apart,
 	// for withholdFactor times as long as the recall took. Writers therefore lose at most a quarter
 	// of their time to readers, and readers get a lease as soon as the writers pause.
@@ -71,7 +73,8 @@ func (leader *Leader) recoverLeases() {
 			reset := &pb.Recalls{Session: lease.GetFirstSession(leader.config.Term)}
 			leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: reset}})
 		}
-		leader.scheduler.Wait(&leader.recovered, min(deadline, leader.env.Now().Add(resetInterval)))
+		interval := max(resetInterval, time.Duration(len(leader.unreset))*resetSpacing)
+		leader.scheduler.Wait(&leader.recovered, min(deadline, leader.env.Now().Add(interval)))
 	}
 	clear(leader.unreset)
 	leader.recovered.Notify()

@@ -89,7 +89,7 @@ func (leader *Leader) isUnreachable(site uint32) bool {
 
 func (leader *Leader) sendHeartbeat(peer *peer, usage []*pb.Usage) {
 	leader.sendOneWay(leader.getPeerAddress(peer.site), &pb.Message{
-		RequestId: getHeartbeatID(leader.config.Term), SentAtNs: int64(leader.env.Now()), IsPeriodic: !leader.isSuspect(peer.site),
+		RequestId: getHeartbeatID(leader.config.Term), SentAtNs: int64(leader.env.Now()), IsPeriodic: true,
 		Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: usage}},
 	})
 }
