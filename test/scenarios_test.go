@@ -65,7 +65,7 @@ func TestBenchShapesReadAcrossTheLink(t *testing.T) {
 }
 
 func TestBenchToolsRunAtBothSites(t *testing.T) {
-	if results := runSuite(t, "0.0005", "tools", "git", "cp", "move", "rm"); len(results) != 7 {
-		t.Errorf("got results %+v, expected move at one site and the others at two", results)
+	if results := runSuite(t, "0.0005", "tools", "git", "cp", "move", "rm"); len(results) != 8 {
+		t.Errorf("got results %+v, expected each program at both sites", results)
 	}
 }
