@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxSymlinkCount is the limit of Linux for one path.
-	maxSymlinkCount = 40
 	// maxResolveAttempts bounds how often a path is resolved again because an inode on it was deleted meanwhile.
 	maxResolveAttempts = 16
 )
@@ -96,7 +94,7 @@ func (client *Client) resolvePath(ctx context.Context, path string, follows bool
 		switch isLast := strings.Trim(path, "/") == ""; {
 		case err != nil:
 		case found.inode.Mode&syscall.S_IFMT == syscall.S_IFLNK && (follows || found.mustBeDirectory):
-			if symlinkCount++; symlinkCount > maxSymlinkCount {
+			if symlinkCount++; symlinkCount > fragment.MaxSymlinkCount {
 				return found, syscall.ELOOP
 			}
 			if path, err = client.expandSymlink(ctx, found, path); strings.HasPrefix(path, "/") {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/admin"
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/pki"
 	"github.com/guhl-pictures/roamfs/internal/sim"
@@ -178,9 +179,5 @@ func (c *clientCluster) isolateSite(site string) error {
 
 // sleepUntil returns false if ctx ends first.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-time.After(time.Until(deadline)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return clock.SleepFor(ctx, time.Until(deadline)) == nil
 }

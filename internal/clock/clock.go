@@ -1,4 +1,5 @@
 // Package clock reads the monotonic clock that leases and timeouts use, and the wall clock.
+// No decision that safety depends on uses the wall clock.
 package clock
 
 import (

@@ -13,6 +13,7 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
@@ -42,7 +43,7 @@ func (err remoteError) Error() string { return err.message }
 func (err remoteError) Unwrap() error { return err.errno }
 
 func followRedirects(ctx context.Context, path string, message request, report func(volume.Progress)) (json.RawMessage, error) {
-	for range maxSymlinkCount {
+	for range fragment.MaxSymlinkCount {
 		mount, relativePath, err := findMount(path)
 		if err != nil {
 			return nil, err

@@ -11,6 +11,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 )
 
 var errOutsideMount = errors.New("not inside a roamfs mount")
@@ -47,7 +49,7 @@ func findMount(path string) (*mountinfo.Info, string, error) {
 			continue
 		case err != nil:
 			return nil, "", errors.Unwrap(err)
-		case symlinkCount == maxSymlinkCount:
+		case symlinkCount == fragment.MaxSymlinkCount:
 			return nil, "", syscall.ELOOP
 		case filepath.IsAbs(target):
 			current = "/"

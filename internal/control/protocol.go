@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/permission"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
@@ -25,10 +26,6 @@ const (
 	protocolVersion = 1
 	// fileSystemType is the type of a roamfs mount in /proc/self/mountinfo.
 	fileSystemType = "fuse.roamfs"
-	// maxSymlinkCount is Linux's limit on the symbolic links in one path.
-	maxSymlinkCount = 40
-	// maxGroupCount is NGROUPS_MAX.
-	maxGroupCount = 65536
 )
 
 // Method is the name of a control call, with the types of its parameters and its result.
@@ -81,7 +78,7 @@ func readPeerOptions(descriptor uintptr) (*pb.Credentials, error) {
 		return nil, fmt.Errorf("getsockopt(SO_PEERCRED): %w", err)
 	}
 	const groupSize = 4
-	groups, length := make([]uint32, maxGroupCount), uint32(maxGroupCount*groupSize)
+	groups, length := make([]uint32, permission.MaxGroupCount), uint32(permission.MaxGroupCount*groupSize)
 	_, _, errno := syscall.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_PEERGROUPS,
 		uintptr(unsafe.Pointer(&groups[0])), uintptr(unsafe.Pointer(&length)), 0)
 	if errno != 0 {

@@ -71,7 +71,7 @@ func (call *Call) walkPath(ctx context.Context, start volume.Attributes, path st
 			ancestors = append(ancestors, child)
 		case target[0] == '/':
 			return start, redirectError("/" + strings.Join(names, "/"))
-		case symlinkCount == maxSymlinkCount:
+		case symlinkCount == fragment.MaxSymlinkCount:
 			return start, syscall.ELOOP
 		default:
 			symlinkCount++

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -49,7 +50,7 @@ func (service *Service) CatchUp(ctx context.Context, shard uint32) error {
 			if err == nil {
 				return nil
 			}
-			if !sleepUnlessDone(ctx, catchUpRetryInterval) {
+			if clock.SleepFor(ctx, catchUpRetryInterval) != nil {
 				return fmt.Errorf("catch up with the extents of shard %d: %w; last attempt: %w", shard, ctx.Err(), err)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/extent/store"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
@@ -85,19 +86,9 @@ func retryUntilRefusal(ctx context.Context, attempt func() error) error {
 		if max(failingDuration, time.Since(unavailable.silentSince)) >= fragment.RefusalTimeout {
 			return &codedError{ErrUnreachable, fmt.Sprintf("%v: %v", ErrUnreachable, err)}
 		}
-		if !sleepUnlessDone(ctx, retryInterval) {
+		if clock.SleepFor(ctx, retryInterval) != nil {
 			return ctx.Err()
 		}
-	}
-}
-
-// sleepUnlessDone returns false if ctx ends first.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

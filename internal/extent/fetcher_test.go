@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/gateway"
@@ -48,7 +49,7 @@ func TestConcurrentMissesCrossWANOnce(t *testing.T) {
 	cluster := startCluster(t, 2, nil)
 	extent := cluster.sites[1].putExtent(3<<20 + 11)
 	cluster.setWANHook(func(ctx context.Context, _ uint32, _ *gateway.Priority) error {
-		sleepUnlessDone(ctx, 20*time.Millisecond)
+		_ = clock.SleepFor(ctx, 20*time.Millisecond)
 		return nil
 	})
 	// A direct call excludes hedging, which an overloaded test machine could trigger.
@@ -77,7 +78,7 @@ func TestDemandReadPromotesOnlyItsPrefetch(t *testing.T) {
 	cluster.setWANHook(func(ctx context.Context, _ uint32, priority *gateway.Priority) error {
 		waitingCount.Add(1)
 		defer waitingCount.Add(-1)
-		for priority.GetClass() != demand && sleepUnlessDone(ctx, time.Millisecond) {
+		for priority.GetClass() != demand && clock.SleepFor(ctx, time.Millisecond) == nil {
 			continue
 		}
 		return ctx.Err()
@@ -106,7 +107,7 @@ func TestSlowTransferIsNotRefused(t *testing.T) {
 		if cluster.wanCallCount.Load() > 1 {
 			return nil
 		}
-		sleepUnlessDone(ctx, fragment.RefusalTimeout+200*time.Millisecond)
+		_ = clock.SleepFor(ctx, fragment.RefusalTimeout+200*time.Millisecond)
 		return gateway.ErrInterrupted
 	})
 	requireError(t, cluster.sites[2].readExtents(extent), nil)
@@ -129,7 +130,7 @@ func TestHedgeDoesNotRepeatWANTransfer(t *testing.T) {
 	cluster := startCluster(t, 2, nil)
 	extent := cluster.sites[1].putExtent(100).withSite(2)
 	cluster.setWANHook(func(ctx context.Context, _ uint32, _ *gateway.Priority) error {
-		sleepUnlessDone(ctx, 2*slowDiskTickCount*probeInterval)
+		_ = clock.SleepFor(ctx, 2*slowDiskTickCount*probeInterval)
 		return nil
 	})
 	requireError(t, cluster.sites[2].readExtents(extent), nil)

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/gateway"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -279,7 +280,7 @@ type testLAN struct {
 func (lan testLAN) CallNode(ctx context.Context, number uint32, _ transport.Lane, request ...[]byte) ([]byte, error) {
 	node := lan.site.nodes[number]
 	for node.isPaused.Load() {
-		if !sleepUnlessDone(ctx, time.Millisecond) {
+		if clock.SleepFor(ctx, time.Millisecond) != nil {
 			return nil, ctx.Err()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/extent/store"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -170,7 +171,7 @@ func (service *Service) runUnlessClosed(ctx context.Context, operation func(cont
 // startTask runs task after each pause until Close. It logs the first error of a series.
 func (service *Service) startTask(name string, pause time.Duration, task func(context.Context) error) {
 	service.workers.Go(func() {
-		for wasFailing := false; sleepUnlessDone(service.ctx, pause); {
+		for wasFailing := false; clock.SleepFor(service.ctx, pause) == nil; {
 			err := task(service.ctx)
 			if err != nil && !wasFailing && service.ctx.Err() == nil {
 				service.config.Logger.Warn("extent task failed and will be retried", "task", name, "error", err)

@@ -11,6 +11,10 @@ const (
 	MaxFileSize      = 1 << 50
 	MaxLinkCount     = 4096
 	MaxLockCount     = 8192
+	// MaxAncestorCount is the most components that a path of PATH_MAX bytes can have.
+	MaxAncestorCount = 2048
+	// MaxSymlinkCount is Linux's limit on the symbolic links in one path.
+	MaxSymlinkCount = 40
 	// MaxSliceCount allows a dense file of 8 TiB.
 	MaxSliceCount = 1 << 19
 	// MaxEntryCount keeps the listing of a directory within one message for typical name lengths.

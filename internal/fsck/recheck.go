@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -43,7 +44,7 @@ type suspect interface {
 func (audit *audit) recheckSuspects(ctx context.Context, suspects []suspect) {
 	previous := make([]finding, len(suspects))
 	for round, delay := range recheckDelays {
-		if len(suspects) == 0 || !sleepFor(ctx, delay) {
+		if len(suspects) == 0 || clock.SleepFor(ctx, delay) != nil {
 			return
 		}
 		current, remainingCount := audit.readSuspects(ctx, suspects), 0
@@ -59,15 +60,6 @@ func (audit *audit) recheckSuspects(ctx context.Context, suspects []suspect) {
 			remainingCount++
 		}
 		suspects = suspects[:remainingCount]
-	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -116,7 +117,7 @@ func (audit *audit) compareReplicas(ctx context.Context, shard uint32) {
 		}
 		voters := status.Map.Shards[shard].Voters
 		index := audit.findDivergence(ctx, site, shard, voters)
-		if index != 0 && sleepFor(ctx, recheckDelays[1]) && audit.findDivergence(ctx, site, shard, voters) == index {
+		if index != 0 && clock.SleepFor(ctx, recheckDelays[1]) == nil && audit.findDivergence(ctx, site, shard, voters) == index {
 			audit.addFinding(&finding{
 				kind: corrupt, subject: fmt.Sprintf("shard %d at %s", shard, status.Name),
 				detail: fmt.Sprintf("has replicas with different rows at log index %d", index),

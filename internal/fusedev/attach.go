@@ -35,11 +35,13 @@ var mountFlags = map[string]struct {
 }
 
 // CheckAvailability returns an error that says what to install if this user cannot mount with FUSE.
-func CheckAvailability() error {
-	if err := unix.Access(devicePath, unix.R_OK|unix.W_OK); errors.Is(err, unix.EACCES) {
-		return fmt.Errorf("user %d may not open %s: its usual mode is 0666", os.Geteuid(), devicePath)
+func CheckAvailability() error { return checkAvailabilityAt(devicePath) }
+
+func checkAvailabilityAt(path string) error {
+	if err := unix.Access(path, unix.R_OK|unix.W_OK); errors.Is(err, unix.EACCES) {
+		return fmt.Errorf("user %d may not open %s: install the fuse3 package, which gives it mode 0666, or run as root", os.Geteuid(), path)
 	} else if err != nil {
-		return fmt.Errorf("FUSE is not available (%s: %w): %s", devicePath, err, installAdvice)
+		return fmt.Errorf("FUSE is not available (%s: %w): %s", path, err, installAdvice)
 	}
 	if _, err := exec.LookPath(helperProgram); err != nil && os.Geteuid() != 0 {
 		return fmt.Errorf("FUSE is not available (%w): %s", err, installAdvice)
@@ -74,7 +76,7 @@ func prepareMountPoint(path string) (string, error) {
 		if err := unix.Statfs(path, &unix.Statfs_t{}); !errors.Is(err, unix.ENOTCONN) {
 			return "", errors.New("roamfs is already mounted there")
 		}
-		if err := detachMountPoint(path); err != nil {
+		if err := DetachMountPoint(path); err != nil {
 			return "", err
 		}
 	}
@@ -156,8 +158,8 @@ func attachWithHelper(mountPoint string, options []string) (int, error) {
 	return descriptors[0], nil
 }
 
-// detachMountPoint unmounts lazily, so that it neither waits for nor fails on open files.
-func detachMountPoint(mountPoint string) error {
+// DetachMountPoint unmounts lazily, so that it neither waits for nor fails on open files.
+func DetachMountPoint(mountPoint string) error {
 	if os.Geteuid() != 0 {
 		return runHelper(exec.Command(helperProgram, "-u", "-z", "--", mountPoint))
 	}

@@ -38,3 +38,9 @@ func TestMountRejectsBadMountPoints(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingDeviceErrorNamesThePackage(t *testing.T) {
+	if err := checkAvailabilityAt(t.TempDir() + "/fuse"); err == nil || !strings.Contains(err.Error(), "apt install fuse3") {
+		t.Fatalf("got error %v, expected installation instructions", err)
+	}
+}

@@ -80,7 +80,7 @@ func Mount(mountPoint string, options Options) (*Device, error) {
 	// descriptor is still blocking, so NewFile keeps it out of the runtime's epoll set.
 	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint}
 	if err := device.initialize(options); err != nil {
-		return nil, errors.Join(err, device.Close(), detachMountPoint(mountPoint))
+		return nil, errors.Join(err, device.Close(), DetachMountPoint(mountPoint))
 	}
 	return device, nil
 }
@@ -145,7 +145,7 @@ func (device *Device) HasCapability(capability uint64) bool {
 // are open stay usable until Close.
 func (device *Device) Unmount() error {
 	if mount, err := findMount(device.mountPoint); err == nil && mount.Major == device.major && mount.Minor == device.minor {
-		return detachMountPoint(device.mountPoint)
+		return DetachMountPoint(device.mountPoint)
 	}
 	return nil
 }

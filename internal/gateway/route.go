@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
@@ -125,12 +126,10 @@ func (g *Gateway) routeCall(ctx context.Context, c *call, isForwarded bool) ([]b
 
 // waitBeforeRetry delays the failure of a call, so that callers that retry at once do not spin.
 func waitBeforeRetry(ctx context.Context, cause error) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(routePollInterval):
-		return fmt.Errorf("%w: %w", ErrInterrupted, cause)
+	if err := clock.SleepFor(ctx, routePollInterval); err != nil {
+		return err
 	}
+	return fmt.Errorf("%w: %w", ErrInterrupted, cause)
 }
 
 func (g *Gateway) forwardCall(ctx context.Context, egress nodeAddress, c *call) ([]byte, error) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
@@ -132,10 +133,5 @@ func (cache *Cache) notifyNames(ctx context.Context, nodeID uint64, names map[st
 
 // waitUntil returns false if ctx ends before moment.
 func waitUntil(ctx context.Context, moment instant) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(moment.getRemainingTime()):
-		return true
-	}
+	return clock.SleepFor(ctx, moment.getRemainingTime()) == nil
 }

@@ -65,7 +65,7 @@ func (node *Node) callRemoteSite(ctx context.Context, request *pb.AdminRequest) 
 	}
 	for {
 		response, err := node.gateway.Call(ctx, request.Site, class, transport.ServiceAdmin, state.Encode(request))
-		if !errors.Is(err, gateway.ErrInterrupted) || sleepFor(ctx, leadershipPollInterval) != nil {
+		if !errors.Is(err, gateway.ErrInterrupted) || clock.SleepFor(ctx, leadershipPollInterval) != nil {
 			return response, err
 		}
 	}
@@ -115,7 +115,7 @@ func (node *Node) callLeader(ctx context.Context, group uint32, request *pb.Admi
 		} else if clock.Now() > deadline {
 			return nil, fmt.Errorf("%s has had no leader for %v", sitemap.FormatGroup(group), leaderTimeout)
 		}
-		if err := sleepFor(ctx, leadershipPollInterval); err != nil {
+		if err := clock.SleepFor(ctx, leadershipPollInterval); err != nil {
 			return nil, err
 		}
 	}

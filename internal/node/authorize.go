@@ -12,8 +12,6 @@ import (
 const (
 	// maxMountMessageBytes has room for a commit of fragment.MaxSliceCount slices.
 	maxMountMessageBytes = 32 << 20
-	// maxGroupCount is NGROUPS_MAX.
-	maxGroupCount = 1 << 16
 )
 
 // authorizeMessage checks that the holder of a mount certificate may send message, and applies
@@ -30,8 +28,8 @@ func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 		if body.Mutation.GetMount() != from.Mount || body.Mutation.Site != from.Site {
 			return fmt.Errorf("mount %x sent a mutation of mount %x at site %d", from.Mount, body.Mutation.GetMount(), body.Mutation.GetSite())
 		}
-		if count := len(body.Mutation.Credentials.GetGroups()); count > maxGroupCount {
-			return fmt.Errorf("mount %x sent %d groups, the limit is %d", from.Mount, count, maxGroupCount)
+		if count := len(body.Mutation.Credentials.GetGroups()); count > permission.MaxGroupCount {
+			return fmt.Errorf("mount %x sent %d groups, the limit is %d", from.Mount, count, permission.MaxGroupCount)
 		}
 		if identity.RootSquash {
 			body.Mutation.Credentials = permission.SquashRoot(body.Mutation.Credentials)

@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/atomicfile"
 	"github.com/guhl-pictures/roamfs/internal/pb"
-	"github.com/guhl-pictures/roamfs/internal/pki"
 	"github.com/guhl-pictures/roamfs/internal/state"
 )
 
@@ -106,7 +106,7 @@ func writeIdentity(directory *os.File, identity diskIdentity) error {
 
 // replaceFile is atomic and durable.
 func replaceFile(directory *os.File, name string, content []byte) error {
-	if err := pki.WriteKeyFile(filepath.Join(directory.Name(), name), content); err != nil {
+	if err := atomicfile.ReplaceContent(filepath.Join(directory.Name(), name), content); err != nil {
 		return err
 	}
 	return directory.Sync()

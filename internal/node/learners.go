@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/sitemap"
@@ -112,18 +113,8 @@ func (learners *learners) copyExtents(ctx context.Context, shard uint32) bool {
 		if ctx.Err() == nil {
 			logger.Warn("cannot copy the extents for a new replica", "error", err)
 		}
-		if sleepFor(ctx, catchUpRetryInterval) != nil {
+		if clock.SleepFor(ctx, catchUpRetryInterval) != nil {
 			return false
 		}
-	}
-}
-
-// sleepFor returns ctx's error if it ends within duration.
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

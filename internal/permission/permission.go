@@ -19,6 +19,9 @@ const (
 	Read
 )
 
+// MaxGroupCount is NGROUPS_MAX.
+const MaxGroupCount = 1 << 16
+
 // NobodyID replaces user and group 0 under root squash.
 const NobodyID = 65534
 

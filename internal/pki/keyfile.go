@@ -1,27 +1,14 @@
 package pki
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+
+	"github.com/guhl-pictures/roamfs/internal/atomicfile"
 )
 
 // WriteKeyFile replaces path atomically with a file of mode 0600.
-func WriteKeyFile(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".key-*")
-	if err != nil {
-		return fmt.Errorf("write key file %q: %w", path, err)
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("write key file %q: %w", path, errors.Join(err, os.Remove(file.Name())))
-	}
-	return nil
-}
+func WriteKeyFile(path string, content []byte) error { return atomicfile.ReplaceContent(path, content) }
 
 func readKeyFile(path string) ([]byte, error) {
 	info, err := os.Stat(path)

@@ -10,9 +10,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/state"
 )
 
-// maxDepth bounds the ancestor lists of a rename. A path of PATH_MAX bytes has at most this many components.
-const maxDepth = 2048
-
 // planOperations validates mutation and expands it into operations, the first of which is on the
 // coordinating fragment. parent is that fragment's inode.
 func planOperations(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation, syscall.Errno) {
@@ -55,18 +52,6 @@ func makeChangeLink(id uint64, removed, added *pb.ParentLink) *pb.Operation {
 	return &pb.Operation{Fragment: id, Kind: &pb.Operation_ChangeLink{ChangeLink: &pb.ChangeLink{Removed: removed, Added: added}}}
 }
 
-func checkName(directory uint64, name []byte) syscall.Errno {
-	switch {
-	case !fragment.IsDirectory(directory):
-		return syscall.ENOTDIR
-	case len(name) > fragment.MaxNameLength:
-		return syscall.ENAMETOOLONG
-	case len(name) == 0 || string(name) == "." || string(name) == ".." || bytes.ContainsAny(name, "/\x00"):
-		return syscall.EINVAL
-	}
-	return 0
-}
-
 func isFileType(fileType uint32) bool {
 	switch fileType {
 	case syscall.S_IFREG, syscall.S_IFDIR, syscall.S_IFLNK, syscall.S_IFIFO, syscall.S_IFSOCK, syscall.S_IFCHR, syscall.S_IFBLK:
@@ -82,12 +67,12 @@ func checkEntry(directory uint64, entry *pb.Entry) syscall.Errno {
 		fragment.IsDirectory(child) != (entry.FileType == syscall.S_IFDIR) {
 		return syscall.EINVAL
 	}
-	return checkName(directory, entry.Name)
+	return fragment.CheckName(directory, string(entry.Name))
 }
 
 func planCreate(create *pb.Create, credentials *pb.Credentials, parent *pb.Inode) ([]*pb.Operation, syscall.Errno) {
 	fileType := create.GetMode() & syscall.S_IFMT
-	switch errno := checkName(parent.Id, create.GetName()); {
+	switch errno := fragment.CheckName(parent.Id, string(create.GetName())); {
 	case errno != 0:
 		return nil, errno
 	case len(create.SymlinkTarget) > fragment.MaxSymlinkLength:
@@ -146,7 +131,7 @@ func planRename(rename *pb.Rename) ([]*pb.Operation, syscall.Errno) {
 	if target.Child != 0 {
 		operations = append(operations, makeChangeLink(target.Child, targetLink, targetDestination))
 	}
-	if !reparentsDirectory(rename) {
+	if !fragment.ReparentsDirectory(rename) {
 		return operations, 0
 	}
 	// While these links cannot change, no moved directory can become its own ancestor.
@@ -159,17 +144,12 @@ func planRename(rename *pb.Rename) ([]*pb.Operation, syscall.Errno) {
 	return operations, 0
 }
 
-func reparentsDirectory(rename *pb.Rename) bool {
-	return rename.SourceDirectory != rename.TargetDirectory &&
-		(fragment.IsDirectory(rename.Source.Child) || rename.Exchange && fragment.IsDirectory(rename.Target.Child))
-}
-
 func checkRename(rename *pb.Rename) syscall.Errno {
 	source, target := rename.GetSource(), rename.GetTarget()
 	if errno := checkEntry(rename.GetSourceDirectory(), source); errno != 0 {
 		return errno
 	}
-	errno := checkName(rename.TargetDirectory, target.GetName())
+	errno := fragment.CheckName(rename.TargetDirectory, string(target.GetName()))
 	if target.GetChild() != 0 || rename.Exchange {
 		errno = checkEntry(rename.TargetDirectory, target)
 	}
@@ -184,7 +164,7 @@ func checkRename(rename *pb.Rename) syscall.Errno {
 		return syscall.ENOTDIR
 	case !rename.Exchange && !fragment.IsDirectory(source.Child) && fragment.IsDirectory(target.Child):
 		return syscall.EISDIR
-	case reparentsDirectory(rename):
+	case fragment.ReparentsDirectory(rename):
 		return checkAncestors(rename)
 	}
 	return 0
@@ -193,7 +173,7 @@ func checkRename(rename *pb.Rename) syscall.Errno {
 func checkAncestors(rename *pb.Rename) syscall.Errno {
 	sources, targets := rename.SourceAncestors, rename.TargetAncestors
 	switch {
-	case len(sources) > maxDepth || len(targets) > maxDepth:
+	case len(sources) > fragment.MaxAncestorCount || len(targets) > fragment.MaxAncestorCount:
 		return syscall.ENAMETOOLONG
 	case len(sources) == 0 || len(targets) == 0 || sources[0] != rename.SourceDirectory || targets[0] != rename.TargetDirectory,
 		sources[len(sources)-1] != targets[len(targets)-1],

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
 )
 
 // Directory is the absolute path, without symbolic links, that holds a simulation's state:
@@ -127,9 +129,7 @@ func pollUntil(ctx context.Context, check func() (isDone bool, err error)) error
 		if isDone, err := check(); isDone || err != nil {
 			return err
 		}
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
+		if clock.SleepFor(ctx, pollInterval) != nil {
 			return context.Cause(ctx)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"slices"
 	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
 )
 
 // SuperviseCommand is the hidden subcommand of "roamfs sim" that calls Supervise.
@@ -32,7 +34,7 @@ func (s *Simulation) Start(ctx context.Context, executable string, topology *Top
 		return nil, err
 	}
 	if slices.ContainsFunc(topology.Sites, func(site SiteTopology) bool { return site.getMountCount() > 0 }) {
-		if err := checkFUSE(fuseDevice); err != nil {
+		if err := fusedev.CheckAvailability(); err != nil {
 			return nil, err
 		}
 	}

@@ -11,9 +11,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/guhl-pictures/roamfs/internal/atomicfile"
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
-	"github.com/guhl-pictures/roamfs/internal/pki"
 	"github.com/guhl-pictures/roamfs/internal/sim/wan"
 	"github.com/guhl-pictures/roamfs/internal/tomlfile"
 )
@@ -123,7 +123,7 @@ func (d Directory) saveTopology(topology *Topology) error {
 	if err != nil {
 		return err
 	}
-	return pki.WriteKeyFile(d.getTopologyPath(), content) // For its atomic replacement.
+	return atomicfile.ReplaceContent(d.getTopologyPath(), content)
 }
 
 // describeStorage returns the properties that cannot change once the cluster has data.

@@ -88,12 +88,6 @@ func TestSavedTopologyFixesNodesAndShards(t *testing.T) {
 	}
 }
 
-func TestMissingFUSEErrorNamesThePackage(t *testing.T) {
-	if err := checkFUSE(filepath.Join(t.TempDir(), "fuse")); err == nil || !strings.Contains(err.Error(), "apt-get install fuse3") {
-		t.Fatalf("got error %v, expected installation instructions", err)
-	}
-}
-
 func TestDirectoryResolvesLinksAboveMissingPath(t *testing.T) {
 	target, err := filepath.EvalSymlinks(t.TempDir())
 	link := filepath.Join(t.TempDir(), "link")

@@ -2,9 +2,7 @@ package volume
 
 import (
 	"context"
-	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/session"
@@ -18,13 +16,8 @@ type nameLocks struct {
 }
 
 func validateName(name Name) error {
-	switch {
-	case !fragment.IsDirectory(name.Directory):
-		return syscall.ENOTDIR
-	case len(name.Name) > fragment.MaxNameLength:
-		return syscall.ENAMETOOLONG
-	case name.Name == "" || name.Name == "." || name.Name == ".." || strings.ContainsAny(name.Name, "/\x00"):
-		return syscall.EINVAL
+	if errno := fragment.CheckName(name.Directory, name.Name); errno != 0 {
+		return errno
 	}
 	return nil
 }

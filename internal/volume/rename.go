@@ -13,9 +13,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
-// maxAncestorCount is the most components that a path of PATH_MAX bytes can have.
-const maxAncestorCount = 2048
-
 // changeNames locks names and calls change with their entries, whose child is 0 for a missing name.
 // It repeats that with uncached entries while the mutation of change meets a conflict.
 func (volume *Volume) changeNames(ctx context.Context, names []Name, change func(current []*pb.Entry, isRetry bool) error) error {
@@ -131,7 +128,7 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		case replaced == source.Directory:
 			return syscall.ENOTEMPTY
 		}
-		if source.Directory != target.Directory && (fragment.IsDirectory(moved) || rename.Exchange && fragment.IsDirectory(replaced)) {
+		if fragment.ReparentsDirectory(rename) {
 			if err := volume.listAncestors(ctx, rename, isRetry); err != nil {
 				return err
 			}
@@ -158,7 +155,7 @@ func (volume *Volume) listAncestors(ctx context.Context, rename *pb.Rename, isUn
 			return err
 		case len(view.Inode.Links) == 0:
 			return syscall.ENOENT
-		case len(*own) == maxAncestorCount:
+		case len(*own) == fragment.MaxAncestorCount:
 			return syscall.ENAMETOOLONG
 		}
 		parent := view.Inode.Links[0].Directory

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/permission"
 	"github.com/guhl-pictures/roamfs/internal/session"
@@ -30,7 +31,7 @@ func (volume *Volume) CheckSquashedAccess(ctx context.Context, caller *pb.Creden
 }
 
 func (volume *Volume) checkAncestors(ctx context.Context, caller *pb.Credentials, directory uint64) error {
-	for range maxAncestorCount {
+	for range fragment.MaxAncestorCount {
 		links, err := volume.readPermittedLinks(ctx, caller, directory, permission.Search)
 		if len(links) == 0 {
 			return err

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/blockcache"
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -228,10 +229,8 @@ func newUpdate(caller *pb.Credentials, operation *pb.Operation) *pb.Mutation {
 // waitBeforeRetry sleeps for a random time that grows with attempt, which starts at 0.
 func waitBeforeRetry(ctx context.Context, attempt int) error {
 	limit := min(minRetryDelay<<min(attempt, 16), maxRetryDelay)
-	select {
-	case <-time.After(limit/2 + rand.N(limit/2)):
-		return nil
-	case <-ctx.Done():
+	if clock.SleepFor(ctx, limit/2+rand.N(limit/2)) != nil {
 		return session.NewInterruptError(ctx)
 	}
+	return nil
 }

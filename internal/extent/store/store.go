@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/pebblelog"
 )
 
 const (
@@ -89,7 +90,7 @@ func Open(config Config) (*Store, error) {
 		FS:                 config.FileSystem,
 		CacheSize:          indexCacheBytes,
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		Logger:             indexLogger{config},
+		Logger:             pebblelog.Adapter{Logger: config.Logger, Database: "extent index"},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	var err error
@@ -165,20 +166,4 @@ func (store *Store) startIncarnation() error {
 	identity.Incarnation = rand.Uint64()
 	store.identity = identity
 	return store.updateIndex(func(update *indexUpdate) { update.setRow([]byte{prefixIdentity}, identity) })
-}
-
-// indexLogger adapts Config to pebble.Logger.
-type indexLogger struct{ config Config }
-
-func (logger indexLogger) Infof(format string, arguments ...any) {
-	logger.config.Logger.Debug("extent index", "message", fmt.Sprintf(format, arguments...))
-}
-
-func (logger indexLogger) Errorf(format string, arguments ...any) {
-	logger.config.Logger.Error("extent index", "error", fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return.
-func (logger indexLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Errorf("extent index in %q: %s", logger.config.Directory, fmt.Sprintf(format, arguments...)))
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/history"
 	"github.com/guhl-pictures/roamfs/internal/sim"
 )
@@ -24,9 +25,7 @@ const (
 // The last offsets stay, also across restarts.
 func (n *Nemesis) jumpClocks(ctx context.Context) error {
 	for {
-		select {
-		case <-time.After(n.drawDuration(100*time.Millisecond, time.Second)):
-		case <-ctx.Done():
+		if clock.SleepFor(ctx, n.drawDuration(100*time.Millisecond, time.Second)) != nil {
 			return nil
 		}
 		site := n.sites[n.random.IntN(len(n.sites))]

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/history"
 	"github.com/guhl-pictures/roamfs/internal/history/check"
 	"github.com/guhl-pictures/roamfs/internal/sim"
@@ -130,11 +131,7 @@ func (n *Nemesis) injectRounds(ctx context.Context, names []string, duration tim
 			break
 		}
 	}
-	select {
-	case <-time.After(time.Until(deadline)):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	return clock.SleepFor(ctx, time.Until(deadline))
 }
 
 // RestartAllSites kills every node at once and starts it again, so that only stored state remains.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/history"
 )
 
@@ -26,9 +27,8 @@ func (c *client) runSaver(ctx context.Context) {
 		} else {
 			c.writeAndSync(file)
 		}
-		select {
-		case <-time.After(savePause):
-		case <-ctx.Done():
+		if clock.SleepFor(ctx, savePause) != nil {
+			return
 		}
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/kv"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/pebblelog"
 )
 
 // A key is the big-endian group number, one of these kinds, and for a row the application's key.
@@ -92,7 +93,7 @@ func buildOptions(files vfs.FS, logger *slog.Logger) *pebble.Options {
 		L0StopWritesThreshold:       24,
 		LBaseMaxBytes:               4 * memtableSize,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		Logger:                      pebbleLogger{logger},
+		Logger:                      pebblelog.Adapter{Logger: logger, Database: "state database"},
 	}
 	// Without the write-ahead log, an ingestion that is queued as a memtable would not be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
@@ -108,20 +109,6 @@ func buildOptions(files vfs.FS, logger *slog.Logger) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.EnsureDefaults()
 	return options
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (adapter pebbleLogger) Infof(format string, arguments ...any) {
-	adapter.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
-}
-
-func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
-	adapter.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
-}
-
-func (pebbleLogger) Fatalf(format string, arguments ...any) {
-	stopOnError(fmt.Errorf(format, arguments...))
 }
 
 func stopOnError(err error) {

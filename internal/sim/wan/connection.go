@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
 )
 
 // abandonCheckInterval is how often a connection attempt that waits for a cut to end checks whether
@@ -90,10 +92,5 @@ func sleepUntil(ctx context.Context, deadline time.Time) error {
 	if duration <= 0 {
 		return nil
 	}
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return clock.SleepFor(ctx, duration)
 }

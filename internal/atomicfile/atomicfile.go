@@ -1,0 +1,26 @@
+// Package atomicfile replaces small files, so that a reader or a crash sees the old or the new content.
+package atomicfile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// ReplaceContent gives path the content and mode 0600. The content is synced, the directory is not.
+// A crash can leave a temporary file there, whose name starts with a dot.
+func ReplaceContent(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
+	if err != nil {
+		return fmt.Errorf("write %q: %w", path, err)
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return fmt.Errorf("write %q: %w", path, errors.Join(err, os.Remove(file.Name())))
+	}
+	return nil
+}
