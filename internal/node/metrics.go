@@ -73,10 +73,14 @@ func (node *Node) collectExtents(sink metrics.Sink) {
 	sink.AddCounter("extent_read_bytes_total", "Bytes read from replicas.", status.ReadBytes)
 	sink.AddCounter("extent_cache_hit_bytes_total", "Bytes served from the site cache.", status.CacheHitBytes)
 	sink.AddCounter("extent_wan_fetched_bytes_total", "Bytes fetched from other sites.", status.WANFetchedBytes)
+	sink.AddCounter("extent_cache_failures_total", "Fetches that could not be cached.", status.CacheFailureCount)
+	sink.AddCounter("extent_staged_bytes_total", "Bytes copied to this site for handoffs and remote writes.", status.StagedBytes)
 	sink.AddCounter("extent_scrubbed_bytes_total", "Bytes verified by the scrubber.", status.ScrubbedBytes)
 	sink.AddCounter("extent_corrupt_reads_total", "Reads of a replica that failed verification.", status.CorruptReadCount)
 	sink.AddCounter("extent_repaired_total", "Missing or damaged replicas that were restored.", status.RepairedCount)
 	sink.AddCounter("extent_freed_total", "Replicas that were collected.", status.FreedCount)
+	sink.AddCounter("extent_demoted_total", "Replicas that became cache because their file has moved.", status.DemotedCount)
+	sink.AddCounter("extent_audit_failures_total", "Failed rounds of collection.", status.AuditFailureCount)
 }
 
 func (node *Node) collectLinks(sink metrics.Sink) {
@@ -86,9 +90,12 @@ func (node *Node) collectLinks(sink metrics.Sink) {
 		sink.Labels = prometheus.Labels{"site": site}
 		sink.AddGauge("link_up", "Whether the direct link to a site works.", convertBool(link.IsUp))
 		sink.AddGauge("link_round_trip_seconds", "Round trip time of the direct link, with queueing.", link.RoundTripTime.Seconds())
+		sink.AddGauge("link_silence_seconds", "Time since any route to a site completed a round trip.", link.Silence.Seconds())
+		sink.AddGauge("link_capacity_bytes_per_second", "The gateway's estimate of the capacity of the direct link.", float64(link.BytesPerSecond))
 		for class, byteCount := range link.SentBytes {
 			sink.Labels = prometheus.Labels{"site": site, "class": pb.Class(class).String()}
 			sink.AddCounter("link_sent_bytes_total", "Bytes that this node has put on a link.", byteCount)
+			sink.AddCounter("link_sent_messages_total", "Messages that this node has put on a link.", link.SentMessages[class])
 		}
 	}
 }

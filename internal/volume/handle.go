@@ -81,9 +81,6 @@ func (handle *Handle) truncateAtOpen(ctx context.Context) error {
 	return writer.acquire(ctx, handle.caller, true)
 }
 
-// GetFile returns the ID of the open file.
-func (handle *Handle) GetFile() uint64 { return handle.state.id }
-
 func (handle *Handle) getFailure() error {
 	if failure := handle.failure.Load(); failure != nil {
 		return *failure

@@ -138,3 +138,5 @@ func (volume testVolume) holdAtFirstSite(root uint64) {
 	volume.t.Helper()
 	requireErrno(volume.t, volume.HoldTree(volume.t.Context(), nil, Subtree{Root: root}, 1), 0)
 }
+
+func (handle *Handle) GetFile() uint64 { return handle.state.id }

@@ -17,8 +17,6 @@ type Attributes struct {
 	AtimeNs, MtimeNs, CtimeNs int64
 	// DataVersion increases with each committed change of the bytes, the size or the entries.
 	DataVersion uint64
-	// HasXattrs reports whether the inode has any extended attribute.
-	HasXattrs bool
 	// IsBuffered reports that this mount holds the write lease, so the bytes may differ from
 	// those of DataVersion. Horizon is then 0.
 	IsBuffered bool

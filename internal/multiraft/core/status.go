@@ -22,7 +22,6 @@ type GroupStatus struct {
 	HasReplica   bool
 	IsLearner    bool
 	IsLeader     bool
-	Leader       uint32 // the node of the leader; 0 if unknown
 	Term         uint64
 	CommitIndex  uint64
 	AppliedIndex uint64
@@ -32,12 +31,10 @@ type GroupStatus struct {
 // Member is one replica of a group.
 type Member struct {
 	Node      uint32
-	ReplicaID uint64
 	IsLearner bool
 	// The remaining fields are set only on the leader.
 	IsActive   bool // answers heartbeats
 	IsCaughtUp bool // has stored what was committed one heartbeat ago
-	MatchIndex uint64
 }
 
 // GetStatus returns the state of the node and of its replicas.
@@ -66,14 +63,14 @@ func (group *Group) GetStatus() GroupStatus {
 func (local *replica) getStatus() GroupStatus {
 	status := GroupStatus{
 		Group: local.group.number, HasReplica: true, IsLearner: local.isLearner(), IsLeader: local.leader != nil,
-		Leader: getNode(local.leaderID), Term: local.term, CommitIndex: local.commitIndex, AppliedIndex: local.group.state.AppliedIndex,
+		Term: local.term, CommitIndex: local.commitIndex, AppliedIndex: local.group.state.AppliedIndex,
 	}
 	for _, stored := range local.group.state.Membership.Members {
-		member := Member{Node: getNode(stored.ReplicaId), ReplicaID: stored.ReplicaId, IsLearner: stored.IsLearner}
+		member := Member{Node: getNode(stored.ReplicaId), IsLearner: stored.IsLearner}
 		if current := local.leader; current != nil {
-			member.IsActive, member.IsCaughtUp, member.MatchIndex = true, true, local.log.getLastIndex()
+			member.IsActive, member.IsCaughtUp = true, true
 			if remote := current.findFollower(member.Node); remote != nil {
-				member.IsActive, member.IsCaughtUp, member.MatchIndex = current.isActive(remote), remote.isCaughtUp, current.getProgress(remote).Match
+				member.IsActive, member.IsCaughtUp = current.isActive(remote), remote.isCaughtUp
 			}
 		}
 		status.Members = append(status.Members, member)
