@@ -45,7 +45,7 @@ after the exchange fix, which also requests anchors for directories created from
   proves nothing. With only the followers' acknowledgements early, the random runs first reported the
   loss as a stuck request: comparing commands by log index misses an entry that a new leader's empty
   entry replaces. A new leader's rows are now compared too, and one fault cuts the power just after a commit.
-- The epoch comparison in `release` has no mutant. `leader.moves` keeps a fragment from leaving between
+- The epoch comparison in `applyRelease` has no mutant. `leader.moves` keeps a fragment from leaving between
   staging and release, so the comparison is a second guard that no run is expected to reach.
 - The first Spin lease model had not finished at 34 million states. Two grants per level, renewals that
   arrive at once and dropping useless messages leave 3.7 million, and all variants still fail.

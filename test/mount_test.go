@@ -33,11 +33,11 @@ func newMountFixture(t *testing.T) *mountFixture {
 		certificatePath: cluster.WriteCertificate(pki.Identity{Role: pki.RoleMount, Site: 1, Name: "workstation"}),
 	}
 	harness.RequireNoError(t, errors.Join(os.Chmod(filepath.Dir(directory), 0o755), os.Chmod(directory, 0o755), os.Mkdir(fixture.mountPoint, 0o755)))
-	t.Cleanup(func() { _ = fixture.unmount() })
+	t.Cleanup(func() { _ = fixture.detachMount() })
 	return fixture
 }
 
-func (fixture *mountFixture) unmount() error { return sim.DetachMounts(fixture.mountPoint) }
+func (fixture *mountFixture) detachMount() error { return sim.DetachMounts(fixture.mountPoint) }
 
 func (fixture *mountFixture) isMounted() bool {
 	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(fixture.mountPoint))
@@ -95,7 +95,7 @@ func TestMountProcessEnds(t *testing.T) {
 	for node := range uint32(3) {
 		fixture.cluster.StopNode(node + 1)
 	}
-	harness.RequireNoError(t, errors.Join(fixture.unmount(), process.Wait()))
+	harness.RequireNoError(t, errors.Join(fixture.detachMount(), process.Wait()))
 	if fixture.isMounted() {
 		t.Error("still mounted after unmounting without nodes")
 	}

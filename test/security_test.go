@@ -31,7 +31,7 @@ func TestRootIsUnprivilegedUnderRootSquash(t *testing.T) {
 	squashed.mountPoint = filepath.Join(filepath.Dir(trusted.mountPoint), "squashed")
 	squashed.certificatePath = trusted.cluster.WriteCertificate(pki.Identity{Role: pki.RoleMount, Site: 1, Name: "squashed", RootSquash: true})
 	harness.RequireNoError(t, errors.Join(os.Mkdir(squashed.mountPoint, 0o755), os.Chmod(filepath.Dir(string(harness.Program)), 0o755)))
-	t.Cleanup(func() { _ = squashed.unmount() })
+	t.Cleanup(func() { _ = squashed.detachMount() })
 	squashed.startProcess()
 
 	expectOutput(t, trusted.newShellCommand(0, nil, `umask 022; mkdir private team public; mkdir -m 777 open; echo secret >private/f; echo text >public/f

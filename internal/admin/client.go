@@ -66,7 +66,7 @@ func DecodeResponse(encoded []byte) (*pb.AdminResponse, error) {
 	return response, nil
 }
 
-func (client *Client) query(ctx context.Context, site uint32, query pb.AdminQuery) (*pb.AdminResponse, error) {
+func (client *Client) sendQuery(ctx context.Context, site uint32, query pb.AdminQuery) (*pb.AdminResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	return client.Call(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_Query{Query: query}})
@@ -84,13 +84,13 @@ func (client *Client) mergeMap(siteMap *pb.SiteMap) {
 // GetCapacity returns the bytes of file data that site can store in total and can still accept,
 // with replication taken into account. It costs one round trip to one node.
 func (client *Client) GetCapacity(ctx context.Context, site uint32) (*pb.Capacity, error) {
-	response, err := client.query(ctx, site, pb.AdminQuery_ADMIN_QUERY_CAPACITY)
+	response, err := client.sendQuery(ctx, site, pb.AdminQuery_ADMIN_QUERY_CAPACITY)
 	return response.GetCapacity(), err
 }
 
 // GetSiteMap returns the newest map that one node of site has.
 func (client *Client) GetSiteMap(ctx context.Context, site uint32) (*pb.SiteMap, error) {
-	response, err := client.query(ctx, site, pb.AdminQuery_ADMIN_QUERY_SITE_MAP)
+	response, err := client.sendQuery(ctx, site, pb.AdminQuery_ADMIN_QUERY_SITE_MAP)
 	return response.GetMap(), err
 }
 

@@ -103,7 +103,7 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 		Name: client.GetSiteName(site), Number: site,
 		UnderReplicatedShards: []uint32{}, LeaderlessShards: []uint32{}, Nodes: []NodeStatus{},
 	}
-	response, err := client.query(ctx, site, pb.AdminQuery_ADMIN_QUERY_SITE_STATUS)
+	response, err := client.sendQuery(ctx, site, pb.AdminQuery_ADMIN_QUERY_SITE_STATUS)
 	if err != nil {
 		status.Error = err.Error()
 		return status

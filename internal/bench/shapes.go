@@ -145,7 +145,7 @@ func (l Launcher) RunShapes(ctx context.Context, options SuiteOptions) (*SuiteRe
 			for _, site := range e.topology.GetSiteNames()[2:] {
 				read.otherRoots = append(read.otherRoots, e.getPath(site, 1, s.name))
 			}
-			if err := read.tree.write(ctx, read.sourceRoot); err != nil {
+			if err := read.tree.writeFiles(ctx, read.sourceRoot); err != nil {
 				return fmt.Errorf("write %s: %w", s.name, err)
 			}
 			result, err := e.measureCase(s.name, func() (int64, error) { return s.read(read, ctx) })
@@ -181,7 +181,7 @@ func (r shapeRead) verifyFile(file shotbench.File, buffer []byte) (int64, error)
 
 // readScattered reads a twentieth of the files in random order on one thread, each after two failed lookups.
 func (r shapeRead) readScattered(ctx context.Context) (int64, error) {
-	files := shuffle(r.random, r.tree.listFiles())
+	files := shuffleItems(r.random, r.tree.listFiles())
 	return runThreads(ctx, 1, files[:len(files)/20+1], func(file shotbench.File, buffer []byte) (int64, error) {
 		if err := errors.Join(file.VerifyMissing(r.root, ".override"), file.VerifyMissing(r.root, ".local")); err != nil {
 			return 0, err
@@ -193,9 +193,9 @@ func (r shapeRead) readScattered(ctx context.Context) (int64, error) {
 // readDirectories reads the directories in random order, and the files of each in random order.
 func (r shapeRead) readDirectories(ctx context.Context) (int64, error) {
 	for _, leaf := range r.tree {
-		shuffle(r.random, leaf)
+		shuffleItems(r.random, leaf)
 	}
-	return runThreads(ctx, readerCount, shuffle(r.random, r.tree).listFiles(), r.verifyFile)
+	return runThreads(ctx, readerCount, shuffleItems(r.random, r.tree).listFiles(), r.verifyFile)
 }
 
 func (r shapeRead) readInOrder(ctx context.Context) (int64, error) {
@@ -203,13 +203,13 @@ func (r shapeRead) readInOrder(ctx context.Context) (int64, error) {
 }
 
 func (r shapeRead) readMappings(ctx context.Context) (int64, error) {
-	return runThreads(ctx, readerCount, shuffle(r.random, r.tree).listFiles(), func(file shotbench.File, _ []byte) (int64, error) {
+	return runThreads(ctx, readerCount, shuffleItems(r.random, r.tree).listFiles(), func(file shotbench.File, _ []byte) (int64, error) {
 		return file.VerifyMapping(r.root)
 	})
 }
 
 func (r shapeRead) readTenth(ctx context.Context) (int64, error) {
-	r.tree = shuffle(r.random, r.tree)[:(len(r.tree)+9)/10]
+	r.tree = shuffleItems(r.random, r.tree)[:(len(r.tree)+9)/10]
 	return r.readDirectories(ctx)
 }
 
@@ -220,7 +220,7 @@ func (r shapeRead) readParts(ctx context.Context, getTile func(index, tileCount 
 		offsets []int64
 	}
 	var parts []part
-	for _, file := range shuffle(r.random, r.tree.listFiles()) {
+	for _, file := range shuffleItems(r.random, r.tree.listFiles()) {
 		offsets := make([]int64, int(partialShare*float64(file.GetSize())/tileLength))
 		for index := range offsets {
 			offsets[index] = getTile(int64(index), file.GetSize()/tileLength) * tileLength
@@ -249,7 +249,7 @@ func (r shapeRead) readWhilePublishing(ctx context.Context) (byteCount int64, er
 		for index := 0; publishing.Err() == nil; index++ {
 			asset := treeLayout{nil, 5, kibibyte, 16 * kibibyte}.buildTree(uint64(index), rand.New(rand.NewPCG(uint64(index), 0)))
 			temporary := fmt.Sprintf("%s/new%d.tmp", r.sourceRoot, index)
-			if err := errors.Join(asset.write(ctx, temporary), os.Rename(temporary, fmt.Sprintf("%s/new%d", r.sourceRoot, index))); err != nil {
+			if err := errors.Join(asset.writeFiles(ctx, temporary), os.Rename(temporary, fmt.Sprintf("%s/new%d", r.sourceRoot, index))); err != nil {
 				return err
 			}
 			time.Sleep(publishInterval)

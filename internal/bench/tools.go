@@ -78,7 +78,7 @@ func (r *toolRun) getGitCommand(workTree string, arguments ...string) []string {
 
 func (r *toolRun) prepareScratch(ctx context.Context) error {
 	root := filepath.Join(r.scratch, "tree")
-	if err := r.tree.write(ctx, root); err != nil {
+	if err := r.tree.writeFiles(ctx, root); err != nil {
 		return err
 	}
 	commands := [][]string{{"tar", "-C", root, "-cf", root + ".tar", "."}}
@@ -99,7 +99,7 @@ func (r *toolRun) measureSite(ctx context.Context, site string) error {
 	name := "tools-" + site
 	getRoot := func(mountIndex int) string { return r.getPath(site, mountIndex, name) }
 	sourceRoot, archive := r.getPath(sourceSite, 1, name), filepath.Join(r.scratch, "tree.tar")
-	if err := r.tree.write(ctx, sourceRoot); err != nil {
+	if err := r.tree.writeFiles(ctx, sourceRoot); err != nil {
 		return err
 	}
 	if r.isSelected("git") {

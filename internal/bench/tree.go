@@ -61,7 +61,7 @@ func (t tree) listFiles() (files []shotbench.File) {
 	return files
 }
 
-func (t tree) write(ctx context.Context, root string) error {
+func (t tree) writeFiles(ctx context.Context, root string) error {
 	_, err := runThreads(ctx, treeWriterCount, t, func(leaf []shotbench.File, _ []byte) (int64, error) {
 		return 0, os.MkdirAll(filepath.Dir(leaf[0].GetPath(root)), 0o755)
 	})
@@ -95,7 +95,7 @@ func runThreads[Item any](ctx context.Context, threadCount int, items []Item, fu
 	return sum.Load(), err
 }
 
-func shuffle[Slice ~[]Item, Item any](random *rand.Rand, items Slice) Slice {
+func shuffleItems[Slice ~[]Item, Item any](random *rand.Rand, items Slice) Slice {
 	random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
 	return items
 }

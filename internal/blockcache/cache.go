@@ -101,7 +101,7 @@ func (cached *run) getUsedBytes() int {
 	return getFrameCount(cached.getLength())*frameLength + runOverheadBytes
 }
 
-func (cached *run) release() {
+func (cached *run) dropReference() {
 	if cached.referenceCount.Add(-1) == 0 {
 		cached.pool.freeFrames(cached.frames)
 	}
@@ -167,7 +167,7 @@ func (cache *Cache) removeRunLocked(cached *run) {
 	cache.queue.Remove(cached.element)
 	cached.element = nil
 	cache.usedBytes -= cached.getUsedBytes()
-	cached.release()
+	cached.dropReference()
 }
 
 func (cached *run) storeBytes(position int, data []byte) {
@@ -184,5 +184,5 @@ func (cache *Cache) fetchRun(ctx context.Context, added *run) {
 		cache.removeRun(added)
 	}
 	close(added.done)
-	added.release()
+	added.dropReference()
 }

@@ -83,7 +83,7 @@ func (cache *Cache) deliverPieces(ctx context.Context, pieces []piece, output []
 			current.copyBytes(output[current.position:])
 		}
 		cache.dropIfConsumed(current)
-		current.source.release()
+		current.source.dropReference()
 	}
 	return err
 }

@@ -98,7 +98,7 @@ func (cache *Cache) startFetches(slice *pb.Slice, isLongStream bool) {
 	for offset := slice.ExtentOffset; offset < end && cache.readAheadBytes.TryAcquire(maxStep); {
 		source, isNew := cache.acquireRun(slice.Extent, offset, end)
 		offset = source.end
-		source.release()
+		source.dropReference()
 		if !isNew {
 			cache.readAheadBytes.Release(maxStep)
 			continue

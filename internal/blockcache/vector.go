@@ -48,7 +48,7 @@ func (vector *Vector) Reset() {
 		return
 	}
 	for _, referenced := range vector.runs {
-		referenced.release()
+		referenced.dropReference()
 	}
 	clear(vector.parts)
 	clear(vector.runs)

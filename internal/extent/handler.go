@@ -21,7 +21,7 @@ type requestHandler func(context.Context, *pb.ExtentRequest) (response, error)
 // and warm, and peers of other sites must use the gateway.
 func (service *Service) HandleCall(ctx context.Context, conn *transport.Conn, request []byte) (transport.Payload, error) {
 	defer transport.PutBuffer(request)
-	peer := conn.Peer()
+	peer := conn.GetPeerIdentity()
 	switch {
 	case peer.Site != service.config.Site:
 		return transport.Payload{}, fmt.Errorf("%s may not call the extent service of site %d", peer, service.config.Site)

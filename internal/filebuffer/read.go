@@ -59,18 +59,18 @@ func (buffer *Buffer) ListFragmentedRanges(base *pb.Inode) []Range {
 		}
 		regionStart := written.FileOffset / regionLength * regionLength
 		regionEnd = regionStart + regionLength
-		var hull Range
+		var covering Range
 		smallCount := 0
 		for _, slice := range buffer.ListSlices(base, regionStart, regionEnd) {
 			if slice.Length < smallSliceLength {
 				if smallCount++; smallCount == 1 {
-					hull.Start = slice.FileOffset
+					covering.Start = slice.FileOffset
 				}
-				hull.End = fragment.GetSliceEnd(slice)
+				covering.End = fragment.GetSliceEnd(slice)
 			}
 		}
 		if smallCount > maxSmallSlices {
-			ranges = append(ranges, hull)
+			ranges = append(ranges, covering)
 		}
 	}
 	return ranges

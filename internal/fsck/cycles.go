@@ -82,7 +82,7 @@ func (members cycleSuspect) listKeys() (keys []lookupKey) {
 	return keys
 }
 
-func (members cycleSuspect) judge(current *reading) *finding {
+func (members cycleSuspect) findDamage(current *reading) *finding {
 	found := &finding{
 		kind: corrupt, subject: fragment.Format(members[0]),
 		detail: fmt.Sprintf("is in a cycle of %d directories, which no path from the root reaches", len(members)),

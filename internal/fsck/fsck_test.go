@@ -40,7 +40,7 @@ type fakeCluster struct {
 // newFakeCluster creates fileCount files with one extent each in the root directory at site 1.
 func newFakeCluster(t *testing.T, fileCount int) *fakeCluster {
 	fake := &fakeCluster{t: t, stores: [3]kv.Store{nil, kv.NewMemory(), kv.NewMemory()}, replicaCounts: &pb.FsckReplicaCounts{Durable: 3}}
-	fake.apply(1, &pb.Command{Kind: &pb.Command_CreateRoot{CreateRoot: &pb.CreateRoot{}}})
+	fake.applyCommand(1, &pb.Command{Kind: &pb.Command_CreateRoot{CreateRoot: &pb.CreateRoot{}}})
 	for index := range fileCount {
 		file := fake.createFragment(fragment.RootID, fmt.Appendf(nil, "%0200d", index), syscall.S_IFREG)
 		fake.editInode(file, func(inode *pb.Inode) {
@@ -53,7 +53,7 @@ func newFakeCluster(t *testing.T, fileCount int) *fakeCluster {
 
 func (fake *fakeCluster) createFragment(directory uint64, name []byte, fileType uint32) uint64 {
 	inode := &pb.Inode{Mode: fileType, Links: []*pb.ParentLink{{Directory: directory, Name: name}}}
-	return fake.execute(
+	return fake.executeOperations(
 		&pb.Operation{Fragment: directory, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{
 			Entry: &pb.Entry{Name: name, FileType: fileType}, NamesCreated: true,
 		}}},
@@ -73,14 +73,14 @@ func (fake *fakeCluster) createPath(depth int) []uint64 {
 // moveDirectory renames directory into parent without checking ancestors. A parent of 0 removes it.
 func (fake *fakeCluster) moveDirectory(directory, parent uint64) {
 	link := state.NewView(fake.stores[1]).GetInode(directory).Links[0]
-	fake.execute(&pb.Operation{Fragment: link.Directory, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{
+	fake.executeOperations(&pb.Operation{Fragment: link.Directory, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{
 		Entry: &pb.Entry{Name: link.Name}, ExpectedChild: directory,
 	}}})
 	if parent == 0 {
 		fake.editInode(directory, func(inode *pb.Inode) { inode.Links = nil })
 		return
 	}
-	fake.execute(
+	fake.executeOperations(
 		&pb.Operation{Fragment: parent, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{
 			Entry: &pb.Entry{Name: link.Name, Child: directory, FileType: syscall.S_IFDIR},
 		}}},
@@ -97,7 +97,7 @@ func (fake *fakeCluster) createCycle() []uint64 {
 	return path
 }
 
-func (fake *fakeCluster) apply(site uint32, command *pb.Command) *state.Result {
+func (fake *fakeCluster) applyCommand(site uint32, command *pb.Command) *state.Result {
 	fake.index++
 	result := state.Apply(site, 0, fake.stores[site], fake.index, state.Encode(command)).(*state.Result)
 	if result.Code != pb.Code_CODE_OK {
@@ -106,8 +106,8 @@ func (fake *fakeCluster) apply(site uint32, command *pb.Command) *state.Result {
 	return result
 }
 
-func (fake *fakeCluster) execute(operations ...*pb.Operation) *state.Result {
-	return fake.apply(1, &pb.Command{Kind: &pb.Command_Execute{Execute: &pb.Execute{Operations: operations}}})
+func (fake *fakeCluster) executeOperations(operations ...*pb.Operation) *state.Result {
+	return fake.applyCommand(1, &pb.Command{Kind: &pb.Command_Execute{Execute: &pb.Execute{Operations: operations}}})
 }
 
 // editInode changes the stored inode at site 1 behind the state machine. A nil edit deletes it.
@@ -122,27 +122,27 @@ func (fake *fakeCluster) editInode(id uint64, edit func(*pb.Inode)) {
 	fake.stores[1].Set(key, state.Encode(inode))
 }
 
-func (fake *fakeCluster) release(file uint64, source uint32) {
+func (fake *fakeCluster) releaseFile(file uint64, source uint32) {
 	inode := state.NewView(fake.stores[source]).GetInode(file)
 	candidate := &pb.ReleaseCandidate{Fragment: file, Epoch: inode.Epoch}
 	for _, slice := range inode.Slices {
 		candidate.Staged = append(candidate.Staged, slice.Extent)
 	}
-	fake.apply(source, &pb.Command{Kind: &pb.Command_Release{Release: &pb.Release{
+	fake.applyCommand(source, &pb.Command{Kind: &pb.Command_Release{Release: &pb.Release{
 		DestinationSite: 3 - source, Candidates: []*pb.ReleaseCandidate{candidate},
 	}}})
 }
 
-func (fake *fakeCluster) install(source uint32) {
+func (fake *fakeCluster) installTransfers(source uint32) {
 	view := state.NewView(fake.stores[source])
 	_, end := view.GetOutboxRange(3 - source)
-	fake.apply(3-source, &pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{
+	fake.applyCommand(3-source, &pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{
 		SourceSite: source, Deliver: &pb.Deliver{FirstSequence: end, Transfers: [][]byte{view.GetTransfer(3-source, end)}},
 	}}})
 }
 
 func (fake *fakeCluster) trimOutbox(source uint32) {
-	fake.apply(source, &pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: &pb.TrimOutbox{DestinationSite: 3 - source, ThroughSequence: fake.index}}})
+	fake.applyCommand(source, &pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: &pb.TrimOutbox{DestinationSite: 3 - source, ThroughSequence: fake.index}}})
 }
 
 func (fake *fakeCluster) handleCall(_ context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
@@ -183,8 +183,8 @@ func (fake *fakeCluster) moveBeforeEachRead(isToReader bool) {
 			source = 3 - site
 		}
 		if state.NewView(fake.stores[source]).IsOwned(fake.files[0]) {
-			fake.release(fake.files[0], source)
-			fake.install(source)
+			fake.releaseFile(fake.files[0], source)
+			fake.installTransfers(source)
 			fake.trimOutbox(source)
 		}
 	}
@@ -208,20 +208,20 @@ func TestFindings(t *testing.T) {
 	}{
 		"several pages at both sites": {6000, func(fake *fakeCluster) {
 			for index := 0; index < len(fake.files); index += 7 {
-				fake.release(fake.files[index], 1)
-				fake.install(1)
+				fake.releaseFile(fake.files[index], 1)
+				fake.installTransfers(1)
 			}
 		}, Report{Fragments: 6001, Extents: 6000}},
-		"released": {2, func(fake *fakeCluster) { fake.release(fake.files[0], 1) }, Report{Fragments: 3, InTransfer: 1, Extents: 1}},
+		"released": {2, func(fake *fakeCluster) { fake.releaseFile(fake.files[0], 1) }, Report{Fragments: 3, InTransfer: 1, Extents: 1}},
 		"transfer lost": {2, func(fake *fakeCluster) {
-			fake.release(fake.files[0], 1)
+			fake.releaseFile(fake.files[0], 1)
 			fake.trimOutbox(1)
 		}, Report{Fragments: 2, NoOwner: 1, Extents: 1}},
 		"source kept the fragment": {1, func(fake *fakeCluster) {
 			rows := map[string][]byte{}
 			fake.stores[1].Scan(nil, nil, func(key, value []byte) bool { rows[string(key)] = slices.Clone(value); return true })
-			fake.release(fake.files[0], 1)
-			fake.install(1)
+			fake.releaseFile(fake.files[0], 1)
+			fake.installTransfers(1)
 			for key, value := range rows {
 				fake.stores[1].Set([]byte(key), value)
 			}
@@ -238,12 +238,12 @@ func TestFindings(t *testing.T) {
 		}, Report{Fragments: 1, Corrupt: 1}},
 		"nested directories": {0, func(fake *fakeCluster) { fake.createPath(4) }, Report{Fragments: 5}},
 		"cycle across sites": {0, func(fake *fakeCluster) {
-			fake.release(fake.createCycle()[1], 1)
-			fake.install(1)
+			fake.releaseFile(fake.createCycle()[1], 1)
+			fake.installTransfers(1)
 		}, Report{Fragments: 5, Corrupt: 1}},
 		"cycle whose member the scan misses": {0, func(fake *fakeCluster) {
-			fake.release(fake.createCycle()[1], 1)
-			fake.runAfterScan(func() { fake.install(1) })
+			fake.releaseFile(fake.createCycle()[1], 1)
+			fake.runAfterScan(func() { fake.installTransfers(1) })
 		}, Report{Fragments: 5, InTransfer: 1, Corrupt: 1}},
 		"cycle only in the scan": {0, func(fake *fakeCluster) {
 			path := fake.createCycle()
@@ -269,8 +269,8 @@ func TestFindings(t *testing.T) {
 			fake.replicaCounts = &pb.FsckReplicaCounts{Durable: 2, Corrupt: 1}
 		}, Report{Fragments: 2, Corrupt: 1, Extents: 1}},
 		"owner unreachable": {1, func(fake *fakeCluster) {
-			fake.release(fake.files[0], 1)
-			fake.install(1)
+			fake.releaseFile(fake.files[0], 1)
+			fake.installTransfers(1)
 			fake.trimOutbox(1)
 			fake.downSite = 2
 		}, Report{Fragments: 1, Unreachable: []string{"site two: site is unreachable"}}},

@@ -36,8 +36,8 @@ type reading struct {
 // suspect is something that looked damaged in the scan.
 type suspect interface {
 	listKeys() []lookupKey
-	// judge returns nil unless current shows damage.
-	judge(current *reading) *finding
+	// findDamage returns nil unless current shows damage.
+	findDamage(current *reading) *finding
 }
 
 // recheckSuspects reports the suspects that every reading shows as damaged, the last two identically.
@@ -49,7 +49,7 @@ func (audit *audit) recheckSuspects(ctx context.Context, suspects []suspect) {
 		}
 		current, remainingCount := audit.readSuspects(ctx, suspects), 0
 		for index, candidate := range suspects {
-			found := candidate.judge(current)
+			found := candidate.findDamage(current)
 			if found == nil {
 				continue
 			}
@@ -162,7 +162,7 @@ type ownerSuspect uint64
 
 func (id ownerSuspect) listKeys() []lookupKey { return []lookupKey{{fragment: uint64(id)}} }
 
-func (id ownerSuspect) judge(current *reading) *finding {
+func (id ownerSuspect) findDamage(current *reading) *finding {
 	return current.judgeOwners(lookupKey{fragment: uint64(id)})
 }
 
@@ -201,7 +201,7 @@ func (name edge) listKeys() []lookupKey {
 	return []lookupKey{{fragment: name.directory, name: name.name}, {fragment: name.child}}
 }
 
-func (name edge) judge(current *reading) *finding {
+func (name edge) findDamage(current *reading) *finding {
 	keys := name.listKeys()
 	for _, key := range keys {
 		if found := current.judgeOwners(key); found != nil {

@@ -32,13 +32,13 @@ type extentSuspect struct {
 
 func (candidate extentSuspect) listKeys() []lookupKey { return []lookupKey{{fragment: candidate.file}} }
 
-func (candidate extentSuspect) judge(current *reading) *finding {
+func (candidate extentSuspect) findDamage(current *reading) *finding {
 	id := getExtentID(candidate.extent)
 	isReferenced := slices.ContainsFunc(current.fragments[lookupKey{fragment: candidate.file}], func(stored siteRecord) bool {
 		return slices.ContainsFunc(stored.record.GetExtents(), func(extent *pb.Extent) bool { return getExtentID(extent) == id })
 	})
 	if counts := current.replicas[id]; isReferenced && !isHealthy(counts) {
-		found := candidate.describe(counts, current.getSiteName(id.site))
+		found := candidate.describeReplicas(counts, current.getSiteName(id.site))
 		if counts.Corrupt > 0 || counts.Durable+counts.Unknown == 0 {
 			found.kind = corrupt
 		}
@@ -47,7 +47,7 @@ func (candidate extentSuspect) judge(current *reading) *finding {
 	return nil
 }
 
-func (candidate extentSuspect) describe(counts *pb.FsckReplicaCounts, siteName string) *finding {
+func (candidate extentSuspect) describeReplicas(counts *pb.FsckReplicaCounts, siteName string) *finding {
 	return &finding{
 		kind:    underReplicated,
 		subject: fmt.Sprintf("extent %x.%d of %s at %s", candidate.extent.Mount, candidate.extent.Sequence, fragment.Format(candidate.file), siteName),
@@ -66,7 +66,7 @@ func (audit *audit) checkExtents(ctx context.Context, extents []extentSuspect) {
 	for _, candidate := range extents {
 		switch counts := replicas[getExtentID(candidate.extent)]; {
 		case counts.GetCorrupt() > 0:
-			found := candidate.describe(counts, audit.client.GetSiteName(candidate.extent.Site))
+			found := candidate.describeReplicas(counts, audit.client.GetSiteName(candidate.extent.Site))
 			found.kind = corrupt
 			audit.addFinding(found)
 		case !isHealthy(counts):

@@ -17,7 +17,7 @@ func TestHelperPassesDeviceDescriptor(t *testing.T) {
 		t.Fatal(err)
 	}
 	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint}
-	if err := device.initialize(Options{}); err != nil {
+	if err := device.initializeConnection(Options{}); err != nil {
 		t.Error(err)
 	}
 	if mount, err := findMount(mountPoint); err != nil || mount.Source != "a,b" || !strings.HasPrefix(mount.Options, "ro,") {

@@ -79,13 +79,13 @@ func Mount(mountPoint string, options Options) (*Device, error) {
 	}
 	// descriptor is still blocking, so NewFile keeps it out of the runtime's epoll set.
 	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint}
-	if err := device.initialize(options); err != nil {
+	if err := device.initializeConnection(options); err != nil {
 		return nil, errors.Join(err, device.Close(), DetachMountPoint(mountPoint))
 	}
 	return device, nil
 }
 
-func (device *Device) initialize(options Options) error {
+func (device *Device) initializeConnection(options Options) error {
 	mount, err := findMount(device.mountPoint)
 	if err != nil {
 		return err

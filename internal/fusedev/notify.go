@@ -20,13 +20,13 @@ func (device *Device) InvalidateAttributes(nodeID uint64) error {
 // InvalidatePages is InvalidateAttributes, and then writes back and drops the pages of length bytes
 // at offset, or of the rest of the file if length is 0. It blocks behind a READ of those pages.
 func (device *Device) InvalidatePages(nodeID uint64, offset, length int64) error {
-	return device.notify(fuse.NOTIFY_INVAL_INODE, getBytes(&fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}))
+	return device.sendNotification(fuse.NOTIFY_INVAL_INODE, getBytes(&fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}))
 }
 
 // StoreBytes copies data into the page cache and extends the kernel's file size to include it. It
 // blocks behind a READ of those pages.
 func (device *Device) StoreBytes(nodeID, offset uint64, data []byte) error {
-	return device.notify(fuse.NOTIFY_STORE_CACHE, getBytes(&fuse.NotifyStoreOut{Nodeid: nodeID, Offset: offset, Size: uint32(len(data))}), data)
+	return device.sendNotification(fuse.NOTIFY_STORE_CACHE, getBytes(&fuse.NotifyStoreOut{Nodeid: nodeID, Offset: offset, Size: uint32(len(data))}), data)
 }
 
 var mapUnreadablePage = sync.OnceValues(func() ([]byte, error) {
@@ -57,7 +57,7 @@ func (device *Device) InvalidateName(directoryNodeID uint64, name string, expire
 	if expireOnly && device.HasCapability(fuse.CAP_HAS_EXPIRE_ONLY) {
 		message.Flags = fuse.EXPIRE_ONLY
 	}
-	return device.notify(fuse.NOTIFY_INVAL_ENTRY, getBytes(&message), append([]byte(name), 0))
+	return device.sendNotification(fuse.NOTIFY_INVAL_ENTRY, getBytes(&message), append([]byte(name), 0))
 }
 
 // HasEpoch reports whether the kernel supports IncrementEpoch.
@@ -65,9 +65,9 @@ func (device *Device) HasEpoch() bool { return device.kernelMinorVersion >= epoc
 
 // IncrementEpoch invalidates all names of the mount, including those of LOOKUP requests in flight.
 // It does not block. The kernel then evicts the inodes that are not open, with their pages.
-func (device *Device) IncrementEpoch() error { return device.notify(fuse.NOTIFY_INC_EPOCH) }
+func (device *Device) IncrementEpoch() error { return device.sendNotification(fuse.NOTIFY_INC_EPOCH) }
 
-// notify takes a code of go-fuse, which negates the kernel's.
-func (device *Device) notify(code int32, parts ...[]byte) error {
+// sendNotification takes a code of go-fuse, which negates the kernel's.
+func (device *Device) sendNotification(code int32, parts ...[]byte) error {
 	return device.writeMessage(-code, 0, parts...)
 }

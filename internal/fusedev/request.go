@@ -85,11 +85,11 @@ func (request *Request) Detach(wait func(context.Context) syscall.Errno) {
 	request.worker.readerCount.Add(1)
 	server, descriptor, unique := request.worker.server, request.descriptor, request.Unique
 	ctx, cancel := context.WithCancel(server.ctx)
-	server.interrupts.register(unique, cancel)
+	server.interrupts.addRequest(unique, cancel)
 	server.goroutines.Go(func() {
 		defer cancel()
 		errno := wait(ctx)
-		server.interrupts.unregister(unique)
+		server.interrupts.removeRequest(unique)
 		_, err := unix.Write(descriptor, getBytes(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(errno), Unique: unique}))
 		server.checkReply(err)
 	})
@@ -105,7 +105,7 @@ type interruptTable struct {
 	unmatchedCount int
 }
 
-func (table *interruptTable) register(unique uint64, cancel context.CancelFunc) {
+func (table *interruptTable) addRequest(unique uint64, cancel context.CancelFunc) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.cancels[unique] = cancel
@@ -114,13 +114,13 @@ func (table *interruptTable) register(unique uint64, cancel context.CancelFunc) 
 	}
 }
 
-func (table *interruptTable) unregister(unique uint64) {
+func (table *interruptTable) removeRequest(unique uint64) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	delete(table.cancels, unique)
 }
 
-func (table *interruptTable) interrupt(unique uint64) {
+func (table *interruptTable) interruptRequest(unique uint64) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if cancel := table.cancels[unique]; cancel != nil {

@@ -133,7 +133,7 @@ func (worker *worker) serveRequests() {
 		switch request := &worker.request; request.Opcode {
 		case opInterrupt:
 			input, _ := ParseInput[fuse.InterruptIn](request)
-			worker.interrupts.interrupt(input.Unique)
+			worker.interrupts.interruptRequest(input.Unique)
 		case OpForget, OpBatchForget: // These have no reply, and their handlers do not block.
 			_ = worker.handle(request)
 		default:

@@ -44,7 +44,7 @@ type testNode struct {
 	gate wan.Gate
 }
 
-func (n *testNode) kill() {
+func (n *testNode) killNode() {
 	n.Close()
 	n.endpoint.Close()
 }
@@ -90,7 +90,7 @@ func startCluster(tb testing.TB, siteCount, nodesPerSite uint32, shape wan.Shape
 			c.messages <- receivedMessage{source, number / 10, payload}
 		})
 		endpoint.Serve(listeners[number])
-		tb.Cleanup(node.kill)
+		tb.Cleanup(node.killNode)
 	}
 	c.waitUntilConnected()
 	return c

@@ -103,9 +103,9 @@ func (l *link) activateAndReport() *pb.GatewayReport {
 	if s := l.selectSession(); s != nil {
 		direct.isUp, direct.roundTripTime = true, time.Duration(s.roundTripTime.Load())
 	}
-	report := &pb.GatewayReport{Direct: direct.encode(now), BytesPerSecond: l.rate.Load()}
+	report := &pb.GatewayReport{Direct: direct.encodeMessage(now), BytesPerSecond: l.rate.Load()}
 	for _, onward := range l.onward {
-		report.Onward = append(report.Onward, onward.encode(now))
+		report.Onward = append(report.Onward, onward.encodeMessage(now))
 	}
 	return report
 }

@@ -65,7 +65,7 @@ func (e envelope) getNextSite() uint32 {
 	return e.destination
 }
 
-func (e envelope) encode() []byte {
+func (e envelope) encodeBytes() []byte {
 	encoded := binary.LittleEndian.AppendUint64(make([]byte, 0, envelopeLength), e.id)
 	for _, field := range [...]uint32{e.source, e.destination, e.via, e.offset, e.totalLength} {
 		encoded = binary.LittleEndian.AppendUint32(encoded, field)
@@ -80,7 +80,7 @@ func (e envelope) encode() []byte {
 // wrapPayload returns the frame that carries all of payload.
 func (e envelope) wrapPayload(payload transport.Payload) transport.Payload {
 	e.offset, e.totalLength = 0, uint32(payload.GetLength())
-	payload.Parts = append(payload.Parts[:len(payload.Parts):len(payload.Parts)], e.encode())
+	payload.Parts = append(payload.Parts[:len(payload.Parts):len(payload.Parts)], e.encodeBytes())
 	return payload
 }
 

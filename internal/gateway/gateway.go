@@ -129,7 +129,7 @@ func (g *Gateway) SetCluster(config *cluster.Config) {
 func (g *Gateway) Close() {
 	g.cancel()
 	for _, l := range g.getLinks() {
-		l.close()
+		l.closeSessions()
 	}
 	g.goroutines.Wait()
 	g.lan.Close()

@@ -141,8 +141,8 @@ func (n *testNode) setRate(site uint32, rate float64) {
 // listGatewayFaults returns faults of the nodes that carry the link between sites 1 and 2.
 func listGatewayFaults() map[string]func(*testCluster) {
 	return map[string]func(*testCluster){
-		"kill-local":   func(c *testCluster) { c.getRankedNode(1, 2, 0).kill() },
-		"kill-remote":  func(c *testCluster) { c.getRankedNode(2, 1, 0).kill() },
+		"kill-local":   func(c *testCluster) { c.getRankedNode(1, 2, 0).killNode() },
+		"kill-remote":  func(c *testCluster) { c.getRankedNode(2, 1, 0).killNode() },
 		"pause-local":  func(c *testCluster) { c.getRankedNode(1, 2, 0).gate.SetClosed(true) },
 		"pause-remote": func(c *testCluster) { c.getRankedNode(2, 1, 0).gate.SetClosed(true) },
 	}
@@ -179,8 +179,8 @@ func TestLastSurvivorsOfBothSitesFindEachOther(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2, 4, testShape)
 	for rank := range 3 {
-		c.getRankedNode(1, 2, rank).kill()
-		c.getRankedNode(2, 1, rank).kill()
+		c.getRankedNode(1, 2, rank).killNode()
+		c.getRankedNode(2, 1, rank).killNode()
 	}
 	c.expectDelivery(c.getRankedNode(1, 2, 3), 2, pb.Class_CLASS_CONTROL, []byte("message"))
 	c.expectRead(c.getRankedNode(1, 2, 3), 2, 1<<20)

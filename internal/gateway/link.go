@@ -78,7 +78,7 @@ func (l *link) setNodes(local, remote []nodeAddress) {
 	l.egresses.runTick(l.newEgress)
 }
 
-func (l *link) close() {
+func (l *link) closeSessions() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, s := range l.sessions {
@@ -185,7 +185,7 @@ func (l *link) resetRateAfterCut() {
 }
 
 func (l *link) acceptLane(conn *transport.Conn, hello *pb.GatewayHello) error {
-	s, err := l.openSession(hello.Session, nodeAddress{node: conn.Peer().Node})
+	s, err := l.openSession(hello.Session, nodeAddress{node: conn.GetPeerIdentity().Node})
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ type simulation struct {
 
 func newSimulation(model linkModel) *simulation {
 	s := &simulation{linkModel: model, random: rand.New(rand.NewPCG(1, 1)), pacer: newPacer(initialRate)}
-	s.run(time.Second, false)
+	s.runFor(time.Second, false)
 	return s
 }
 
@@ -73,8 +73,8 @@ func (s *simulation) sendProbe() {
 	s.echoes = append(s.echoes, s.lastEcho)
 }
 
-// run returns the link's utilisation and the 95th percentile of its queueing delay.
-func (s *simulation) run(duration time.Duration, hasData bool) (utilisation float64, queueDelay time.Duration) {
+// runFor returns the link's utilisation and the 95th percentile of its queueing delay.
+func (s *simulation) runFor(duration time.Duration, hasData bool) (utilisation float64, queueDelay time.Duration) {
 	var delays []time.Duration
 	var busyDuration time.Duration
 	for endTime := s.now + duration; s.now < endTime; s.now += simulationStep {
@@ -98,7 +98,7 @@ func (s *simulation) run(duration time.Duration, hasData bool) (utilisation floa
 
 func (s *simulation) expectFullLinkAndShortQueue(t *testing.T, duration time.Duration) {
 	t.Helper()
-	utilisation, queueDelay := s.run(duration, true)
+	utilisation, queueDelay := s.runFor(duration, true)
 	t.Logf("%+v: utilisation %.3f, p95 queueing delay %s", s.linkModel, utilisation, queueDelay)
 	if utilisation < 0.95 || queueDelay > 15*time.Millisecond {
 		t.Error("expected a utilisation of at least 0.95 and a delay of at most 15 ms")
@@ -110,10 +110,10 @@ func TestPacerConvergesOnEveryLink(t *testing.T) {
 		for _, rtt := range []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond} {
 			t.Run(fmt.Sprintf("%gMbit/%s", mbit, rtt), func(t *testing.T) {
 				s := newSimulation(linkModel{mbit: mbit, rtt: rtt})
-				s.run(time.Second+15*rtt, true)
+				s.runFor(time.Second+15*rtt, true)
 				s.expectFullLinkAndShortQueue(t, 15*time.Second)
 				// The estimate outlasts a pause, so the next transfer fills the link from its start.
-				s.run(20*time.Second, false)
+				s.runFor(20*time.Second, false)
 				s.expectFullLinkAndShortQueue(t, time.Second)
 			})
 		}
@@ -146,10 +146,10 @@ func TestPacerFollowsChangesOfTheLink(t *testing.T) {
 			{mbit: 1000, rtt: 150 * time.Millisecond}, {mbit: 1000, rtt: 170 * time.Millisecond},
 			{mbit: 700, rtt: 170 * time.Millisecond}, {mbit: 700, rtt: 40 * time.Millisecond},
 		} {
-			s.run(2*time.Second, isBusy)
+			s.runFor(2*time.Second, isBusy)
 			s.linkModel = next
-			s.run(2*time.Second, isBusy)
-			s.run(3*time.Second, true)
+			s.runFor(2*time.Second, isBusy)
+			s.runFor(3*time.Second, true)
 			s.expectFullLinkAndShortQueue(t, 5*time.Second)
 		}
 	}
@@ -158,10 +158,10 @@ func TestPacerFollowsChangesOfTheLink(t *testing.T) {
 func TestPacerDoesNotMistakeALongerPathForItsOwnQueue(t *testing.T) {
 	for increase := time.Millisecond; increase < 80*time.Millisecond; increase += time.Millisecond {
 		s := newSimulation(linkModel{mbit: 1000, rtt: 150 * time.Millisecond})
-		s.run(2*time.Second, true)
+		s.runFor(2*time.Second, true)
 		s.rtt += increase
-		s.run(3*time.Second, true)
-		if utilisation, _ := s.run(10*time.Second, true); utilisation < 0.9 {
+		s.runFor(3*time.Second, true)
+		if utilisation, _ := s.runFor(10*time.Second, true); utilisation < 0.9 {
 			t.Errorf("utilisation is %.3f after the round-trip time rose by %s", utilisation, increase)
 		}
 	}

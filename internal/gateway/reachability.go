@@ -22,7 +22,7 @@ type contact struct {
 	roundTripTime time.Duration
 }
 
-func (c contact) encode(now time.Duration) *pb.GatewayContact {
+func (c contact) encodeMessage(now time.Duration) *pb.GatewayContact {
 	return &pb.GatewayContact{Site: c.site, IsUp: c.isUp, AgeNs: int64(now - c.time), RoundTripNs: int64(c.roundTripTime)}
 }
 
@@ -69,7 +69,7 @@ func (g *Gateway) describeContacts() []*pb.GatewayContact {
 	var contacts []*pb.GatewayContact
 	for _, l := range g.getLinks() {
 		direct, _ := l.getContacts()
-		contacts = append(contacts, direct.encode(g.getTime()))
+		contacts = append(contacts, direct.encodeMessage(g.getTime()))
 	}
 	return contacts
 }

@@ -15,13 +15,13 @@ func (g *Gateway) receiveFrame(conn *transport.Conn, frame []byte) {
 		return
 	}
 	if !errors.Is(err, errSessionClosed) {
-		g.logger.Warn("closing gateway connection", "peer", conn.Peer().Name, "error", err)
+		g.logger.Warn("closing gateway connection", "peer", conn.GetPeerIdentity().Name, "error", err)
 	}
 	conn.Close()
 }
 
 func (g *Gateway) dispatchFrame(conn *transport.Conn, frame []byte) error {
-	isLocal := conn.Peer().Site == g.site
+	isLocal := conn.GetPeerIdentity().Site == g.site
 	if len(frame) > 0 && frameKind(frame[len(frame)-1]) == kindSignal {
 		var signal pb.GatewaySignal
 		if err := signal.UnmarshalVT(frame[:len(frame)-1]); err != nil {
@@ -64,7 +64,7 @@ func (g *Gateway) receiveLocalSignal(conn *transport.Conn, signal *pb.GatewaySig
 		}
 	case *pb.GatewaySignal_Report:
 		if l := g.getLinks()[body.Report.GetDirect().GetSite()]; l != nil {
-			l.receiveReport(conn.Peer().Node, body.Report)
+			l.receiveReport(conn.GetPeerIdentity().Node, body.Report)
 		}
 	default:
 		return fmt.Errorf("unexpected signal %T from the same site", body)
@@ -74,9 +74,9 @@ func (g *Gateway) receiveLocalSignal(conn *transport.Conn, signal *pb.GatewaySig
 
 func (g *Gateway) receiveRemoteSignal(conn *transport.Conn, signal *pb.GatewaySignal) error {
 	if hello := signal.GetHello(); hello != nil {
-		l := g.getLinks()[conn.Peer().Site]
+		l := g.getLinks()[conn.GetPeerIdentity().Site]
 		if l == nil {
-			return fmt.Errorf("site %d is not in the cluster file", conn.Peer().Site)
+			return fmt.Errorf("site %d is not in the cluster file", conn.GetPeerIdentity().Site)
 		}
 		return l.acceptLane(conn, hello)
 	}

@@ -151,8 +151,8 @@ func (g *Gateway) forwardCall(ctx context.Context, egress nodeAddress, c *call) 
 
 // serveForwardedCall is the other end of forwardCall.
 func (g *Gateway) serveForwardedCall(ctx context.Context, conn *transport.Conn, frame []byte) (transport.Payload, error) {
-	if conn.Peer().Site != g.site {
-		return transport.Payload{}, fmt.Errorf("%s of site %d cannot forward calls through site %d", conn.Peer(), conn.Peer().Site, g.site)
+	if conn.GetPeerIdentity().Site != g.site {
+		return transport.Payload{}, fmt.Errorf("%s of site %d cannot forward calls through site %d", conn.GetPeerIdentity(), conn.GetPeerIdentity().Site, g.site)
 	}
 	head, request, err := parseEnvelope(frame)
 	if err != nil {

@@ -38,7 +38,7 @@ func newTransfer(head envelope, payload transport.Payload) *transfer {
 	return t
 }
 
-func (t *transfer) release() {
+func (t *transfer) dropReference() {
 	if t.referenceCount.Add(-1) == 0 {
 		t.payload.Discard()
 	}
@@ -48,7 +48,7 @@ func (t *transfer) isSent() bool { return t.head.offset == t.head.totalLength }
 
 // takeChunk returns the frame of the next maxLength bytes, and a reference that the caller must release.
 func (t *transfer) takeChunk(maxLength int) [][]byte {
-	trailer := t.head.encode()
+	trailer := t.head.encodeBytes()
 	var parts [][]byte
 	for len(t.unsent) > 0 && maxLength > 0 {
 		length := min(len(t.unsent[0]), maxLength)

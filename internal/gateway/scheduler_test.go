@@ -76,13 +76,13 @@ func TestSchedulerPrefersHigherClassesWithoutStarvingLowerOnes(t *testing.T) {
 func FuzzParseEnvelope(f *testing.F) {
 	compressed, _ := compressPayload(make([]byte, minCompressedLength))
 	f.Add(slices.Concat(envelope{kind: kindMessage, isCompressed: true, source: 1, via: 3}.wrapPayload(transport.NewPayload(compressed)).Parts...))
-	f.Add(append([]byte("chunk"), envelope{kind: kindResponse, id: 7, offset: 4, totalLength: 9}.encode()...))
+	f.Add(append([]byte("chunk"), envelope{kind: kindResponse, id: 7, offset: 4, totalLength: 9}.encodeBytes()...))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		head, data, err := parseEnvelope(frame)
 		if err != nil {
 			return
 		}
-		if reparsed, _, err := parseEnvelope(append(slices.Clone(data), head.encode()...)); err != nil || reparsed != head {
+		if reparsed, _, err := parseEnvelope(append(slices.Clone(data), head.encodeBytes()...)); err != nil || reparsed != head {
 			t.Fatalf("%+v was encoded and parsed to %+v with error %v", head, reparsed, err)
 		}
 		var r reassembler

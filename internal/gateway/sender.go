@@ -35,7 +35,7 @@ func (s *session) submitTransfer(t *transfer) bool {
 		s.requestBulkLanes()
 		s.wakeSender()
 	} else {
-		t.release()
+		t.dropReference()
 	}
 	return isAccepted
 }
@@ -75,7 +75,7 @@ func (s *session) cancelTransfer(t *transfer) bool {
 		return false
 	}
 	s.scheduler.removeTransfer(t)
-	t.release()
+	t.dropReference()
 	return true
 }
 
@@ -108,7 +108,7 @@ func (s *session) discardQueue() {
 	defer s.mutex.Unlock()
 	for t := s.scheduler.getFirst(); t != nil; t = s.scheduler.getFirst() {
 		s.scheduler.removeTransfer(t)
-		t.release()
+		t.dropReference()
 	}
 }
 
@@ -143,7 +143,7 @@ func (s *session) sendQueuedChunk() (delay time.Duration, isSent bool) {
 	s.sendChunk(t, target, s.pacer.getChunkLength(), now)
 	if t.isSent() {
 		s.scheduler.removeTransfer(t)
-		t.release()
+		t.dropReference()
 	}
 	return 0, true
 }
@@ -164,7 +164,7 @@ func (s *session) sendChunk(t *transfer, target *lane, maxLength int, now time.D
 	chunk := transport.Payload{Parts: t.takeChunk(maxLength)}
 	length := int64(chunk.GetLength())
 	chunk.Release = func() {
-		t.release()
+		t.dropReference()
 		if backlog := target.queuedBytes.Add(-length); backlog+length >= maxLaneBacklog {
 			s.wakeSender()
 		}

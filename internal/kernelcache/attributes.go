@@ -42,9 +42,9 @@ func (sent *sentAttributes) differsFrom(attributes *volume.Attributes) bool {
 	return !isFirst && (sent.permissions != getPermissions(attributes) || sent.content != getContentStamp(attributes))
 }
 
-func (sent *sentAttributes) record(attributes *volume.Attributes) {
+func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
 	if sent.differsFrom(attributes) {
-		if sent.contentSettlesAt = getNow().add(ReplyMargin); sent.permissions != getPermissions(attributes) {
+		if sent.contentSettlesAt = getNow().addDuration(ReplyMargin); sent.permissions != getPermissions(attributes) {
 			sent.permissionsSettleAt = sent.contentSettlesAt
 		}
 	}

@@ -89,7 +89,7 @@ var processStart = time.Now()
 
 func getNow() instant { return instant(time.Since(processStart)) }
 
-func (moment instant) add(duration time.Duration) instant { return moment + instant(duration) }
+func (moment instant) addDuration(duration time.Duration) instant { return moment + instant(duration) }
 
 func (moment instant) getRemainingTime() time.Duration { return time.Duration(moment - getNow()) }
 

@@ -52,10 +52,10 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 // AddAttributes records that the reply carries the attributes of nodeID, and returns their timeout.
 func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) (timeout time.Duration) {
 	grant.cache.updateNode(nodeID, func(node *node) {
-		node.pages.size.announce(attributes.Size)
+		node.pages.size.announceSize(attributes.Size)
 		// A timeout on a file that other mounts keep changing would delay each change.
 		isContended := node.contendedUntil != 0 && !fragment.IsDirectory(attributes.ID) && getNow() < node.contendedUntil
-		if node.sent.record(attributes); isContended || node.sent.isChanging() {
+		if node.sent.recordReply(attributes); isContended || node.sent.isChanging() {
 			return
 		}
 		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Horizon, maxAttributeValidity); timeout > 0 {
@@ -104,7 +104,7 @@ func (grant *Grant) Revoke() {
 	}
 	for _, nodeID := range grant.nodeIDs {
 		now := getNow()
-		cache.updateNode(nodeID, func(node *node) { node.attributes = validity{now, now.add(lease.Duration)} })
+		cache.updateNode(nodeID, func(node *node) { node.attributes = validity{now, now.addDuration(lease.Duration)} })
 		cache.invalidateAttributes(nodeID)
 	}
 	for _, name := range grant.names {
@@ -125,7 +125,7 @@ func (grant *Grant) extendValidity(stripe *stripe, current *validity, horizon cl
 	if remaining <= ReplyMargin {
 		return 0
 	}
-	*current = validity{grantedAt: getNow(), expiry: max(current.expiry, grant.now.add(remaining))}
+	*current = validity{grantedAt: getNow(), expiry: max(current.expiry, grant.now.addDuration(remaining))}
 	return remaining - ReplyMargin
 }
 
@@ -135,7 +135,7 @@ func (directory *node) reserveName() bool {
 		directory.names = map[string]nameRecord{}
 	}
 	if len(directory.names) >= maxNameCount {
-		directory.contendedUntil = getNow().add(contentionDuration) // This limits the rate of pruning.
+		directory.contendedUntil = getNow().addDuration(contentionDuration) // This limits the rate of pruning.
 	}
 	if len(directory.names) >= min(directory.pruneCount, maxNameCount) {
 		now := getNow()

@@ -34,7 +34,7 @@ func (cache *Cache) InvalidateFragments(fragments []uint64) {
 func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 	var hasNames bool
 	pages := cache.updatePages(nodeID, func(node *node) {
-		node.contendedUntil, hasNames = getNow().add(contentionDuration), len(node.names) > 0
+		node.contendedUntil, hasNames = getNow().addDuration(contentionDuration), len(node.names) > 0
 		node.sent.recalledExpiry = node.sent.expiry
 	})
 	if pages != nil {

@@ -23,7 +23,7 @@ type nameRecord struct {
 
 // getSettleTime returns the time by which the kernel has processed the reply. Until then, the reply
 // to a revalidation can undo a notification that only expires the name.
-func (record nameRecord) getSettleTime() instant { return record.grantedAt.add(ReplyMargin) }
+func (record nameRecord) getSettleTime() instant { return record.grantedAt.addDuration(ReplyMargin) }
 
 // AddLocker adjusts the number of requests in progress that may hold the kernel's lock of directory.
 func (cache *Cache) AddLocker(directory uint64, delta int32) {
@@ -43,7 +43,7 @@ func (cache *Cache) markMutated(names []volume.Name) (expiry instant) {
 		cache.rejectGrants(cache.getStripe(name.Directory))
 		for _, nodeID := range cache.listNodeIDs(name.Directory) {
 			cache.updateNode(nodeID, func(directory *node) {
-				directory.contendedUntil = getNow().add(contentionDuration)
+				directory.contendedUntil = getNow().addDuration(contentionDuration)
 				if record := directory.names[name.Name]; !record.isSuperseded {
 					expiry = max(expiry, record.expiry)
 				}
@@ -100,12 +100,12 @@ func (cache *Cache) invalidateNames(nodeID uint64, names map[string]nameRecord, 
 		}
 	}()
 	if cache.kernel.HasEpoch() {
-		fallbackTime := getNow().add(nameTimeout)
+		fallbackTime := getNow().addDuration(nameTimeout)
 		if settleTime > fallbackTime {
 			fallbackTime = 0
 		}
 		if listedAt != 0 { // The kernel reads its epoch for a READDIRPLUS only after the reply.
-			fallbackTime = max(fallbackTime, listedAt.add(ReplyMargin))
+			fallbackTime = max(fallbackTime, listedAt.addDuration(ReplyMargin))
 		}
 		if !waitUntil(ctx, fallbackTime) || cache.checkNotification(cache.kernel.IncrementEpoch()) {
 			return
@@ -119,7 +119,7 @@ func (cache *Cache) invalidateNames(nodeID uint64, names map[string]nameRecord, 
 func (cache *Cache) notifyNames(ctx context.Context, nodeID uint64, names map[string]nameRecord) bool {
 	// A thread that blocks on the lock cannot be killed, and would keep the process from exiting.
 	for cache.getStripe(nodeID).lockerCount.Load() > 0 {
-		if !waitUntil(ctx, getNow().add(retryInterval)) {
+		if !waitUntil(ctx, getNow().addDuration(retryInterval)) {
 			return false
 		}
 	}

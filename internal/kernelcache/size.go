@@ -48,7 +48,7 @@ type sizeState struct {
 	lowestReadPastEnd uint64
 }
 
-func (size *sizeState) announce(value uint64) {
+func (size *sizeState) announceSize(value uint64) {
 	if value < size.announced {
 		size.loweringCount++
 	}
@@ -64,7 +64,7 @@ func (size *sizeState) isTruncatedSince(start instant) bool {
 
 func (size *sizeState) recordEndOfFile(value uint64) {
 	if size.hasLastPage = true; value < size.announced {
-		size.announce(value)
+		size.announceSize(value)
 	}
 }
 
@@ -123,7 +123,7 @@ func (cache *Cache) FetchAttributes(fetch func() (volume.Attributes, error), use
 			time.Sleep(delay)
 			continue
 		}
-		if err != nil || grant.admitAttributes(&attributes, use, fetchedAt, fetchedAt < start.add(leaseWaitTimeout)) {
+		if err != nil || grant.admitAttributes(&attributes, use, fetchedAt, fetchedAt < start.addDuration(leaseWaitTimeout)) {
 			return grant, err
 		}
 		time.Sleep(pause)
@@ -157,7 +157,7 @@ func (grant *Grant) admitAttributes(attributes *volume.Attributes, use SizeUse, 
 	if isLarger {
 		cache.waitForSettling(file, func(size *sizeState) instant { return size.droppedAt })
 	}
-	cache.updateNode(file, func(*node) { pages.size.announce(attributes.Size) })
+	cache.updateNode(file, func(*node) { pages.size.announceSize(attributes.Size) })
 	cache.raiseSize(attributes, use)
 	return true
 }
@@ -179,7 +179,7 @@ func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse) {
 	var loweringCount uint64
 	cache.updateNode(file, func(node *node) {
 		if mustRaise = node.mustRaiseSize(attributes, use); mustRaise {
-			node.pages.size.announce(size)
+			node.pages.size.announceSize(size)
 			loweringCount = node.pages.size.loweringCount
 		}
 	})
@@ -195,7 +195,7 @@ func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse) {
 	cache.updateNode(file, func(node *node) {
 		state := &node.pages.size
 		// The kernel applies the size of a truncation whatever has happened since its request.
-		if isRaised && !state.isTruncatedSince(getNow().add(-ReplyMargin)) && state.loweringCount == loweringCount {
+		if isRaised && !state.isTruncatedSince(getNow().addDuration(-ReplyMargin)) && state.loweringCount == loweringCount {
 			state.lowerBound = max(state.lowerBound, size)
 		}
 	})
@@ -233,7 +233,7 @@ func (cache *Cache) waitForSettling(file uint64, getEventTime func(*sizeState) i
 	var settleTime instant
 	cache.updateNode(file, func(node *node) {
 		if eventTime := getEventTime(&node.pages.size); eventTime != 0 && node.pages.cachedHandleCount > 0 {
-			settleTime = eventTime.add(settleDuration)
+			settleTime = eventTime.addDuration(settleDuration)
 		}
 	})
 	time.Sleep(settleTime.getRemainingTime())

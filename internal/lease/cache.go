@@ -188,7 +188,7 @@ func (cache *Cache) Accept(grantorSite uint32, reply *pb.Reply) Invalidation {
 	if session != nil && reply.Renewal != nil {
 		invalidation.Recalls = reply.Renewal.Recalls
 		cache.recallLeases(session, invalidation.Recalls)
-		session.renew(reply.Renewal)
+		session.applyRenewal(reply.Renewal)
 	}
 	for _, grant := range reply.Grants {
 		if grant.Stamp != 0 && !grant.IsPatch && (session == nil || !cache.storeGrant(session, grant)) {

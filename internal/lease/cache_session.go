@@ -44,7 +44,7 @@ func (cache *Cache) enterSession(grantorSite uint32, number uint64) (*heldSessio
 	return session, Invalidation{IsTotal: current != nil}
 }
 
-func (session *heldSession) renew(renewal *pb.Renewal) {
+func (session *heldSession) applyRenewal(renewal *pb.Renewal) {
 	for _, horizon := range renewal.Horizons {
 		if horizon.OwnerSite <= fragment.MaxSite {
 			end := clock.Instant(renewal.SentAtNs + horizon.DurationNs)

@@ -56,16 +56,16 @@ func newAnnouncer(node *Node) *announcer {
 	}
 }
 
-// modify runs change under the mutex and then wakes the sender.
-func (announcer *announcer) modify(change func()) {
+// modifyState runs change under the mutex and then wakes the sender.
+func (announcer *announcer) modifyState(change func()) {
 	announcer.mutex.Lock()
 	change()
 	announcer.mutex.Unlock()
-	signal(announcer.wake)
+	sendWakeup(announcer.wake)
 }
 
 func (announcer *announcer) setLeadership(group uint32, term uint64, isLeader bool) {
-	announcer.modify(func() {
+	announcer.modifyState(func() {
 		announcer.hasChanged = true
 		if isLeader {
 			announcer.terms[group] = term
@@ -81,17 +81,19 @@ func (announcer *announcer) listLedGroups() []uint32 {
 	return slices.Sorted(maps.Keys(announcer.terms))
 }
 
-func (announcer *announcer) updateAll() { announcer.modify(func() { announcer.hasChanged = true }) }
+func (announcer *announcer) updateAll() {
+	announcer.modifyState(func() { announcer.hasChanged = true })
+}
 
 func (announcer *announcer) updateNode(node uint32) {
-	announcer.modify(func() { announcer.dueNodes[node] = true })
+	announcer.modifyState(func() { announcer.dueNodes[node] = true })
 }
 
 func (announcer *announcer) addSubscriber(conn *transport.Conn) {
-	announcer.modify(func() {
+	announcer.modifyState(func() {
 		if _, isSubscribed := announcer.subscribers[conn]; !isSubscribed {
 			announcer.subscribers[conn] = 0
-			context.AfterFunc(conn.Context(), func() { announcer.modify(func() { delete(announcer.subscribers, conn) }) })
+			context.AfterFunc(conn.Context(), func() { announcer.modifyState(func() { delete(announcer.subscribers, conn) }) })
 		}
 		announcer.dueSubscribers[conn] = true
 	})
@@ -99,7 +101,7 @@ func (announcer *announcer) addSubscriber(conn *transport.Conn) {
 
 // receiveUpdate handles the update of another node.
 func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) error {
-	sender, siteMap := conn.Peer().Node, announcer.node.watcher.GetMap()
+	sender, siteMap := conn.GetPeerIdentity().Node, announcer.node.watcher.GetMap()
 	if slices.Contains(siteMap.RemovedNodes, sender) {
 		// Nobody dials a removed node, so only this reply tells it to exit.
 		conn.Send(transport.ServiceSiteMap, state.Encode(&pb.SiteUpdate{MapVersion: siteMap.Version, Map: siteMap}))
@@ -132,7 +134,7 @@ func (announcer *announcer) getPeers() map[uint32]peerRecord {
 	return maps.Clone(announcer.peers)
 }
 
-func (announcer *announcer) run(ctx context.Context) {
+func (announcer *announcer) runSender(ctx context.Context) {
 	timer := time.NewTimer(reportInterval)
 	defer timer.Stop()
 	for tickCount := time.Duration(0); ; {

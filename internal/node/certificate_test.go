@@ -84,7 +84,7 @@ func TestRootSquash(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{NodesPerSite: 1})
 	for isSquashed, expectedID := range map[bool]uint32{false: 0, true: 65534} {
 		mount := newTestMountWithIdentity(c, pki.Identity{Role: pki.RoleMount, Site: 1, Name: "mount", RootSquash: isSquashed})
-		directory, err := mount.create(fragment.RootID, mount.address.String(), syscall.S_IFDIR)
+		directory, err := mount.createNode(fragment.RootID, mount.address.String(), syscall.S_IFDIR)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -121,7 +121,7 @@ func TestOwnersCheckPermissionsUnderRootSquash(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{NodesPerSite: 1})
 	trusted := newTestMount(c, 1)
-	created, err := trusted.mutate(&pb.Mutation{Kind: &pb.Mutation_Create{Create: &pb.Create{Directory: fragment.RootID, Name: []byte("directory"), Mode: syscall.S_IFDIR | 0o755}}})
+	created, err := trusted.sendMutation(&pb.Mutation{Kind: &pb.Mutation_Create{Create: &pb.Create{Directory: fragment.RootID, Name: []byte("directory"), Mode: syscall.S_IFDIR | 0o755}}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -139,7 +139,7 @@ func TestOwnersCheckPermissionsUnderRootSquash(t *testing.T) {
 			Fragment: directory, Kind: &pb.Operation_AcquireWrite{AcquireWrite: &pb.AcquireWrite{}},
 		}}}, syscall.EACCES},
 	} {
-		if reply, err := squashed.mutate(test.mutation); syscall.Errno(reply.GetErrno()) != test.expected {
+		if reply, err := squashed.sendMutation(test.mutation); syscall.Errno(reply.GetErrno()) != test.expected {
 			t.Errorf("%s: reply {%v} and error %v, expected %v", name, reply, err, test.expected)
 		}
 	}

@@ -42,7 +42,7 @@ func TestFilesAreServedAndMovedAcrossSites(t *testing.T) {
 	remote.verifyFiles(t, files)
 	for _, file := range files {
 		c.WaitUntil("the file has moved", func() bool {
-			reply, err := remote.call(&pb.Message{Fragment: file, Body: &pb.Message_Move{
+			reply, err := remote.callShard(&pb.Message{Fragment: file, Body: &pb.Message_Move{
 				Move: &pb.Move{Fragments: []uint64{file}, DestinationSite: 2, Wait: true},
 			}})
 			if err != nil {

@@ -12,7 +12,7 @@ import (
 // reach this node only through transport.ServiceGateway.
 func (node *Node) registerHandlers() {
 	node.handleMessages(transport.ServiceShard, pki.RoleNode|pki.RoleMount, func(conn *transport.Conn, payload []byte) error {
-		if conn.Peer().Role == pki.RoleMount {
+		if conn.GetPeerIdentity().Role == pki.RoleMount {
 			return node.router.receiveFromMount(conn, payload)
 		}
 		return node.router.receiveFromNode(payload, 1)
@@ -21,10 +21,10 @@ func (node *Node) registerHandlers() {
 		return node.router.receiveFromNode(payload, maxHopCount)
 	})
 	node.handleMessages(transport.ServiceRaft, pki.RoleNode, func(conn *transport.Conn, payload []byte) error {
-		return node.host.Receive(conn.Peer().Node, payload)
+		return node.host.Receive(conn.GetPeerIdentity().Node, payload)
 	})
 	node.handleMessages(transport.ServiceSiteMap, pki.RoleNode|pki.RoleMount, func(conn *transport.Conn, payload []byte) error {
-		if conn.Peer().Role == pki.RoleMount {
+		if conn.GetPeerIdentity().Role == pki.RoleMount {
 			node.announcer.addSubscriber(conn)
 			return nil
 		}
@@ -33,12 +33,12 @@ func (node *Node) registerHandlers() {
 	node.endpoint.HandleCalls(transport.ServiceSnapshot, pki.RoleNode, node.serveSnapshot)
 	node.endpoint.HandleCalls(transport.ServiceExtent, pki.RoleNode|pki.RoleMount, node.extents.HandleCall)
 	node.endpoint.HandleCalls(transport.ServiceAdmin, pki.AllRoles, func(ctx context.Context, conn *transport.Conn, request []byte) (transport.Payload, error) {
-		if conn.Peer().Role != pki.RoleAdmin {
+		if conn.GetPeerIdentity().Role != pki.RoleAdmin {
 			if err := node.checkSameSite(conn); err != nil {
 				return transport.Payload{}, err
 			}
 		}
-		return node.handleAdminCall(ctx, conn.Peer(), request)
+		return node.handleAdminCall(ctx, conn.GetPeerIdentity(), request)
 	})
 
 	node.gateway.HandleCalls(transport.ServiceAdmin, func(ctx context.Context, _ uint32, request []byte) (transport.Payload, error) {
@@ -60,7 +60,7 @@ func (node *Node) handleMessages(service transport.Service, roles pki.Role, hand
 		}
 		if err != nil {
 			node.metrics.rejectedMessages.Inc()
-			node.logger.Warn("rejected a message and closed its connection", "peer", conn.Peer().String(), "service", service, "error", err)
+			node.logger.Warn("rejected a message and closed its connection", "peer", conn.GetPeerIdentity().String(), "service", service, "error", err)
 			conn.Close()
 		}
 	})
@@ -70,12 +70,12 @@ func (node *Node) serveSnapshot(ctx context.Context, conn *transport.Conn, reque
 	if err := node.checkSameSite(conn); err != nil {
 		return transport.Payload{}, err
 	}
-	response, err := node.host.ServeSnapshot(ctx, conn.Peer().Node, request)
+	response, err := node.host.ServeSnapshot(ctx, conn.GetPeerIdentity().Node, request)
 	return transport.NewPayload(response), err
 }
 
 func (node *Node) checkSameSite(conn *transport.Conn) error {
-	if site := conn.Peer().Site; site != node.site {
+	if site := conn.GetPeerIdentity().Site; site != node.site {
 		return fmt.Errorf("the certificate is for site %d, and this node is at site %d", site, node.site)
 	}
 	return nil

@@ -28,8 +28,8 @@ type heldMessages struct {
 	byteCount int
 }
 
-// add returns false if there is no room.
-func (held *heldMessages) add(message envelope, now clock.Instant) bool {
+// addMessage returns false if there is no room.
+func (held *heldMessages) addMessage(message envelope, now clock.Instant) bool {
 	held.mutex.Lock()
 	defer held.mutex.Unlock()
 	if held.byteCount >= maxHeldBytes {
@@ -40,8 +40,8 @@ func (held *heldMessages) add(message envelope, now clock.Instant) bool {
 	return true
 }
 
-// take removes and returns the messages for shard.
-func (held *heldMessages) take(shard uint32) []heldMessage {
+// takeMessages removes and returns the messages for shard.
+func (held *heldMessages) takeMessages(shard uint32) []heldMessage {
 	held.mutex.Lock()
 	defer held.mutex.Unlock()
 	return held.removeLocked(shard, len(held.byShard[shard]))

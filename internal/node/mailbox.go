@@ -79,8 +79,8 @@ func getMountRequest(message *pb.Message) mountRequest {
 	return mountRequest{message.From.GetMount(), message.RequestId}
 }
 
-// add returns false if the queue is full. It drops the repetition of a queued Warm request.
-func (queue *messageQueue) add(message *pb.Message, byteCount int) bool {
+// addMessage returns false if the queue is full. It drops the repetition of a queued Warm request.
+func (queue *messageQueue) addMessage(message *pb.Message, byteCount int) bool {
 	if queue.getLength() >= maxQueuedMessages || queue.byteCount >= maxQueuedBytes {
 		return false
 	}
@@ -101,7 +101,7 @@ func (queue *messageQueue) add(message *pb.Message, byteCount int) bool {
 
 func (queue *messageQueue) getLength() int { return len(queue.elements) - queue.head }
 
-func (queue *messageQueue) take(batch []*pb.Message, limit int) []*pb.Message {
+func (queue *messageQueue) takeMessages(batch []*pb.Message, limit int) []*pb.Message {
 	for range min(limit, queue.getLength()) {
 		element := &queue.elements[queue.head]
 		batch = append(batch, element.message)
@@ -137,16 +137,16 @@ func (box *mailbox) Post(function func()) {
 	box.mutex.Lock()
 	box.functions = append(box.functions, function)
 	box.mutex.Unlock()
-	signal(box.wake)
+	sendWakeup(box.wake)
 }
 
 // addMessage queues message, or returns false if its queue is full.
 func (box *mailbox) addMessage(message *pb.Message, byteCount int) bool {
 	queue := &box.queues[getPriority(message)]
 	box.mutex.Lock()
-	hasRoom := queue.add(message, byteCount)
+	hasRoom := queue.addMessage(message, byteCount)
 	box.mutex.Unlock()
-	signal(box.wake)
+	sendWakeup(box.wake)
 	return hasRoom
 }
 
@@ -179,15 +179,15 @@ func (box *mailbox) takeMessages(batch []*pb.Message, isPaused func(priority) bo
 		}
 		if queue.getLength() > 0 && isPaused(index) {
 			hasSkipped = true
-		} else if batch = queue.take(batch, queueLimit); queue.getLength() > 0 {
-			signal(box.wake)
+		} else if batch = queue.takeMessages(batch, queueLimit); queue.getLength() > 0 {
+			sendWakeup(box.wake)
 		}
 	}
 	return batch, hasSkipped
 }
 
-// signal makes a channel of capacity 1 ready.
-func signal(wake chan struct{}) {
+// sendWakeup makes a channel of capacity 1 ready.
+func sendWakeup(wake chan struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:

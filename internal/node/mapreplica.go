@@ -33,7 +33,7 @@ type mapReplica struct {
 	isProposing bool
 }
 
-func (replica *mapReplica) run() {
+func (replica *mapReplica) runLoop() {
 	ticker := time.NewTicker(planInterval)
 	defer ticker.Stop()
 	for {
@@ -56,7 +56,7 @@ func (replica *mapReplica) Apply(store kv.Store, _ uint64, command []byte) any {
 }
 
 // Reload implements multiraft.Application.
-func (replica *mapReplica) Reload() { replica.publishMap(replica.group.Reader()) }
+func (replica *mapReplica) Reload() { replica.publishMap(replica.group.GetReader()) }
 
 // SetLeadership implements multiraft.Application.
 func (replica *mapReplica) SetLeadership(term uint64, isLeader bool) {
@@ -74,7 +74,7 @@ func (replica *mapReplica) publishMap(reader kv.Reader) {
 }
 
 func (replica *mapReplica) getCommittedMap() *pb.SiteMap {
-	if stored := sitemap.Load(replica.group.Reader()); stored != nil {
+	if stored := sitemap.Load(replica.group.GetReader()); stored != nil {
 		return stored
 	}
 	return sitemap.BuildInitial(replica.node.clusterFile, replica.node.site)

@@ -80,7 +80,7 @@ func (node *Node) collectExtents(sink metrics.Sink) {
 	sink.AddCounter("extent_repaired_total", "Missing or damaged replicas that were restored.", status.RepairedCount)
 	sink.AddCounter("extent_freed_total", "Replicas that were collected.", status.FreedCount)
 	sink.AddCounter("extent_demoted_total", "Replicas that became cache because their file has moved.", status.DemotedCount)
-	sink.AddCounter("extent_audit_failures_total", "Failed rounds of collection.", status.AuditFailureCount)
+	sink.AddCounter("extent_audit_failures_total", "Requests for verdicts on replicas that failed.", status.AuditFailureCount)
 }
 
 func (node *Node) collectLinks(sink metrics.Sink) {

@@ -114,8 +114,8 @@ func (mount *testMount) sendOnce(node uint32, message *pb.Message) *pb.Reply {
 	}
 }
 
-// call finds the leader only through the nodes' announcements.
-func (mount *testMount) call(message *pb.Message) (*pb.Reply, error) {
+// callShard finds the leader only through the nodes' announcements.
+func (mount *testMount) callShard(message *pb.Message) (*pb.Reply, error) {
 	for deadline := time.Now().Add(testCallTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		if leader := mount.watcher.GetLeader(fragment.GetShard(message.Fragment)); leader != 0 {
 			if reply := mount.sendOnce(leader, message); reply.GetCode() == pb.Code_CODE_OK && reply != nil {
@@ -128,20 +128,20 @@ func (mount *testMount) call(message *pb.Message) (*pb.Reply, error) {
 	return nil, fmt.Errorf("request {%v} has no reply after %v", message, testCallTimeout)
 }
 
-func (mount *testMount) mutate(mutation *pb.Mutation) (*pb.Reply, error) {
+func (mount *testMount) sendMutation(mutation *pb.Mutation) (*pb.Reply, error) {
 	mutation.Mount, mutation.Site, mutation.Sequence = mount.address.Mount, mount.address.Site, mount.lastID.Add(1)
 	mutation.Floor, mutation.Credentials = mutation.Sequence, cmp.Or(mutation.Credentials, &pb.Credentials{})
-	return mount.call(&pb.Message{Fragment: fragment.ListAffected(mutation)[0], Body: &pb.Message_Mutation{Mutation: mutation}})
+	return mount.callShard(&pb.Message{Fragment: fragment.ListAffected(mutation)[0], Body: &pb.Message_Mutation{Mutation: mutation}})
 }
 
-func (mount *testMount) create(directory uint64, name string, mode uint32) (uint64, error) {
+func (mount *testMount) createNode(directory uint64, name string, mode uint32) (uint64, error) {
 	create := &pb.Create{Directory: directory, Name: []byte(name), Mode: mode | 0o777, AcquireWrite: mode == syscall.S_IFREG}
-	reply, err := mount.mutate(&pb.Mutation{Kind: &pb.Mutation_Create{Create: create}})
+	reply, err := mount.sendMutation(&pb.Mutation{Kind: &pb.Mutation_Create{Create: create}})
 	return reply.GetCreated(), err
 }
 
 func (mount *testMount) getInode(id uint64) (*pb.Inode, error) {
-	reply, err := mount.call(&pb.Message{Fragment: id, Body: &pb.Message_Read{Read: &pb.Read{}}})
+	reply, err := mount.callShard(&pb.Message{Fragment: id, Body: &pb.Message_Read{Read: &pb.Read{}}})
 	if err != nil {
 		return nil, err
 	}
@@ -154,11 +154,11 @@ func buildContent(file uint64) []byte {
 
 // saveFile creates a file with one extent in a new directory, which may be in any shard.
 func (mount *testMount) saveFile() (uint64, error) {
-	directory, err := mount.create(fragment.RootID, fmt.Sprintf("%x-%d", mount.address.Mount, mount.lastID.Add(1)), syscall.S_IFDIR)
+	directory, err := mount.createNode(fragment.RootID, fmt.Sprintf("%x-%d", mount.address.Mount, mount.lastID.Add(1)), syscall.S_IFDIR)
 	if err != nil {
 		return 0, err
 	}
-	file, err := mount.create(directory, "file", syscall.S_IFREG)
+	file, err := mount.createNode(directory, "file", syscall.S_IFREG)
 	if err != nil {
 		return 0, err
 	}
@@ -167,7 +167,7 @@ func (mount *testMount) saveFile() (uint64, error) {
 		return 0, err
 	}
 	change := &pb.ContentChange{Size: testFileLength, Slices: []*pb.Slice{{Length: testFileLength, Extent: stored}}}
-	_, err = mount.mutate(&pb.Mutation{Kind: &pb.Mutation_Update{Update: &pb.Operation{
+	_, err = mount.sendMutation(&pb.Mutation{Kind: &pb.Mutation_Update{Update: &pb.Operation{
 		Fragment: file, Kind: &pb.Operation_CommitWrite{CommitWrite: &pb.CommitWrite{Fence: 1, Change: change, Release: true}},
 	}}})
 	return file, err

@@ -42,8 +42,8 @@ func (table *mountTable) bindMount(mount uint64, conn *transport.Conn) error {
 	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if previous := table.connByMount[mount]; previous != nil && previous.Peer() != conn.Peer() {
-		return fmt.Errorf("mount ID %x is in use by %v", mount, previous.Peer())
+	if previous := table.connByMount[mount]; previous != nil && previous.GetPeerIdentity() != conn.GetPeerIdentity() {
+		return fmt.Errorf("mount ID %x is in use by %v", mount, previous.GetPeerIdentity())
 	}
 	mounts := table.mountsByConn[conn]
 	if len(mounts) >= maxMountsPerConn {

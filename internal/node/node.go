@@ -177,7 +177,7 @@ func (node *Node) openNetwork(config *Config) (err error) {
 	node.addCloser(node.endpoint.Close)
 	node.lan = &lan{node: node, pool: node.endpoint.NewPool(func(conn *transport.Conn, lane transport.Lane) {
 		if lane == transport.LaneControl {
-			node.announcer.updateNode(conn.Peer().Node)
+			node.announcer.updateNode(conn.GetPeerIdentity().Node)
 		}
 	})}
 	node.gateway = gateway.New(node.endpoint, node.getConfig(), node.logger)
@@ -193,7 +193,7 @@ func (node *Node) openExtents(config *Config) (err error) {
 		Shards: extent.NewShardMap(node.watcher, node.announcer.updateAll),
 		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, IsCaughtUp: node.learners.isCaughtUp,
 		Intervals:     extent.Intervals{Scrub: config.Cluster.GetScrubPause()},
-		CapacityBytes: config.CapacityBytes, CacheBytes: config.CacheBytes, Logger: node.logger, OnFatalError: node.fail,
+		CapacityBytes: config.CapacityBytes, CacheBytes: config.CacheBytes, Logger: node.logger, OnFatalError: node.reportFailure,
 	})
 	if err == nil {
 		node.closers = append(node.closers, node.extents.Close)
@@ -225,12 +225,12 @@ func (node *Node) startApplication(group *multiraft.Group) multiraft.Application
 	if number == sitemap.MapGroup {
 		replica := &mapReplica{mailbox: newMailbox(), node: node, group: group}
 		node.mapReplica.Store(replica)
-		node.applications.Go(replica.run)
+		node.applications.Go(replica.runLoop)
 		return replica
 	}
 	replica := &shardReplica{mailbox: newMailbox(), node: node, number: number, group: group, logger: node.logger.With("shard", number)}
 	node.replicas[number].Store(replica)
-	node.applications.Go(replica.run)
+	node.applications.Go(replica.runLoop)
 	return replica
 }
 
@@ -242,7 +242,7 @@ func (node *Node) startServices(config *Config) error {
 	node.addCloser(node.endpoint.Close)
 	node.addCloser(node.gateway.Close)
 	node.announcer.updateAll()
-	node.services.Go(func() { node.announcer.run(ctx) })
+	node.services.Go(func() { node.announcer.runSender(ctx) })
 	node.services.Go(func() { node.runMaintenance(ctx) })
 	return nil
 }
@@ -258,7 +258,7 @@ func (node *Node) addGoroutineGroup(group *sync.WaitGroup) context.Context {
 	return ctx
 }
 
-func (node *Node) fail(err error) {
+func (node *Node) reportFailure(err error) {
 	select {
 	case node.failure <- err:
 	default:

@@ -94,13 +94,13 @@ func TestFullMailboxDropsOnlyTheFloodedPriority(t *testing.T) {
 func TestHeldMessagesAreBoundedAndExpire(t *testing.T) {
 	held, start := heldMessages{byShard: map[uint32][]heldMessage{}}, clock.Instant(0)
 	large := envelope{payload: make([]byte, maxHeldBytes)}
-	if !held.add(envelope{}, start) || !held.add(large, start.Add(1)) || held.add(envelope{}, start.Add(1)) {
+	if !held.addMessage(envelope{}, start) || !held.addMessage(large, start.Add(1)) || held.addMessage(envelope{}, start.Add(1)) {
 		t.Fatal("add must accept messages until maxHeldBytes is reached")
 	}
 	if droppedCount := held.dropExpired(start.Add(holdTimeout)); droppedCount != 1 {
 		t.Fatalf("%d messages expired, expected 1", droppedCount)
 	}
-	if messages := held.take(0); len(messages) != 1 || held.byteCount != 0 || len(held.byShard) != 0 {
+	if messages := held.takeMessages(0); len(messages) != 1 || held.byteCount != 0 || len(held.byShard) != 0 {
 		t.Fatalf("took %d messages and left %d bytes", len(messages), held.byteCount)
 	}
 }

@@ -43,11 +43,11 @@ type shardReplica struct {
 	// lastPrefetch is when the leader last got a message of priorityPrefetch.
 	lastPrefetch clock.Instant
 	term         uint64
-	// proposals has the commands that leader has proposed in this round of run.
+	// proposals has the commands that leader has proposed in this round of runLoop.
 	proposals []multiraft.Proposal
 }
 
-func (replica *shardReplica) run() {
+func (replica *shardReplica) runLoop() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	timerDeadline := task.Never
@@ -189,7 +189,9 @@ func (*leaderEnvironment) Now() clock.Instant { return clock.Now() }
 
 func (*leaderEnvironment) GetWallTime() int64 { return clock.GetWallTime().UnixNano() }
 
-func (environment *leaderEnvironment) Reader() kv.Reader { return environment.replica.group.Reader() }
+func (environment *leaderEnvironment) GetReader() kv.Reader {
+	return environment.replica.group.GetReader()
+}
 
 func (environment *leaderEnvironment) HasLeaderLease() bool {
 	return environment.replica.group.HasLeaderLease()

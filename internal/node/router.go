@@ -36,7 +36,7 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 	if err != nil {
 		return err
 	}
-	if err := authorizeMessage(conn.Peer(), message); err != nil {
+	if err := authorizeMessage(conn.GetPeerIdentity(), message); err != nil {
 		return err
 	}
 	if err := router.mounts.bindMount(message.From.Mount, conn); err != nil || message.Body == nil {
@@ -126,7 +126,7 @@ func (router *router) routeToLeader(message envelope) {
 	if router.trySendToLeader(leader, message) {
 		return
 	}
-	if !router.held.add(message, clock.Now()) {
+	if !router.held.addMessage(message, clock.Now()) {
 		router.node.metrics.leaderlessMessages.Inc()
 	}
 	// An announcement between the attempt and add has missed this message.
@@ -147,7 +147,7 @@ func (router *router) trySendToLeader(leader uint32, message envelope) bool {
 
 // releaseHeld makes one attempt to send the held messages of shard to its new leader.
 func (router *router) releaseHeld(shard, leader uint32) {
-	for _, message := range router.held.take(shard) {
+	for _, message := range router.held.takeMessages(shard) {
 		if !router.trySendToLeader(leader, message.envelope) {
 			router.node.metrics.leaderlessMessages.Inc()
 		}

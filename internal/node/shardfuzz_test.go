@@ -91,7 +91,7 @@ func newFuzzWorld(t *testing.T, seed uint64) *fuzzWorld {
 
 func (env *fuzzShard) Now() clock.Instant                     { return env.now }
 func (env *fuzzShard) GetWallTime() int64                     { return int64(env.now) }
-func (env *fuzzShard) Reader() kv.Reader                      { return env.rows }
+func (env *fuzzShard) GetReader() kv.Reader                   { return env.rows }
 func (env *fuzzShard) HasLeaderLease() bool                   { return true }
 func (env *fuzzShard) HasFreeSpace() bool                     { return true }
 func (env *fuzzShard) SuggestAudit(uint32, []*pb.ExtentClaim) {}

@@ -46,7 +46,7 @@ func (node *Node) offerMap(siteMap *pb.SiteMap) {
 	for {
 		offered := node.offeredMap.Load()
 		if siteMap.Version <= offered.GetVersion() || node.offeredMap.CompareAndSwap(offered, siteMap) {
-			signal(node.mapOffered)
+			sendWakeup(node.mapOffered)
 			return
 		}
 	}
@@ -85,7 +85,7 @@ func (node *Node) adoptMap(siteMap *pb.SiteMap) error {
 	node.logger.Info("adopted a site map", "version", siteMap.Version, "replica_count", sitemap.CountReplicas(siteMap, node.number))
 	node.announcer.updateAll()
 	if err := checkMembership(node.getConfig(), node.number); err != nil {
-		node.fail(err)
+		node.reportFailure(err)
 		return nil
 	}
 	node.applyTopology(previous)

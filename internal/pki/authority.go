@@ -67,7 +67,7 @@ func (authority *Authority) Save(path string) error {
 
 // Issue returns a PEM bundle of a new key, its certificate and the authority's certificate.
 func (authority *Authority) Issue(identity Identity, validity time.Duration) ([]byte, error) {
-	if err := identity.validate(); err != nil {
+	if err := identity.validateFields(); err != nil {
 		return nil, err
 	}
 	if validity <= 0 {

@@ -62,7 +62,7 @@ type Identity struct {
 
 func (identity Identity) String() string { return fmt.Sprintf("%s %q", identity.Role, identity.Name) }
 
-func (identity Identity) validate() error {
+func (identity Identity) validateFields() error {
 	if _, err := ParseRole(identity.Role.String()); err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("certificate identity %q: %w", uri, err)
 	}
 	identity := Identity{Role: role, Site: uint32(site), Name: query.Get("name"), Node: uint32(node), RootSquash: rootSquash}
-	return identity, identity.validate()
+	return identity, identity.validateFields()
 }
 
 // AnyNode in place of a node number accepts every node of the cluster.

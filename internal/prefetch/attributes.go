@@ -54,7 +54,7 @@ func (current *round) fetchAttributes(dir *directory) bool {
 			}
 		}
 		if len(load.files) > 0 {
-			current.add(load)
+			current.addRequest(load)
 		}
 	}
 	return *cursor == len(dir.files)

@@ -56,8 +56,8 @@ func newModel() *model {
 	return m
 }
 
-// add creates a directory if size is 0, and a file otherwise.
-func (m *model) add(parent, size uint64) uint64 {
+// addInode creates a directory if size is 0, and a file otherwise.
+func (m *model) addInode(parent, size uint64) uint64 {
 	id := fragment.NewID(remoteSite, 0, uint64(len(m.inodes)+1), size == 0)
 	inode := &pb.Inode{Id: id, Size: size, Links: []*pb.ParentLink{{Directory: parent}}}
 	if size > fragment.MaxInlineLength {
@@ -71,10 +71,10 @@ func (m *model) add(parent, size uint64) uint64 {
 
 // addTree creates directories with the given fanouts and returns the leaves.
 func (m *model) addTree(parent uint64, fanouts []int, fileCount int, drawSize func() uint64) (leaves []uint64) {
-	top := m.add(parent, 0)
+	top := m.addInode(parent, 0)
 	if len(fanouts) == 0 {
 		for range fileCount {
-			m.add(top, drawSize())
+			m.addInode(top, drawSize())
 		}
 		return []uint64{top}
 	}
@@ -84,8 +84,8 @@ func (m *model) addTree(parent uint64, fanouts []int, fileCount int, drawSize fu
 	return leaves
 }
 
-// transfer brings a part unless it is on its way, and adds it to done. A demand overtakes the queue.
-func (m *model) transfer(done *completion, needed part, byteCount int64) {
+// transferPart brings a part unless it is on its way, and adds it to done. A demand overtakes the queue.
+func (m *model) transferPart(done *completion, needed part, byteCount int64) {
 	arrival, isRequested := m.arrivals[needed]
 	if !isRequested {
 		duration := time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
@@ -103,8 +103,8 @@ func (m *model) transfer(done *completion, needed part, byteCount int64) {
 func (m *model) transferFile(done *completion, id uint64, maxContent uint32) {
 	inode := m.inodes[id]
 	grant := &pb.Grant{Inode: inode, OwnerSite: remoteSite}
-	if m.transfer(done, part{id, inodePart}, inodeBytes); maxContent == 0 || inode.InlineLength <= maxContent {
-		m.transfer(done, part{id, contentPart}, int64(inode.InlineLength))
+	if m.transferPart(done, part{id, inodePart}, inodeBytes); maxContent == 0 || inode.InlineLength <= maxContent {
+		m.transferPart(done, part{id, contentPart}, int64(inode.InlineLength))
 		grant.InlineContent = []byte{}
 	}
 	done.grants = append(done.grants, grant)
@@ -112,18 +112,18 @@ func (m *model) transferFile(done *completion, id uint64, maxContent uint32) {
 
 func (m *model) transferRange(done *completion, inode *pb.Inode, start, end uint64) {
 	for block := int64(start / blockLength); len(inode.Slices) > 0 && block*blockLength < int64(end); block++ {
-		m.transfer(done, part{inode.Id, block}, min(blockLength, int64(inode.Size)-block*blockLength))
+		m.transferPart(done, part{inode.Id, block}, min(blockLength, int64(inode.Size)-block*blockLength))
 	}
 }
 
-func (m *model) start(next *request) {
+func (m *model) startRequest(next *request) {
 	done := completion{at: m.now, request: next}
 	switch {
 	case next.inode != nil:
 		m.transferRange(&done, next.inode, next.start, next.end)
 	case next.directory != nil:
 		id := next.directory.id
-		m.transfer(&done, part{id, inodePart}, inodeBytes+40*int64(len(m.children[id])))
+		m.transferPart(&done, part{id, inodePart}, inodeBytes+40*int64(len(m.children[id])))
 		done.grants = []*pb.Grant{{Inode: m.inodes[id], OwnerSite: remoteSite}}
 		for _, child := range m.children[id] {
 			done.grants[0].Entries = append(done.grants[0].Entries, &pb.Entry{Child: child})
@@ -142,40 +142,40 @@ func (m *model) runUntil(end clock.Instant) {
 	for ; m.now < end; m.now = min(end, m.now.Add(planInterval)) {
 		m.inFlight = slices.DeleteFunc(m.inFlight, func(done completion) bool {
 			if done.at <= m.now {
-				m.planner.finish(done.request, done.grants, done.wanBytes, m.now)
+				m.planner.finishRequest(done.request, done.grants, done.wanBytes, m.now)
 			}
 			return done.at <= m.now
 		})
-		for _, next := range m.planner.plan(m.now) {
-			m.start(next)
+		for _, next := range m.planner.planRequests(m.now) {
+			m.startRequest(next)
 		}
 	}
 }
 
-func (m *model) demand(transfer func(*completion)) {
+func (m *model) waitForTransfer(transfer func(*completion)) {
 	var done completion
 	transfer(&done)
 	m.runUntil(done.at)
 }
 
-func (m *model) walk(directory uint64) {
+func (m *model) walkPath(directory uint64) {
 	if directory != fragment.RootID {
-		m.walk(m.inodes[directory].Links[0].Directory)
-		m.demand(func(done *completion) { m.transfer(done, part{directory, inodePart}, inodeBytes) })
+		m.walkPath(m.inodes[directory].Links[0].Directory)
+		m.waitForTransfer(func(done *completion) { m.transferPart(done, part{directory, inodePart}, inodeBytes) })
 		m.planner.observeDirectory(directory, m.now)
 	}
 }
 
-// read reads the range [start, end) of a file, clipped to its size, at 1 GB/s if it is cached.
-func (m *model) read(id, start, end uint64) {
+// readRange reads the range [start, end) of a file, clipped to its size, at 1 GB/s if it is cached.
+func (m *model) readRange(id, start, end uint64) {
 	inode := m.inodes[id]
-	m.walk(inode.Links[0].Directory)
-	m.demand(func(done *completion) { m.transferFile(done, id, 0) })
+	m.walkPath(inode.Links[0].Directory)
+	m.waitForTransfer(func(done *completion) { m.transferFile(done, id, 0) })
 	prefixLength := m.planner.observeOpen(inode, m.now)
 	for offset, end := start, min(end, inode.Size); offset < end; offset += mebibyte {
 		length := min(mebibyte, end-offset)
 		m.planner.observeRead(id, offset, int(length), m.now)
-		m.demand(func(done *completion) { m.transferRange(done, inode, offset, offset+length) })
+		m.waitForTransfer(func(done *completion) { m.transferRange(done, inode, offset, offset+length) })
 		readAheadEnd := min(offset+length+blockcache.GetReadAhead(offset+length-start), inode.Size)
 		if offset+length <= prefixLength {
 			readAheadEnd = min(readAheadEnd, prefixLength)
@@ -190,7 +190,7 @@ func (m *model) read(id, start, end uint64) {
 func (m *model) readDirectories(directories []uint64) {
 	for _, directory := range directories {
 		for _, id := range m.children[directory] {
-			m.read(id, 0, fragment.MaxFileSize)
+			m.readRange(id, 0, fragment.MaxFileSize)
 		}
 	}
 }
@@ -202,7 +202,7 @@ func (m *model) finishRun() time.Duration {
 	return elapsed
 }
 
-func shuffle(random *rand.Rand, ids []uint64) []uint64 {
+func shuffleIDs(random *rand.Rand, ids []uint64) []uint64 {
 	random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	return ids
 }
@@ -213,7 +213,7 @@ func forEachShape(t *testing.T, run func(t *testing.T, m *model, leaves []uint64
 			t.Run(fmt.Sprint(fanouts, seed), func(t *testing.T) {
 				random, m := rand.New(rand.NewPCG(seed, 0)), newModel()
 				drawSize := func() uint64 { return 1 << (10 + random.IntN(11)) }
-				sequence := m.add(m.add(fragment.RootID, 0), 0)
+				sequence := m.addInode(m.addInode(fragment.RootID, 0), 0)
 				m.addTree(sequence, []int{8}, 100, drawSize)
 				leafCount := 1
 				for _, fanout := range fanouts {
@@ -221,7 +221,7 @@ func forEachShape(t *testing.T, run func(t *testing.T, m *model, leaves []uint64
 				}
 				leaves := m.addTree(sequence, fanouts, 4000/leafCount, drawSize)
 				m.addTree(sequence, []int{8}, 100, drawSize)
-				run(t, m, shuffle(random, leaves))
+				run(t, m, shuffleIDs(random, leaves))
 			})
 		}
 	}
@@ -261,7 +261,7 @@ func TestPartsOfLargeFilesWasteLittle(t *testing.T) {
 		m := newModel()
 		for _, leaf := range m.addTree(fragment.RootID, []int{5}, 20, func() uint64 { return 64 * mebibyte }) {
 			for _, id := range m.children[leaf] {
-				m.read(id, start, start+2*mebibyte)
+				m.readRange(id, start, start+2*mebibyte)
 			}
 		}
 		m.expectBoundedWaste(t)
@@ -272,7 +272,7 @@ func TestStartsOfLargeFilesArriveAhead(t *testing.T) {
 	m := newModel()
 	for _, leaf := range m.addTree(fragment.RootID, []int{5}, 40, func() uint64 { return 64 * mebibyte }) {
 		for _, id := range m.children[leaf] {
-			m.read(id, 0, mebibyte)
+			m.readRange(id, 0, mebibyte)
 		}
 	}
 	if elapsed := m.finishRun(); elapsed > 30*roundTripTime {
@@ -287,7 +287,7 @@ func TestFilesArriveWholeAfterAScanOfTheirHeaders(t *testing.T) {
 	for _, length := range []uint64{4 << 10, fragment.MaxFileSize} {
 		start = time.Duration(m.now)
 		for _, id := range frames {
-			m.read(id, 0, length)
+			m.readRange(id, 0, length)
 		}
 	}
 	limit := time.Duration(float64(m.readBytes) / bytesPerSecond * float64(time.Second))
@@ -328,8 +328,8 @@ func TestScatteredSmallFilesNeedFewRoundTrips(t *testing.T) {
 		for _, leaf := range m.addTree(fragment.RootID, shape.fanouts, shape.fileCount, func() uint64 { return 64 << random.IntN(7) }) {
 			files = append(files, m.children[leaf]...)
 		}
-		for _, id := range shuffle(random, files)[:5000] {
-			m.read(id, 0, fragment.MaxFileSize)
+		for _, id := range shuffleIDs(random, files)[:5000] {
+			m.readRange(id, 0, fragment.MaxFileSize)
 		}
 		if elapsed := m.finishRun(); elapsed > 50*roundTripTime {
 			t.Errorf("shape %v took %s", shape, elapsed)
@@ -340,8 +340,8 @@ func TestScatteredSmallFilesNeedFewRoundTrips(t *testing.T) {
 func TestLargeDirectoryInRandomOrderNeedsFewRoundTrips(t *testing.T) {
 	random, m := rand.New(rand.NewPCG(1, 0)), newModel()
 	leaves := m.addTree(fragment.RootID, nil, 10_000, func() uint64 { return 1 << (10 + random.IntN(8)) })
-	for _, id := range shuffle(random, slices.Clone(m.children[leaves[0]])) {
-		m.read(id, 0, fragment.MaxFileSize)
+	for _, id := range shuffleIDs(random, slices.Clone(m.children[leaves[0]])) {
+		m.readRange(id, 0, fragment.MaxFileSize)
 	}
 	if elapsed := m.finishRun(); elapsed > 500*roundTripTime {
 		t.Errorf("took %s", elapsed)
@@ -351,7 +351,7 @@ func TestLargeDirectoryInRandomOrderNeedsFewRoundTrips(t *testing.T) {
 func TestOneFileFetchesNoOtherContent(t *testing.T) {
 	m := newModel()
 	leaves := m.addTree(fragment.RootID, []int{4}, 100, func() uint64 { return mebibyte })
-	m.read(m.children[leaves[0]][0], 0, mebibyte)
+	m.readRange(m.children[leaves[0]][0], 0, mebibyte)
 	if m.finishRun(); m.wanBytes > mebibyte*5/4 {
 		t.Errorf("%d WAN bytes", m.wanBytes)
 	}
@@ -360,9 +360,9 @@ func TestOneFileFetchesNoOtherContent(t *testing.T) {
 func TestLookupsWithoutOpensFetchOnlyInodes(t *testing.T) {
 	m := newModel()
 	for _, leaf := range m.addTree(fragment.RootID, []int{3, 3, 3}, 1000, func() uint64 { return 32 << 10 }) {
-		m.walk(leaf)
+		m.walkPath(leaf)
 		// A miss brings the siblings, and a listing only some of them.
-		m.demand(func(done *completion) {
+		m.waitForTransfer(func(done *completion) {
 			for _, id := range m.children[leaf] {
 				m.transferFile(done, id, noContent)
 			}

@@ -73,7 +73,7 @@ func (prefetcher *Prefetcher) getParent(directory uint64) uint64 {
 
 // ObserveDirectory reports that a path walk has entered directory.
 func (prefetcher *Prefetcher) ObserveDirectory(directory uint64) {
-	prefetcher.observe(func(current *planner, now clock.Instant) {
+	prefetcher.recordObservation(func(current *planner, now clock.Instant) {
 		if !prefetcher.boundaries.Contains(directory) {
 			current.observeDirectory(directory, now)
 		}
@@ -82,19 +82,19 @@ func (prefetcher *Prefetcher) ObserveDirectory(directory uint64) {
 
 // ObserveLookup reports that the attributes of a file in directory were not cached.
 func (prefetcher *Prefetcher) ObserveLookup(directory uint64) {
-	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeLookup(directory, now) })
+	prefetcher.recordObservation(func(current *planner, now clock.Instant) { current.observeLookup(directory, now) })
 }
 
 // ObserveOpen reports that file was opened for reading. If only its start will probably be read, it
 // returns that length. Reads within it must not read ahead beyond it, which would spend the credit for the next files.
 func (prefetcher *Prefetcher) ObserveOpen(file *pb.Inode) (prefixLength uint64) {
-	prefetcher.observe(func(current *planner, now clock.Instant) { prefixLength = current.observeOpen(file, now) })
+	prefetcher.recordObservation(func(current *planner, now clock.Instant) { prefixLength = current.observeOpen(file, now) })
 	return prefixLength
 }
 
 // ObserveRead reports a read of an open file.
 func (prefetcher *Prefetcher) ObserveRead(file, offset uint64, length int) {
-	prefetcher.observe(func(current *planner, now clock.Instant) { current.observeRead(file, offset, length, now) })
+	prefetcher.recordObservation(func(current *planner, now clock.Instant) { current.observeRead(file, offset, length, now) })
 }
 
 // ObserveClose reports that a file has been closed after ObserveOpen.
@@ -106,7 +106,7 @@ func (prefetcher *Prefetcher) ObserveClose(file uint64) {
 	}
 }
 
-func (prefetcher *Prefetcher) observe(record func(*planner, clock.Instant)) {
+func (prefetcher *Prefetcher) recordObservation(record func(*planner, clock.Instant)) {
 	now := clock.Now()
 	prefetcher.mutex.Lock()
 	defer prefetcher.mutex.Unlock()
@@ -117,11 +117,11 @@ func (prefetcher *Prefetcher) observe(record func(*planner, clock.Instant)) {
 		prefetcher.startBurstLocked(now)
 	}
 	if record(prefetcher.planner, now); prefetcher.planner.lastActivity == now {
-		notify(prefetcher.wakeup)
+		sendWakeup(prefetcher.wakeup)
 	}
 }
 
-func notify(wakeup chan struct{}) {
+func sendWakeup(wakeup chan struct{}) {
 	select {
 	case wakeup <- struct{}{}:
 	default:
@@ -157,13 +157,13 @@ func (prefetcher *Prefetcher) runRound(ctx context.Context, current *planner, wa
 		prefetcher.planner = nil
 		return false
 	}
-	for _, next := range current.plan(now) {
+	for _, next := range current.planRequests(now) {
 		prefetcher.running.Go(func() {
 			grants, wanBytes := prefetcher.runRequest(ctx, next)
 			prefetcher.mutex.Lock()
 			defer prefetcher.mutex.Unlock()
-			current.finish(next, grants, wanBytes, clock.Now())
-			notify(wakeup)
+			current.finishRequest(next, grants, wanBytes, clock.Now())
+			sendWakeup(wakeup)
 		})
 	}
 	return true

@@ -34,7 +34,7 @@ type request struct {
 	startedAt     clock.Instant
 }
 
-// round collects the requests of one call of plan.
+// round collects the requests of one call of planRequests.
 type round struct {
 	*planner
 	now      clock.Instant
@@ -43,8 +43,8 @@ type round struct {
 	getBudget func() int64
 }
 
-// plan returns the requests to start now. Each must be passed to finish.
-func (planner *planner) plan(now clock.Instant) []*request {
+// planRequests returns the requests to start now. Each must be passed to finishRequest.
+func (planner *planner) planRequests(now clock.Instant) []*request {
 	defer planner.recordRound()
 	if !planner.isActive(now) {
 		return nil
@@ -88,18 +88,18 @@ func removeDone(recent []*directory, advance func(*directory) bool) []*directory
 
 func (current *round) canRequest() bool { return current.getBudget() > 0 && current.hasRoom() }
 
-func (current *round) add(added *request) {
+func (current *round) addRequest(added *request) {
 	added.startedAt = current.now
 	current.spentBytes += added.expectedBytes
 	current.recordStart(added.expectedBytes)
 	current.requests = append(current.requests, added)
 }
 
-// list reports whether dir is listed, and otherwise requests that if possible.
-func (current *round) list(dir *directory) bool {
+// ensureListing reports whether dir is listed, and otherwise requests that if possible.
+func (current *round) ensureListing(dir *directory) bool {
 	if dir.listing == notRequested && current.canRequest() {
 		dir.listing = requested
-		current.add(&request{directory: dir, expectedBytes: expectedListingBytes})
+		current.addRequest(&request{directory: dir, expectedBytes: expectedListingBytes})
 	}
 	return dir.listing == finished
 }
@@ -108,7 +108,7 @@ func (current *round) list(dir *directory) bool {
 func (current *round) listBelow(top *directory) bool {
 	isDone := true
 	for queue, index := []*directory{top}, 0; index < len(queue); index++ {
-		isDone = current.list(queue[index]) && isDone
+		isDone = current.ensureListing(queue[index]) && isDone
 		children := queue[index].children
 		queue = append(queue, children[:min(len(children), maxListedBelow-len(queue))]...)
 	}
@@ -135,7 +135,7 @@ func (current *round) fetchSubtree(dir *directory, fetchMode mode, parentExpects
 
 // fetchFiles requests the files of dir and reports whether none needs a further request.
 func (current *round) fetchFiles(dir *directory, fetchMode mode) bool {
-	if !current.list(dir) {
+	if !current.ensureListing(dir) {
 		return false
 	}
 	if fetchMode == attributeMode {
@@ -162,7 +162,7 @@ func (current *round) fetchFiles(dir *directory, fetchMode mode) bool {
 		}
 	}
 	if len(load.files) > 0 {
-		current.add(load)
+		current.addRequest(load)
 	}
 	return *cursor == len(dir.files)
 }
@@ -171,7 +171,7 @@ func (current *round) fetchFiles(dir *directory, fetchMode mode) bool {
 func (current *round) addToLoad(load *request, next *file) *request {
 	if len(load.files) > 0 && (len(load.files) == maxLoadCount || load.expectedBytes >= maxLoadBytes ||
 		fragment.GetShard(load.files[0].id) != fragment.GetShard(next.id)) {
-		current.add(load)
+		current.addRequest(load)
 		load = &request{maxContent: load.maxContent}
 	}
 	next.content, load.files = requested, append(load.files, next)
@@ -199,13 +199,13 @@ func (current *round) warmExtents(next *file) bool {
 		}
 		start := remaining[0].FileOffset
 		next.warmedEnd = min(start+maxWarmBytes, end)
-		current.add(&request{inode: next.inode, start: start, end: next.warmedEnd, expectedBytes: int64(next.warmedEnd - start)})
+		current.addRequest(&request{inode: next.inode, start: start, end: next.warmedEnd, expectedBytes: int64(next.warmedEnd - start)})
 	}
 	return true
 }
 
-// finish records the result of a request. grants is the reply to a listing or a load; a failure has none.
-func (planner *planner) finish(done *request, grants []*pb.Grant, wanBytes int64, now clock.Instant) {
+// finishRequest records the result of a request. grants is the reply to a listing or a load; a failure has none.
+func (planner *planner) finishRequest(done *request, grants []*pb.Grant, wanBytes int64, now clock.Instant) {
 	planner.recordEnd(done.expectedBytes, wanBytes, done.startedAt, now)
 	planner.spentBytes += wanBytes - done.expectedBytes
 	if wanBytes > 0 {

@@ -269,7 +269,7 @@ func (sim *simulation) checkRecovery() {
 		})
 	}
 	for len(sim.mounts) > 0 {
-		sim.mounts[0].crash()
+		sim.mounts[0].crashProcess()
 	}
 	sim.waitForNoError(quiescenceTimeout, func() error {
 		if err := errors.Join(sim.findPendingWork(), sim.findMissingAnchor()); err != nil {
@@ -307,7 +307,7 @@ func (sim *simulation) findDivergentReplica() error {
 	for _, site := range sim.sites {
 		for _, node := range site.nodes {
 			for _, replica := range node.replicas {
-				if encodeRows(replica.raftGroup.Reader()) != encodeRows(replica.group.rows) {
+				if encodeRows(replica.raftGroup.GetReader()) != encodeRows(replica.group.rows) {
 					return fmt.Errorf("node %d of site %d has different rows of shard %d", node.machine.Node, site.number, replica.group.shard)
 				}
 			}

@@ -42,10 +42,10 @@ func TestLeaderChangeInCutDelaysNoRefusal(t *testing.T) {
 func TestQueueOfDeadWritersCostsOneLease(t *testing.T) {
 	runScenario(t, func(sim *simulation) {
 		started := newFixture(sim)
-		var doomed []*mount
+		var crashingWriters []*mount
 		for _, site := range []uint32{1, 2, 3} {
 			writer := sim.startMount(site, largeCacheBytes)
-			writer.invalidationDelay, doomed = 0, append(doomed, writer)
+			writer.invalidationDelay, crashingWriters = 0, append(crashingWriters, writer)
 			writer.startTask(func() {
 				writer.writeFile(started.sourceFile, false, func(*buffer) *pb.Reply {
 					writer.scheduler.Sleep(time.Hour)
@@ -54,8 +54,8 @@ func TestQueueOfDeadWritersCostsOneLease(t *testing.T) {
 			})
 			sim.runFor(200 * time.Millisecond)
 		}
-		for _, writer := range doomed {
-			writer.crash()
+		for _, writer := range crashingWriters {
+			writer.crashProcess()
 		}
 		survivor := started.mounts[0]
 		survivor.checkDuration("the save", lease.Duration+1500*time.Millisecond, func() {

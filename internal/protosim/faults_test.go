@@ -33,8 +33,8 @@ func (node *node) failGateway(kind string) {
 
 func crashNode(failed *node) (undo func()) {
 	failed.failGateway("crash")
-	failed.crash()
-	return failed.start
+	failed.crashProcess()
+	return failed.startProcess
 }
 
 func pauseNode(failed *node) (undo func()) {
@@ -66,7 +66,7 @@ func transferLeadership(site *site) (undo func()) {
 func crashSite(site *site) (undo func()) {
 	site.sim.writeTrace("fault: crash site %d", site.number)
 	for _, node := range site.nodes {
-		node.crash()
+		node.crashProcess()
 	}
 	return site.startNodes
 }
@@ -158,7 +158,7 @@ func changeMount(site *site, kind string, change func(*mount) (undo func())) (un
 func pauseMount(site *site) (undo func()) {
 	return changeMount(site, "pause", func(failed *mount) func() {
 		failed.isPaused = true
-		return failed.resume
+		return failed.resumeProcess
 	})
 }
 
@@ -171,7 +171,7 @@ func isolateMount(site *site) (undo func()) {
 
 func (load *workload) crashMount(site *site) (undo func()) {
 	return changeMount(site, "crash", func(failed *mount) func() {
-		failed.crash()
+		failed.crashProcess()
 		return func() { load.startMount(site.number) }
 	})
 }

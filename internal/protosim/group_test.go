@@ -85,7 +85,7 @@ func (group *group) announceLeader(leader *replica, term uint64) {
 		return // The replica was paused, and is about to learn that its term has ended.
 	}
 	group.publishCommands(^uint64(0))
-	if encodeRows(leader.raftGroup.Reader()) != encodeRows(group.rows) {
+	if encodeRows(leader.raftGroup.GetReader()) != encodeRows(group.rows) {
 		sim.reportViolation("committed command lost: the leader of term %d of shard %d of site %d has other rows", term, group.shard, group.site.number)
 	}
 	group.leader, group.term = leader, term

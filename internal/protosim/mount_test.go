@@ -91,7 +91,7 @@ func (mount *mount) scheduleEvent(delay time.Duration, function func()) {
 	})
 }
 
-func (mount *mount) resume() {
+func (mount *mount) resumeProcess() {
 	for _, function := range mount.pausedEvents {
 		mount.scheduleEvent(mount.sim.drawDuration(time.Millisecond), function)
 	}
@@ -101,7 +101,7 @@ func (mount *mount) resume() {
 	mount.isPaused, mount.pausedEvents = false, nil
 }
 
-func (mount *mount) crash() {
+func (mount *mount) crashProcess() {
 	mount.isCrashed = true
 	mount.scheduler.Stop()
 	index := slices.Index(mount.sim.mounts, mount)

@@ -85,7 +85,7 @@ func (sim *simulation) startCluster(shape topology) {
 func (sim *simulation) stopTasks() {
 	for _, site := range sim.sites {
 		for _, node := range site.nodes {
-			node.crash()
+			node.crashProcess()
 		}
 	}
 	for _, mount := range sim.mounts {

@@ -67,7 +67,7 @@ func (site *site) setPlacements(process *raftsim.Process) {
 
 func (site *site) startNodes() {
 	for _, node := range site.nodes {
-		node.start()
+		node.startProcess()
 	}
 }
 
@@ -81,13 +81,13 @@ func (site *site) hasQuorum() bool {
 	return runningCount > nodesPerSite/2
 }
 
-func (node *node) start() {
+func (node *node) startProcess() {
 	if err := node.machine.Start(); err != nil {
 		node.site.sim.reportViolation("start node %d of site %d: %v", node.machine.Node, node.site.number, err)
 	}
 }
 
-func (node *node) crash() {
+func (node *node) crashProcess() {
 	node.machine.Crash()
 	for _, replica := range node.replicas {
 		replica.stopLeader()
@@ -180,7 +180,7 @@ type environment struct {
 }
 
 func (env *environment) getSite() *site       { return env.replica.group.site }
-func (env *environment) Reader() kv.Reader    { return env.replica.raftGroup.Reader() }
+func (env *environment) GetReader() kv.Reader { return env.replica.raftGroup.GetReader() }
 func (env *environment) HasLeaderLease() bool { return env.replica.raftGroup.HasLeaderLease() }
 func (env *environment) HasFreeSpace() bool   { return !env.getSite().isFull }
 

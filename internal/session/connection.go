@@ -185,7 +185,7 @@ func (connection *Connection) handleConnect(conn *transport.Conn, lane transport
 	for _, session := range connection.listSessions() {
 		conn.Send(transport.ServiceShard, session.encodeHello())
 		for shard := range session.iterateShards {
-			shard.scheduleResend(conn.Peer().Node)
+			shard.scheduleResend(conn.GetPeerIdentity().Node)
 		}
 	}
 }
@@ -203,7 +203,7 @@ func (connection *Connection) handleLeaderChange(group, node uint32) {
 
 func (connection *Connection) receiveSiteUpdate(conn *transport.Conn, payload []byte) {
 	if err := connection.watcher.Receive(payload); err != nil {
-		connection.logger.Warn("ignored a site update", "node", conn.Peer().Name, "error", err)
+		connection.logger.Warn("ignored a site update", "node", conn.GetPeerIdentity().Name, "error", err)
 	}
 }
 
@@ -216,13 +216,13 @@ func (connection *Connection) receiveMessage(conn *transport.Conn, payload []byt
 		err = connection.validateMessage(message)
 	}
 	if err != nil {
-		connection.logger.Warn("ignored a shard message", "node", conn.Peer().Name, "error", err)
+		connection.logger.Warn("ignored a shard message", "node", conn.GetPeerIdentity().Name, "error", err)
 		return
 	}
 	connection.sessionMutex.RLock()
 	session := connection.sessions[message.To.GetMount()]
 	connection.sessionMutex.RUnlock()
 	if session != nil {
-		session.receiveMessage(conn.Peer().Node, message)
+		session.receiveMessage(conn.GetPeerIdentity().Node, message)
 	}
 }

@@ -62,7 +62,7 @@ func startFakeSite(t *testing.T) *fakeSite {
 		endpoint, address := transporttest.StartServer(t, authority.IssueNode(testSite, node))
 		endpoint.HandleMessages(transport.ServiceShard, pki.RoleMount, func(conn *transport.Conn, payload []byte) {
 			<-hasSession
-			site.receive(node, conn, payload)
+			site.receiveMessage(node, conn, payload)
 		})
 		config.Sites[0].Nodes = append(config.Sites[0].Nodes, cluster.Node{Number: node, Name: fmt.Sprint("node", node), Address: address})
 	}
@@ -90,7 +90,7 @@ func (site *fakeSite) waitUntil(description string, condition func() bool) {
 	}
 }
 
-func (site *fakeSite) receive(node uint32, conn *transport.Conn, payload []byte) {
+func (site *fakeSite) receiveMessage(node uint32, conn *transport.Conn, payload []byte) {
 	message := receivedMessage{new(pb.Message), node}
 	if err := message.UnmarshalVT(payload); err != nil {
 		site.t.Error(err)

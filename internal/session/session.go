@@ -85,8 +85,8 @@ func (session *Session) Close() {
 			session.handler.InvalidateShard(shard.number)
 			ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 			defer cancel()
-			farewell := &pb.Message{Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Close: true}}}
-			_, _ = shard.exchangeMessages(ctx, farewell) // After a failure the leases expire.
+			closeRequest := &pb.Message{Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Close: true}}}
+			_, _ = shard.exchangeMessages(ctx, closeRequest) // After a failure the leases expire.
 		})
 	}
 	group.Wait()

@@ -73,9 +73,9 @@ func (leader *Leader) releaseMoves(peer *peer, batch []*move) (releasedCount int
 	destination := lease.Holder{Site: peer.site}
 	frozen := leader.freezeFragments(ids, func(uint64) *lease.Session { return leader.table.GetSession(destination) })
 	frozen.recalled = nil // A handoff is not contention.
-	defer frozen.thaw()
+	defer frozen.thawFragments()
 	leader.status.MovesRecalling += len(batch)
-	frozen.wait()
+	frozen.waitForAllHolders()
 	leader.status.MovesRecalling -= len(batch)
 	for leader.getSilence(peer.site) > freshContactAge {
 		if leader.isUnreachable(peer.site) {
@@ -84,12 +84,12 @@ func (leader *Leader) releaseMoves(peer *peer, batch []*move) (releasedCount int
 		leader.scheduler.Sleep(livenessPollInterval)
 	}
 	peer.isOutboxEmpty = false
-	result := leader.propose(&pb.Command{Kind: &pb.Command_Release{Release: command}})
+	result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Release{Release: command}})
 	for _, id := range result.Fragments {
 		if session := leader.table.GetSession(destination); session != nil {
 			leader.table.Drop(session, id)
 		}
-		leader.orphans.forget(id)
+		leader.orphans.forgetFragment(id)
 	}
 	leader.status.ReleasedCount += uint64(len(result.Fragments))
 	return len(result.Fragments), nil
@@ -114,7 +114,7 @@ func (leader *Leader) deliverOutbox(peer *peer) (failure *pb.Reply) {
 		peer.lastContact = leader.env.Now()
 		peer.outboundGrant = windowGrant{window: int(reply.ReleaseWindow), expiresAt: peer.lastContact.Add(grantValidity)}
 		trim := &pb.TrimOutbox{DestinationSite: peer.site, ThroughSequence: reply.Sequence}
-		leader.propose(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: trim}})
+		leader.proposeCommand(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: trim}})
 	}
 	return nil
 }
@@ -122,7 +122,7 @@ func (leader *Leader) deliverOutbox(peer *peer) (failure *pb.Reply) {
 // serveDeliver installs transfers. The mounts keep their leases, which this leader now backs as owner.
 func (leader *Leader) serveDeliver(source uint32, deliver *pb.Deliver) *pb.Reply {
 	if deliver.FirstSequence+uint64(len(deliver.Transfers)) > leader.view.GetReceived(source)+1 {
-		result := leader.propose(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source, Deliver: deliver}}})
+		result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source, Deliver: deliver}}})
 		for _, id := range result.Fragments {
 			leader.cache.Forget(id)
 			leader.hints.Remove(id)

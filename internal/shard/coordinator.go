@@ -81,8 +81,8 @@ func (leader *Leader) chooseHome(template *pb.Inode, origin *pb.Origin) *pb.Addr
 	return &pb.Address{Site: cmp.Or(template.HoldSite, origin.Site), Shard: uint32(hash * uint64(leader.config.ShardCount) >> 32)}
 }
 
-// coordinate makes one attempt at a transaction. command holds the local operations.
-func (leader *Leader) coordinate(run *execution, command *pb.Execute, participants []*participant, frozen *freeze) (*state.Result, *pb.Reply) {
+// coordinateTransaction makes one attempt at a transaction. command holds the local operations.
+func (leader *Leader) coordinateTransaction(run *execution, command *pb.Execute, participants []*participant, frozen *freeze) (*state.Result, *pb.Reply) {
 	leader.lastTransaction++
 	id := &pb.TransactionID{Site: leader.config.Site, Shard: leader.config.Shard, Term: leader.config.Term, Sequence: leader.lastTransaction}
 	leader.active[getTransactionKey(id)] = true
@@ -107,9 +107,9 @@ func (leader *Leader) coordinate(run *execution, command *pb.Execute, participan
 	if failure != nil {
 		return leader.abortTransaction(run, decision, failure)
 	}
-	frozen.wait()
+	frozen.waitForAllHolders()
 	command.Decision = decision
-	result := leader.propose(&pb.Command{Kind: &pb.Command_Execute{Execute: command}})
+	result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Execute{Execute: command}})
 	if result.Code == pb.Code_CODE_OK && !result.IsDuplicate {
 		leader.scheduler.Go(func() { leader.completeTransaction(decision) })
 	} else {
@@ -161,7 +161,7 @@ func (leader *Leader) resolveParticipants(decision *pb.Decision, isCommitted boo
 // completeTransaction commits the participants of an active, decided transaction.
 func (leader *Leader) completeTransaction(decision *pb.Decision) {
 	if leader.resolveParticipants(decision, true) {
-		leader.propose(&pb.Command{Kind: &pb.Command_ForgetDecision{ForgetDecision: decision.Transaction}})
+		leader.proposeCommand(&pb.Command{Kind: &pb.Command_ForgetDecision{ForgetDecision: decision.Transaction}})
 	}
 	delete(leader.active, getTransactionKey(decision.Transaction))
 }

@@ -55,7 +55,7 @@ func (leader *Leader) startRequest(request *pb.Message) {
 	leader.requests[key] = request
 	leader.scheduler.Go(func() {
 		leader.waitForLeaderLease()
-		reply := leader.serve(request)
+		reply := leader.serveRequest(request)
 		delete(leader.requests, key)
 		if reply != nil {
 			leader.sendReply(request, reply)
@@ -68,8 +68,8 @@ func isRelease(request *pb.Message) bool {
 	return request.GetMutation().GetUpdate().GetCommitWrite().GetRelease()
 }
 
-// serve returns nil if the request was forwarded or has no answer.
-func (leader *Leader) serve(request *pb.Message) *pb.Reply {
+// serveRequest returns nil if the request was forwarded or has no answer.
+func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	switch body := request.Body.(type) {
 	case *pb.Message_Read:
 		if !fragment.IsDirectory(request.Fragment) && (body.Read.GetList() || len(body.Read.GetName()) > 0) {

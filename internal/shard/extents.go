@@ -15,7 +15,7 @@ const maxGatherExtents = 64
 
 // stageExtents makes extents durable at this site.
 func (leader *Leader) stageExtents(claims []*pb.ExtentClaim, class pb.Class) (failure *pb.Reply) {
-	leader.await(func(finish func()) {
+	leader.awaitCallback(func(finish func()) {
 		leader.env.StageExtents(claims, class, func(err error) {
 			if errors.Is(err, syscall.ENOSPC) {
 				failure = makeErrno(syscall.ENOSPC)
@@ -44,7 +44,7 @@ func (leader *Leader) attachExtents(run *execution) (unmark func(), failure *pb.
 	if len(commit.GetChange().GetSlices()) == 0 {
 		return func() {}, nil
 	}
-	unmark = leader.stagingCounts.mark(file)
+	unmark = leader.stagingCounts.markFragment(file)
 	if inode := leader.view.GetInode(file); inode != nil && inode.Writer.GetFence() != commit.Fence {
 		return unmark, nil // The commit fails, and its extents may be gone.
 	}
@@ -80,7 +80,7 @@ func (leader *Leader) gatherExtents() {
 // gatherFile makes this site the owner of all extents of an owned file.
 func (leader *Leader) gatherFile(file uint64) (failure *pb.Reply) {
 	defer leader.acquireLock(lockKey{lockGatherFile, file, 0})()
-	defer leader.stagingCounts.mark(file)()
+	defer leader.stagingCounts.markFragment(file)()
 	inode := leader.view.GetInode(file)
 	foreign := state.ListForeignExtents(inode.GetSlices(), leader.config.Site)
 	for extents := range slices.Chunk(foreign, maxGatherExtents) {
@@ -120,19 +120,19 @@ func (leader *Leader) serveAudit(request *pb.Message) *pb.Reply {
 		if inodes[claim.File] == nil {
 			inodes[claim.File] = leader.view.GetInode(claim.File)
 		}
-		reply.Verdicts[index] = leader.judgeExtent(inodes[claim.File], claim, audit.Site)
+		reply.Verdicts[index] = leader.decideVerdict(inodes[claim.File], claim, audit.Site)
 	}
 	return reply
 }
 
-// judgeExtent decides what site does with an extent of inode, which is nil if it is not owned here.
+// decideVerdict decides what site does with an extent of inode, which is nil if it is not owned here.
 // An extent is kept if a command may still make site its owner.
-func (leader *Leader) judgeExtent(inode *pb.Inode, claim *pb.ExtentClaim, site uint32) pb.ExtentVerdict {
+func (leader *Leader) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site uint32) pb.ExtentVerdict {
 	file := claim.File
 	switch {
 	case inode == nil && leader.mayBeCreated(file):
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
-	case inode == nil && fragment.GetShard(file) == leader.config.Shard && leader.locate(file).Site == 0:
+	case inode == nil && fragment.GetShard(file) == leader.config.Shard && leader.locateFragment(file).Site == 0:
 		return pb.ExtentVerdict_EXTENT_VERDICT_FREE
 	case inode == nil:
 		return pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN

@@ -122,7 +122,7 @@ func (leader *Leader) markReset(holder lease.Holder) {
 
 func (leader *Leader) changeRoster(holder lease.Holder, remove bool) {
 	change := &pb.ChangeRoster{Site: holder.Site, Mount: holder.Mount, Remove: remove}
-	leader.propose(&pb.Command{Kind: &pb.Command_ChangeRoster{ChangeRoster: change}})
+	leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeRoster{ChangeRoster: change}})
 }
 
 func getRosterLock(holder lease.Holder) lockKey {
@@ -272,7 +272,7 @@ type freeze struct {
 func (leader *Leader) freezeFragments(ids []uint64, getExempt func(id uint64) *lease.Session) *freeze {
 	frozen := &freeze{leader: leader, ids: ids, startedAt: leader.env.Now()}
 	for _, id := range ids {
-		frozen.thaws = append(frozen.thaws, leader.frozen.mark(id))
+		frozen.thaws = append(frozen.thaws, leader.frozen.markFragment(id))
 		if count := leader.table.Recall(id, getExempt(id)); count > 0 {
 			leader.status.RecallCount += uint64(count)
 			frozen.recalled = append(frozen.recalled, id)
@@ -283,10 +283,10 @@ func (leader *Leader) freezeFragments(ids []uint64, getExempt func(id uint64) *l
 
 func exemptNobody(uint64) *lease.Session { return nil }
 
-// wait returns when no holder can use a recalled lease.
-func (frozen *freeze) wait() { frozen.waitForHolders(frozen.leader.waitForRecovery) }
+// waitForAllHolders returns when no holder can use a recalled lease.
+func (frozen *freeze) waitForAllHolders() { frozen.waitForHolders(frozen.leader.waitForRecovery) }
 
-// waitForHolders is wait, with the function that waits for the leases of earlier terms.
+// waitForHolders is waitForAllHolders, with the function that waits for the leases of earlier terms.
 func (frozen *freeze) waitForHolders(waitForEarlierTerms func()) {
 	if len(frozen.ids) > 0 {
 		waitForEarlierTerms()
@@ -295,7 +295,7 @@ func (frozen *freeze) waitForHolders(waitForEarlierTerms func()) {
 	}
 }
 
-func (frozen *freeze) thaw() {
+func (frozen *freeze) thawFragments() {
 	leader := frozen.leader
 	now := leader.env.Now()
 	for index, id := range frozen.ids {

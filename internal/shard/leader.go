@@ -39,8 +39,8 @@ type Environment interface {
 	Now() clock.Instant
 	// GetWallTime returns Unix nanoseconds. It sets file times and never decides safety.
 	GetWallTime() int64
-	// Reader returns the applied state.
-	Reader() kv.Reader
+	// GetReader returns the applied state.
+	GetReader() kv.Reader
 	HasLeaderLease() bool
 	HasFreeSpace() bool
 	// Send routes message by its To field. It may lose, delay and reorder messages.
@@ -148,7 +148,7 @@ func newLRU[Key comparable, Value any](size int) *simplelru.LRU[Key, Value] {
 // NewLeader starts a leader. All entries of earlier terms must have been applied. Call RunTimers next.
 func NewLeader(config Config, env Environment) *Leader {
 	leader := &Leader{
-		config: config, env: env, view: state.NewView(env.Reader()), scheduler: task.NewScheduler(env.Now),
+		config: config, env: env, view: state.NewView(env.GetReader()), scheduler: task.NewScheduler(env.Now),
 		random:  rand.New(rand.NewPCG(config.Seed, config.Term)),
 		changed: task.SignalMap[uint64]{}, locks: lockSet{},
 		requests: map[requestKey]*pb.Message{}, calls: map[uint64]*call{}, lastCallID: getPushID(config.Term),
@@ -172,7 +172,7 @@ func NewLeader(config Config, env Environment) *Leader {
 func (leader *Leader) createRoot() {
 	isHome := leader.config.Site == fragment.GetHome(fragment.RootID) && leader.config.Shard == fragment.GetShard(fragment.RootID)
 	if isHome && !leader.view.IsOwned(fragment.RootID) && leader.view.GetPointer(fragment.RootID) == nil {
-		leader.propose(&pb.Command{Kind: &pb.Command_CreateRoot{CreateRoot: &pb.CreateRoot{TimeNs: leader.env.GetWallTime()}}})
+		leader.proposeCommand(&pb.Command{Kind: &pb.Command_CreateRoot{CreateRoot: &pb.CreateRoot{TimeNs: leader.env.GetWallTime()}}})
 	}
 	leader.isReady = true
 }
@@ -229,9 +229,9 @@ func (leader *Leader) GetStatus() Status {
 	return status
 }
 
-// await calls start and waits until the function that it gets is called. If the term ends first,
+// awaitCallback calls start and waits until the function that it gets is called. If the term ends first,
 // the task is unwound.
-func (leader *Leader) await(start func(finish func())) {
+func (leader *Leader) awaitCallback(start func(finish func())) {
 	var finished task.Signal
 	start(func() {
 		if !leader.isStopped {
@@ -242,10 +242,10 @@ func (leader *Leader) await(start func(finish func())) {
 	leader.scheduler.Wait(&finished, task.Never)
 }
 
-// propose returns the result of command once it is applied.
-func (leader *Leader) propose(command *pb.Command) *state.Result {
+// proposeCommand returns the result of command once it is applied.
+func (leader *Leader) proposeCommand(command *pb.Command) *state.Result {
 	var result *state.Result
-	leader.await(func(finish func()) {
+	leader.awaitCallback(func(finish func()) {
 		leader.env.Propose(state.Encode(command), func(applied any, err error) {
 			if err == nil {
 				result = applied.(*state.Result)

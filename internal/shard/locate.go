@@ -28,8 +28,8 @@ type hint struct {
 	searchedAt clock.Instant
 }
 
-// locate returns the newest known pointer of a fragment that this site does not own.
-func (leader *Leader) locate(id uint64) *pb.Pointer {
+// locateFragment returns the newest known pointer of a fragment that this site does not own.
+func (leader *Leader) locateFragment(id uint64) *pb.Pointer {
 	pointer, home := leader.view.GetPointer(id), fragment.GetHome(id)
 	switch {
 	case pointer == nil && home == leader.config.Site:
@@ -81,7 +81,7 @@ func (leader *Leader) serveRouted(request *pb.Message, serveOwned, serveRemote h
 		case request.From.Site == leader.config.Site:
 			reply = serveRemote(request)
 		default:
-			if reply, isFinal := leader.redirect(request); isFinal {
+			if reply, isFinal := leader.redirectRequest(request); isFinal {
 				return reply
 			}
 			continue
@@ -92,11 +92,11 @@ func (leader *Leader) serveRouted(request *pb.Message, serveOwned, serveRemote h
 	}
 }
 
-// redirect handles a peer's request for a fragment that this site does not own. It forwards the
+// redirectRequest handles a peer's request for a fragment that this site does not own. It forwards the
 // request and returns nil, answers with a pointer, or waits for a transfer and returns false.
-func (leader *Leader) redirect(request *pb.Message) (reply *pb.Reply, isFinal bool) {
+func (leader *Leader) redirectRequest(request *pb.Message) (reply *pb.Reply, isFinal bool) {
 	leader.learnPointer(request.Expected)
-	pointer := leader.locate(request.Fragment)
+	pointer := leader.locateFragment(request.Fragment)
 	switch pointer.Site {
 	case 0:
 		return makeCode(pb.Code_CODE_GONE), true
@@ -119,7 +119,7 @@ func (leader *Leader) redirect(request *pb.Message) (reply *pb.Reply, isFinal bo
 // left again.
 func (leader *Leader) waitForInstall(pointer *pb.Pointer) (failure *pb.Reply) {
 	id, deadline := pointer.Fragment, leader.env.Now().Add(installTimeout)
-	for !leader.view.IsOwned(id) && leader.locate(id).Site == leader.config.Site {
+	for !leader.view.IsOwned(id) && leader.locateFragment(id).Site == leader.config.Site {
 		if leader.isUnreachable(pointer.SourceSite) || leader.env.Now() > deadline {
 			return makeRefusal("%s is in transfer from %s to %s", fragment.Format(id), leader.formatSites(pointer.SourceSite), leader.formatSites(pointer.Site))
 		}
@@ -159,7 +159,7 @@ func (leader *Leader) callOwner(request *pb.Message) (reply *pb.Reply, ownerSite
 	defer leader.closeCall(open)
 	var progress search
 	for !leader.view.IsOwned(id) {
-		pointer := leader.locate(id)
+		pointer := leader.locateFragment(id)
 		if pointer.Site == 0 {
 			leader.waitForLeaderLease()
 			return makeCode(pb.Code_CODE_GONE), 0

@@ -79,8 +79,8 @@ func (leader *Leader) startOnce(kind lockKind, function func()) {
 // counterMap counts the tasks that have marked a fragment.
 type counterMap map[uint64]int
 
-// mark increments the count of id and returns the function that decrements it.
-func (counts counterMap) mark(id uint64) (unmark func()) {
+// markFragment increments the count of id and returns the function that decrements it.
+func (counts counterMap) markFragment(id uint64) (unmark func()) {
 	counts[id]++
 	return func() {
 		if counts[id]--; counts[id] == 0 {

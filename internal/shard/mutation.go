@@ -104,7 +104,7 @@ func (leader *Leader) planCurrentOperations(id uint64, mutation *pb.Mutation) ([
 	return operations, errno
 }
 
-// executeMutation adds to execute the steps that only a mount's mutation needs.
+// executeMutation adds to executeOperations the steps that only a mount's mutation needs.
 func (leader *Leader) executeMutation(run *execution, mutation *pb.Mutation) (*state.Result, *pb.Reply) {
 	if earlier := leader.view.FindOutcome(run.operations[0].Fragment, run.origin); earlier != nil {
 		return earlier, nil
@@ -125,10 +125,10 @@ func (leader *Leader) executeMutation(run *execution, mutation *pb.Mutation) (*s
 		return nil, failure
 	}
 	if file := leader.getPurgeable(mutation, run.operations); file != 0 {
-		defer leader.orphans.purging.mark(file)()
+		defer leader.orphans.purging.markFragment(file)()
 		run.operations = append(run.operations, &pb.Operation{Fragment: file, Kind: &pb.Operation_Purge{Purge: new(pb.Purge)}})
 	}
-	return leader.execute(run)
+	return leader.executeOperations(run)
 }
 
 func consumesSpace(mutation *pb.Mutation) bool {
@@ -136,9 +136,9 @@ func consumesSpace(mutation *pb.Mutation) bool {
 	return mutation.GetCreate() != nil || len(update.GetCommitWrite().GetChange().GetInlineContent()) > 0 || len(update.GetSetXattr().GetValue()) > 0
 }
 
-// execute applies run, as one log entry or as a transaction, and repeats it after transient
+// executeOperations applies run, as one log entry or as a transaction, and repeats it after transient
 // conflicts. The result is final. The failure is CODE_NOT_OWNER or CODE_UNREACHABLE.
-func (leader *Leader) execute(run *execution) (*state.Result, *pb.Reply) {
+func (leader *Leader) executeOperations(run *execution) (*state.Result, *pb.Reply) {
 	for attempt := 0; ; attempt++ {
 		if !leader.view.IsOwned(run.operations[0].Fragment) {
 			return nil, makeCode(pb.Code_CODE_NOT_OWNER)
@@ -156,7 +156,7 @@ func (leader *Leader) execute(run *execution) (*state.Result, *pb.Reply) {
 
 // executeOwn applies operations of the shard itself.
 func (leader *Leader) executeOwn(operations ...*pb.Operation) (*state.Result, *pb.Reply) {
-	return leader.execute(&execution{operations: operations, timeNs: leader.env.GetWallTime(), getExempt: exemptNobody})
+	return leader.executeOperations(&execution{operations: operations, timeNs: leader.env.GetWallTime(), getExempt: exemptNobody})
 }
 
 func (leader *Leader) attemptExecution(run *execution) (*state.Result, *pb.Reply) {
@@ -167,7 +167,7 @@ func (leader *Leader) attemptExecution(run *execution) (*state.Result, *pb.Reply
 	leased := listLeasedFragments(local)
 	leader.recallGuesses(leased, run.origin)
 	frozen := leader.freezeFragments(leased, run.getExempt)
-	defer frozen.thaw()
+	defer frozen.thawFragments()
 	unmark, failure := leader.revokePins(local)
 	defer unmark()
 	if failure != nil {
@@ -175,10 +175,10 @@ func (leader *Leader) attemptExecution(run *execution) (*state.Result, *pb.Reply
 	}
 	command := &pb.Execute{Origin: run.origin, TimeNs: run.timeNs, Operations: local}
 	if len(participants) > 0 {
-		return leader.coordinate(run, command, participants, frozen)
+		return leader.coordinateTransaction(run, command, participants, frozen)
 	}
-	frozen.wait()
-	return leader.propose(&pb.Command{Kind: &pb.Command_Execute{Execute: command}}), nil
+	frozen.waitForAllHolders()
+	return leader.proposeCommand(&pb.Command{Kind: &pb.Command_Execute{Execute: command}}), nil
 }
 
 func listLeasedFragments(operations []*pb.Operation) []uint64 {
@@ -219,7 +219,7 @@ func (leader *Leader) clearObstacles(operations []*pb.Operation, origin *pb.Orig
 
 // recordFailure stores failure as the outcome of run.
 func (leader *Leader) recordFailure(run *execution, failure *pb.Reply) (*state.Result, *pb.Reply) {
-	result := leader.propose(&pb.Command{Kind: &pb.Command_Execute{Execute: &pb.Execute{
+	result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Execute{Execute: &pb.Execute{
 		Origin: run.origin, TimeNs: run.timeNs, Operations: []*pb.Operation{{Fragment: run.operations[0].Fragment}},
 		Failure: &pb.Outcome{Code: failure.Code, Errno: failure.Errno},
 	}}})

@@ -34,7 +34,7 @@ func newOrphanTracker() orphanTracker {
 	return orphanTracker{lastUse: map[uint64]clock.Instant{}, private: newLRU[uint64, uint64](maxRecentCount), purging: counterMap{}}
 }
 
-func (tracker *orphanTracker) forget(id uint64) {
+func (tracker *orphanTracker) forgetFragment(id uint64) {
 	delete(tracker.lastUse, id)
 	tracker.private.Remove(id)
 }
@@ -86,7 +86,7 @@ func (leader *Leader) collectOrphans() {
 				leader.orphans.lastUse[id] = now
 			} else if isTracked && canReach && now.Sub(lastUse) > fragment.OrphanTimeout && state.FindLeaseConflict(leader.view.GetIntents(id)) == nil {
 				operations = append(operations, &pb.Operation{Fragment: id, Kind: &pb.Operation_Purge{Purge: new(pb.Purge)}})
-				unmarks = append(unmarks, leader.orphans.purging.mark(id))
+				unmarks = append(unmarks, leader.orphans.purging.markFragment(id))
 			}
 		}
 		if len(operations) > 0 {
@@ -94,7 +94,7 @@ func (leader *Leader) collectOrphans() {
 		}
 		for index, unmark := range unmarks {
 			unmark()
-			leader.orphans.forget(operations[index].Fragment)
+			leader.orphans.forgetFragment(operations[index].Fragment)
 		}
 	})
 	leader.scheduler.Sleep(orphanScanInterval)

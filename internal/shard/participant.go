@@ -34,14 +34,14 @@ func (leader *Leader) servePrepare(request *pb.Message) *pb.Reply {
 		return failure
 	}
 	frozen := leader.freezeFragments(listLeasedFragments(prepare.Operations), func(id uint64) *lease.Session { return leader.findKeepingSession(mount, id, kept) })
-	defer frozen.thaw()
+	defer frozen.thawFragments()
 	unmark, failure := leader.revokePins(prepare.Operations)
 	defer unmark()
 	if failure != nil {
 		return failure
 	}
-	frozen.wait()
-	return leader.makePrepareReply(id, leader.propose(&pb.Command{Kind: &pb.Command_Prepare{Prepare: prepare}}))
+	frozen.waitForAllHolders()
+	return leader.makePrepareReply(id, leader.proposeCommand(&pb.Command{Kind: &pb.Command_Prepare{Prepare: prepare}}))
 }
 
 func (leader *Leader) makePrepareReply(id uint64, result *state.Result) *pb.Reply {
@@ -54,7 +54,7 @@ func (leader *Leader) makePrepareReply(id uint64, result *state.Result) *pb.Repl
 // serveResolve needs no recall: the leases in use ended before the prepare, and none is granted on an intent.
 func (leader *Leader) serveResolve(resolve *pb.Resolve) *pb.Reply {
 	if state.IndexIntent(leader.view.GetIntents(resolve.Fragment), resolve.Transaction) >= 0 {
-		leader.propose(&pb.Command{Kind: &pb.Command_Resolve{Resolve: resolve}})
+		leader.proposeCommand(&pb.Command{Kind: &pb.Command_Resolve{Resolve: resolve}})
 	}
 	return new(pb.Reply)
 }

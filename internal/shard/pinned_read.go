@@ -21,7 +21,7 @@ func (leader *Leader) readPinned(request *pb.Message) *pb.Reply {
 	if !fragment.IsDirectory(directory) || read.List || leader.view.GetPin(directory).GetInode() == nil {
 		return nil
 	}
-	grant := &pb.Grant{OwnerSite: leader.locate(directory).Site, IsPinned: true}
+	grant := &pb.Grant{OwnerSite: leader.locateFragment(directory).Site, IsPinned: true}
 	if len(read.Name) > 0 {
 		entry := leader.findPinnedEntry(&pb.ParentLink{Directory: directory, Name: read.Name})
 		if entry == nil {
@@ -45,7 +45,7 @@ func (leader *Leader) readPinned(request *pb.Message) *pb.Reply {
 // isPinLeasable is true while the owner of directory is suspect, and afterwards until the site has a
 // lease or the recovery ends.
 func (leader *Leader) isPinLeasable(directory uint64) bool {
-	site := leader.locate(directory).Site
+	site := leader.locateFragment(directory).Site
 	_, _, horizon := leader.cache.GetInode(directory, leader.env.Now())
 	return !leader.view.IsOwned(directory) && (leader.isSuspect(site) || leader.isRecovering(site) && horizon == 0)
 }
@@ -53,7 +53,7 @@ func (leader *Leader) isPinLeasable(directory uint64) bool {
 // watchPinLeases recalls the leases on the pin of directory once mounts can get the current times.
 func (leader *Leader) watchPinLeases(directory uint64) {
 	for ; leader.isPinLeasable(directory); leader.scheduler.Sleep(livenessPollInterval) {
-		if !leader.isSuspect(leader.locate(directory).Site) && leader.fetches[directory] == nil {
+		if !leader.isSuspect(leader.locateFragment(directory).Site) && leader.fetches[directory] == nil {
 			leader.startFetch(directory, new(pb.Read), 0, pb.Class_CLASS_DEMAND)
 		}
 	}
@@ -69,7 +69,7 @@ func (leader *Leader) endPinLeases(directories ...uint64) (thaw func()) {
 	}
 	frozen := leader.freezeFragments(keys, exemptNobody)
 	frozen.waitForHolders(leader.waitForMountRecovery)
-	return frozen.thaw
+	return frozen.thawFragments
 }
 
 // readPinnedAndFetch is readPinned just after a heal, and starts the fetch of a lease for later reads.

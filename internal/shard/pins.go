@@ -58,7 +58,7 @@ func (leader *Leader) revokePins(operations []*pb.Operation) (unmark func(), fai
 		if !state.RevokesPins(operation) {
 			continue
 		}
-		unmarks = append(unmarks, leader.revoking.mark(operation.Fragment))
+		unmarks = append(unmarks, leader.revoking.markFragment(operation.Fragment))
 		// This site's own pin may have been leased before the directory moved here.
 		unmarks = append(unmarks, leader.endPinLeases(operation.Fragment))
 		if inode := leader.view.GetInode(operation.Fragment); inode.GetPinSites() != 0 {
@@ -94,7 +94,7 @@ func (leader *Leader) revokeSitePins(directory *pb.Inode, siteMask uint32) (fail
 
 func (leader *Leader) serveRevokePin(revoke *pb.RevokePin) *pb.Reply {
 	defer leader.endPinLeases(revoke.Directory)()
-	leader.propose(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: revoke}})
+	leader.proposeCommand(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: revoke}})
 	return new(pb.Reply)
 }
 
@@ -167,7 +167,7 @@ func (leader *Leader) acquirePin(directory uint64) (failure *pb.Reply) {
 	}
 	reply, _ := leader.callOwner(&pb.Message{Fragment: directory, Body: &pb.Message_SetPin{SetPin: new(pb.SetPin)}})
 	if reply.Code == pb.Code_CODE_OK && len(reply.Grants) > 0 {
-		leader.propose(&pb.Command{Kind: &pb.Command_StorePin{StorePin: reply.Grants[0].Inode}})
+		leader.proposeCommand(&pb.Command{Kind: &pb.Command_StorePin{StorePin: reply.Grants[0].Inode}})
 	}
 	if reply.Code == pb.Code_CODE_NOT_OWNER {
 		return nil
@@ -194,7 +194,7 @@ func (leader *Leader) ensureRequestedAnchors() {
 		dropped := leader.dropUnusedRevocations(directories)
 		directories = slices.DeleteFunc(directories, func(directory uint64) bool { return slices.Contains(dropped, directory) })
 		if anchored, _ := leader.ensureAnchors(directories); len(anchored) > 0 {
-			leader.propose(&pb.Command{Kind: &pb.Command_ClearAnchorRequests{ClearAnchorRequests: &pb.FragmentList{Fragments: anchored}}})
+			leader.proposeCommand(&pb.Command{Kind: &pb.Command_ClearAnchorRequests{ClearAnchorRequests: &pb.FragmentList{Fragments: anchored}}})
 		}
 	})
 }
@@ -258,7 +258,7 @@ func (leader *Leader) listUnusedPins(directories []uint64) []uint64 {
 	children, isComplete := leader.findChildren(leader.listShards(), &pb.FindChildren{Links: links})
 	return slices.DeleteFunc(directories, func(directory uint64) bool {
 		return !isComplete || leader.isLocked(lockKey{lockPin, directory, 0}) ||
-			leader.isSuspect(leader.locate(directory).Site) && leader.locate(directory).Site != 0 ||
+			leader.isSuspect(leader.locateFragment(directory).Site) && leader.locateFragment(directory).Site != 0 ||
 			slices.ContainsFunc(children, func(child *pb.ChildLink) bool { return child.Directory == directory })
 	})
 }
@@ -282,5 +282,5 @@ func (leader *Leader) removePinsAtOwners(directories []uint64) {
 // dropPins needs the lockPin locks of directories, so that no grant which a revocation overtook is in flight.
 func (leader *Leader) dropPins(directories []uint64) {
 	defer leader.endPinLeases(directories...)()
-	leader.propose(&pb.Command{Kind: &pb.Command_DropPins{DropPins: &pb.FragmentList{Fragments: directories}}})
+	leader.proposeCommand(&pb.Command{Kind: &pb.Command_DropPins{DropPins: &pb.FragmentList{Fragments: directories}}})
 }

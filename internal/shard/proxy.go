@@ -58,7 +58,7 @@ func (leader *Leader) hasMovedSince(inode *pb.Inode) bool {
 	if leader.view.IsOwned(inode.Id) {
 		return true
 	}
-	pointer := leader.locate(inode.Id)
+	pointer := leader.locateFragment(inode.Id)
 	return pointer.Site == 0 || pointer.Epoch > inode.Epoch
 }
 
@@ -130,7 +130,7 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 				return reply
 			}
 		}
-		ownerSite := leader.locate(id).Site
+		ownerSite := leader.locateFragment(id).Site
 		if !hasTriedPin && (leader.isSuspect(ownerSite) || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
 			hasTriedPin = true
 			if reply := leader.readPinned(request); reply != nil {
@@ -163,7 +163,7 @@ func (leader *Leader) waitForProgress(id uint64, awaited *fetch) {
 		leader.scheduler.Wait(&awaited.finished, leader.env.Now().Add(livenessPollInterval))
 		return
 	}
-	defer leader.watcherCounts.mark(id)()
+	defer leader.watcherCounts.markFragment(id)()
 	leader.waitForChange(id, livenessPollInterval)
 }
 
@@ -229,7 +229,7 @@ func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
 	leader.waitForLeaderLease()
 	leader.cache.EndMutation(mutation, reply)
 	leader.acceptReply(site, reply)
-	frozen.thaw()
+	frozen.thawFragments()
 
 	session := leader.getSession(getHolder(request.From))
 	for _, grant := range reply.Grants {

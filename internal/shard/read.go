@@ -101,7 +101,7 @@ func (leader *Leader) waitUntilReadable(request *pb.Message) (inode *pb.Inode, i
 		case intent != nil:
 			if read.List && !isDraining && leader.env.Now().Sub(startedAt) > listingStarvationDelay {
 				isDraining = true
-				defer leader.draining.mark(id)()
+				defer leader.draining.markFragment(id)()
 			}
 			if failure := leader.waitForIntent(id, intent); failure != nil {
 				return nil, nil, failure

@@ -64,7 +64,7 @@ func (leader *Leader) repairPointers(site uint32, moves []*pb.Pointer, sequence 
 	defer leader.acquireLock(lockKey{kind: lockUpdatePointers})()
 	// The commit counts towards the pause, so a slow log does not slow the repair twice.
 	resumeAt := leader.env.Now().Add(updatePause)
-	leader.propose(&pb.Command{Kind: &pb.Command_UpdatePointers{UpdatePointers: update}})
+	leader.proposeCommand(&pb.Command{Kind: &pb.Command_UpdatePointers{UpdatePointers: update}})
 	leader.scheduler.Sleep(resumeAt.Sub(leader.env.Now()))
 }
 

@@ -40,7 +40,7 @@ func addSaturating(sum *uint32, value uint32) {
 	*sum = uint32(min(uint64(*sum)+uint64(value), math.MaxUint32))
 }
 
-func (buffer *usageBuffer) add(site uint32, usage *pb.Usage) {
+func (buffer *usageBuffer) addUsage(site uint32, usage *pb.Usage) {
 	if buffer.bySite[site] == nil {
 		buffer.bySite[site] = map[uint64]*pb.Usage{}
 	}
@@ -57,7 +57,7 @@ func (buffer *usageBuffer) add(site uint32, usage *pb.Usage) {
 	addSaturating(&sum.Writes, usage.Writes)
 }
 
-func (buffer *usageBuffer) take(site uint32) []*pb.Usage {
+func (buffer *usageBuffer) takeReport(site uint32) []*pb.Usage {
 	sums := buffer.bySite[site]
 	delete(buffer.bySite, site)
 	var report []*pb.Usage
@@ -79,18 +79,18 @@ func (leader *Leader) receiveUsage(holder lease.Holder, report []*pb.Usage) {
 			addSaturating(&usage.RepeatedReads, usage.FirstReads)
 			usage.FirstReads = 0
 		}
-		leader.usage.add(leader.config.Site, usage)
+		leader.usage.addUsage(leader.config.Site, usage)
 		if leader.getPeer(usage.OwnerSite) != nil {
-			leader.usage.add(usage.OwnerSite, usage)
+			leader.usage.addUsage(usage.OwnerSite, usage)
 		}
 	}
 }
 
 // reportUsage sends the heartbeats to the peers, with this site's use of their fragments.
 func (leader *Leader) reportUsage() {
-	leader.observeUsage(leader.config.Site, leader.usage.take(leader.config.Site))
+	leader.observeUsage(leader.config.Site, leader.usage.takeReport(leader.config.Site))
 	for _, peer := range leader.peers {
-		leader.sendHeartbeat(peer, leader.usage.take(peer.site))
+		leader.sendHeartbeat(peer, leader.usage.takeReport(peer.site))
 	}
 	leader.startOnce(lockProbeSuspects, leader.probeSuspects)
 }

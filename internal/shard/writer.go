@@ -114,7 +114,7 @@ func (leader *Leader) getProbeAddress(mount lease.Holder) *pb.Address {
 	return leader.getPeerAddress(mount.Site)
 }
 
-// watchIdleHolders eventually fences the dead mounts that keep inode from moving or its extents from being freed.
+// watchIdleHolders fences, after idleFenceTimeout, the dead mounts that keep inode from moving or its extents from being freed.
 func (leader *Leader) watchIdleHolders(inode *pb.Inode) {
 	if writer := inode.Writer; writer != nil {
 		leader.startWatch(watchKey{inode.Id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, 0, idleFenceTimeout})

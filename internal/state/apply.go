@@ -46,17 +46,17 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 	case *pb.Command_CreateRoot:
 		state.createRoot(kind.CreateRoot)
 	case *pb.Command_Execute:
-		result = state.execute(kind.Execute)
+		result = state.applyExecute(kind.Execute)
 	case *pb.Command_Prepare:
-		result = state.prepare(kind.Prepare)
+		result = state.applyPrepare(kind.Prepare)
 	case *pb.Command_Resolve:
-		result = state.resolve(kind.Resolve)
+		result = state.applyResolve(kind.Resolve)
 	case *pb.Command_ForgetDecision:
 		store.Delete(makeDecisionKey(kind.ForgetDecision))
 	case *pb.Command_Release:
-		result = state.release(kind.Release)
+		result = state.applyRelease(kind.Release)
 	case *pb.Command_Install:
-		result = state.install(kind.Install)
+		result = state.applyInstall(kind.Install)
 	case *pb.Command_TrimOutbox:
 		state.trimOutbox(kind.TrimOutbox)
 	case *pb.Command_UpdatePointers:

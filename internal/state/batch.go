@@ -32,7 +32,7 @@ func makeInodeKey(id uint64) []byte { return makeRowKey(id, rowInode) }
 
 // GetInodes is GetInode for each of ids.
 func (view View) GetInodes(ids []uint64) []*pb.Inode {
-	return getRows(view, ids, makeInodeKey, decode[pb.Inode])
+	return getRows(view, ids, makeInodeKey, decodeRow[pb.Inode])
 }
 
 // ListUnowned returns those of ids that this site does not own.
@@ -61,5 +61,5 @@ func (view View) GetPointers(moves []*pb.Pointer) []*pb.Pointer {
 	for index, move := range moves {
 		ids[index] = move.Fragment
 	}
-	return getRows(view, ids, func(id uint64) []byte { return makeKey(tablePointer, id) }, decode[pb.Pointer])
+	return getRows(view, ids, func(id uint64) []byte { return makeKey(tablePointer, id) }, decodeRow[pb.Pointer])
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
-// change applies operations to copies of their inodes, and writes to the store only in commit.
+// change applies operations to copies of their inodes, and writes to the store only in commitWrites.
 type change struct {
 	state  *machine
 	origin *pb.Origin
@@ -63,7 +63,7 @@ func (edit *change) loadInode(id uint64) *changedInode {
 	return edit.inodes[len(edit.inodes)-1]
 }
 
-// addWrite defers write until commit.
+// addWrite defers write until commitWrites.
 func (edit *change) addWrite(write func()) { edit.writes = append(edit.writes, write) }
 
 // applyOperations applies operations. An operation whose fragment is 0 is on the created fragment.
@@ -133,15 +133,15 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 	case *pb.Operation_AdoptExtents:
 		return edit.adoptExtents(inode.Inode, kind.AdoptExtents)
 	case *pb.Operation_Purge:
-		edit.purge(inode)
+		edit.purgeOrphan(inode)
 	default:
 		return syscall.ENOSYS
 	}
 	return nil
 }
 
-// commit writes the change and returns its result.
-func (edit *change) commit() *Result {
+// commitWrites writes the change and returns its result.
+func (edit *change) commitWrites() *Result {
 	result := &Result{Created: edit.created, Unreferenced: edit.unreferenced}
 	for _, write := range edit.writes {
 		write()
@@ -157,8 +157,8 @@ func (edit *change) commit() *Result {
 	return result
 }
 
-// purge deletes inode if it is an orphan.
-func (edit *change) purge(inode *changedInode) {
+// purgeOrphan deletes inode if it is an orphan.
+func (edit *change) purgeOrphan(inode *changedInode) {
 	if !IsOrphan(inode.Inode) {
 		return
 	}

@@ -18,8 +18,8 @@ func IsMovable(inode *pb.Inode, intents []*pb.Intent, destination uint32) bool {
 	return len(intents) == 0 && !slices.ContainsFunc(inode.Locks, func(lock *pb.Lock) bool { return lock.Site != destination })
 }
 
-// release is the only decision point of a handoff.
-func (state *machine) release(command *pb.Release) *Result {
+// applyRelease is the only decision point of a handoff.
+func (state *machine) applyRelease(command *pb.Release) *Result {
 	result, destination := new(Result), command.DestinationSite
 	transfer, transferBytes := new(pb.Transfer), 0
 	for _, candidate := range command.Candidates {
@@ -80,8 +80,8 @@ func (state *machine) appendTransfer(destination uint32, transfer *pb.Transfer) 
 	state.store.Set(makeKey(tableOutbox, uint64(destination), sequence), Encode(transfer))
 }
 
-// install consumes the elements of a peer's outbox that follow the receive cursor. It cannot fail.
-func (state *machine) install(command *pb.Install) *Result {
+// applyInstall consumes the elements of a peer's outbox that follow the receive cursor. It cannot fail.
+func (state *machine) applyInstall(command *pb.Install) *Result {
 	result := new(Result)
 	received := state.GetReceived(command.SourceSite)
 	for index, encoded := range command.Deliver.Transfers {
@@ -89,10 +89,10 @@ func (state *machine) install(command *pb.Install) *Result {
 			continue
 		}
 		received++
-		for _, row := range decode[pb.Transfer](encoded).Rows {
+		for _, row := range decodeRow[pb.Transfer](encoded).Rows {
 			state.store.Set(row.Key, row.Value)
 			if row.Key[rowKindIndex] == rowInode {
-				inode := decode[pb.Inode](row.Value)
+				inode := decodeRow[pb.Inode](row.Value)
 				state.installFragment(inode, command.SourceSite)
 				result.Fragments = append(result.Fragments, inode.Id)
 			}
@@ -144,9 +144,9 @@ func (view View) GetReceived(source uint32) uint64 { return view.getCounter(coun
 // GetReceived is at least sequence.
 func (view View) ScanOutboxes(visit func(destination uint32, sequence uint64, inode *pb.Inode)) {
 	view.rows.Scan(makeKey(tableOutbox), nil, func(key, value []byte) bool {
-		for _, row := range decode[pb.Transfer](value).Rows {
+		for _, row := range decodeRow[pb.Transfer](value).Rows {
 			if row.Key[rowKindIndex] == rowInode {
-				visit(uint32(getKeyNumber(key, 0)), getKeyNumber(key, 1), decode[pb.Inode](row.Value))
+				visit(uint32(getKeyNumber(key, 0)), getKeyNumber(key, 1), decodeRow[pb.Inode](row.Value))
 			}
 		}
 		return true

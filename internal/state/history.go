@@ -111,7 +111,7 @@ func (edit *change) trimHistories(inode *pb.Inode) {
 	var expired [][]byte
 	examinedCount := 0
 	edit.state.store.Scan(makeRowKey(inode.Id, rowHistory), makeHistoryKey(inode.Id, edit.origin.Mount), func(key, value []byte) bool {
-		history := decode[pb.MountHistory](value)
+		history := decodeRow[pb.MountHistory](value)
 		if time.Duration(edit.timeNs-history.TimeNs) > historyRetention && inode.Version-history.Version > historyRetainedVersions {
 			expired = append(expired, slices.Clone(key))
 		}

@@ -20,7 +20,7 @@ func (r *replica) editInode(id uint64, edit func(*pb.Inode)) {
 func (r *replica) expectErrno(t *testing.T, expected syscall.Errno, operations ...*pb.Operation) {
 	t.Helper()
 	before := r.GetInode(operations[0].Fragment)
-	result := r.execute(nil, operations...)
+	result := r.executeOperations(nil, operations...)
 	if result.Errno != expected || expected == 0 && result.Code != pb.Code_CODE_OK {
 		t.Fatalf("result = %+v, expected errno %d (%v)", result, uintptr(expected), expected)
 	}
@@ -31,7 +31,7 @@ func (r *replica) expectErrno(t *testing.T, expected syscall.Errno, operations .
 
 func newReplicaWithFile() (shard *replica, file uint64) {
 	shard = newReplica(1)
-	return shard, shard.execute(nil, makeCreate("file")...).Created
+	return shard, shard.executeOperations(nil, makeCreate("file")...).Created
 }
 
 func makeRootLink(name string) *pb.ParentLink {

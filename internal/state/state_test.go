@@ -24,18 +24,18 @@ func newReplica(site uint32) *replica {
 	rows := kv.NewMemory()
 	created := &replica{View: NewView(rows), rows: rows, site: site}
 	if site == 1 {
-		created.apply(&pb.Command{Kind: &pb.Command_CreateRoot{CreateRoot: new(pb.CreateRoot)}})
+		created.applyCommand(&pb.Command{Kind: &pb.Command_CreateRoot{CreateRoot: new(pb.CreateRoot)}})
 	}
 	return created
 }
 
-func (r *replica) apply(command *pb.Command) *Result {
+func (r *replica) applyCommand(command *pb.Command) *Result {
 	r.index++
 	return Apply(r.site, 0, r.rows, r.index, Encode(command)).(*Result)
 }
 
-func (r *replica) execute(origin *pb.Origin, operations ...*pb.Operation) *Result {
-	return r.apply(&pb.Command{Kind: &pb.Command_Execute{Execute: &pb.Execute{Origin: origin, Operations: operations}}})
+func (r *replica) executeOperations(origin *pb.Origin, operations ...*pb.Operation) *Result {
+	return r.applyCommand(&pb.Command{Kind: &pb.Command_Execute{Execute: &pb.Execute{Origin: origin, Operations: operations}}})
 }
 
 func makeCreate(name string) []*pb.Operation {
@@ -47,20 +47,20 @@ func makeCreate(name string) []*pb.Operation {
 	}
 }
 
-func (r *replica) release(destination uint32, candidate *pb.ReleaseCandidate) []uint64 {
-	return r.apply(&pb.Command{Kind: &pb.Command_Release{Release: &pb.Release{
+func (r *replica) releaseFragment(destination uint32, candidate *pb.ReleaseCandidate) []uint64 {
+	return r.applyCommand(&pb.Command{Kind: &pb.Command_Release{Release: &pb.Release{
 		DestinationSite: destination, Candidates: []*pb.ReleaseCandidate{candidate},
 	}}}).Fragments
 }
 
-// install delivers the whole outbox of source, including what has been installed before.
-func (r *replica) install(source *replica) []uint64 {
+// installTransfers delivers the whole outbox of source, including what has been installed before.
+func (r *replica) installTransfers(source *replica) []uint64 {
 	deliver := &pb.Deliver{FirstSequence: 1}
 	_, end := source.GetOutboxRange(r.site)
 	for sequence := range end {
 		deliver.Transfers = append(deliver.Transfers, source.GetTransfer(r.site, sequence+1))
 	}
-	return r.apply(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source.site, Deliver: deliver}}}).Fragments
+	return r.applyCommand(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source.site, Deliver: deliver}}}).Fragments
 }
 
 func expectCode(t *testing.T, result *Result, expected pb.Code) {
@@ -73,19 +73,19 @@ func expectCode(t *testing.T, result *Result, expected pb.Code) {
 func TestRetryAtTheNextOwnerReturnsTheFirstOutcome(t *testing.T) {
 	source, destination := newReplica(1), newReplica(2)
 	origin := &pb.Origin{Mount: 7, Sequence: 1, Floor: 1}
-	first := source.execute(origin, makeCreate("f")...)
-	source.release(2, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 1})
-	expectCode(t, source.execute(origin, makeCreate("f")...), pb.Code_CODE_NOT_OWNER)
-	destination.install(source)
-	if retry := destination.execute(origin, makeCreate("f")...); !retry.IsDuplicate || retry.Code != pb.Code_CODE_OK || retry.Created != first.Created {
+	first := source.executeOperations(origin, makeCreate("f")...)
+	source.releaseFragment(2, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 1})
+	expectCode(t, source.executeOperations(origin, makeCreate("f")...), pb.Code_CODE_NOT_OWNER)
+	destination.installTransfers(source)
+	if retry := destination.executeOperations(origin, makeCreate("f")...); !retry.IsDuplicate || retry.Code != pb.Code_CODE_OK || retry.Created != first.Created {
 		t.Fatalf("retry = %+v, first = %+v", retry, first)
 	}
 }
 
 func TestMutationBelowTheFloorIsRejected(t *testing.T) {
 	owner := newReplica(1)
-	expectCode(t, owner.execute(&pb.Origin{Mount: 7, Sequence: 2, Floor: 2}, makeCreate("later")...), pb.Code_CODE_OK)
-	expectCode(t, owner.execute(&pb.Origin{Mount: 7, Sequence: 1, Floor: 1}, makeCreate("abandoned")...), pb.Code_CODE_UNREACHABLE)
+	expectCode(t, owner.executeOperations(&pb.Origin{Mount: 7, Sequence: 2, Floor: 2}, makeCreate("later")...), pb.Code_CODE_OK)
+	expectCode(t, owner.executeOperations(&pb.Origin{Mount: 7, Sequence: 1, Floor: 1}, makeCreate("abandoned")...), pb.Code_CODE_UNREACHABLE)
 	if entries := owner.ListEntries(fragment.RootID); len(entries) != 1 {
 		t.Fatalf("entries = %v", entries)
 	}
@@ -93,31 +93,31 @@ func TestMutationBelowTheFloorIsRejected(t *testing.T) {
 
 func TestRepeatedDeliveryDoesNotReviveAReleasedFragment(t *testing.T) {
 	first, second := newReplica(1), newReplica(2)
-	first.release(2, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 1})
-	second.install(first)
-	second.release(1, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 2})
-	first.install(second)
-	if installed := second.install(first); len(installed) > 0 || second.IsOwned(fragment.RootID) {
+	first.releaseFragment(2, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 1})
+	second.installTransfers(first)
+	second.releaseFragment(1, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 2})
+	first.installTransfers(second)
+	if installed := second.installTransfers(first); len(installed) > 0 || second.IsOwned(fragment.RootID) {
 		t.Fatal("site 2 installed its old transfer again")
 	}
-	if released := first.release(2, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 1}); len(released) > 0 {
+	if released := first.releaseFragment(2, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 1}); len(released) > 0 {
 		t.Fatal("a release of epoch 1 applied at epoch 3")
 	}
 }
 
 func TestFileMovesOnlyWithItsExtents(t *testing.T) {
 	source, destination := newReplica(1), newReplica(2)
-	file := source.execute(&pb.Origin{Mount: 7, Site: 1, Sequence: 1}, makeCreate("f")...).Created
+	file := source.executeOperations(&pb.Origin{Mount: 7, Site: 1, Sequence: 1}, makeCreate("f")...).Created
 	head, tail := &pb.Extent{Sequence: 1, Length: 9, Site: 1}, &pb.Extent{Sequence: 2, Length: 9, Site: 1}
 	commit := &pb.CommitWrite{Fence: 1, Release: true, Change: &pb.ContentChange{Size: 1 << 30, Slices: []*pb.Slice{
 		{Length: 9, Extent: head}, {FileOffset: fragment.AttachedLength, Length: 9, Extent: tail},
 	}}}
-	expectCode(t, source.execute(&pb.Origin{Mount: 7, Sequence: 2}, &pb.Operation{Fragment: file, Kind: &pb.Operation_CommitWrite{CommitWrite: commit}}), pb.Code_CODE_OK)
-	if released := source.release(2, &pb.ReleaseCandidate{Fragment: file, Epoch: 1}); len(released) > 0 {
+	expectCode(t, source.executeOperations(&pb.Origin{Mount: 7, Sequence: 2}, &pb.Operation{Fragment: file, Kind: &pb.Operation_CommitWrite{CommitWrite: commit}}), pb.Code_CODE_OK)
+	if released := source.releaseFragment(2, &pb.ReleaseCandidate{Fragment: file, Epoch: 1}); len(released) > 0 {
 		t.Fatal("the file moved without its first extent")
 	}
-	source.release(2, &pb.ReleaseCandidate{Fragment: file, Epoch: 1, Staged: []*pb.Extent{head}})
-	destination.install(source)
+	source.releaseFragment(2, &pb.ReleaseCandidate{Fragment: file, Epoch: 1, Staged: []*pb.Extent{head}})
+	destination.installTransfers(source)
 	moved := destination.GetInode(file).GetSlices()
 	if len(moved) != 2 || moved[0].Extent.Site != 2 || moved[1].Extent.Site != 1 || !slices.Equal(destination.ListGatherRequests(0, 9), []uint64{file}) {
 		t.Fatalf("slices = %v, gather requests = %v", moved, destination.ListGatherRequests(0, 9))
@@ -130,13 +130,13 @@ func TestIntentBlocksOnlyItsName(t *testing.T) {
 	prepare := &pb.Command{Kind: &pb.Command_Prepare{Prepare: &pb.Prepare{Transaction: transaction, Operations: []*pb.Operation{
 		{Fragment: fragment.RootID, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{Entry: &pb.Entry{Name: []byte("a"), Child: 2}}}},
 	}}}}
-	stamp := owner.apply(prepare).Stamp
-	expectCode(t, owner.execute(nil, makeCreate("a")...), pb.Code_CODE_BUSY)
-	expectCode(t, owner.execute(nil, makeCreate("b")...), pb.Code_CODE_OK)
-	if released := owner.release(2, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 1}); len(released) > 0 {
+	stamp := owner.applyCommand(prepare).Stamp
+	expectCode(t, owner.executeOperations(nil, makeCreate("a")...), pb.Code_CODE_BUSY)
+	expectCode(t, owner.executeOperations(nil, makeCreate("b")...), pb.Code_CODE_OK)
+	if released := owner.releaseFragment(2, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 1}); len(released) > 0 {
 		t.Fatal("a fragment with an intent moved")
 	}
-	owner.apply(&pb.Command{Kind: &pb.Command_Resolve{Resolve: &pb.Resolve{Transaction: transaction, Fragment: fragment.RootID, Stamp: stamp}}})
+	owner.applyCommand(&pb.Command{Kind: &pb.Command_Resolve{Resolve: &pb.Resolve{Transaction: transaction, Fragment: fragment.RootID, Stamp: stamp}}})
 	if count := owner.GetInode(fragment.RootID).EntryCount; count != 2 || owner.GetEntry(fragment.RootID, []byte("a")).Child != 2 {
 		t.Fatalf("entries = %v, count = %d", owner.ListEntries(fragment.RootID), count)
 	}
@@ -144,9 +144,9 @@ func TestIntentBlocksOnlyItsName(t *testing.T) {
 
 func TestRevocationOvertakesAPinGrant(t *testing.T) {
 	holder := newReplica(2)
-	holder.apply(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: &pb.RevokePin{Directory: fragment.RootID, PinClock: 4}}})
+	holder.applyCommand(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: &pb.RevokePin{Directory: fragment.RootID, PinClock: 4}}})
 	for _, pinClock := range []uint64{4, 5} {
-		holder.apply(&pb.Command{Kind: &pb.Command_StorePin{StorePin: &pb.Inode{Id: fragment.RootID, PinClock: pinClock}}})
+		holder.applyCommand(&pb.Command{Kind: &pb.Command_StorePin{StorePin: &pb.Inode{Id: fragment.RootID, PinClock: pinClock}}})
 		if isPinned := holder.GetPin(fragment.RootID).GetInode() != nil; isPinned != (pinClock > 4) {
 			t.Fatalf("pin of clock %d is stored: %t", pinClock, isPinned)
 		}

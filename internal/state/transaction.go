@@ -9,7 +9,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
-func (state *machine) execute(command *pb.Execute) *Result {
+func (state *machine) applyExecute(command *pb.Execute) *Result {
 	coordinator := command.Operations[0].Fragment
 	if !state.IsOwned(coordinator) {
 		return makeFailure(errNotOwner)
@@ -24,7 +24,7 @@ func (state *machine) execute(command *pb.Execute) *Result {
 	if err := edit.validateOperations(command.Operations); err != nil {
 		return edit.recordFailure(coordinator, makeFailure(err))
 	}
-	result := edit.commit()
+	result := edit.commitWrites()
 	edit.recordHistories(coordinator, &pb.Outcome{Sequence: command.Origin.GetSequence(), Created: result.Created})
 	if command.Decision != nil {
 		state.store.Set(makeDecisionKey(command.Decision.Transaction), Encode(command.Decision))
@@ -57,7 +57,7 @@ func IndexIntent(intents []*pb.Intent, transaction *pb.TransactionID) int {
 	})
 }
 
-func (state *machine) prepare(command *pb.Prepare) *Result {
+func (state *machine) applyPrepare(command *pb.Prepare) *Result {
 	first := command.Operations[0]
 	intents := state.GetIntents(first.Fragment)
 	if index := IndexIntent(intents, command.Transaction); index >= 0 {
@@ -82,7 +82,7 @@ func (state *machine) storeIntents(id uint64, intents []*pb.Intent) {
 	}
 }
 
-func (state *machine) resolve(command *pb.Resolve) *Result {
+func (state *machine) applyResolve(command *pb.Resolve) *Result {
 	intents := state.GetIntents(command.Fragment)
 	index := IndexIntent(intents, command.Transaction)
 	if index < 0 {
@@ -98,7 +98,7 @@ func (state *machine) resolve(command *pb.Resolve) *Result {
 	if err := edit.applyOperations(prepared.Operations); err != nil {
 		panic(fmt.Errorf("prepared operations %v failed: %w", prepared, err))
 	}
-	result := edit.commit()
+	result := edit.commitWrites()
 	edit.recordHistories(0, nil)
 	return result
 }

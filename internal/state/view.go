@@ -20,9 +20,9 @@ type message[T any] interface {
 	UnmarshalVT([]byte) error
 }
 
-// decode panics on invalid input, because the stores below verify checksums and a replica must not
+// decodeRow panics on invalid input, because the stores below verify checksums and a replica must not
 // continue with a state that it cannot read.
-func decode[T any, P message[T]](encoded []byte) P {
+func decodeRow[T any, P message[T]](encoded []byte) P {
 	decoded := P(new(T))
 	if err := decoded.UnmarshalVT(encoded); err != nil {
 		panic(fmt.Errorf("decode stored %T: %w", decoded, err))
@@ -44,14 +44,14 @@ func getMessage[T any, P message[T]](view View, key []byte) P {
 	if !found {
 		return nil
 	}
-	return decode[T, P](value)
+	return decodeRow[T, P](value)
 }
 
 // listMessages returns up to limit rows with prefix, from start on.
 func listMessages[T any, P message[T]](view View, prefix, start []byte, limit int) []P {
 	var messages []P
 	view.rows.Scan(prefix, start, func(_, value []byte) bool {
-		messages = append(messages, decode[T, P](value))
+		messages = append(messages, decodeRow[T, P](value))
 		return len(messages) < limit
 	})
 	return messages
@@ -207,7 +207,7 @@ func (view View) ScanFragments(after uint64, visit func(inode *pb.Inode, entries
 		case rowEntry:
 			entries = append(entries, decodeEntry(bytes.Clone(key[rowKindIndex+1:]), value))
 		case rowInode:
-			return visit(decode[pb.Inode](value), entries)
+			return visit(decodeRow[pb.Inode](value), entries)
 		}
 		return true
 	})

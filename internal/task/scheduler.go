@@ -102,7 +102,7 @@ const maxTimeoutCount = 16
 func (scheduler *Scheduler) Run() {
 	now := scheduler.now()
 	for count := 0; count < maxTimeoutCount && len(scheduler.timers) > 0 && scheduler.timers[0].deadline <= now; count++ {
-		scheduler.wake(scheduler.timers[0], false)
+		scheduler.wakeRoutine(scheduler.timers[0], false)
 	}
 	for index := 0; index < len(scheduler.runnable); index++ { //nolint:intrange // Tasks append to runnable.
 		scheduler.current = scheduler.runnable[index]
@@ -150,7 +150,7 @@ func (scheduler *Scheduler) Wait(signal *Signal, deadline clock.Instant) bool {
 	return routine.wasWoken
 }
 
-func (scheduler *Scheduler) wake(routine *coroutine, wasWoken bool) {
+func (scheduler *Scheduler) wakeRoutine(routine *coroutine, wasWoken bool) {
 	if routine.timerIndex >= 0 {
 		heap.Remove(&scheduler.timers, routine.timerIndex)
 	}

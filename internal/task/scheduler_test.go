@@ -22,7 +22,7 @@ func newFixture(t *testing.T) *fixture {
 	return created
 }
 
-func (f *fixture) record(event string) { f.events = append(f.events, event) }
+func (f *fixture) recordEvent(event string) { f.events = append(f.events, event) }
 
 func (f *fixture) runToCompletion() {
 	for f.Run(); f.GetNextDeadline() != Never; f.Run() {
@@ -42,7 +42,7 @@ func TestTimersFireByDeadlineThenByWaitOrder(t *testing.T) {
 	for index, duration := range []time.Duration{3, 1, 3, 2} {
 		f.Go(func() {
 			f.Sleep(duration)
-			f.record(string(rune('a' + index)))
+			f.recordEvent(string(rune('a' + index)))
 		})
 	}
 	f.runToCompletion()
@@ -54,16 +54,16 @@ func TestNotifyDoesNotWakeALaterWaitOfATimedOutTask(t *testing.T) {
 	var signal Signal
 	f.Go(func() {
 		if !f.Wait(&signal, 5) {
-			f.record("timeout")
+			f.recordEvent("timeout")
 		}
 		f.Sleep(100)
-		f.record("slept")
+		f.recordEvent("slept")
 	})
 	f.Go(func() {
 		f.Sleep(10)
 		signal.Notify()
 		f.Sleep(10)
-		f.record("notifier")
+		f.recordEvent("notifier")
 	})
 	f.runToCompletion()
 	f.expectEvents(t, "timeout", "notifier", "slept")
@@ -75,7 +75,7 @@ func TestSignalMapWakesOnlyItsKeyAndForgetsIt(t *testing.T) {
 	for _, key := range []string{"a", "b"} {
 		f.Go(func() {
 			if signals.Wait(f.Scheduler, key, 50) {
-				f.record(key)
+				f.recordEvent(key)
 			}
 		})
 	}
@@ -97,7 +97,7 @@ func TestRunAllWaitsForMoreTasksThanAreKeptIdle(t *testing.T) {
 			finishedCount++
 		})
 		if finishedCount == 10*maxIdleCoroutines {
-			f.record("all")
+			f.recordEvent("all")
 		}
 	})
 	f.runToCompletion()
@@ -110,9 +110,9 @@ func TestRunAllWaitsForMoreTasksThanAreKeptIdle(t *testing.T) {
 func TestStopRunsDeferredFunctionsOnly(t *testing.T) {
 	f := newFixture(t)
 	f.Go(func() {
-		defer f.record("deferred")
+		defer f.recordEvent("deferred")
 		f.Sleep(time.Second)
-		f.record("resumed")
+		f.recordEvent("resumed")
 	})
 	f.Run()
 	f.Stop()
@@ -135,7 +135,7 @@ func TestOneRunTakesABoundedNumberOfTimeouts(t *testing.T) {
 	for range maxTimeoutCount + 1 {
 		f.Go(func() {
 			f.Sleep(1)
-			f.record("timeout")
+			f.recordEvent("timeout")
 		})
 	}
 	f.Run()

@@ -34,7 +34,7 @@ func (signal *Signal) addWaiter(scheduler *Scheduler, routine *coroutine) {
 func (signal *Signal) Notify() {
 	for _, entry := range signal.waiters {
 		if !entry.hasEnded() {
-			signal.scheduler.wake(entry.routine, true)
+			signal.scheduler.wakeRoutine(entry.routine, true)
 		}
 	}
 	signal.waiters = signal.waiters[:0]

@@ -36,8 +36,8 @@ type Conn struct {
 	liveness liveness
 }
 
-// Peer returns the verified identity of the other end.
-func (conn *Conn) Peer() pki.Identity { return conn.identity }
+// GetPeerIdentity returns the verified identity of the other end.
+func (conn *Conn) GetPeerIdentity() pki.Identity { return conn.identity }
 
 // Done is closed when the connection has ended.
 func (conn *Conn) Done() <-chan struct{} { return conn.ctx.Done() }
@@ -72,7 +72,7 @@ func (conn *Conn) sendFrame(next frame) bool {
 	if next.length > MaxPayloadLength {
 		conn.endpoint.logger.Error("dropped message", "service", next.service, "error", newLengthError(next.length))
 	} else if conn.ctx.Err() == nil {
-		return conn.writer.enqueue(next)
+		return conn.writer.enqueueFrame(next)
 	}
 	next.Discard()
 	return false

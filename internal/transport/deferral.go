@@ -45,7 +45,7 @@ func (w *writer) flushDeferred() {
 	}
 	w.mutex.Unlock()
 	for _, next := range batch {
-		w.enqueue(next)
+		w.enqueueFrame(next)
 	}
 }
 

@@ -186,7 +186,7 @@ func (endpoint *Endpoint) runConn(conn *Conn, stream *tls.Conn) error {
 		return fmt.Errorf("endpoint: %w", net.ErrClosed)
 	}
 	endpoint.conns[conn] = struct{}{}
-	endpoint.goroutines.Go(conn.writer.run)
+	endpoint.goroutines.Go(conn.writer.runLoop)
 	endpoint.goroutines.Go(func() {
 		conn.closeWithCause(conn.readFrames(stream))
 		conn.caller.failCalls(conn.Err())

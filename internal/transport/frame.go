@@ -36,7 +36,7 @@ type header struct {
 	callID  uint32
 }
 
-func (head header) encode(buffer *[headerLength]byte) {
+func (head header) encodeInto(buffer *[headerLength]byte) {
 	buffer[0], buffer[1] = byte(head.kind), byte(head.service)
 	binary.LittleEndian.PutUint32(buffer[2:], uint32(head.length))
 	binary.LittleEndian.PutUint32(buffer[6:], head.callID)

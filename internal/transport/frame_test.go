@@ -10,7 +10,7 @@ func FuzzParseHeader(f *testing.F) {
 		var input, output [headerLength]byte
 		copy(input[:], data)
 		head, err := parseHeader(&input)
-		if head.encode(&output); err == nil && (output != input || head.length > MaxPayloadLength) {
+		if head.encodeInto(&output); err == nil && (output != input || head.length > MaxPayloadLength) {
 			t.Fatalf("%x parsed to %+v, which encodes to %x", input, head, output)
 		}
 	})

@@ -22,7 +22,7 @@ type streamConstructor func(net.Conn, *tls.Config) *tls.Conn
 
 // startConn authenticates a TCP connection and starts its goroutines. It closes it on failure.
 func (endpoint *Endpoint) startConn(ctx context.Context, tcp net.Conn, newStream streamConstructor, config *tls.Config) (*Conn, error) {
-	conn, err := endpoint.authenticate(ctx, tcp, newStream, config)
+	conn, err := endpoint.authenticatePeer(ctx, tcp, newStream, config)
 	if err == nil {
 		err = endpoint.runConn(conn, conn.writer.tls)
 	}
@@ -33,7 +33,7 @@ func (endpoint *Endpoint) startConn(ctx context.Context, tcp net.Conn, newStream
 	return conn, nil
 }
 
-func (endpoint *Endpoint) authenticate(ctx context.Context, tcp net.Conn, newStream streamConstructor, config *tls.Config) (*Conn, error) {
+func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, newStream streamConstructor, config *tls.Config) (*Conn, error) {
 	buffered, err := newSocket(tcp)
 	if err != nil {
 		return nil, err

@@ -93,8 +93,8 @@ func (s *socket) isFull() bool {
 	return len(s.output) > socketBufferLength-recordLength
 }
 
-// flush writes the output buffer, blocking as needed.
-func (s *socket) flush() error {
+// flushOutput writes the output buffer, blocking as needed.
+func (s *socket) flushOutput() error {
 	s.outputMutex.Lock()
 	output := s.output
 	s.output = nil

@@ -187,7 +187,7 @@ func TestCallErrorsLeaveTheConnectionUsable(t *testing.T) {
 			<-ctx.Done()
 			handlerErrors <- conn.Err()
 		}
-		return transport.Payload{}, fmt.Errorf("refused for %s", conn.Peer())
+		return transport.Payload{}, fmt.Errorf("refused for %s", conn.GetPeerIdentity())
 	})
 	conn := p.dialServer()
 	_, err := conn.Call(ctx, serviceCustom, []byte("request"))

@@ -44,8 +44,8 @@ type writer struct {
 	err          error
 }
 
-// enqueue never blocks. It takes ownership of the payload, also when it returns false.
-func (w *writer) enqueue(next frame) bool {
+// enqueueFrame never blocks. It takes ownership of the payload, also when it returns false.
+func (w *writer) enqueueFrame(next frame) bool {
 	w.mutex.Lock()
 	if w.isClosed || (next.kind == kindMessage && w.queuedBytes >= maxQueuedBytes) {
 		w.mutex.Unlock()
@@ -87,7 +87,7 @@ func (w *writer) writeDirectly(batch []frame) {
 	}
 }
 
-func (w *writer) run() {
+func (w *writer) runLoop() {
 	for {
 		select {
 		case <-w.wakeup:
@@ -108,7 +108,7 @@ func (w *writer) drainQueue() {
 
 		w.encodeFrames(batch)
 		if w.err == nil {
-			w.err = w.conn.socket.flush()
+			w.err = w.conn.socket.flushOutput()
 		}
 		if w.err != nil {
 			w.conn.closeWithCause(w.err)
@@ -151,7 +151,7 @@ func (w *writer) encodeFrames(batch []frame) {
 		if next.callWeight != 0 {
 			w.conn.callee.usedWindow.Add(-next.callWeight)
 		}
-		next.encode(&w.headerBuffer)
+		next.encodeInto(&w.headerBuffer)
 		headerBytes := w.headerBuffer[:]
 		w.encodePart(&headerBytes)
 		w.encodePart(&next.data)
@@ -181,7 +181,7 @@ func (w *writer) encodePart(part *[]byte) {
 		}
 		if w.err == nil && w.conn.socket.isFull() {
 			w.encodeMutex.Unlock()
-			w.err = w.conn.socket.flush()
+			w.err = w.conn.socket.flushOutput()
 			w.encodeMutex.Lock()
 		}
 	}

@@ -81,7 +81,7 @@ func (volume *Volume) LocateTree(ctx context.Context, subtree Subtree) (Distribu
 		}
 		return nil
 	}
-	return distribution, walk.run(ctx)
+	return distribution, walk.visitAll(ctx)
 }
 
 func (volume *Volume) validateSite(site uint32) error {
@@ -102,7 +102,7 @@ func (volume *Volume) HoldTree(ctx context.Context, caller *pb.Credentials, subt
 		if grant.Inode.HoldSite == site {
 			return nil
 		}
-		_, err := volume.mutate(ctx, newUpdate(caller, &pb.Operation{Fragment: grant.Inode.Id, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: site}}}))
+		_, err := volume.sendMutation(ctx, newUpdate(caller, &pb.Operation{Fragment: grant.Inode.Id, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: site}}}))
 		return err
 	}
 	// A directory is held before it is listed, so that a child is either listed or inherits the hold.
@@ -120,7 +120,7 @@ func (volume *Volume) HoldTree(ctx context.Context, caller *pb.Credentials, subt
 		}
 		return nil
 	}
-	if err := walk.run(ctx); err != nil || site == 0 {
+	if err := walk.visitAll(ctx); err != nil || site == 0 {
 		return err
 	}
 	return volume.MoveTree(ctx, subtree, site, true)
@@ -150,7 +150,7 @@ func (volume *Volume) PrefetchTree(ctx context.Context, subtree Subtree) error {
 		}
 		return nil
 	}
-	return walk.run(ctx)
+	return walk.visitAll(ctx)
 }
 
 func (walk *walk) prefetchExtents(ctx context.Context, inode *pb.Inode) error {

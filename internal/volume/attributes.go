@@ -138,7 +138,7 @@ func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutatio
 	if err := writer.commitOrDiscard(commitAndKeep); err != nil {
 		return nil, err
 	}
-	reply, err := volume.mutate(ctx, mutation)
+	reply, err := volume.sendMutation(ctx, mutation)
 	// The next write must not build on a size that a delayed copy of the mutation can still change.
 	writer.isUncertain = writer.isUncertain || writer.fence != 0 && session.IsOutcomeUnknown(err)
 	return reply, err
@@ -149,7 +149,7 @@ func (volume *Volume) mutateCreated(ctx context.Context, id uint64, mutation *pb
 	if err := volume.commitCreates(id); err != nil {
 		return nil, err
 	}
-	return volume.mutate(ctx, mutation)
+	return volume.sendMutation(ctx, mutation)
 }
 
 // ReadSymlink returns the target of id, which never changes. The caller must not modify it.

@@ -23,19 +23,19 @@ const (
 	commitAndRelease
 )
 
-// runCommit is commit for a caller that does not hold operation.
+// runCommit is commitBuffer for a caller that does not hold operation.
 func (writer *fileWriter) runCommit(mode commitMode) error {
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
-	return writer.commit(mode)
+	return writer.commitBuffer(mode)
 }
 
-// commitOrDiscard is commit for a call that may come from a handle without unsaved bytes. Losing the
+// commitOrDiscard is commitBuffer for a call that may come from a handle without unsaved bytes. Losing the
 // buffer to a fence is not its error: every handle that wrote to it has the failure. A lost create is,
 // because the file is then gone.
 func (writer *fileWriter) commitOrDiscard(mode commitMode) error {
 	isCreate := writer.pending != nil
-	if err := writer.commit(mode); isCreate || writer.fence != 0 || !errors.Is(err, session.ErrFenced) {
+	if err := writer.commitBuffer(mode); isCreate || writer.fence != 0 || !errors.Is(err, session.ErrFenced) {
 		return err
 	}
 	return nil
@@ -55,7 +55,7 @@ func (writer *fileWriter) commitInBackground() {
 		mode = commitAndKeep
 	}
 	// Handles learn of lost bytes from their failure field, and of a refusal from their own commit.
-	if err := writer.commit(mode); writer.fence != 0 && !session.IsOutcomeUnknown(err) {
+	if err := writer.commitBuffer(mode); writer.fence != 0 && !session.IsOutcomeUnknown(err) {
 		writer.setTimer(delay)
 	}
 }
@@ -66,8 +66,8 @@ type commitAttempt struct {
 	commit   *pb.CommitWrite
 }
 
-// commit sends what mode selects, as one mutation. The caller holds operation.
-func (writer *fileWriter) commit(mode commitMode) error {
+// commitBuffer sends what mode selects, as one mutation. The caller holds operation.
+func (writer *fileWriter) commitBuffer(mode commitMode) error {
 	if err := writer.confirmAttempt(); err != nil {
 		return writer.handleFailure(mode, err, false)
 	}
@@ -84,7 +84,7 @@ func (writer *fileWriter) commit(mode commitMode) error {
 		return writer.handleFailure(mode, err, false)
 	}
 	isCreate, attempt := writer.pending != nil, writer.buildAttempt(mode, change)
-	if _, err := writer.volume.mutate(writer.volume.background, attempt.mutation); err != nil {
+	if _, err := writer.volume.sendMutation(writer.volume.background, attempt.mutation); err != nil {
 		if session.IsOutcomeUnknown(err) {
 			if writer.isUncertain = true; isCreate || change != nil {
 				writer.unconfirmed = &attempt
@@ -163,7 +163,7 @@ func (writer *fileWriter) handleFailure(mode commitMode, cause error, isCreate b
 	case mode == commitAndRelease && writer.buffer.IsDirty():
 		// Other mounts may be waiting for the lease, and a retry would fail again.
 		writer.discardBuffer(cause)
-		_ = writer.commit(commitAndRelease) // The loss is the error to report.
+		_ = writer.commitBuffer(commitAndRelease) // The loss is the error to report.
 	}
 	return cause
 }

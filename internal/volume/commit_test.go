@@ -68,7 +68,7 @@ func TestSavedCommitSucceedsAfterAnotherMountChangedTheFile(t *testing.T) {
 	// These mutations raise the mount's floors before it asks for the outcomes.
 	for _, id := range []uint64{synced.GetFile(), directory} {
 		cluster.WaitUntil("the owner is reachable", func() bool {
-			_, err := far.mutate(ctx, newUpdate(nil, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetXattr{SetXattr: &pb.SetXattr{Name: []byte("user.a")}}}))
+			_, err := far.sendMutation(ctx, newUpdate(nil, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetXattr{SetXattr: &pb.SetXattr{Name: []byte("user.a")}}}))
 			return err == nil
 		})
 	}

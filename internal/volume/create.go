@@ -56,7 +56,7 @@ func (volume *Volume) sendCreate(ctx context.Context, caller *pb.Credentials, cr
 	if err := volume.commitCreate(name); err != nil {
 		return nil, Entry{}, err
 	}
-	reply, err := volume.mutate(ctx, &pb.Mutation{Credentials: caller, Kind: &pb.Mutation_Create{Create: create}})
+	reply, err := volume.sendMutation(ctx, &pb.Mutation{Credentials: caller, Kind: &pb.Mutation_Create{Create: create}})
 	if err != nil {
 		return nil, Entry{}, err
 	}

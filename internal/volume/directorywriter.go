@@ -144,19 +144,19 @@ func (writer *directoryWriter) releaseIfIdle() {
 	if isUsable && remaining > 0 {
 		writer.setTimer(remaining)
 	} else {
-		_ = writer.release() // A failure sets the timer again.
+		_ = writer.releaseLease() // A failure sets the timer again.
 	}
 }
 
-// runRelease is release for a caller that does not hold operation.
+// runRelease is releaseLease for a caller that does not hold operation.
 func (writer *directoryWriter) runRelease() error {
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
-	return writer.release()
+	return writer.releaseLease()
 }
 
-// release commits the buffered creates and then ends the lease. The caller holds operation.
-func (writer *directoryWriter) release() error {
+// releaseLease commits the buffered creates and then ends the lease. The caller holds operation.
+func (writer *directoryWriter) releaseLease() error {
 	if writer.fence == 0 {
 		return nil
 	}

@@ -133,11 +133,11 @@ func TestOpenOrphanOutlivesTheOrphanTimeout(t *testing.T) {
 func TestFenceFailsOnlyTheHandleThatWrote(t *testing.T) {
 	cluster, near, far := startTwoSites(t)
 	ctx := t.Context()
-	var writers, bystanders []*Handle
+	var writers, otherHandles []*Handle
 	for _, name := range []string{"closed", "truncated"} {
 		handle := far.createFile(fragment.RootID, name, []byte("saved"))
 		far.overwriteInBuffer(cluster, handle, []byte("saved"), []byte("lost!"))
-		writers, bystanders = append(writers, handle), append(bystanders, far.openFile(handle.GetFile(), syscall.O_RDWR))
+		writers, otherHandles = append(writers, handle), append(otherHandles, far.openFile(handle.GetFile(), syscall.O_RDWR))
 	}
 	witness := far.createFile(fragment.RootID, "witness", []byte("saved"))
 	far.overwriteInBuffer(cluster, witness, []byte("saved"), []byte("lost!"))
@@ -151,7 +151,7 @@ func TestFenceFailsOnlyTheHandleThatWrote(t *testing.T) {
 	cluster.SetSiteDown(2, false)
 	requireErrno(t, syncAfterHeal(t, cluster, witness), syscall.EIO)
 
-	requireErrno(t, bystanders[0].Flush(ctx, 0), 0)
+	requireErrno(t, otherHandles[0].Flush(ctx, 0), 0)
 	_, err := far.SetAttributes(ctx, nil, writers[1].GetFile(), &pb.SetAttributes{Size: new(uint64(4))})
 	requireErrno(t, err, 0)
 	for _, handle := range writers {

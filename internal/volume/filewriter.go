@@ -67,8 +67,8 @@ func (writer *fileWriter) adoptFirstLease() {
 	}
 }
 
-// acquire is acquireLease for a file. The caller holds operation, and no lease.
-func (writer *fileWriter) acquire(ctx context.Context, caller *pb.Credentials, truncate bool) error {
+// acquireFileLease is acquireLease for a file. The caller holds operation, and no lease.
+func (writer *fileWriter) acquireFileLease(ctx context.Context, caller *pb.Credentials, truncate bool) error {
 	granted, err := writer.acquireLease(ctx, caller, &pb.AcquireWrite{Truncate: truncate, RequireLock: writer.state.isLocked()})
 	if granted != nil {
 		writer.setTimer(commitInterval)
@@ -143,7 +143,7 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, chan
 		if unleased != nil {
 			// The read lease is withheld for another mount's mutation, which may be waiting for the
 			// write lease. The change needs none if it is committed before it is acknowledged.
-			return cmp.Or(writer.applyChange(handle, unleased, change), writer.commit(commitAndRelease))
+			return cmp.Or(writer.applyChange(handle, unleased, change), writer.commitBuffer(commitAndRelease))
 		}
 	}
 }
@@ -166,14 +166,14 @@ func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle) err
 	case writer.isUncertain:
 		err = cmp.Or(writer.commitOrDiscard(commitAndRelease), handle.getFailure())
 	case writer.pending != nil && writer.pending.create.Attributes != nil:
-		err = writer.commit(commitCreateOnly)
+		err = writer.commitBuffer(commitCreateOnly)
 	case writer.getSliceCount() >= maxBufferedSlices:
-		err = writer.commit(commitAndKeep)
+		err = writer.commitBuffer(commitAndKeep)
 	default:
 		err = writer.waitForSpace()
 	}
 	if err == nil && writer.fence == 0 {
-		err = writer.acquire(ctx, handle.caller, false)
+		err = writer.acquireFileLease(ctx, handle.caller, false)
 	}
 	return err
 }
@@ -191,7 +191,7 @@ func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Ino
 		return nil, nil
 	}
 	if writer.pending != nil {
-		return nil, writer.commit(commitCreateOnly)
+		return nil, writer.commitBuffer(commitCreateOnly)
 	}
 	view, err := writer.volume.session.Read(ctx, writer.state.id, session.Query{IsExact: true})
 	switch {

@@ -75,10 +75,10 @@ func (handle *Handle) truncateAtOpen(ctx context.Context) error {
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	// The acquisition may be queued behind that of another mount, which waits for this release.
-	if err := writer.commit(commitAndRelease); writer.fence != 0 {
+	if err := writer.commitBuffer(commitAndRelease); writer.fence != 0 {
 		return err
 	}
-	return writer.acquire(ctx, handle.caller, true)
+	return writer.acquireFileLease(ctx, handle.caller, true)
 }
 
 func (handle *Handle) getFailure() error {
@@ -98,7 +98,7 @@ func (handle *Handle) changeFile(ctx context.Context, change func(writer *fileWr
 	defer writer.operation.Unlock()
 	err := writer.changeBuffer(ctx, handle, func(base *pb.Inode) error { return change(writer, base) })
 	if err == nil && handle.flags&syscall.O_DSYNC != 0 {
-		err = writer.commit(commitAndKeep)
+		err = writer.commitBuffer(commitAndKeep)
 	}
 	return err
 }

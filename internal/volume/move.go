@@ -43,7 +43,7 @@ func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32
 		move: func(grants []*pb.Grant) error { return walk.moveBatch(ctx, grants, site, wait) },
 	}
 	walk.visit = queue.addGrants
-	group.Go(func() error { return walk.run(ctx) })
+	group.Go(func() error { return walk.visitAll(ctx) })
 	return group.Wait()
 }
 

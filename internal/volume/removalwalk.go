@@ -56,7 +56,7 @@ func (volume *Volume) observeListing(listing session.View) {
 	if inode := listing.Inode; len(inode.Links) > 0 {
 		parent := inode.Links[0].Directory
 		if volume.removals.recordListing(inode.Id, parent, listing.Entries, clock.Now()) && parent != fragment.RootID {
-			go volume.newRemovalWalk().run(parent, inode.Id)
+			go volume.newRemovalWalk().runWalk(parent, inode.Id)
 		}
 	}
 }
@@ -72,8 +72,8 @@ func (volume *Volume) observeRemoval(directory, child uint64) {
 	}
 }
 
-// run walks top if the removal, which has entered its subdirectory current, has skipped none of the others.
-func (walk *removalWalk) run(top, current uint64) {
+// runWalk walks top if the removal, which has entered its subdirectory current, has skipped none of the others.
+func (walk *removalWalk) runWalk(top, current uint64) {
 	listing := walk.listDirectories([]uint64{top})[0]
 	subdirectories := listSubdirectories(listing)
 	if index := slices.Index(subdirectories, current); index == 0 || index > 0 && index == len(subdirectories)-1 {

@@ -60,7 +60,7 @@ func (volume *Volume) mutateRemoving(ctx context.Context, mutation *pb.Mutation,
 		writer := volume.getDirectoryWriter(state)
 		writer.operation.Lock()
 		defer writer.operation.Unlock()
-		if err := writer.release(); err != nil {
+		if err := writer.releaseLease(); err != nil {
 			return err
 		}
 	} else if child != 0 && volume.purges.beginPurge() {
@@ -69,7 +69,7 @@ func (volume *Volume) mutateRemoving(ctx context.Context, mutation *pb.Mutation,
 		*isClosed, endRemoval = volume.states.beginRemoval(child)
 		defer endRemoval()
 	}
-	_, err := volume.mutate(ctx, mutation)
+	_, err := volume.sendMutation(ctx, mutation)
 	if err == nil {
 		volume.countDirectoryWrite(fragment.ListAffected(mutation)[0])
 	}

@@ -76,7 +76,7 @@ func (volume *Volume) SampleTree(ctx context.Context, root uint64, mayList func(
 		}
 		return nil
 	}
-	err := walk.run(ctx)
+	err := walk.visitAll(ctx)
 	sample.IsPartial = isPartial.Load() || err != nil
 	return sample, err
 }

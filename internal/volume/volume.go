@@ -206,8 +206,8 @@ func (volume *Volume) convertExtentError(ctx context.Context, file uint64, err e
 	}
 }
 
-// mutate sends mutation after it has removed what that changes from the caches below.
-func (volume *Volume) mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Reply, error) {
+// sendMutation sends mutation after it has removed what that changes from the caches below.
+func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (*pb.Reply, error) {
 	return volume.session.Mutate(ctx, mutation, func(affected []uint64) {
 		var names []Name
 		// The name of a buffered create has been visible since that create returned.

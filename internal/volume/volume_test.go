@@ -326,7 +326,7 @@ func TestUnrecordedLeaseIsReleasedOnRequest(t *testing.T) {
 	handle := own.createFile(fragment.RootID, "file", []byte("saved"))
 	requireErrno(t, handle.Release(t.Context()), 0)
 	for _, id := range []uint64{handle.GetFile(), fragment.RootID} {
-		_, err := own.mutate(t.Context(), newUpdate(nil, &pb.Operation{Fragment: id, Kind: &pb.Operation_AcquireWrite{AcquireWrite: new(pb.AcquireWrite)}}))
+		_, err := own.sendMutation(t.Context(), newUpdate(nil, &pb.Operation{Fragment: id, Kind: &pb.Operation_AcquireWrite{AcquireWrite: new(pb.AcquireWrite)}}))
 		requireErrno(t, err, 0)
 	}
 	other.requireContent(other.lookUpName(fragment.RootID, "file").ID, []byte("saved"))

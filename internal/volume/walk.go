@@ -59,7 +59,7 @@ type walk struct {
 	linkedFiles map[uint64]bool
 }
 
-func (walk *walk) run(ctx context.Context) error {
+func (walk *walk) visitAll(ctx context.Context) error {
 	root, err := walk.volume.inspectFragment(ctx, walk.subtree.Root)
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@ func (lease *writeLease) acquireLease(ctx context.Context, caller *pb.Credential
 	lease.acquisition = make(chan struct{})
 	lease.mutex.Unlock()
 
-	reply, err := volume.mutate(ctx, newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_AcquireWrite{AcquireWrite: acquire}}))
+	reply, err := volume.sendMutation(ctx, newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_AcquireWrite{AcquireWrite: acquire}}))
 	view := session.View{Inode: session.FindGrant(reply, id).GetInode()}
 	if err == nil && view.Inode == nil {
 		view, err = volume.session.Read(ctx, id, session.Query{IsExact: true})
@@ -124,7 +124,7 @@ func newCommitMutation(id uint64, commit *pb.CommitWrite) *pb.Mutation {
 }
 
 func (volume *Volume) sendCommit(id uint64, commit *pb.CommitWrite) (*pb.Reply, error) {
-	return volume.mutate(volume.background, newCommitMutation(id, commit))
+	return volume.sendMutation(volume.background, newCommitMutation(id, commit))
 }
 
 // startRelease answers an owner's request to release a write lease. The owner repeats the request
@@ -143,10 +143,10 @@ func (volume *Volume) startRelease(id, fence uint64) {
 		if fragment.IsDirectory(id) {
 			volume.creates.recordRecall(id)
 			writer := volume.getDirectoryWriter(state)
-			lease, release = &writer.writeLease, writer.release
+			lease, release = &writer.writeLease, writer.releaseLease
 		} else {
 			writer := volume.getFileWriter(state)
-			lease, release = &writer.writeLease, func() error { return writer.commit(commitAndRelease) }
+			lease, release = &writer.writeLease, func() error { return writer.commitBuffer(commitAndRelease) }
 		}
 		if !lease.checkAdopted(fence) {
 			_, _ = volume.sendCommit(id, &pb.CommitWrite{Fence: fence, Release: true})

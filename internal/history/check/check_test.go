@@ -18,7 +18,7 @@ type builder struct {
 	nowNs  int64
 }
 
-func (b *builder) add(mount string, operation history.Operation) *history.Operation {
+func (b *builder) addOperation(mount string, operation history.Operation) *history.Operation {
 	b.nowNs += int64(100 * time.Millisecond)
 	operation.ID, operation.Mount, operation.Site, operation.Object = history.NewID(1, uint32(len(b.Operations)+1)), mount, mount, b.object
 	operation.CallNs = b.nowNs
@@ -30,14 +30,14 @@ func (b *builder) add(mount string, operation history.Operation) *history.Operat
 
 // addWrite opens the object, runs mutation and closes the descriptor with closeErrno.
 func (b *builder) addWrite(mount string, mutation history.Operation, closeErrno syscall.Errno) history.Run {
-	mutation.Handle = b.add(mount, history.Operation{Kind: history.KindOpen}).ID
-	write := b.add(mount, mutation)
-	b.add(mount, history.Operation{Kind: history.KindClose, Handle: mutation.Handle, Errno: closeErrno})
+	mutation.Handle = b.addOperation(mount, history.Operation{Kind: history.KindOpen}).ID
+	write := b.addOperation(mount, mutation)
+	b.addOperation(mount, history.Operation{Kind: history.KindClose, Handle: mutation.Handle, Errno: closeErrno})
 	return history.Run{Stamp: write.ID, Count: write.Count}
 }
 
 func (b *builder) addRead(mount string, runs ...history.Run) *history.Operation {
-	return b.add(mount, history.Operation{Kind: history.KindRead, Count: 100, Runs: runs})
+	return b.addOperation(mount, history.Operation{Kind: history.KindRead, Count: 100, Runs: runs})
 }
 
 func (b *builder) addFinalRead(runs ...history.Run) { b.addRead("b", runs...).IsFinal = true }
@@ -48,8 +48,8 @@ func (b *builder) addFault(kind history.FaultKind, target string, length time.Du
 }
 
 func (b *builder) addLock(mount string, kind history.Kind) history.ID {
-	handle := b.add(mount, history.Operation{Kind: history.KindOpen}).ID
-	b.add(mount, history.Operation{Kind: kind, Handle: handle})
+	handle := b.addOperation(mount, history.Operation{Kind: history.KindOpen}).ID
+	b.addOperation(mount, history.Operation{Kind: kind, Handle: handle})
 	return handle
 }
 
@@ -111,7 +111,7 @@ func readAfterLaterPageChanges(change history.Operation, isHole bool) func(*buil
 		b.addWrite("a", change, 0)
 		startNs := b.nowNs
 		b.addWrite("a", writeFour, 0)
-		b.add("b", history.Operation{Kind: history.KindRead, Count: 16, Runs: history.Runs{old}, MayUsePageCache: true}).CallNs = startNs
+		b.addOperation("b", history.Operation{Kind: history.KindRead, Count: 16, Runs: history.Runs{old}, MayUsePageCache: true}).CallNs = startNs
 	}
 }
 
@@ -132,7 +132,7 @@ func TestFileHistories(t *testing.T) {
 		}},
 		"stale size": {RuleLinearizable, func(b *builder) {
 			b.addWrite("a", writeFour, 0)
-			b.add("b", history.Operation{Kind: history.KindSize})
+			b.addOperation("b", history.Operation{Kind: history.KindSize})
 		}},
 		"false end of file": {RuleLinearizable, func(b *builder) { b.addRead("b", cutRun(b.addWrite("a", writeFour, 0), 0, 3)) }},
 		"half of a concurrent write": {RuleLinearizable, func(b *builder) {
@@ -149,7 +149,7 @@ func TestFileHistories(t *testing.T) {
 			old := b.addWrite("a", writeSecondPage, 0)
 			current := b.addWrite("a", writeSecondPage, 0)
 			b.addFault(history.FaultMountKill, "b", time.Second)
-			b.add("b", history.Operation{Kind: history.KindRead, Offset: 8, Count: 16, Runs: history.Runs{old}, MayUsePageCache: true, Errno: syscall.ENOTCONN})
+			b.addOperation("b", history.Operation{Kind: history.KindRead, Offset: 8, Count: 16, Runs: history.Runs{old}, MayUsePageCache: true, Errno: syscall.ENOTCONN})
 			b.addRead("a", buildHole(8), current)
 		}},
 		"saved write lost with its mount": {RuleLinearizable, func(b *builder) {
@@ -169,13 +169,13 @@ func TestFileHistories(t *testing.T) {
 		}},
 		"failed write takes effect late": {"", func(b *builder) {
 			b.addFault(history.FaultPartition, "a", time.Second)
-			failed := b.add("a", history.Operation{Kind: history.KindReplace, Count: 1, Errno: syscall.EHOSTUNREACH})
+			failed := b.addOperation("a", history.Operation{Kind: history.KindReplace, Count: 1, Errno: syscall.EHOSTUNREACH})
 			b.addRead("b")
 			b.addRead("b", history.Run{Stamp: failed.ID, Count: 1})
 		}},
 		"failed write overtakes its mount's next": {RuleLinearizable, func(b *builder) {
 			b.addFault(history.FaultPartition, "a", time.Second)
-			failed := b.add("a", history.Operation{Kind: history.KindReplace, Count: 1, Errno: syscall.EHOSTUNREACH})
+			failed := b.addOperation("a", history.Operation{Kind: history.KindReplace, Count: 1, Errno: syscall.EHOSTUNREACH})
 			b.addRead("b", b.addWrite("a", writeFour, 0))
 			b.addRead("b", history.Run{Stamp: failed.ID, Count: 1})
 		}},
@@ -194,7 +194,7 @@ func TestHistoriesWithManyRefusedReplacements(t *testing.T) {
 	afterRefusals := func(finish func(b *builder, old, refused history.Run)) func(*builder) {
 		return func(b *builder) {
 			addReplace := func(mount string, count int64, errno syscall.Errno) history.Run {
-				return history.Run{Stamp: b.add(mount, history.Operation{Kind: history.KindReplace, Count: count, Errno: errno}).ID, Count: count}
+				return history.Run{Stamp: b.addOperation(mount, history.Operation{Kind: history.KindReplace, Count: count, Errno: errno}).ID, Count: count}
 			}
 			old := addReplace("b", 1, 0)
 			b.addFault(history.FaultPartition, "a", refusedCount*time.Second)
@@ -205,7 +205,9 @@ func TestHistoriesWithManyRefusedReplacements(t *testing.T) {
 			finish(b, old, refused)
 		}
 	}
-	addSize := func(b *builder, size int64) { b.add("b", history.Operation{Kind: history.KindSize, Size: size}) }
+	addSize := func(b *builder, size int64) {
+		b.addOperation("b", history.Operation{Kind: history.KindSize, Size: size})
+	}
 	runCases(t, history.ClassSave, map[string]historyCase{
 		"none takes effect":            {"", afterRefusals(func(b *builder, old, _ history.Run) { b.addRead("b", old) })},
 		"one is read":                  {"", afterRefusals(func(b *builder, _, refused history.Run) { b.addRead("b", refused) })},
@@ -273,10 +275,10 @@ func TestNameHistories(t *testing.T) {
 	// The observations are concurrent with a rename from position 0 to position 1.
 	duringRename := func(observations ...history.Operation) func(*builder) {
 		return func(b *builder) {
-			b.add("a", history.Operation{Kind: history.KindCreate})
-			rename := b.add("a", history.Operation{Kind: history.KindRename, Target: 1})
+			b.addOperation("a", history.Operation{Kind: history.KindCreate})
+			rename := b.addOperation("a", history.Operation{Kind: history.KindRename, Target: 1})
 			for _, observation := range observations {
-				b.add("b", observation)
+				b.addOperation("b", observation)
 			}
 			rename.ReturnNs = b.nowNs
 		}
@@ -307,10 +309,10 @@ func TestAttributeHistories(t *testing.T) {
 	readAfterChange := func(errno syscall.Errno, values ...int64) func(*builder) {
 		return func(b *builder) {
 			b.addFault(history.FaultPartition, "a", time.Second)
-			b.add("a", history.Operation{Kind: history.KindSetAttribute, Value: 1})
-			b.add("a", history.Operation{Kind: history.KindSetAttribute, Value: 2, Errno: errno})
+			b.addOperation("a", history.Operation{Kind: history.KindSetAttribute, Value: 1})
+			b.addOperation("a", history.Operation{Kind: history.KindSetAttribute, Value: 2, Errno: errno})
 			for _, value := range values {
-				b.add("b", history.Operation{Kind: history.KindGetAttribute, Value: value})
+				b.addOperation("b", history.Operation{Kind: history.KindGetAttribute, Value: value})
 			}
 		}
 	}
@@ -329,8 +331,8 @@ func TestLockHistories(t *testing.T) {
 			firstHandle := b.addLock("a", first)
 			b.addFault(fault, "a", time.Second)
 			secondHandle := b.addLock("b", second)
-			b.add("a", history.Operation{Kind: history.KindClose, Handle: firstHandle})
-			b.add("b", history.Operation{Kind: history.KindClose, Handle: secondHandle})
+			b.addOperation("a", history.Operation{Kind: history.KindClose, Handle: firstHandle})
+			b.addOperation("b", history.Operation{Kind: history.KindClose, Handle: secondHandle})
 		}
 	}
 	runCases(t, history.ClassLock, map[string]historyCase{
@@ -338,7 +340,9 @@ func TestLockHistories(t *testing.T) {
 		"two exclusive":        {RuleLock, overlap(history.KindLock, history.KindLock, history.FaultTolerated)},
 		"shared and exclusive": {RuleLock, overlap(history.KindLockShared, history.KindLock, history.FaultTolerated)},
 		"holder is paused":     {"", overlap(history.KindLock, history.KindLock, history.FaultMountPause)},
-		"never released":       {RuleLock, func(b *builder) { b.add("a", history.Operation{Kind: history.KindLock, Errno: syscall.EAGAIN}) }},
+		"never released": {RuleLock, func(b *builder) {
+			b.addOperation("a", history.Operation{Kind: history.KindLock, Errno: syscall.EAGAIN})
+		}},
 	})
 }
 
@@ -349,7 +353,7 @@ func TestErrorsAndDurations(t *testing.T) {
 			b.object.HeldAt = heldAt
 			b.addFault(kind, "a", 6*time.Second)
 			b.nowNs += int64(delay)
-			b.add("a", history.Operation{Kind: history.KindSize, Errno: errno, LongestCall: duration})
+			b.addOperation("a", history.Operation{Kind: history.KindSize, Errno: errno, LongestCall: duration})
 			b.addRead("b")
 		}
 	}

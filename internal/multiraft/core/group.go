@@ -39,9 +39,9 @@ type leaderLease struct {
 // GetNumber returns the number of the group.
 func (group *Group) GetNumber() uint32 { return group.number }
 
-// Reader returns the rows, with exactly the effects of the commands whose Apply has run. It may be
+// GetReader returns the rows, with exactly the effects of the commands whose Apply has run. It may be
 // used only inside Application.Post.
-func (group *Group) Reader() kv.Reader { return group.store }
+func (group *Group) GetReader() kv.Reader { return group.store }
 
 // HasLeaderLease reports that no other replica is leader now, and that the leadership which the
 // application last learned of has not ended. It takes no lock.
@@ -134,7 +134,7 @@ func (group *Group) replaceRows(state *pb.RaftReplicaState, replace func(*pb.Raf
 		if old.id == state.ReplicaId {
 			group.recovered = &recoveredReplica{term: old.term, vote: old.vote, log: newReplicaLog(state.AppliedIndex, state.AppliedTerm)}
 		}
-		old.stop()
+		old.stopReplica()
 	}
 	group.isReplacing = true
 	group.application.Post(func() {

@@ -59,8 +59,8 @@ func startLeader(local *replica) {
 	current.sendHeartbeats()
 }
 
-// stop revokes the lease and fails the proposals that are not posted to the application.
-func (current *leader) stop() {
+// endLeadership revokes the lease and fails the proposals that are not posted to the application.
+func (current *leader) endLeadership() {
 	group := current.replica.group
 	group.lease.Store(nil)
 	group.isCongested.Store(false)
@@ -126,8 +126,8 @@ func (current *leader) isActive(remote *follower) bool {
 	return remote.replyTime != 0 && current.node.now.Sub(remote.replyTime) < voteDelay
 }
 
-// advance runs before the library's output is taken.
-func (current *leader) advance() {
+// advanceState runs before the library's output is taken.
+func (current *leader) advanceState() {
 	if current.transferTarget != nil {
 		current.continueTransfer()
 	} else {

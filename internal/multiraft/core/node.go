@@ -160,7 +160,7 @@ func (node *Node) iterateReplicas(yield func(*replica) bool) {
 
 func (node *Node) stopReplicas() {
 	for local := range node.iterateReplicas {
-		local.stop()
+		local.stopReplica()
 	}
 }
 

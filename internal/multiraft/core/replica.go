@@ -109,10 +109,10 @@ func (local *replica) newRawNode() *raft.RawNode {
 
 func (local *replica) isRunning() bool { return local.group.replica == local }
 
-// stop is like a crash of this replica: its writes that are not durable are never acknowledged.
-func (local *replica) stop() {
+// stopReplica is like a crash of this replica: its writes that are not durable are never acknowledged.
+func (local *replica) stopReplica() {
 	if local.leader != nil {
-		local.leader.stop()
+		local.leader.endLeadership()
 	}
 	local.group.replica = nil
 	local.group.leaderNode.Store(0)
@@ -154,7 +154,7 @@ func (local *replica) receiveMessage(encoded *pb.RaftMessage) {
 func (local *replica) processOutput() {
 	for local.isRunning() {
 		if local.leader != nil && local.raft.BasicStatus().RaftState == raft.StateLeader {
-			local.leader.advance()
+			local.leader.advanceState()
 		}
 		if !local.raft.HasReady() {
 			return
@@ -189,7 +189,7 @@ func (local *replica) changeRole(role raft.StateType, leaderID uint64) {
 	switch {
 	case role == oldRole:
 	case oldRole == raft.StateLeader:
-		local.leader.stop()
+		local.leader.endLeadership()
 		local.electionTime = local.drawElectionTime(voteDelay)
 	case role == raft.StateLeader:
 		startLeader(local)

@@ -206,7 +206,7 @@ func (site *checkedSite) checkLeases() {
 			continue
 		}
 		// A follower may apply a command of the current term before the leader does.
-		if count, _ := readChain(holder.group.Reader()); int(count)+holder.pendingCount < len(group.hashes) || holder.leaderTerm < group.lastTerm {
+		if count, _ := readChain(holder.group.GetReader()); int(count)+holder.pendingCount < len(group.hashes) || holder.leaderTerm < group.lastTerm {
 			site.failTest("node %d holds the lease of group %d in term %d after term %d, with %d of %d commands",
 				holder.process.Machine.Node, number, holder.leaderTerm, group.lastTerm, count, len(group.hashes))
 		}
@@ -275,7 +275,7 @@ func (site *checkedSite) isConverged() bool {
 			return false
 		}
 		for _, application := range group.applications {
-			count, _ := readChain(application.group.Reader())
+			count, _ := readChain(application.group.GetReader())
 			isPlaced := slices.Contains(group.placement, application.process.Machine.Node)
 			if application.isAlive() && (isPlaced != (count > 0) || isPlaced != application.group.GetStatus().HasReplica) {
 				return false
