@@ -21,7 +21,7 @@ Seeds replay only on the commit that they failed on.
 | Found by | Bug | Fix |
 |---|---|---|
 | Seed 1477 | **Stale read.** A lease that a mutation keeps gets no recall, so an older grant that arrived after the mutation and an eviction was cached for good. | `BeginMutation` rejects grants up to the kept stamp. |
-| Reading, then `TestDelayedPushDoesNotReviveDeletedDirectory` | **Stale read.** A pushed grant that was delayed until its fragment had moved to its home and been deleted was accepted: the home keeps no tombstone. | Grants are compared with `locate`, which knows that deletion. |
+| Reading, then `TestDelayedPushDoesNotReviveDeletedDirectory` | **Stale read.** A pushed grant that was delayed until its fragment had moved to its home and been deleted was accepted: the home keeps no tombstone. | Grants are compared with `locateFragment`, which knows that deletion. |
 | Seed 5575 | **A refused mutation was applied after the next one.** An older unresolved mutation held the floor down. | `pb.Abandoned`. Making the mount wait for the older mutation was rejected: that one can be waiting for the mount's release. |
 | Seeds 5018, 5154 | **Deadlock** until the 5 minute fence. After a lost reply, a repeated `AcquireWrite` queued behind the request that was recalling it. | The current writer does not queue. |
 | Seeds 106, 250 | Directory renames were refused without a fault: floors were checked on ancestors, which a mount's floor does not cover. | Only changed fragments have histories. |
