@@ -2598,8 +2598,10 @@ type Inspect struct {
 	TestedLock *Lock `protobuf:"bytes,2,opt,name=tested_lock,json=testedLock,proto3" json:"tested_lock,omitempty"`
 	// explain_placement asks for Reply.placement.
 	ExplainPlacement bool `protobuf:"varint,3,opt,name=explain_placement,json=explainPlacement,proto3" json:"explain_placement,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// tested_operation gives CODE_UNREACHABLE if it would, on Message.fragment, need an unreachable site.
+	TestedOperation *Operation `protobuf:"bytes,4,opt,name=tested_operation,json=testedOperation,proto3" json:"tested_operation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Inspect) Reset() {
@@ -2651,6 +2653,13 @@ func (x *Inspect) GetExplainPlacement() bool {
 		return x.ExplainPlacement
 	}
 	return false
+}
+
+func (x *Inspect) GetTestedOperation() *Operation {
+	if x != nil {
+		return x.TestedOperation
+	}
+	return nil
 }
 
 // Move hands those fragments that the owner of Message.fragment owns to destination_site.
@@ -3882,12 +3891,13 @@ const file_message_proto_rawDesc = "" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12#\n" +
 	"\rrelease_fence\x18\x03 \x01(\x04R\freleaseFence\x12#\n" +
-	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"\x83\x01\n" +
+	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"\xc1\x01\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
 	"testedLock\x12+\n" +
-	"\x11explain_placement\x18\x03 \x01(\bR\x10explainPlacement\"c\n" +
+	"\x11explain_placement\x18\x03 \x01(\bR\x10explainPlacement\x12<\n" +
+	"\x10tested_operation\x18\x04 \x01(\v2\x11.roamfs.OperationR\x0ftestedOperation\"c\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
@@ -4103,25 +4113,26 @@ var file_message_proto_depIdxs = []int32{
 	17, // 54: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
 	17, // 55: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
 	51, // 56: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	29, // 57: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	52, // 58: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	12, // 59: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	11, // 60: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	30, // 61: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	31, // 62: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	48, // 63: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	17, // 64: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	30, // 65: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	30, // 66: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	29, // 67: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	38, // 68: roamfs.Transfer.rows:type_name -> roamfs.Row
-	53, // 69: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	47, // 70: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	48, // 57: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	29, // 58: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	52, // 59: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	12, // 60: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	11, // 61: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	30, // 62: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	31, // 63: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	48, // 64: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	17, // 65: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	30, // 66: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	30, // 67: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	29, // 68: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	38, // 69: roamfs.Transfer.rows:type_name -> roamfs.Row
+	53, // 70: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	47, // 71: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }

@@ -1,6 +1,7 @@
 package protosim
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -145,5 +146,31 @@ func TestStatWaitsOneLeaseForTransactionOfCutOffSite(t *testing.T) {
 		})
 		heal()
 		sim.waitForSettlement()
+	})
+}
+
+// A new leader changes nothing until the leases of the other side have expired. Only a move may wait for that
+// before it is refused.
+func TestFailoverInCutDelaysNoRefusal(t *testing.T) {
+	failoverInCut := profile{run: func(sim *simulation, _ *workload) {
+		sim.runFor(3*time.Second + sim.drawDuration(3*time.Second))
+		sim.partitionTime, sim.mayDelayMoves = sim.loop.GetElapsedTime(), true
+		undos := []func(){drawElement(sim, []fault{cutSite, cutOutboundLinks, cutInboundLinks})(drawElement(sim, sim.sites))}
+		sim.runFor(sim.drawDuration(4 * time.Second))
+		for _, site := range sim.sites {
+			undos = append(undos, crashRandomNode(site))
+		}
+		sim.runFor(12 * time.Second)
+		sim.partitionTime = 0
+		for _, undo := range undos {
+			undo()
+		}
+		sim.runFor(2 * time.Second)
+	}}
+	runInParallel(t, *seedCount/2, func(index uint64) error {
+		if _, err := runProfile(*firstSeed+index, failoverInCut); err != nil {
+			return fmt.Errorf("-seed %d: %w", *firstSeed+index, err)
+		}
+		return nil
 	})
 }

@@ -150,11 +150,13 @@ func getTraceOutput() io.Writer {
 
 func getProfile(seed uint64) profile { return profiles[seed%uint64(len(profiles))] }
 
-func runSeed(seed uint64) (*simulation, error) {
+func runSeed(seed uint64) (*simulation, error) { return runProfile(seed, getProfile(seed)) }
+
+func runProfile(seed uint64, selected profile) (*simulation, error) {
 	return runSimulation(seed, getTraceOutput(), func(sim *simulation) {
 		sim.startCluster(topology{
 			siteCount: drawElement(sim, []uint32{2, 3, 3, 4}), shardCount: drawElement(sim, []uint32{1, 2, 2, 3}),
-			movesOnAccess: sim.drawChance(0.1) && getProfile(seed).mayMoveOnAccess,
+			movesOnAccess: sim.drawChance(0.1) && selected.mayMoveOnAccess,
 			oneWayDelay:   sim.drawMilliseconds(0, 0, 4),
 		})
 		sim.extents.runSweeps()
@@ -165,7 +167,7 @@ func runSeed(seed uint64) (*simulation, error) {
 				load.startMount(site.number)
 			}
 		}
-		getProfile(seed).run(sim, load)
+		selected.run(sim, load)
 		load.isStopped = true
 		sim.checkRecovery()
 	})

@@ -43,8 +43,10 @@ type simulation struct {
 	lastStepTime time.Duration
 	// forbidsErrors makes every refusal and every fence a violation.
 	forbidsErrors bool
-	// partitionTime, if not 0, is the start of the only fault, during which refusalLimit applies.
+	// partitionTime, if not 0, is the start of the only cut, during which refusalLimit applies.
 	partitionTime time.Duration
+	// mayDelayMoves exempts the requests to move fragments from that limit.
+	mayDelayMoves bool
 
 	lastTick    uint64
 	hash        uint64

@@ -14,6 +14,7 @@
 //   - Reads never wait for a mutation: on a frozen fragment they are answered without a lease.
 //   - Every wait depends on a named peer, and ends with CODE_UNREACHABLE when that peer has not
 //     completed a round trip for fragment.RefusalTimeout, or its site for fragment.CutTimeout.
+//     A mutation that will need such a peer is refused then, whatever it is waiting for.
 //
 // A function that returns a failure returns nil on success, and otherwise the reply to send.
 package shard

@@ -242,6 +242,9 @@ func (leader *Leader) serveInspect(request *pb.Message) *pb.Reply {
 	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
+	if operation := request.GetInspect().GetTestedOperation(); operation != nil {
+		return replyOrSuccess(leader.checkObstacleSites(request.Fragment, operation))
+	}
 	reply := new(pb.Reply)
 	if request.GetInspect().GetExplainPlacement() {
 		if inode := leader.view.GetInode(request.Fragment); inode != nil {

@@ -15,16 +15,17 @@ const (
 	lockUpdatePointers
 	lockGatherExtents
 	// Locks on one subject.
-	lockMutation    // mount, sequence
-	lockAcquire     // fragment
-	lockTargetName  // directory, hash of the name
-	lockGatherFile  // file
-	lockPin         // directory
-	lockPinLeases   // directory
-	lockDelayedPush // directory, site
-	lockRoster      // site, mount
-	lockPullMoves   // site
-	lockChannel     // site
+	lockMutation     // mount, sequence
+	lockRefusalCheck // mount, request
+	lockAcquire      // fragment
+	lockTargetName   // directory, hash of the name
+	lockGatherFile   // file
+	lockPin          // directory
+	lockPinLeases    // directory
+	lockDelayedPush  // directory, site
+	lockRoster       // site, mount
+	lockPullMoves    // site
+	lockChannel      // site
 )
 
 type lockKey struct {

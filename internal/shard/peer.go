@@ -94,7 +94,7 @@ func (leader *Leader) sendHeartbeat(peer *peer, usage []*pb.Usage) {
 	})
 }
 
-// probeSuspects sends extra heartbeats for as long as a peer is suspect.
+// probeSuspects sends extra heartbeats, and checks the pending requests, for as long as a peer is suspect.
 func (leader *Leader) probeSuspects() {
 	for hasSuspect := true; hasSuspect; {
 		hasSuspect = false
@@ -105,6 +105,7 @@ func (leader *Leader) probeSuspects() {
 			}
 		}
 		if hasSuspect {
+			leader.startRefusalChecks()
 			leader.scheduler.Sleep(suspectProbeInterval)
 		}
 	}

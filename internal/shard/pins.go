@@ -71,18 +71,31 @@ func (leader *Leader) revokePins(operations []*pb.Operation) (unmark func(), fai
 	return unmark, nil
 }
 
+func listSites(siteMask uint32) (sites []uint32) {
+	for site := uint32(1); site <= fragment.MaxSite; site++ {
+		if siteMask&(1<<site) != 0 {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+// checkPinSites fails if one of the sites in the bit set siteMask, which pin directory, is unreachable.
+func (leader *Leader) checkPinSites(directory uint64, siteMask uint32) (failure *pb.Reply) {
+	for _, site := range listSites(siteMask) {
+		if leader.isUnreachable(site) {
+			return makeRefusal("%s owns fragments below %s: %s", leader.formatSites(site), fragment.Format(directory), leader.describeSilence(site))
+		}
+	}
+	return nil
+}
+
 // revokeSitePins revokes the pins on directory of the sites in the bit set siteMask.
 func (leader *Leader) revokeSitePins(directory *pb.Inode, siteMask uint32) (failure *pb.Reply) {
-	var sites []uint32
-	for site := uint32(1); site <= fragment.MaxSite; site++ {
-		if siteMask&(1<<site) == 0 {
-			continue
-		}
-		if leader.isUnreachable(site) {
-			return makeRefusal("%s owns fragments below %s: %s", leader.formatSites(site), fragment.Format(directory.Id), leader.describeSilence(site))
-		}
-		sites = append(sites, site)
+	if failure := leader.checkPinSites(directory.Id, siteMask); failure != nil {
+		return failure
 	}
+	sites := listSites(siteMask)
 	revoke := &pb.RevokePin{Directory: directory.Id, PinClock: directory.PinClock}
 	leader.scheduler.RunAll(len(sites), func(index int) {
 		if reply := leader.callShard(leader.getPeerAddress(sites[index]), &pb.Message{Body: &pb.Message_RevokePin{RevokePin: revoke}}); reply.Code != pb.Code_CODE_OK {

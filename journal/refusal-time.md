@@ -1,0 +1,27 @@
+# Refusals when a node fails early in a cut
+
+## Problem
+
+`bench promises --overlap` reported refusals after 5.02 and 5.04 s. A new leader changes nothing until the cut-off
+peer's leases have expired, 3 s after its election. I first took this for a limit of system calls that make several
+requests, and documented it. A simulation with a node crash at every site within 4 s of a cut showed otherwise: in 9 of
+600 seeds a single request was refused after 5.0 to 6.7 s. A rename, a link or a `chmod` waited for a new leader, and
+only then reported the fragment or the pin that it could not reach.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Shorten the new leader's wait to 3 s after the site's last contact | Unsafe. The failed node may have been the gateway, and have renewed a lease that no other node knows of. |
+| Log the start of a peer's silence, so that a successor knows when its leases end | Not built. It does nothing for a failure in the first second, and adds log entries on every jitter of a link. |
+| Leases of 2 s | Not built. Still 4.9 s in the worst case, and every failover would let them lapse. |
+| Abort a transaction at the first refusal of a participant | Not built. It misses the waits before the prepares, such as a fence or the turn of a name. |
+| The mount's shard asks the owners whether a waiting mutation needs an unreachable site | Built (`shard/refusal.go`). |
+
+The check runs only while a site is unreachable, for mutations that have waited 200 ms. It sends the refusal and leaves the
+mutation running, which is safe because any refusal has an unknown outcome. A first version looked only at owners and pins,
+and left 1 late mutation in 2,000 seeds: a commit behind a transaction in doubt. With intents, 2 of 2,000 remained, both with
+a cut that the mount's own site did not see. I had let the test cut single links, which the simulation does not relay and
+real gateways do, so `TestFailoverInCutDelaysNoRefusal` now cuts whole sites, in one or both directions.
+
+A `move` can still be refused late, and so can a system call whose earlier request changes a reachable fragment.
