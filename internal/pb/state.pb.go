@@ -200,7 +200,7 @@ func (x *Command) GetDropPins() *FragmentList {
 	return nil
 }
 
-func (x *Command) GetClearAnchorRequests() *FragmentList {
+func (x *Command) GetClearAnchorRequests() *ClearAnchorRequests {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ClearAnchorRequests); ok {
 			return x.ClearAnchorRequests
@@ -267,7 +267,7 @@ type Command_DropPins struct {
 }
 
 type Command_ClearAnchorRequests struct {
-	ClearAnchorRequests *FragmentList `protobuf:"bytes,14,opt,name=clear_anchor_requests,json=clearAnchorRequests,proto3,oneof"`
+	ClearAnchorRequests *ClearAnchorRequests `protobuf:"bytes,14,opt,name=clear_anchor_requests,json=clearAnchorRequests,proto3,oneof"`
 }
 
 func (*Command_CreateRoot) isCommand_Kind() {}
@@ -342,6 +342,59 @@ func (x *FragmentList) GetFragments() []uint64 {
 	return nil
 }
 
+// ClearAnchorRequests ends the requests for directories, except those made after through_index.
+type ClearAnchorRequests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directories   []uint64               `protobuf:"fixed64,1,rep,packed,name=directories,proto3" json:"directories,omitempty"`
+	ThroughIndex  uint64                 `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClearAnchorRequests) Reset() {
+	*x = ClearAnchorRequests{}
+	mi := &file_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClearAnchorRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClearAnchorRequests) ProtoMessage() {}
+
+func (x *ClearAnchorRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClearAnchorRequests.ProtoReflect.Descriptor instead.
+func (*ClearAnchorRequests) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClearAnchorRequests) GetDirectories() []uint64 {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+func (x *ClearAnchorRequests) GetThroughIndex() uint64 {
+	if x != nil {
+		return x.ThroughIndex
+	}
+	return 0
+}
+
 type CreateRoot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeNs        int64                  `protobuf:"fixed64,1,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
@@ -351,7 +404,7 @@ type CreateRoot struct {
 
 func (x *CreateRoot) Reset() {
 	*x = CreateRoot{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +416,7 @@ func (x *CreateRoot) String() string {
 func (*CreateRoot) ProtoMessage() {}
 
 func (x *CreateRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +429,7 @@ func (x *CreateRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRoot.ProtoReflect.Descriptor instead.
 func (*CreateRoot) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateRoot) GetTimeNs() int64 {
@@ -405,7 +458,7 @@ type Execute struct {
 
 func (x *Execute) Reset() {
 	*x = Execute{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +470,7 @@ func (x *Execute) String() string {
 func (*Execute) ProtoMessage() {}
 
 func (x *Execute) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +483,7 @@ func (x *Execute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Execute.ProtoReflect.Descriptor instead.
 func (*Execute) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Execute) GetOrigin() *Origin {
@@ -486,7 +539,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +551,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +564,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Decision) GetTransaction() *TransactionID {
@@ -540,7 +593,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +605,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +618,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Participant) GetFragment() uint64 {
@@ -600,7 +653,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +665,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +678,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Intent) GetPrepare() *Prepare {
@@ -651,7 +704,7 @@ type IntentList struct {
 
 func (x *IntentList) Reset() {
 	*x = IntentList{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +716,7 @@ func (x *IntentList) String() string {
 func (*IntentList) ProtoMessage() {}
 
 func (x *IntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +729,7 @@ func (x *IntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentList.ProtoReflect.Descriptor instead.
 func (*IntentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IntentList) GetIntents() []*Intent {
@@ -703,7 +756,7 @@ type MountHistory struct {
 
 func (x *MountHistory) Reset() {
 	*x = MountHistory{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +768,7 @@ func (x *MountHistory) String() string {
 func (*MountHistory) ProtoMessage() {}
 
 func (x *MountHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +781,7 @@ func (x *MountHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountHistory.ProtoReflect.Descriptor instead.
 func (*MountHistory) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MountHistory) GetFloor() uint64 {
@@ -778,7 +831,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +843,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +856,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -846,7 +899,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +911,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +924,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Release) GetDestinationSite() uint32 {
@@ -909,7 +962,7 @@ type ReleaseCandidate struct {
 
 func (x *ReleaseCandidate) Reset() {
 	*x = ReleaseCandidate{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +974,7 @@ func (x *ReleaseCandidate) String() string {
 func (*ReleaseCandidate) ProtoMessage() {}
 
 func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +987,7 @@ func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCandidate.ProtoReflect.Descriptor instead.
 func (*ReleaseCandidate) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReleaseCandidate) GetFragment() uint64 {
@@ -982,7 +1035,7 @@ type Install struct {
 
 func (x *Install) Reset() {
 	*x = Install{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1047,7 @@ func (x *Install) String() string {
 func (*Install) ProtoMessage() {}
 
 func (x *Install) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1060,7 @@ func (x *Install) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Install.ProtoReflect.Descriptor instead.
 func (*Install) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Install) GetSourceSite() uint32 {
@@ -1034,7 +1087,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1099,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1112,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TrimOutbox) GetDestinationSite() uint32 {
@@ -1088,7 +1141,7 @@ type UpdatePointers struct {
 
 func (x *UpdatePointers) Reset() {
 	*x = UpdatePointers{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1153,7 @@ func (x *UpdatePointers) String() string {
 func (*UpdatePointers) ProtoMessage() {}
 
 func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1166,7 @@ func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePointers.ProtoReflect.Descriptor instead.
 func (*UpdatePointers) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UpdatePointers) GetPeerSite() uint32 {
@@ -1149,7 +1202,7 @@ type ChangeRoster struct {
 
 func (x *ChangeRoster) Reset() {
 	*x = ChangeRoster{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1214,7 @@ func (x *ChangeRoster) String() string {
 func (*ChangeRoster) ProtoMessage() {}
 
 func (x *ChangeRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1227,7 @@ func (x *ChangeRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRoster.ProtoReflect.Descriptor instead.
 func (*ChangeRoster) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeRoster) GetSite() uint32 {
@@ -1212,7 +1265,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1277,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1290,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -1258,7 +1311,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\"\x85\x06\n" +
+	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\"\x8c\x06\n" +
 	"\aCommand\x125\n" +
 	"\vcreate_root\x18\x01 \x01(\v2\x12.roamfs.CreateRootH\x00R\n" +
 	"createRoot\x12+\n" +
@@ -1276,11 +1329,14 @@ const file_state_proto_rawDesc = "" +
 	"\tstore_pin\x18\v \x01(\v2\r.roamfs.InodeH\x00R\bstorePin\x122\n" +
 	"\n" +
 	"revoke_pin\x18\f \x01(\v2\x11.roamfs.RevokePinH\x00R\trevokePin\x123\n" +
-	"\tdrop_pins\x18\r \x01(\v2\x14.roamfs.FragmentListH\x00R\bdropPins\x12J\n" +
-	"\x15clear_anchor_requests\x18\x0e \x01(\v2\x14.roamfs.FragmentListH\x00R\x13clearAnchorRequestsB\x06\n" +
+	"\tdrop_pins\x18\r \x01(\v2\x14.roamfs.FragmentListH\x00R\bdropPins\x12Q\n" +
+	"\x15clear_anchor_requests\x18\x0e \x01(\v2\x1b.roamfs.ClearAnchorRequestsH\x00R\x13clearAnchorRequestsB\x06\n" +
 	"\x04kind\",\n" +
 	"\fFragmentList\x12\x1c\n" +
-	"\tfragments\x18\x01 \x03(\x06R\tfragments\"%\n" +
+	"\tfragments\x18\x01 \x03(\x06R\tfragments\"\\\n" +
+	"\x13ClearAnchorRequests\x12 \n" +
+	"\vdirectories\x18\x01 \x03(\x06R\vdirectories\x12#\n" +
+	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\"%\n" +
 	"\n" +
 	"CreateRoot\x12\x17\n" +
 	"\atime_ns\x18\x01 \x01(\x10R\x06timeNs\"\xf0\x01\n" +
@@ -1361,69 +1417,70 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_state_proto_goTypes = []any{
-	(*Command)(nil),          // 0: roamfs.Command
-	(*FragmentList)(nil),     // 1: roamfs.FragmentList
-	(*CreateRoot)(nil),       // 2: roamfs.CreateRoot
-	(*Execute)(nil),          // 3: roamfs.Execute
-	(*Decision)(nil),         // 4: roamfs.Decision
-	(*Participant)(nil),      // 5: roamfs.Participant
-	(*Intent)(nil),           // 6: roamfs.Intent
-	(*IntentList)(nil),       // 7: roamfs.IntentList
-	(*MountHistory)(nil),     // 8: roamfs.MountHistory
-	(*Outcome)(nil),          // 9: roamfs.Outcome
-	(*Release)(nil),          // 10: roamfs.Release
-	(*ReleaseCandidate)(nil), // 11: roamfs.ReleaseCandidate
-	(*Install)(nil),          // 12: roamfs.Install
-	(*TrimOutbox)(nil),       // 13: roamfs.TrimOutbox
-	(*UpdatePointers)(nil),   // 14: roamfs.UpdatePointers
-	(*ChangeRoster)(nil),     // 15: roamfs.ChangeRoster
-	(*Pin)(nil),              // 16: roamfs.Pin
-	(*Prepare)(nil),          // 17: roamfs.Prepare
-	(*Resolve)(nil),          // 18: roamfs.Resolve
-	(*TransactionID)(nil),    // 19: roamfs.TransactionID
-	(*Inode)(nil),            // 20: roamfs.Inode
-	(*RevokePin)(nil),        // 21: roamfs.RevokePin
-	(*Origin)(nil),           // 22: roamfs.Origin
-	(*Operation)(nil),        // 23: roamfs.Operation
-	(*Abandoned)(nil),        // 24: roamfs.Abandoned
-	(Code)(0),                // 25: roamfs.Code
-	(*Extent)(nil),           // 26: roamfs.Extent
-	(*Deliver)(nil),          // 27: roamfs.Deliver
-	(*Pointer)(nil),          // 28: roamfs.Pointer
+	(*Command)(nil),             // 0: roamfs.Command
+	(*FragmentList)(nil),        // 1: roamfs.FragmentList
+	(*ClearAnchorRequests)(nil), // 2: roamfs.ClearAnchorRequests
+	(*CreateRoot)(nil),          // 3: roamfs.CreateRoot
+	(*Execute)(nil),             // 4: roamfs.Execute
+	(*Decision)(nil),            // 5: roamfs.Decision
+	(*Participant)(nil),         // 6: roamfs.Participant
+	(*Intent)(nil),              // 7: roamfs.Intent
+	(*IntentList)(nil),          // 8: roamfs.IntentList
+	(*MountHistory)(nil),        // 9: roamfs.MountHistory
+	(*Outcome)(nil),             // 10: roamfs.Outcome
+	(*Release)(nil),             // 11: roamfs.Release
+	(*ReleaseCandidate)(nil),    // 12: roamfs.ReleaseCandidate
+	(*Install)(nil),             // 13: roamfs.Install
+	(*TrimOutbox)(nil),          // 14: roamfs.TrimOutbox
+	(*UpdatePointers)(nil),      // 15: roamfs.UpdatePointers
+	(*ChangeRoster)(nil),        // 16: roamfs.ChangeRoster
+	(*Pin)(nil),                 // 17: roamfs.Pin
+	(*Prepare)(nil),             // 18: roamfs.Prepare
+	(*Resolve)(nil),             // 19: roamfs.Resolve
+	(*TransactionID)(nil),       // 20: roamfs.TransactionID
+	(*Inode)(nil),               // 21: roamfs.Inode
+	(*RevokePin)(nil),           // 22: roamfs.RevokePin
+	(*Origin)(nil),              // 23: roamfs.Origin
+	(*Operation)(nil),           // 24: roamfs.Operation
+	(*Abandoned)(nil),           // 25: roamfs.Abandoned
+	(Code)(0),                   // 26: roamfs.Code
+	(*Extent)(nil),              // 27: roamfs.Extent
+	(*Deliver)(nil),             // 28: roamfs.Deliver
+	(*Pointer)(nil),             // 29: roamfs.Pointer
 }
 var file_state_proto_depIdxs = []int32{
-	2,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
-	3,  // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	17, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	18, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	19, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
-	10, // 5: roamfs.Command.release:type_name -> roamfs.Release
-	12, // 6: roamfs.Command.install:type_name -> roamfs.Install
-	13, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
-	14, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
-	15, // 9: roamfs.Command.change_roster:type_name -> roamfs.ChangeRoster
-	20, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	21, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	3,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
+	4,  // 1: roamfs.Command.execute:type_name -> roamfs.Execute
+	18, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	19, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	20, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	11, // 5: roamfs.Command.release:type_name -> roamfs.Release
+	13, // 6: roamfs.Command.install:type_name -> roamfs.Install
+	14, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
+	15, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
+	16, // 9: roamfs.Command.change_roster:type_name -> roamfs.ChangeRoster
+	21, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	22, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
 	1,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
-	1,  // 13: roamfs.Command.clear_anchor_requests:type_name -> roamfs.FragmentList
-	22, // 14: roamfs.Execute.origin:type_name -> roamfs.Origin
-	23, // 15: roamfs.Execute.operations:type_name -> roamfs.Operation
-	4,  // 16: roamfs.Execute.decision:type_name -> roamfs.Decision
-	9,  // 17: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	19, // 18: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
-	5,  // 19: roamfs.Decision.participants:type_name -> roamfs.Participant
-	17, // 20: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	6,  // 21: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	9,  // 22: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	24, // 23: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	25, // 24: roamfs.Outcome.code:type_name -> roamfs.Code
-	11, // 25: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	26, // 26: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	27, // 27: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	28, // 28: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	20, // 29: roamfs.Pin.inode:type_name -> roamfs.Inode
+	2,  // 13: roamfs.Command.clear_anchor_requests:type_name -> roamfs.ClearAnchorRequests
+	23, // 14: roamfs.Execute.origin:type_name -> roamfs.Origin
+	24, // 15: roamfs.Execute.operations:type_name -> roamfs.Operation
+	5,  // 16: roamfs.Execute.decision:type_name -> roamfs.Decision
+	10, // 17: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	20, // 18: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
+	6,  // 19: roamfs.Decision.participants:type_name -> roamfs.Participant
+	18, // 20: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	7,  // 21: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	10, // 22: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	25, // 23: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	26, // 24: roamfs.Outcome.code:type_name -> roamfs.Code
+	12, // 25: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	27, // 26: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	28, // 27: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	29, // 28: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	21, // 29: roamfs.Pin.inode:type_name -> roamfs.Inode
 	30, // [30:30] is the sub-list for method output_type
 	30, // [30:30] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
@@ -1460,7 +1517,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

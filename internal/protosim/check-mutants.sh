@@ -78,5 +78,8 @@ check_mutant recall-outside-stager CommitDoesNotWait 'timeout of' \
   shard/handoff.go 'leader.recallBeforeStaging(attempt, inode)' \
   'leader.recallWriter(inode.Id, inode.Writer); leader.queueStaging(peer, attempt)'
 
+check_mutant lease-kept-without-freeze LeavesDuringAForwarded 'stale or wrong read' \
+  shard/proxy.go '!slices.Equal(affected, leader.listRemoteAffected(original))' 'false'
+
 check_mutant mount-recovery-wait RandomRuns 'stale or wrong read' \
   shard/proxy.go 'leader.waitForMountRecovery()' ''

@@ -139,6 +139,25 @@ func TestFailoversAtTwoSitesDoNotWaitForLeaseExpiry(t *testing.T) {
 	})
 }
 
+// The site recalls its mounts' leases on remote fragments before it forwards a mutation, and then keeps its own.
+func TestFragmentThatLeavesDuringAForwardedMutationIsRecalled(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		remover, reader, paused := started.mounts[1], sim.startMount(2, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		remover.runTask(func() { remover.moveFragments(2, started.sourceFile) })
+		paused.runTask(func() { paused.readFragment(started.source, query{list: true}) })
+		paused.isPaused = true
+		remover.startTask(func() { remover.removeEntry(subject{started.source, "a"}) })
+		sim.runFor(200 * time.Millisecond)
+		reader.runTask(func() {
+			reader.moveFragments(1, started.sourceFile)
+			reader.readFragment(started.sourceFile, query{})
+		})
+		paused.resumeProcess()
+		sim.waitForSettlement()
+	})
+}
+
 func runScenario(t *testing.T, scenario func(*simulation)) {
 	t.Helper()
 	if _, err := runSimulation(*firstSeed, getTraceOutput(), scenario); err != nil {

@@ -204,10 +204,15 @@ func (leader *Leader) ensureAnchors(directories []uint64) (anchored []uint64, fa
 
 func (leader *Leader) ensureRequestedAnchors() {
 	scanBatches(leader.view.ListAnchorRequests, func(directories []uint64) {
+		// A pin can be dropped, and a new child arrive, while the batch waits for its slowest anchor.
+		satisfied := new(pb.ClearAnchorRequests)
+		for _, directory := range directories {
+			satisfied.ThroughIndex = max(satisfied.ThroughIndex, leader.view.GetAnchorRequestIndex(directory))
+		}
 		dropped := leader.dropUnusedRevocations(directories)
 		directories = slices.DeleteFunc(directories, func(directory uint64) bool { return slices.Contains(dropped, directory) })
-		if anchored, _ := leader.ensureAnchors(directories); len(anchored) > 0 {
-			leader.proposeCommand(&pb.Command{Kind: &pb.Command_ClearAnchorRequests{ClearAnchorRequests: &pb.FragmentList{Fragments: anchored}}})
+		if satisfied.Directories, _ = leader.ensureAnchors(directories); len(satisfied.Directories) > 0 {
+			leader.proposeCommand(&pb.Command{Kind: &pb.Command_ClearAnchorRequests{ClearAnchorRequests: satisfied}})
 		}
 	})
 }

@@ -212,14 +212,13 @@ func (leader *Leader) readCached(request *pb.Message) *pb.Reply {
 // first, so the site can keep its own and the owner need not spend a round trip on a recall.
 func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
 	original := request.GetMutation()
-	var affected []uint64
-	if changesLeasedState(original) {
-		affected = slices.DeleteFunc(fragment.ListAffected(original), func(id uint64) bool {
-			return fragment.GetShard(id) != leader.config.Shard || leader.view.IsOwned(id)
-		})
-	}
+	affected := leader.listRemoteAffected(original)
 	frozen := leader.freezeFragments(affected, func(id uint64) *lease.Session { return leader.getKeptSession(request, id) })
 	frozen.waitForHolders(leader.waitForMountRecovery) // No peer has a lease from this site on a remote fragment.
+	if !slices.Equal(affected, leader.listRemoteAffected(original)) {
+		frozen.thawFragments() // The site must not keep a lease on a fragment that has left it and is not frozen.
+		return makeCode(pb.Code_CODE_NOT_OWNER)
+	}
 	mutation := &pb.Mutation{
 		Mount: original.Mount, Site: original.Site, Sequence: original.Sequence, Floor: original.Floor, Abandoned: original.Abandoned,
 		Credentials: original.Credentials, Kind: original.Kind, KeptElsewhere: original.KeptElsewhere,
@@ -246,6 +245,16 @@ func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
 	}
 	reply.Session, reply.Renewal, reply.Pointer = 0, nil, nil
 	return leader.attachSession(reply, session, request)
+}
+
+// listRemoteAffected returns the fragments of this shard that other sites own and whose leases mutation ends.
+func (leader *Leader) listRemoteAffected(mutation *pb.Mutation) []uint64 {
+	if !changesLeasedState(mutation) {
+		return nil
+	}
+	return slices.DeleteFunc(fragment.ListAffected(mutation), func(id uint64) bool {
+		return fragment.GetShard(id) != leader.config.Shard || leader.view.IsOwned(id)
+	})
 }
 
 // isCached reports whether the site has a lease on exactly this version of inode.

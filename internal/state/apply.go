@@ -73,8 +73,8 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 			state.dropUnusedPin(directory)
 		}
 	case *pb.Command_ClearAnchorRequests:
-		for _, directory := range kind.ClearAnchorRequests.Fragments {
-			state.clearAnchorRequest(directory)
+		for _, directory := range kind.ClearAnchorRequests.Directories {
+			state.clearAnchorRequest(directory, kind.ClearAnchorRequests.ThroughIndex)
 		}
 	default:
 		panic(fmt.Errorf("command %d of shard %d has an unknown kind: a newer version wrote it", index, shard))

@@ -8,7 +8,7 @@ import (
 
 // The first byte of a key is its table. These values are part of the disk format.
 const (
-	tableAnchorRequest = 'a' // directory: the site may lack a pin on it
+	tableAnchorRequest = 'a' // directory: the log index at which the site last may have lacked a pin on it
 	tableFragment      = 'f' // fragment, row kind, suffix: the rows that a handoff carries
 	tableGatherRequest = 'g' // file: it arrived without some of its extents
 	tableChildLink     = 'l' // directory, name, 0, child -> file type: links of owned and pinned fragments

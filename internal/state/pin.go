@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
@@ -28,13 +29,13 @@ func setPin(directory *pb.Inode, operation *pb.SetPin) error {
 // requestAnchors records that this site must own or pin the directories of links.
 func (state *machine) requestAnchors(links []*pb.ParentLink) {
 	for _, link := range links {
-		state.setFlag(makeKey(tableAnchorRequest, link.Directory), true)
+		state.store.Set(makeKey(tableAnchorRequest, link.Directory), binary.AppendUvarint(nil, state.index))
 	}
 }
 
-// clearAnchorRequest keeps the request if the pin that satisfied it has been revoked since.
-func (state *machine) clearAnchorRequest(directory uint64) {
-	if pin := state.GetPin(directory); pin == nil || pin.Inode != nil {
+// clearAnchorRequest keeps the request if it was repeated, or its pin revoked, since it was satisfied.
+func (state *machine) clearAnchorRequest(directory, throughIndex uint64) {
+	if pin := state.GetPin(directory); state.GetAnchorRequestIndex(directory) <= throughIndex && (pin == nil || pin.Inode != nil) {
 		state.store.Delete(makeKey(tableAnchorRequest, directory))
 	}
 }

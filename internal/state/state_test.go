@@ -186,3 +186,23 @@ func TestLocksMatchAByteModel(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedAnchorRequestOutlastsAnEarlierClear(t *testing.T) {
+	const directory = 1<<40 | 1
+	site := newReplica(2)
+	requestAnchor := func(pinClock uint64) uint64 {
+		site.applyCommand(&pb.Command{Kind: &pb.Command_StorePin{StorePin: &pb.Inode{Id: directory, PinClock: pinClock}}})
+		site.applyCommand(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: &pb.RevokePin{Directory: directory, PinClock: pinClock}}})
+		site.applyCommand(&pb.Command{Kind: &pb.Command_StorePin{StorePin: &pb.Inode{Id: directory, PinClock: pinClock + 1}}})
+		return site.GetAnchorRequestIndex(directory)
+	}
+	first, second := requestAnchor(1), requestAnchor(3)
+	for _, step := range []struct{ throughIndex, expectedIndex uint64 }{{first, second}, {second, 0}} {
+		site.applyCommand(&pb.Command{Kind: &pb.Command_ClearAnchorRequests{ClearAnchorRequests: &pb.ClearAnchorRequests{
+			Directories: []uint64{directory}, ThroughIndex: step.throughIndex,
+		}}})
+		if index := site.GetAnchorRequestIndex(directory); index != step.expectedIndex || second == 0 {
+			t.Errorf("after a clear through %d the request has index %d, expected %d", step.throughIndex, index, step.expectedIndex)
+		}
+	}
+}

@@ -165,6 +165,13 @@ func (view View) ListAnchorRequests(after uint64, limit int) []uint64 {
 	return view.listIDs(tableAnchorRequest, after, limit)
 }
 
+// GetAnchorRequestIndex returns the log index of the latest request to anchor directory, or 0.
+func (view View) GetAnchorRequestIndex(directory uint64) uint64 {
+	value, _ := view.rows.Get(makeKey(tableAnchorRequest, directory))
+	index, _ := binary.Uvarint(value)
+	return index
+}
+
 // ListGatherRequests returns up to limit files above after that arrived without some of their extents.
 func (view View) ListGatherRequests(after uint64, limit int) []uint64 {
 	return view.listIDs(tableGatherRequest, after, limit)
