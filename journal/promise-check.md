@@ -1,20 +1,24 @@
 # Independent promise check
 
-Done by someone who wrote neither the product nor the checker. Each run used `roamfs bench promises` with a new
-seed, built from a clean clone, on a shared 32-core VM. No seed was run twice.
+Two checks on a shared 32-core VM, each by a helper who wrote neither the product nor the checker: the
+[release check](#release-check), and the [first check](#first-check) before it.
 
 ## Promises and their checks
 
 "Rule" is a rule of the history checker, on real processes under faults and load. "Sim" is `internal/protosim`.
+"Client" is one of the release check's [additional clients](#additional-clients), which are not in the repository.
 
 | Promise | Source | Check |
 |---|---|---|
 | A closed or synced write survives a crash or restart of one machine, or of all | P1 | Rules `linearizable`, `append_once`, `agreement`; `TestSavesSurvive*` |
 | It is on two of three machines, and survives an empty or outdated disk | P1 | Faults `node-wipe` and `node-rollback`, then `fsck`; `TestPutNeedsMajority` |
-| It survives a power cut | P1 | Sim and `TestPowerLoss*` on simulated disks. **Not in these runs:** SIGKILL keeps the page cache. |
+| It survives a power cut | P1 | Sim and `TestPowerLoss*` on simulated disks. **Not in these runs:** SIGKILL keeps the page cache. [scale.md](../docs/scale.md) has a history with power cuts, at an earlier commit. |
 | Corrupt and full disks lose nothing; dead nodes are replaced | guarantees | `Test*RepairsCorruptReplicas`, `TestFullDisks*`, `TestDeadNodesAreReplaced`; no recorded history |
 | Lost unsaved writes give `EIO` | guarantees | Rule `refusal`; `TestFencedHandleFailsForGood` |
-| Reads, sizes, names and listings are linearizable, also during moves | P2 | Rules `linearizable`, `atomic_name`; sim |
+| After a refused save, a later `fsync` tells the exact outcome | guarantees | `TestSavedCommitSucceedsAfterAnotherMountChangedTheFile`, `TestLostCommitFailsAlthoughSizeAndTimeMatch`; clients `buffered`, `outcome` |
+| `O_SYNC` and `RWF_SYNC` save at once, and a timer within 5 s | posix | `TestSynchronousWrite*`, `TestTimerSavesBufferedWrites`; without faults |
+| Reads, sizes, names and listings are linearizable, also during moves | P2 | Rules `linearizable`, `atomic_name`; sim; client `walk` |
+| Reads are right under eviction, and beyond the first 256 MiB | P2 | `TestVectorKeepsItsBytesDuringEviction`; client `big` |
 | A `read` of up to 1 MiB is atomic | guarantees | Rule `linearizable`, from the second run on |
 | Appends never overlap | guarantees | Rule `append_once` |
 | Modes and extended attributes are not stale | P2 | Rule `linearizable`; sim (modes) |
@@ -23,22 +27,143 @@ seed, built from a clean clone, on a shared 32-core VM. No seed was run twice.
 | `EHOSTUNREACH` within 5 s, and no divergence | P3 | Rules `refusal`, `agreement`. Under a flapping cut, the time counts from the latest cut. |
 | A refused change is whole, and never follows the next one | guarantees | Rule `linearizable`; `TestRefusedMutationCannotFollowTheNextOne` |
 | The owner's site keeps working; a third site relays; one lost node per site causes no error | guarantees | Rules `available`, `progress` |
-| A move loses and duplicates nothing, and gives no `ENOENT` | P4 | Rules `append_once`, `false_enoent`; `TestFaultAtEachStepOfHandoff`. The result of `move` itself is not judged. |
-| A cut strands a bounded number of fragments | guarantees | `TestCutWithHandoffs*`, `bench split-ownership` |
-| Rename is atomic, and directories form no cycle | P5 | Rule `atomic_name`; sim (cycles) |
+| A site that is cut off keeps its paths, with current names and permissions | guarantees | Rule `available`; sim; `TestPinLeaseEndsBeforePermissionsChange`; client `pins` |
+| A move loses and duplicates nothing, and gives no `ENOENT` | P4 | Rules `append_once`, `false_enoent`; `TestFaultAtEachStepOfHandoff`; clients `tar`, `rm`. The result of `move` itself is not judged. |
+| A cut strands a bounded number of fragments | guarantees | `TestCutWithHandoffs*`, `TestLinksOfASiteShareOneReleaseWindow`, `bench split-ownership` |
+| Rename is atomic, and directories form no cycle | P5 | Rule `atomic_name`; client `replace`; sim and `fsck` (cycles) |
 | Locks exclude each other, and end with their holder | posix | Rule `lock` |
 | No ping-pong; no pointer storm | F1, F2 | `TestContendedFilesStayUntilOneSiteStops`, `TestStalePointersAreRepairedInBulk`, and their benchmarks |
 | Clocks may drift by 2% and jump | guarantees | Sim; jumps also by the fault `clock-jump` |
 | POSIX calls; roles, revocation and root squash | posix, security | `TestFileSemantics*`, `test/security_test.go`; without faults |
+| The limits on links, locks, entries, slices, link targets and extended attributes | limits | `TestLinkLimit`, `TestLockLimit`, `TestEntryLimit`, `TestSliceLimit`, `TestSymlinkTargetLimit`, `TestXattrLimit` |
+| Kernels before 6.6 read past the page cache | posix | `TestOldKernel*`, on a current kernel |
+| Certificates are renewed without an error, and revoked within a second | security | `TestCertificatesAreRenewedAndRevoked`, `TestRevokedNodeIsRefused`; no recorded history |
 | A node's loss stalls calls for at most 1.5 s | target | `bench node-kill`. The checker's limit is 10 s. See below. |
 
-**No check was found for:** `EMLINK`, `ENOLCK`, and the limits on directory entries, slices, symbolic link targets and
-extended attributes; `O_SYNC`; the 5 s timer that saves buffered writes; kernels before 6.6; round trips near
-600 ms. **No recorded history has:** files above 20 MiB and so data beyond the
-first 256 MiB, `--cached-reads` mounts after the first run, or more than one machine.
+**No check was found for:** a real kernel other than 7.3; round trips between 500 and 600 ms, or one that rises suddenly, on real
+processes; the size in the brief (1 billion files, shots of 2 TB). **No history of the release check has:** `mmap`, `--cached-reads`,
+root squash, changes of membership, full or corrupt disks, power cuts, packet loss, more than three nodes per site, files above 290 MiB,
+or more than one machine. No test in the repository reads through a full block cache under faults.
 
-## Runs
+## Release check
 
+Done by a second helper, who wrote neither the product nor the checker, from clean clones. At most two clusters ran at once, beside
+the simulation and other work, at load averages of 30 to 115. No seed was run twice. The record of d57b19d ended after 22 minutes, when its stale read was fixed.
+That of 39ace9d is still running.
+
+### `roamfs bench promises`
+
+It needs three sites, so seed 2100101 with `--sites 2` did not start. The additional clients cover two sites.
+
+| Commit | Seed | Flags | Seconds | Operations | Longest refusal, s | Verdict |
+|---|---|---|---|---|---|---|
+| 8dcae3c | 2100202 | `--rtt 480ms --faults partition,site-restart,node-kill,link-cut,mount-kill,node-pause,partition-one-way` | 174 | 28,036 | 4.05 | Valid |
+| 8dcae3c | 2100303 | `--rtt 20ms --faults site-restart,clock-jump --duration 100s` | 119 | 72,139 | 4.11 | Valid |
+| 8dcae3c | 2100404 | `--rtt 10ms --think-time 8ms --faults mount-kill,mount-pause,mount-isolate --duration 80s` | 105 | 110,051 | 4.10 | Valid |
+| 8dcae3c | 2100505 | `--overlap --rtt 60ms` | 176 | 84,358 | 4.90 | Valid |
+| d57b19d | 2100606 | `--sites 6 --clients 2 --faults partition,site-restart,node-kill,node-wipe,mount-pause,partition-flap,link-cut,clock-jump` | 115 | 41,536 | 4.06 | Valid |
+| d57b19d | 2100707 | `--rtt 4ms --think-time 4ms --faults partition,node-rollback,node-pause,partition-one-way,link-flap,clock-jump` | 83 | 74,922 | 3.39 | Valid |
+| d57b19d | 2100808 | `--sites 4 --clients 3 --rtt 40ms --overlap --faults partition,link-cut,mount-kill,mount-isolate,partition-one-way,clock-jump` | 86 | 48,199 | 4.10 | Valid |
+| d57b19d | 2200111 | none | 177 | 57,039 | 4.05 | Valid |
+| d57b19d | 2200222 | `--rtt 500ms --faults partition,site-restart,node-kill,link-cut,mount-pause,node-isolate,partition-flap,clock-jump` | 177 | 22,727 | 4.03 | **Failed:** `progress`, one rename took 10.63 s |
+| d57b19d | 2200333 | `--rtt 4ms --think-time 5ms` | 153 | 155,404 | 4.09 | Valid |
+| d57b19d | 2200444 | `--overlap` | 190 | 59,873 | 4.04 | Valid |
+| d57b19d | 2200555 | `--sites 6 --clients 2` | 201 | 69,815 | 4.11 | Valid |
+| d57b19d | 2200666 | `--rtt 30ms --faults site-restart,clock-jump --duration 150s` | 189 | 97,658 | 4.10 | Valid |
+| d57b19d | 2200777 | `--faults partition,partition-one-way,partition-flap --duration 140s` | 173 | 59,829 | 3.36 | Valid |
+| d57b19d | 2200888 | `--sites 4 --clients 3 --rtt 60ms` | 37 | 13,311 | 3.11 | Interrupted for the next commit, before the final reads; no other report |
+
+### Additional clients
+
+Throwaway programs against `roamfs sim up`, aimed at the changes that the workload above does not reach. Each site had two ordinary
+mounts, and a third with a block cache of 4, 16 or 64 MiB and a metadata cache of 1 MiB. They compare each answer with the
+latest acknowledged and the latest started change, which is weaker than a search for a linearization. Any error under a fault of a node
+or one link fails the run, as does `fsck`. Around a cut or a site's restart they accept `EHOSTUNREACH` on any file, and `EIO` for a writer.
+
+| Client | Work | Requires |
+|---|---|---|
+| `big` | Overwrites and reads of seven files of 2 to 290 MiB, during moves and constant eviction | Each page is intact and current, and no read is torn |
+| `walk` | Every mount walks 480 files that are replaced, overwritten and moved | Listings are whole; sizes and bytes are current |
+| `rm` | `rm -rf` from another site, while others read, create and rename files out of the tree | No early `ENOENT`; nothing reappears; hard links, open files and renamed files survive |
+| `tar` | `tar x` and `rsync -aH` during moves | `rsync -aHcn` at another mount finds no difference |
+| `pins` | 48 readers of tokyo's paths, whose ancestors are renamed and change modes around cuts | No old name, mode or content, and no false `ENOENT` |
+| `replace` | All sites rename hard-linked files onto one name, and race with `RENAME_NOREPLACE` | The name never vanishes; exact link counts; one winner |
+| `buffered`, `outcome` | Writes, appends and creates whose refused `fsync` is repeated while other mounts change the file | Success means present once, and `EIO` means absent |
+
+They can fail. Without the vector's reference to its frames, `big` got wrong bytes in 15,590 of 19,216 reads (seed 901). Without the
+recall of leases on pins, `pins` got 1,598 stale answers (seed 902). The seed decides only the faults. Operations count reads, changes and whole tool runs.
+
+| Commit | Seed | Clients | Sites, round trip | Faults | Seconds | Operations | Verdict |
+|---|---|---|---|---|---|---|---|
+| 8dcae3c | 301 | big, rm, tar, walk | 3, 30 ms | kill, pause, link | 66 | 181,513 | Valid |
+| 8dcae3c | 302 | pins, walk, rm, tar | 3, 40 ms | cut, flap, oneway, restart | 277 | 885,125 | **Failed:** `rsync` hung, and `rm` misreported refusals |
+| 8dcae3c | 303 | tar, pins | 3, 40 ms | cut, flap, oneway, restart | 103 | 493,695 | Valid |
+| d57b19d | 304 | outcome, replace, big | 3, 60 ms | cut, flap, oneway, restart, kill | 107 | 67,980 | Valid |
+| d57b19d | 305 | buffered, pins, rm | 3, 100 ms | cut, flap, oneway, oneway | 211 | 1,581,375 | Valid; two paths lost their pins |
+| d57b19d | 306 | walk, tar, replace, big | 2, 20 ms | kill, pause, isolate | 84 | 236,307 | Valid |
+| d57b19d | 401 | big, walk | 3, 40 ms | kill, pause, link, isolate | 153 | 322,382 | Valid |
+| d57b19d | 402 | pins, rm | 3, 60 ms | cut, flap, oneway | 181 | 1,347,716 | Valid; 45 refusals after 5 to 7.2 s, which may span a flap, **not examined** |
+| d57b19d | 403 | tar, rm, replace | 3, 20 ms | kill, pause, link, isolate | 161 | 157,812 | Valid |
+| d57b19d | 404 | buffered, outcome | 3, 30 ms | cut, flap, oneway, restart, kill | 170 | 56,264 | Valid |
+| d57b19d | 406 | pins, walk, replace | 2, 150 ms | cut, flap, oneway, restart, kill | 206 | 943,020 | Valid; one refusal after 9.2 s, which may span a flap, **not examined** |
+| d57b19d | 407 | big, tar | 3, 40 ms | cut, flap, oneway, restart | 292 | 88,124 | **Failed:** `rsync` hung, and `rm` misreported a refusal |
+| d57b19d, patched | 408 | pins, buffered | 3, 10 ms | kill, pause, isolate, link | 140 | 1,246,911 | Valid |
+
+### Seeded simulation
+
+| Commit | Seeds of `-run RandomRuns` | Seconds | Verdict |
+|---|---|---|---|
+| d57b19d | 1 to 10,000 | 919 | **Failed:** seed 3392, a stale read |
+| 39ace9d | 1 to 10,000 | | Still running |
+
+### A site kept a lease that it had not frozen (simulation seed 3392, fixed in 39ace9d)
+
+A stale read without any fault, possible since the first version of `serveProxyMutation`. That function froze the mutation's fragments
+except those that the site owned, waited for the recalls, and then kept the site's leases on all of them. During the wait, the file that a
+rename would replace moved to another site, and the site leased it back and passed the lease to a mount. The owner trusted the kept lease and
+recalled nothing, so that mount still saw the file's old link. One seed in 10,000 reached it, and no recorded history did.
+
+Dropping the kept lease on such a fragment made the seed pass, with the same trace up to the rename. The fix that was chosen starts the mutation again
+if the set of remote fragments has changed (`TestFragmentThatLeavesDuringAForwardedMutationIsRecalled`).
+
+### A refused change of an ancestor unpinned a path (seed 305, documented in e472cad)
+
+A `chmod` and a `rename` began 0.5 and 0.2 s into one-way cuts. Their revocations reached tokyo, the answers did not return, and both were
+refused. tokyo could not renew the pins, so it had no path to its own shot until the heal. The guarantees had named only completed renames.
+
+### A rename succeeded after 10.63 s (seed 2200222, open)
+
+At round trips of 500 ms, just after a node of each site was killed. Inferred from the record: Linux serializes a mount's renames between
+directories, and this one waited 3.5 s for another and then took 7.1 s, or 14 round trips. A rename of the site's own file waited 7.7 s behind it.
+The limit of 10 s is the checker's; no document promises it.
+
+### `split-ownership` missed its 90% (seed 405 at d57b19d, open)
+
+| Round | In flight | In transfer | Unusable | Usable | All serve after |
+|---|---|---|---|---|---|
+| `site` | 4,388 | 267 | 259 | 94.1% | 1.11 s |
+| `sources` | 3,326 | 267 | 388 | **88.3%** | 1.53 s |
+| `destinations` | 3,091 | 10 | 4 | 99.9% | 1.23 s |
+
+Every promise held. The window kept its bound in `sources`; the other 121 files had probably arrived before their pins. The load average was about 80.
+
+### Failures of the tools (seeds 302 and 407)
+
+After refusals in a cut, an `rsync` never ended. Its three processes waited in `poll` and none in the file system, also after the unmount.
+GNU `rm` 9.1 reported "Is a directory" or "Directory not empty" in the cuts; for the second, the mount's log has the refusal of that directory 0.2 s before.
+Later runs gave `rsync` a time limit.
+
+### Review of changed tests
+
+| Change | Finding |
+|---|---|
+| The fence tests start with a buffered write (8dcae3c) | As strict. It repeats only the setup until the precondition holds, fails on any error there, and changes no assertion. `TestFenceFailsOnlyTheHandleThatWrote` still fails without the exception in `commitOrDiscard`. |
+| The rounds `sources` and `destinations`, and the wait for 300 installs (3d5f3db) | Stricter. The limits and the 3,000 handoffs in flight are unchanged, and an installed file can add to the unusable ones but not to the denominator. The wait does not make the cut hit a full window: `destinations` was cut with 10 fragments in transfer, so its percentage is one sample and no bound. |
+| `TestFailoverInCutDelaysNoRefusal` (67aa816) | It exempts moves from the 5 s, as the guarantees do, and only in that new test. |
+
+## First check
+
+Each run used `roamfs bench promises` with a new seed, built from a clean clone.
 Without `--faults`, each of the 14 faults is injected once. Seconds include the check.
 
 | Commit | Seed | Flags | Seconds | Operations | Verdict |
@@ -70,16 +195,16 @@ Two more runs followed the `EIO` fix, at 2939fd8, while the whole test suite ran
 
 The second run's records were not kept. Two later runs of that program gave the same report, and [path-pins.md](path-pins.md) has the cause and the fix.
 
-## Findings
+### Findings
 
-### A read failed when one isolated node rejoined (seed 985347, fixed in be69bb8)
+#### A read failed when one isolated node rejoined (seed 985347, fixed in be69bb8)
 
 london-2 had been isolated for 6 s. A read reached it as the isolation ended. The node had completed no round trip with
 tokyo for 6.5 s, so it refused, and the client took one node's refusal as the site's. Now a refusal that comes within
 1.5 s needs a second node's. Restarting the gateway's timeout on rejoining was rejected: the read can arrive before
 anything tells the node that it has rejoined. `TestOutdatedRefusalOfOneNodeFailsNoRead` fails without the fix.
 
-### A rename was refused after 5.69 s (seed 920417, reduced in 667a137, not excluded)
+#### A rename was refused after 5.69 s (seed 920417, reduced in 667a137, not excluded)
 
 Inferred from the record and the logs; single FUSE requests are not recorded. vancouver was cut off while it
 coordinated a transaction in a directory of london. A `stat` of that directory waited 4 s for the decision, and then
@@ -91,7 +216,7 @@ The cost is that a directory's times can lack such a transaction one second earl
 mentioned at all. The 5 s still hold per request and not per system call: after the change, the same kind of rename was refused
 after 4.98 s (seed 996181). The guarantees now say so. The checker is unchanged, and can still report it.
 
-### An append was refused after 5.28 s (`TestPromisesHoldUnderEveryFault`, seed 1)
+#### An append was refused after 5.28 s (`TestPromisesHoldUnderEveryFault`, seed 1)
 
 A node had returned 4 s before a cut, so its shards' leaderships went back to it 2.2 s into the cut. Two mounts' calls
 ended in the same millisecond, one lease duration after that: the new leader waited for the cut-off peer to confirm the
@@ -108,7 +233,7 @@ Lowering the timeout for silent shards too was rejected: an election, a gateway 
 add up to about 2.4 s, and one node's loss must give no error. Leasing a directory with an intent in doubt would
 shorten the series of requests, but revalidation by version would revive the name in doubt, so it was not built.
 
-### `close` and `ftruncate` reported another descriptor's loss (seeds 1029383 and 1031119, open)
+#### `close` and `ftruncate` reported another descriptor's loss (seeds 1029383 and 1031119, open)
 
 After a mount's isolation, a client opened a file, read it and got `EIO` from `close`. That `close` committed the file's
 buffer, which held a fenced write of another descriptor on the same mount. The write was really lost, but the guarantees
@@ -117,19 +242,19 @@ failed the same way just after a heal, because `mutateUnbuffered` commits the bu
 (`commitOrDiscard`): every change of a buffer marks its handle, and the marks are cleared only with the buffer.
 `TestFenceFailsOnlyTheHandleThatWrote` fails without that. The checker is unchanged.
 
-### The search timed out (seed 1007717, a limit of the checker)
+#### The search timed out (seed 1007717, a limit of the checker)
 
 One file had 53 refused replacements, each of which may take effect late, and the search gave up after 2 minutes. Nobody
 read 52 of them. Without those, which only removes explanations, the file's 4,134 operations are linearizable. The
 checker now prunes them itself ([history-checking.md](history-checking.md)).
 
-### Three sites saved nothing (seed 1013903, a limit of the checker)
+#### Three sites saved nothing (seed 1013903, a limit of the checker)
 
 With six sites of six clients, the rule `progress` found no save by three sites in the second half of a partition. The
 record shows that they attempted none. Their 5 to 22 calls on their own files all succeeded within 0.2 s, and where
 examined, the clients spent the time on calls across the WAN. Each process now has a thread that saves every second.
 
-### Stalls of 4 to 9 s under node faults were a protocol wait (fixed in 95ca283)
+#### Stalls of 4 to 9 s under node faults were a protocol wait (fixed in 95ca283)
 
 At a load average of 20 to 50, calls on a site's own files ended together 3.6 to 3.7 s after the fault: one election
 and one lease. A new leader resets the leases of its mounts and peers. It acknowledged a peer's reset only after all its
@@ -152,7 +277,7 @@ conflict; see "Other changes" for the fix. Linux serializes a mount's renames be
 renames on that mount waited as long. The second was at a load average of 20, so overload does not explain it. With one link cut and relayed, calls also took up to
 5.3 s (1029383, load average under 10); that was not examined. Runs at load averages of 100 to 200 were not repeated.
 
-### Other changes
+#### Other changes
 
 - The checker excused page-wise reads on every read-only descriptor. Default mounts bypass the page cache, so it now
   requires each read to be atomic.
