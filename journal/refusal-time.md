@@ -25,3 +25,6 @@ a cut that the mount's own site did not see. I had let the test cut single links
 real gateways do, so `TestFailoverInCutDelaysNoRefusal` now cuts whole sites, in one or both directions.
 
 A `move` can still be refused late, and so can a system call whose earlier request changes a reachable fragment.
+
+**Open:** the test fails with `-seed 40174 -seeds 2` (a directory's rename, 5.65 s) and `-seed 41973 -seeds 2` (a removal, 5.42 s),
+2 of 2,000 further seeds. Both were refused for a pin whose revocation the cut had interrupted. The cause is not traced.
