@@ -1,6 +1,6 @@
 # Independent promise check
 
-Two checks on a shared 32-core VM, each by a helper who wrote neither the product nor the checker: the
+Two checks on a shared 32-core VM, each by a model that wrote neither the product nor the checker: the
 [release check](#release-check), and the [first check](#first-check) before it.
 
 ## Promises and their checks
@@ -47,9 +47,12 @@ or more than one machine. No test in the repository reads through a full block c
 
 ## Release check
 
-Done by a second helper, who wrote neither the product nor the checker, from clean clones. At most two clusters ran at once, beside
-the simulation and other work, at load averages of 30 to 115. No seed was run twice. The record of d57b19d ended after 22 minutes, when its stale read was fixed.
-That of 39ace9d is still running.
+Built from clean clones. Two clusters ran at once, and for one minute three, beside the simulation and other work, at load averages
+of 10 to 116. No seed was run again to make it pass.
+
+The final code, 39ace9d, was recorded for 30 minutes. No record of any commit had a stale read, a lost or duplicated write, a false `ENOENT` or
+a non-atomic rename, and `fsck` found no damage. The simulation found one stale read, whose fix ended the record of d57b19d after 22 minutes.
+Still open: renames of over 10 s at round trips near 500 ms, rare late refusals after a failover in a cut, and the 90% of `split-ownership`.
 
 ### `roamfs bench promises`
 
@@ -72,6 +75,21 @@ It needs three sites, so seed 2100101 with `--sites 2` did not start. The additi
 | d57b19d | 2200666 | `--rtt 30ms --faults site-restart,clock-jump --duration 150s` | 189 | 97,658 | 4.10 | Valid |
 | d57b19d | 2200777 | `--faults partition,partition-one-way,partition-flap --duration 140s` | 173 | 59,829 | 3.36 | Valid |
 | d57b19d | 2200888 | `--sites 4 --clients 3 --rtt 60ms` | 37 | 13,311 | 3.11 | Interrupted for the next commit, before the final reads; no other report |
+| 39ace9d | 2300111 | `--overlap` | 200 | 60,038 | 4.07 | Valid |
+| 39ace9d | 2300222 | `--overlap --rtt 20ms --faults partition,partition-one-way,link-cut,mount-kill,clock-jump --duration 110s` | 140 | 80,848 | 3.23 | Valid |
+| 39ace9d | 2300333 | `--sites 4 --clients 3 --rtt 60ms` | 166 | 79,686 | 4.05 | Valid |
+| 39ace9d | 2300444 | `--rtt 40ms --faults node-kill,node-pause,node-isolate,node-wipe,node-rollback,clock-jump --duration 110s` | 133 | 79,437 | 0.00 | Valid |
+| 39ace9d | 2300555 | `--rtt 4ms --think-time 5ms` | 163 | 184,630 | 4.09 | Valid |
+| 39ace9d | 2300666 | `--rtt 480ms --faults partition,site-restart,node-kill,link-cut,mount-pause,clock-jump` | 132 | 15,820 | 3.88 | **Failed:** `progress`, one rename took 10.53 s |
+| 39ace9d | 2300777 | `--sites 6 --clients 2 --faults partition,site-restart,node-kill,node-isolate,mount-kill,partition-flap,link-cut,clock-jump` | 102 | 45,476 | 3.22 | Valid |
+| 39ace9d | 2300888 | `--overlap --faults partition,partition-one-way,partition-flap --duration 110s` | 145 | 44,413 | 3.76 | Valid |
+| 39ace9d | 2300999 | `--rtt 20ms --think-time 10ms --faults mount-kill,mount-pause,mount-isolate,clock-jump --duration 90s` | 113 | 93,854 | 4.08 | Valid |
+| 39ace9d | 2301010 | none | 177 | 61,415 | 4.07 | Valid |
+| 39ace9d | 2301111 | `--rtt 30ms --faults site-restart,clock-jump --duration 80s` | 99 | 71,886 | 4.08 | Valid |
+| 39ace9d | 2301212 | `--rtt 10ms --think-time 2ms --faults partition,node-kill,link-flap` | 39 | 45,985 | 3.08 | Valid |
+| 39ace9d | 2301313 | `--overlap --rtt 80ms --faults partition,partition-one-way,mount-isolate` | 63 | 23,766 | 4.03 | Valid |
+| 39ace9d | 2301414 | `--rtt 20ms --faults partition,node-pause,link-flap` | 48 | 34,481 | 3.29 | Valid |
+| 39ace9d | 2301515 | `--rtt 20ms --faults partition,node-kill,mount-kill,clock-jump --duration 48s` | 64 | 49,358 | 3.11 | Valid |
 
 ### Additional clients
 
@@ -108,13 +126,26 @@ recall of leases on pins, `pins` got 1,598 stale answers (seed 902). The seed de
 | d57b19d | 406 | pins, walk, replace | 2, 150 ms | cut, flap, oneway, restart, kill | 206 | 943,020 | Valid; one refusal after 9.2 s, which may span a flap, **not examined** |
 | d57b19d | 407 | big, tar | 3, 40 ms | cut, flap, oneway, restart | 292 | 88,124 | **Failed:** `rsync` hung, and `rm` misreported a refusal |
 | d57b19d, patched | 408 | pins, buffered | 3, 10 ms | kill, pause, isolate, link | 140 | 1,246,911 | Valid |
+| 39ace9d | 501 | pins, rm | 3, 60 ms | cut, flap, oneway | 185 | 1,296,841 | Valid |
+| 39ace9d | 502 | tar, rm, replace | 3, 20 ms | kill, pause, link, isolate | 152 | 129,658 | Valid |
+| 39ace9d | 503 | buffered, outcome | 3, 30 ms | cut, flap, oneway, restart, kill | 176 | 54,500 | Valid |
+| 39ace9d | 504 | big, walk | 3, 40 ms | kill, pause, link, isolate | 136 | 284,567 | Valid |
+| 39ace9d | 505 | pins, walk, replace | 2, 150 ms | cut, oneway, restart, kill | 172 | 1,020,171 | Valid |
+| 39ace9d | 506 | big, tar | 3, 40 ms | cut, flap, oneway, restart | 146 | 104,337 | Valid; six refusals after up to 6.0 s, counted from a flap's first cut |
+| 39ace9d | 507 | pins, replace | 3, 10 ms | kill, pause, isolate, link | 137 | 1,222,195 | Valid |
+| 39ace9d | 508 | rm, walk, outcome | 3, 10 ms | cut, oneway, restart, pause | 131 | 448,447 | Valid |
+| 39ace9d | 509 | big, tar, rm | 2, 4 ms | kill, pause, isolate | 117 | 260,942 | Valid |
+| 39ace9d | 510 | pins, replace | 3, 4 ms | cut, flap, oneway | 111 | 845,777 | Valid |
+| 39ace9d | 511 | walk, replace | 3, 20 ms | kill, link | 77 | 174,098 | Valid |
 
 ### Seeded simulation
 
-| Commit | Seeds of `-run RandomRuns` | Seconds | Verdict |
+| Commit | Seeds, by default of `TestRandomRuns` | Seconds | Verdict |
 |---|---|---|---|
 | d57b19d | 1 to 10,000 | 919 | **Failed:** seed 3392, a stale read |
-| 39ace9d | 1 to 10,000 | | Still running |
+| 39ace9d | 1 to 10,000 | 568 | Passed |
+| 39ace9d | 10,001 to 30,000 | 817 | Passed |
+| 39ace9d | 40,001 to 42,000 of `TestFailoverInCutDelaysNoRefusal` | 64 | **Failed:** seeds 40174 and 41973, late refusals |
 
 ### A site kept a lease that it had not frozen (simulation seed 3392, fixed in 39ace9d)
 
@@ -123,7 +154,7 @@ except those that the site owned, waited for the recalls, and then kept the site
 rename would replace moved to another site, and the site leased it back and passed the lease to a mount. The owner trusted the kept lease and
 recalled nothing, so that mount still saw the file's old link. One seed in 10,000 reached it, and no recorded history did.
 
-Dropping the kept lease on such a fragment made the seed pass, with the same trace up to the rename. The fix that was chosen starts the mutation again
+Dropping the kept lease on such a fragment made the seed pass, with the same trace up to the rename; run 408 used that patch. The fix that was chosen starts the mutation again
 if the set of remote fragments has changed (`TestFragmentThatLeavesDuringAForwardedMutationIsRecalled`).
 
 ### A refused change of an ancestor unpinned a path (seed 305, documented in e472cad)
@@ -131,11 +162,11 @@ if the set of remote fragments has changed (`TestFragmentThatLeavesDuringAForwar
 A `chmod` and a `rename` began 0.5 and 0.2 s into one-way cuts. Their revocations reached tokyo, the answers did not return, and both were
 refused. tokyo could not renew the pins, so it had no path to its own shot until the heal. The guarantees had named only completed renames.
 
-### A rename succeeded after 10.63 s (seed 2200222, open)
+### Renames succeeded after 10.63 and 10.53 s (seeds 2200222 and 2300666, open)
 
-At round trips of 500 ms, just after a node of each site was killed. Inferred from the record: Linux serializes a mount's renames between
+Two of the three runs with round trips near 500 ms reported one. The first came just after a node of each site was killed. Inferred from the record: Linux serializes a mount's renames between
 directories, and this one waited 3.5 s for another and then took 7.1 s, or 14 round trips. A rename of the site's own file waited 7.7 s behind it.
-The limit of 10 s is the checker's; no document promises it.
+The second overlapped other renames of its mount for 3.6 s, and then the cut of a link. The limit of 10 s is the checker's; no document promises it.
 
 ### `split-ownership` missed its 90% (seed 405 at d57b19d, open)
 
@@ -152,6 +183,12 @@ Every promise held. The window kept its bound in `sources`; the other 121 files 
 After refusals in a cut, an `rsync` never ended. Its three processes waited in `poll` and none in the file system, also after the unmount.
 GNU `rm` 9.1 reported "Is a directory" or "Directory not empty" in the cuts; for the second, the mount's log has the refusal of that directory 0.2 s before.
 Later runs gave `rsync` a time limit.
+
+### Two refusals after a failover in a cut were still late (simulation seeds 40174 and 41973 at 39ace9d, open)
+
+A rename and a removal of a directory were refused after 5.65 and 5.42 s, each for a pin of the site that was cut off. That is the case which
+[refusal-time.md](refusal-time.md) set out to remove. The cause was **not traced**. To replay one:
+`go test ./internal/protosim -run TestFailoverInCutDelaysNoRefusal -seed 40174 -seeds 2`. No recorded run with `--overlap` had a late refusal.
 
 ### Review of changed tests
 
