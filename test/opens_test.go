@@ -8,13 +8,19 @@ import (
 
 func TestOpensAreVerifiedWhileShotsMove(t *testing.T) {
 	report := runFailureScenario[bench.OpensReport](t, "opens", "--sites", "2", "--files", "200", "--library-files", "100", "--clients", "5",
-		"--rates", "400", "--lookup-rates", "400", "--save-rate", "50", "--duration", "8s", "--move-interval", "100ms", "--readers", "20")
+		"--rates", "400", "--lookup-rates", "400", "--save-rate", "50", "--duration", "8s", "--move-interval", "100ms", "--readers", "20", "--idle-duration", "100ms")
 	stage := report.Stages[0]
 	if report.ClientCount != 10 || report.MountCount != 2 || stage.Rate != 800 {
 		t.Errorf("got %d clients, %d mounts and %g opens/s, expected the sums of two generators", report.ClientCount, report.MountCount, stage.Rate)
 	}
 	if len(stage.Classes) != 8 || stage.Moves.Succeeded == 0 || stage.CacheHits == 0 || stage.CacheMisses == 0 {
 		t.Errorf("got %+v, expected 8 classes, moves, cache hits and cache misses", stage)
+	}
+	if stage.MountHits == 0 || stage.MountMisses == 0 {
+		t.Errorf("the mounts had %d cache hits and %d misses, expected both", stage.MountHits, stage.MountMisses)
+	}
+	if nodes := report.LoadUsage.Nodes; report.IdleUsage.Nodes.Count != 6 || nodes.MeanCPUPercent <= 0 || nodes.MaxCPUPercent < nodes.MeanCPUPercent {
+		t.Errorf("the nodes used %+v when idle and %+v under load, expected 6 nodes and CPU time", report.IdleUsage.Nodes, nodes)
 	}
 	for name, record := range stage.Classes {
 		if record.Succeeded == 0 || record.Refused != 0 || record.P50Millis > record.P99Millis || record.P99Millis == 0 {

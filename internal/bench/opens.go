@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/client"
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/sim"
 )
 
@@ -22,6 +24,8 @@ type OpensScenario struct {
 	NodeCount, MountCount, ShardCount uint32
 	// ReaderCount is the number of clients, at all sites together, that cache the replaced file.
 	ReaderCount int
+	// IdleDuration is the interval of OpensReport.IdleUsage.
+	IdleDuration time.Duration
 }
 
 // Replacement describes a rename over a file that many clients have cached.
@@ -57,7 +61,14 @@ func (l Launcher) RunOpens(ctx context.Context, scenario OpensScenario) (report 
 	return report, err
 }
 
-func (c *clientCluster) runGenerators(ctx context.Context, scenario OpensScenario) (*OpensReport, error) {
+func (c *clientCluster) runGenerators(ctx context.Context, scenario OpensScenario) (_ *OpensReport, err error) {
+	var idleUsage *SimulationUsage
+	if scenario.IdleDuration > 0 {
+		c.reportProgress("Measuring the idle processes for %s", scenario.IdleDuration)
+		if idleUsage, err = c.measureUsage(func() error { return clock.SleepFor(ctx, scenario.IdleDuration) }); err != nil {
+			return nil, err
+		}
+	}
 	sites := c.topology.GetSiteNames()
 	var generators []*OpensGenerator
 	var creating, loading errgroup.Group
@@ -81,10 +92,15 @@ func (c *clientCluster) runGenerators(ctx context.Context, scenario OpensScenari
 			return err
 		})
 	}
-	if err := loading.Wait(); err != nil {
+	loadUsage, usageErr := c.measureUsage(loading.Wait)
+	if err := cmp.Or(loading.Wait(), usageErr); err != nil {
 		return nil, err
 	}
-	return MergeOpensReports(reports...)
+	report, err := MergeOpensReports(reports...)
+	if err == nil {
+		report.IdleUsage, report.LoadUsage = idleUsage, loadUsage
+	}
+	return report, err
 }
 
 func (c *clientCluster) measureReplacement(ctx context.Context, scenario OpensScenario) (*Replacement, error) {

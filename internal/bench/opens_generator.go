@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/client"
+	"github.com/guhl-pictures/roamfs/internal/control"
 )
 
 const (
@@ -169,6 +170,7 @@ func (g *OpensGenerator) RunLoad(ctx context.Context, startTime time.Time) (*Ope
 func (r *opensRun) runStage(ctx context.Context, rate, lookupRate float64) *OpensStage {
 	stage := &OpensStage{Rate: rate, Seconds: r.Options.Duration.Seconds(), Classes: map[string]*LatencyRecord{}}
 	startHits, startMisses := r.sumCacheCounts()
+	startMountHits, startMountMisses, startErr := r.sumMountCacheCounts(ctx)
 	var loads []*pacedLoad
 	startClass := func(name string, rate float64, drawOperation func() loadOperation) {
 		if rate > 0 {
@@ -188,7 +190,23 @@ func (r *opensRun) runStage(ctx context.Context, rate, lookupRate float64) *Open
 	stopLoads(loads...)
 	hits, misses := r.sumCacheCounts()
 	stage.CacheHits, stage.CacheMisses = hits-startHits, misses-startMisses
+	// A mount that failed or restarted shows in the outcomes. The stage then has no hit rate of mounts.
+	if hits, misses, err := r.sumMountCacheCounts(ctx); err == nil && startErr == nil && hits >= startMountHits && misses >= startMountMisses {
+		stage.MountHits, stage.MountMisses = hits-startMountHits, misses-startMountMisses
+	}
 	return stage
+}
+
+func (r *opensRun) sumMountCacheCounts(ctx context.Context) (hits, misses uint64, err error) {
+	for _, path := range r.MountPaths {
+		counts, err := control.GetCacheCounts.Invoke(ctx, path, struct{}{}, nil)
+		if err != nil {
+			return 0, 0, err
+		}
+		hits += counts.MetadataHits + counts.BlockHits
+		misses += counts.MetadataMisses + counts.BlockMisses
+	}
+	return hits, misses, nil
 }
 
 func (r *opensRun) sumCacheCounts() (hits, misses uint64) {

@@ -23,6 +23,9 @@ type OpensReport struct {
 	FileCount   int           `json:"files"`
 	Stages      []*OpensStage `json:"stages"`
 	Replacement *Replacement  `json:"replacement,omitempty"`
+	// IdleUsage precedes the creation of the files, and LoadUsage covers all stages. Both need a simulation.
+	IdleUsage *SimulationUsage `json:"idle_usage,omitempty"`
+	LoadUsage *SimulationUsage `json:"load_usage,omitempty"`
 }
 
 // OpensStage is the result at one offered rate of opens.
@@ -32,6 +35,9 @@ type OpensStage struct {
 	// CacheHits and CacheMisses count each path component and each read of the Go clients, not of the mounts.
 	CacheHits   uint64 `json:"cache_hits"`
 	CacheMisses uint64 `json:"cache_misses"`
+	// MountHits and MountMisses count the same for the requests that the kernel passes to the mounts.
+	MountHits   uint64 `json:"mount_cache_hits"`
+	MountMisses uint64 `json:"mount_cache_misses"`
 	// Moves counts the moves of a whole shot to another site.
 	Moves Outcomes `json:"moves"`
 	// Classes is keyed by operation and tree, as in "open_shot".
@@ -95,6 +101,8 @@ func (s *OpensStage) addStage(other *OpensStage) {
 	s.Rate, s.Seconds = s.Rate+other.Rate, other.Seconds
 	s.CacheHits += other.CacheHits
 	s.CacheMisses += other.CacheMisses
+	s.MountHits += other.MountHits
+	s.MountMisses += other.MountMisses
 	s.Moves.addOutcomes(other.Moves)
 	for name, record := range other.Classes {
 		if s.Classes[name] == nil {
@@ -138,21 +146,32 @@ func (r *OpensReport) GetError() (err error) {
 	return err
 }
 
+func (s *OpensStage) formatHitRate(name string, hitCount, missCount uint64) string {
+	if hitCount+missCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", %s hit rate %.1f%% (%.0f misses/s)", name, 100*float64(hitCount)/float64(hitCount+missCount), float64(missCount)/s.Seconds)
+}
+
 // PrintTable writes the report as text.
 func (r *OpensReport) PrintTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%d Go clients, %d mounts, %d files\n", r.ClientCount, r.MountCount, r.FileCount)
 	for _, stage := range r.Stages {
 		fmt.Fprintf(table, "\n%.0f opens/s offered for %g s, %d shots moved", stage.Rate, stage.Seconds, stage.Moves.Succeeded)
-		if total := stage.CacheHits + stage.CacheMisses; total > 0 {
-			fmt.Fprintf(table, ", cache hit rate %.1f%% (%.0f misses/s)", 100*float64(stage.CacheHits)/float64(total), float64(stage.CacheMisses)/stage.Seconds)
-		}
+		fmt.Fprint(table, stage.formatHitRate("cache", stage.CacheHits, stage.CacheMisses), stage.formatHitRate("mount", stage.MountHits, stage.MountMisses))
 		fmt.Fprintln(table, "\nCLASS\tPER SECOND\tP50 MS\tP99 MS\tMAX MS\tREFUSED\tSKIPPED\tWRONG")
 		for _, name := range slices.Sorted(maps.Keys(stage.Classes)) {
 			c := stage.Classes[name]
 			fmt.Fprintf(table, "%s\t%.0f\t%.2f\t%.2f\t%.0f\t%d\t%d\t%d\n",
 				name, float64(c.Succeeded)/stage.Seconds, c.P50Millis, c.P99Millis, c.MaxMillis, c.Refused, c.Skipped, c.Wrong+c.NotFound)
 		}
+	}
+	if r.IdleUsage != nil {
+		fmt.Fprintf(table, "\nIdle, %s\n", r.IdleUsage.formatSummary())
+	}
+	if r.LoadUsage != nil {
+		fmt.Fprintf(table, "\nUnder load, %s\n", r.LoadUsage.formatSummary())
 	}
 	if r.Replacement != nil {
 		fmt.Fprintf(table, "\n%s\n", r.Replacement.formatSummary())

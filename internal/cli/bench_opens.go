@@ -37,6 +37,7 @@ The subcommands run generators on an existing cluster, and merge their reports.`
 	flags.Uint32Var(&scenario.MountCount, "mounts-per-site", 1, "number of loaded FUSE mounts at each site")
 	flags.Uint32Var(&scenario.ShardCount, "shards", sim.DefaultShardCount, "number of shards at each site")
 	flags.IntVar(&scenario.ReaderCount, "readers", 1000, "number of clients that finally read one file, which is then replaced")
+	flags.DurationVar(&scenario.IdleDuration, "idle-duration", 0, "time for which the idle processes are measured before the files are created")
 	addOpensFlags(flags, &scenario.OpensOptions)
 	command.AddCommand(newBenchOpensRunCommand(), newBenchOpensMergeCommand())
 	return completeFailureCommand(command, &scenario, &scenario.Seed, bench.Launcher.RunOpens)

@@ -118,6 +118,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 			server := control.NewServer(mounted, logger)
 			server.HasRootSquash = mounted.HasRootSquash()
 			control.RegisterAdmin(server, connection.GetAdminClient())
+			control.RegisterCacheCounts(server, mounted)
 			defer control.RegisterPlacement(ctx, server, mounted)()
 			server.Serve(ctx, listener, o.fuse.AllowOther)
 		})
