@@ -820,6 +820,8 @@ type Reply struct {
 	OutboxEnd uint64 `protobuf:"varint,16,opt,name=outbox_end,json=outboxEnd,proto3" json:"outbox_end,omitempty"`
 	// release_window answers Deliver: the number of fragments that the sender's next release may have.
 	ReleaseWindow uint32 `protobuf:"varint,17,opt,name=release_window,json=releaseWindow,proto3" json:"release_window,omitempty"`
+	// unpinned_count answers Deliver: the number of the sender's fragments that are installed but have no pinned path yet.
+	UnpinnedCount uint32 `protobuf:"varint,18,opt,name=unpinned_count,json=unpinnedCount,proto3" json:"unpinned_count,omitempty"`
 	// placement answers Inspect: why Message.fragment is staying or moving, as text for people.
 	Placement     string `protobuf:"bytes,30,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -971,6 +973,13 @@ func (x *Reply) GetOutboxEnd() uint64 {
 func (x *Reply) GetReleaseWindow() uint32 {
 	if x != nil {
 		return x.ReleaseWindow
+	}
+	return 0
+}
+
+func (x *Reply) GetUnpinnedCount() uint32 {
+	if x != nil {
+		return x.UnpinnedCount
 	}
 	return 0
 }
@@ -3731,7 +3740,7 @@ const file_message_proto_rawDesc = "" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04pushB\x06\n" +
-	"\x04body\"\xde\x04\n" +
+	"\x04body\"\x85\x05\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -3752,7 +3761,8 @@ const file_message_proto_rawDesc = "" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"outbox_end\x18\x10 \x01(\x04R\toutboxEnd\x12%\n" +
-	"\x0erelease_window\x18\x11 \x01(\rR\rreleaseWindow\x12\x1c\n" +
+	"\x0erelease_window\x18\x11 \x01(\rR\rreleaseWindow\x12%\n" +
+	"\x0eunpinned_count\x18\x12 \x01(\rR\runpinnedCount\x12\x1c\n" +
 	"\tplacement\x18\x1e \x01(\tR\tplacement\"\xa7\x03\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +

@@ -293,6 +293,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Term = m.Term
 	r.OutboxEnd = m.OutboxEnd
 	r.ReleaseWindow = m.ReleaseWindow
+	r.UnpinnedCount = m.UnpinnedCount
 	r.Placement = m.Placement
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
@@ -2113,6 +2114,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.UnpinnedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpinnedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ReleaseWindow != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseWindow))
@@ -5187,6 +5195,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.ReleaseWindow != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseWindow))
 	}
+	if m.UnpinnedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpinnedCount))
+	}
 	l = len(m.Placement)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7988,6 +7999,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleaseWindow |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpinnedCount", wireType)
+			}
+			m.UnpinnedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpinnedCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15533,6 +15563,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReleaseWindow |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpinnedCount", wireType)
+			}
+			m.UnpinnedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpinnedCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

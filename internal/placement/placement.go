@@ -43,6 +43,15 @@ type Demand struct {
 	Directory uint64
 	Site      uint32
 	Duration  time.Duration
+	// longestInterrupted is the longest earlier demand of Site that another site's use ended.
+	longestInterrupted time.Duration
+}
+
+// ExtendDwell returns how long demand must last to move a fragment with the dwell time dwell. It must
+// exceed the site's interrupted demands by BaseDwell. If turns are about as long as the dwell time,
+// each would otherwise move the directories in which it happens to be slightly longer.
+func (demand Demand) ExtendDwell(dwell time.Duration) time.Duration {
+	return max(dwell, min(demand.longestInterrupted, dwell)+BaseDwell)
 }
 
 // Tracker holds the scores of the most recently used directories.
@@ -51,8 +60,9 @@ type Tracker struct {
 }
 
 type siteScore struct {
-	site  uint32
-	score float64
+	site               uint32
+	score              float64
+	longestInterrupted time.Duration
 }
 
 type directoryUse struct {
@@ -82,6 +92,10 @@ func (tracker *Tracker) Observe(site uint32, usage *pb.Usage, now clock.Instant)
 	}
 	sustainedCount := float64(usage.RepeatedReads) + float64(usage.Writes)
 	dominantSite := use.addScore(site, math.Sqrt(sustainedCount+float64(usage.FirstReads)), now)
+	if dominantSite != use.dominantSite && use.dominantSite != 0 {
+		previous := use.getScore(use.dominantSite)
+		previous.longestInterrupted = max(previous.longestInterrupted, use.demandEnd.Sub(use.demandStart))
+	}
 	if dominantSite != use.dominantSite || now.Sub(use.demandEnd) > maxDemandGap {
 		use.dominantSite, use.demandStart, use.demandEnd, use.reportedDuration = dominantSite, 0, 0, BaseDwell
 	}
@@ -91,24 +105,36 @@ func (tracker *Tracker) Observe(site uint32, usage *pb.Usage, now clock.Instant)
 	if use.demandEnd = now; use.demandStart == 0 {
 		use.demandStart = now
 	}
-	duration := now.Sub(use.demandStart)
-	return Demand{usage.Directory, site, duration}, duration >= use.reportedDuration
+	demand := use.getDemand(usage.Directory)
+	return demand, demand.Duration >= use.reportedDuration
 }
 
-// addScore returns the dominant site, or 0.
-func (use *directoryUse) addScore(site uint32, score float64, now clock.Instant) uint32 {
+func (use *directoryUse) getDemand(directory uint64) Demand {
+	if use.dominantSite == 0 {
+		return Demand{Directory: directory}
+	}
+	return Demand{directory, use.dominantSite, use.demandEnd.Sub(use.demandStart), use.getScore(use.dominantSite).longestInterrupted}
+}
+
+// getScore adds site if it has no score yet.
+func (use *directoryUse) getScore(site uint32) *siteScore {
 	index := slices.IndexFunc(use.scores, func(entry siteScore) bool { return entry.site == site })
 	if index < 0 {
 		index, use.scores = len(use.scores), append(use.scores, siteScore{site: site})
 	}
-	decay := use.getDecay(now)
+	return &use.scores[index]
+}
+
+// addScore returns the dominant site, or 0.
+func (use *directoryUse) addScore(site uint32, score float64, now clock.Instant) uint32 {
+	own, decay := use.getScore(site), use.getDecay(now)
 	use.updatedAt = now
 	total := score
 	for other := range use.scores {
 		use.scores[other].score *= decay
 		total += use.scores[other].score
 	}
-	use.scores[index].score += score
+	own.score += score
 	for _, entry := range use.scores {
 		if entry.score > dominantShare*total {
 			return entry.site
@@ -129,7 +155,7 @@ func (tracker *Tracker) ListUsers(directory uint64, now clock.Instant) (sites []
 			sites = append(sites, entry.site)
 		}
 	}
-	return sites, Demand{directory, use.dominantSite, use.demandEnd.Sub(use.demandStart)}
+	return sites, use.getDemand(directory)
 }
 
 func (use *directoryUse) getDecay(now clock.Instant) float64 {

@@ -2,6 +2,8 @@ package placement
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -23,7 +25,7 @@ func replayTrace(duration time.Duration, getUsage func(site uint32, elapsed time
 				continue
 			}
 			demand, isDue := tracker.Observe(site, usage, clock.Instant(elapsed))
-			if dwell, reversalCount := GetDwell(lastMove, int64(elapsed)); isDue && site != owner && demand.Duration >= dwell {
+			if dwell, reversalCount := GetDwell(lastMove, int64(elapsed)); isDue && site != owner && demand.Duration >= demand.ExtendDwell(dwell) {
 				lastMove = &pb.MoveRecord{TimeNs: int64(elapsed), ReversalCount: reversalCount}
 				moves, owner, tracker = append(moves, elapsed), site, NewTracker()
 			}
@@ -96,6 +98,36 @@ func TestTurnsSettleAndTheRemainingSiteTakesOver(t *testing.T) {
 					t.Errorf("owner = %d after moves at %v", owner, moves)
 				}
 			})
+		}
+	}
+}
+
+// The length of a demand varies from turn to turn, most in a directory that is seldom used.
+func TestTurnsOfUnevenUseSettle(t *testing.T) {
+	const (
+		directoryCount = 200
+		settlingTime   = 2 * time.Minute
+	)
+	random := rand.New(rand.NewPCG(1, 0))
+	for turn := time.Duration(0); turn <= time.Minute; turn += time.Second {
+		lateMoveCount := 0
+		for rank := range directoryCount {
+			meanCount := 10 * math.Pow(1+float64(rank)/20, -1.1)
+			moves, _ := replayTrace(2*settlingTime, func(site uint32, elapsed time.Duration) *pb.Usage {
+				var count uint32
+				for sum := random.ExpFloat64(); sum < meanCount; sum += random.ExpFloat64() {
+					count++
+				}
+				return useIf(count > 0 && (turn == 0 || site == 2-uint32(elapsed/turn%2)), &pb.Usage{Writes: count})
+			})
+			for _, move := range moves {
+				if move > settlingTime {
+					lateMoveCount++
+				}
+			}
+		}
+		if lateMoveCount > directoryCount/50 {
+			t.Errorf("turns of %s moved %d of %d directories after %s", turn, lateMoveCount, directoryCount, settlingTime)
 		}
 	}
 }

@@ -183,7 +183,7 @@ func TestLinksOfASiteShareOneReleaseWindow(t *testing.T) {
 			var startFunctions []func()
 			for _, route := range cases[index] {
 				mover := sim.startMount(route[0], largeCacheBytes)
-				files := mover.createFiles(fmt.Sprint(route), handoffCount/len(cases[index]))
+				files := mover.createFiles(subject{fragment.RootID, fmt.Sprint(route)}, handoffCount/len(cases[index]))
 				startFunctions = append(startFunctions, func() { mover.requestMove(files, route[1], false) })
 				movers = append(movers, mover)
 			}
@@ -206,14 +206,45 @@ func TestLinksOfASiteShareOneReleaseWindow(t *testing.T) {
 	})
 }
 
-// createFiles returns fileCount new files in a new directory of the root.
-func (creator *mount) createFiles(directoryName string, fileCount int) []uint64 {
+// createFiles returns fileCount new files in a new directory.
+func (creator *mount) createFiles(directoryName subject, fileCount int) []uint64 {
 	files := make([]uint64, fileCount)
 	creator.runTask(func() {
-		directory := creator.createFragment(subject{fragment.RootID, directoryName}, syscall.S_IFDIR)
+		directory := creator.createFragment(directoryName, syscall.S_IFDIR)
 		for index := range files {
 			files[index] = creator.createFragment(subject{directory, strconv.Itoa(index)}, syscall.S_IFREG)
 		}
 	})
 	return files
+}
+
+// The destination needs a round trip for each directory above the files.
+func TestArrivalsWithoutPinnedPathFillTheReleaseWindow(t *testing.T) {
+	const depth = 6
+	runInParallel(t, depth+2, func(index uint64) error {
+		_, err := runSimulation(*firstSeed, nil, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: 75 * time.Millisecond})
+			mover, walker, directory := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes), fragment.RootID
+			for range depth - 2 {
+				mover.runTask(func() { directory = mover.createFragment(subject{directory, "a"}, syscall.S_IFDIR) })
+			}
+			files := mover.createFiles(subject{directory, "a"}, handoffCount)
+			mover.startTask(func() { mover.requestMove(files, 2, false) })
+			sim.runFor(time.Duration(index+1) * 200 * time.Millisecond)
+			sim.network.cutSite(2)
+			sim.runFor(fragment.RefusalTimeout)
+			unusableCount := int(sim.getSite(1).groups[0].leader.leader.GetStatus().ReleasedCount)
+			walker.runTask(func() {
+				walker.scheduler.RunAll(unusableCount, func(index int) {
+					if walker.walkPath(files[index]) == nil {
+						unusableCount--
+					}
+				})
+			})
+			if unusableCount > handoffCount/10 {
+				sim.reportViolation("neither side has a path to %d of %d files", unusableCount, handoffCount)
+			}
+		})
+		return err
+	})
 }

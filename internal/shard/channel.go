@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/task"
 )
 
 const (
@@ -26,6 +28,9 @@ type channel struct {
 	batchLength int
 	// outboundGrant is from the peer, and inboundGrant for it.
 	outboundGrant, inboundGrant windowGrant
+	// unpinnedCount counts the arrivals from the peer whose paths are being pinned. pinned is notified when it falls.
+	unpinnedCount int
+	pinned        task.Signal
 }
 
 // startChannel makes sure that a task releases the staged moves and empties the outbox.
@@ -112,7 +117,7 @@ func (leader *Leader) deliverOutbox(peer *peer) (failure *pb.Reply) {
 			return reply
 		}
 		peer.lastContact = leader.env.Now()
-		peer.outboundGrant = windowGrant{window: int(reply.ReleaseWindow), expiresAt: peer.lastContact.Add(grantValidity)}
+		peer.outboundGrant = windowGrant{window: int(reply.ReleaseWindow), unpinnedCount: int(reply.UnpinnedCount), expiresAt: peer.lastContact.Add(grantValidity)}
 		trim := &pb.TrimOutbox{DestinationSite: peer.site, ThroughSequence: reply.Sequence}
 		leader.proposeCommand(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: trim}})
 	}
@@ -121,6 +126,10 @@ func (leader *Leader) deliverOutbox(peer *peer) (failure *pb.Reply) {
 
 // serveDeliver installs transfers. The mounts keep their leases, which this leader now backs as owner.
 func (leader *Leader) serveDeliver(source uint32, deliver *pb.Deliver) *pb.Reply {
+	peer := leader.getPeer(source)
+	if peer == nil {
+		return makeErrno(syscall.EINVAL)
+	}
 	if deliver.FirstSequence+uint64(len(deliver.Transfers)) > leader.view.GetReceived(source)+1 {
 		result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source, Deliver: deliver}}})
 		for _, id := range result.Fragments {
@@ -129,10 +138,12 @@ func (leader *Leader) serveDeliver(source uint32, deliver *pb.Deliver) *pb.Reply
 		}
 		leader.status.InstalledCount += uint64(len(result.Fragments))
 		leader.startOnce(lockRequestedAnchors, leader.ensureRequestedAnchors)
+		leader.startPinningArrivals(peer, result)
+		if int(deliver.MoveCount) > len(result.Fragments) {
+			leader.scheduler.Wait(&peer.pinned, leader.env.Now().Add(pinCheckTimeout))
+		}
 	}
-	reply := &pb.Reply{Sequence: leader.view.GetReceived(source)}
-	if peer := leader.getPeer(source); peer != nil {
-		reply.ReleaseWindow = uint32(leader.grantWindow(peer, int(deliver.MoveCount)))
+	return &pb.Reply{
+		Sequence: leader.view.GetReceived(source), ReleaseWindow: uint32(leader.grantWindow(peer, int(deliver.MoveCount))), UnpinnedCount: uint32(peer.unpinnedCount),
 	}
-	return reply
 }

@@ -59,7 +59,7 @@ func (leader *Leader) explainDemand(inode *pb.Inode) string {
 	wallTime := leader.env.GetWallTime()
 	dwell, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
 	explanation := fmt.Sprintf("%s is the main user of its directory, with writes or repeated reads for %s of a waiting time of %s",
-		leader.formatSites(demand.Site), getCountedDemand(demand, inode, wallTime).Truncate(time.Second), dwell)
+		leader.formatSites(demand.Site), getCountedDemand(demand, inode, wallTime).Truncate(time.Second), demand.ExtendDwell(dwell).Round(time.Second))
 	if reversalCount > 1 {
 		explanation += ", which recent moves have lengthened"
 	}

@@ -59,8 +59,13 @@ func (leader *Leader) checkNeededSites(request *pb.Message) {
 
 // checkObstacleSites fails if operation on the owned fragment id needs the decision or the pin of an unreachable site.
 func (leader *Leader) checkObstacleSites(id uint64, operation *pb.Operation) (failure *pb.Reply) {
-	if intent := state.FindConflict(leader.view.GetIntents(id), operation); intent != nil {
-		return leader.checkCoordinator(id, intent)
+	for _, intent := range leader.view.GetIntents(id) {
+		if state.FindConflict([]*pb.Intent{intent}, operation) == nil {
+			continue
+		}
+		if failure := leader.checkCoordinator(id, intent); failure != nil {
+			return failure
+		}
 	}
 	if state.RevokesPins(operation) {
 		return leader.checkPinSites(id, leader.view.GetInode(id).GetPinSites())

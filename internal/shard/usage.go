@@ -129,7 +129,7 @@ func (leader *Leader) followDemand(demand placement.Demand) {
 			continue
 		}
 		dwell, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
-		remaining := dwell - getCountedDemand(demand, inode, wallTime)
+		remaining := demand.ExtendDwell(dwell) - getCountedDemand(demand, inode, wallTime)
 		if remaining <= 0 {
 			candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, ReversalCount: reversalCount, Reason: reason})
 		}

@@ -1,10 +1,17 @@
 package shard
 
-import "github.com/guhl-pictures/roamfs/internal/clock"
+import (
+	"slices"
+	"time"
 
-// A cut leaves the fragments between release and install unusable. All links of a site, in both
-// directions, therefore share one limit on them: siteReleaseWindow, or one in releaseWindowDivisor of
-// the site's handoffs if that is more. Each shard enforces its part. See journal/release-window.md.
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/state"
+)
+
+// A cut leaves a fragment unusable from its release until the destination has installed it and pinned
+// its path. All links of a site, in both directions, therefore share one limit on such fragments:
+// siteReleaseWindow, or one in releaseWindowDivisor of the site's handoffs if that is more. Each shard
+// enforces its part. See journal/release-window.md.
 const (
 	siteReleaseWindow    = 192
 	releaseWindowDivisor = 13
@@ -13,6 +20,8 @@ const (
 	// that window for longer, to allow for the recalls and the delivery.
 	grantValidity       = freshContactAge
 	reservationValidity = suspicionTimeout
+	// pinCheckTimeout lets the local shards confirm existing pins before the next window is granted.
+	pinCheckTimeout = 50 * time.Millisecond
 )
 
 // windowGrant is the permission of a destination for the next release of a source. Without one, a
@@ -22,6 +31,8 @@ type windowGrant struct {
 	expiresAt clock.Instant
 	// moveCount is the number of handoffs that the source reported. Only the destination sets it.
 	moveCount int
+	// unpinnedCount is the destination's channel.unpinnedCount. Only the source sets it.
+	unpinnedCount int
 }
 
 // getCurrent returns the zero value if the grant has expired.
@@ -39,7 +50,7 @@ func (leader *Leader) computeWindow(moveCount int) int {
 	for _, peer := range leader.peers {
 		inbound := peer.inboundGrant.getCurrent(now)
 		totalCount += peer.moveCount + inbound.moveCount
-		reservedCount += peer.batchLength + inbound.window
+		reservedCount += peer.batchLength + peer.outboundGrant.getCurrent(now).unpinnedCount + inbound.window + peer.unpinnedCount
 	}
 	limit := max(siteReleaseWindow/int(leader.config.ShardCount), totalCount/releaseWindowDivisor)
 	share := (limit*moveCount + totalCount - 1) / max(totalCount, 1)
@@ -57,4 +68,16 @@ func (leader *Leader) grantWindow(source *peer, moveCount int) int {
 func (leader *Leader) getReleaseWindow(destination *peer) int {
 	granted := destination.outboundGrant.getCurrent(leader.env.Now()).window
 	return min(max(granted, 1), leader.computeWindow(destination.moveCount))
+}
+
+// startPinningArrivals counts the fragments that were installed from source until their paths are pinned.
+// After a failure, their anchor requests remain.
+func (leader *Leader) startPinningArrivals(source *peer, installed *state.Result) {
+	source.unpinnedCount += len(installed.Fragments)
+	leader.scheduler.Go(func() {
+		slices.Sort(installed.Parents)
+		leader.ensureAnchors(slices.Compact(installed.Parents))
+		source.unpinnedCount -= len(installed.Fragments)
+		source.pinned.Notify()
+	})
 }

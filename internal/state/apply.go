@@ -21,6 +21,8 @@ type Result struct {
 	Stamp uint64
 	// Fragments lists the fragments that were changed, released or installed.
 	Fragments []uint64
+	// Parents has the directory of each link of the installed fragments.
+	Parents []uint64
 	// Unreferenced lists extents that their site may no longer need.
 	Unreferenced []*pb.ExtentClaim
 }

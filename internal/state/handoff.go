@@ -95,6 +95,9 @@ func (state *machine) applyInstall(command *pb.Install) *Result {
 				inode := decodeRow[pb.Inode](row.Value)
 				state.installFragment(inode, command.SourceSite)
 				result.Fragments = append(result.Fragments, inode.Id)
+				for _, link := range inode.Links {
+					result.Parents = append(result.Parents, link.Directory)
+				}
 			}
 		}
 	}
