@@ -26,5 +26,9 @@ real gateways do, so `TestFailoverInCutDelaysNoRefusal` now cuts whole sites, in
 
 A `move` can still be refused late, and so can a system call whose earlier request changes a reachable fragment.
 
-**Open:** the test fails with `-seed 40174 -seeds 2` (a directory's rename, 5.65 s) and `-seed 41973 -seeds 2` (a removal, 5.42 s),
-2 of 2,000 further seeds. Both were refused for a pin whose revocation the cut had interrupted. The cause is not traced.
+## An intent hid a pin
+
+Two of 2,000 further seeds (40174 and 41973, at 39ace9d) had a directory's rename and removal refused after 5.65 and 5.42 s. I guessed at
+a revocation that the cut had interrupted. The trace showed that the check ran in time, every 400 ms, and answered that nothing was in the way:
+it looked at the first conflicting intent, found its coordinator reachable, and returned without looking at the pins. That coordinator was itself
+waiting for a new leader. The check now covers every conflicting intent and then the pins (`TestIntentOfReachableSiteDelaysNoRefusalForPin`).

@@ -174,3 +174,21 @@ func TestFailoverInCutDelaysNoRefusal(t *testing.T) {
 		return nil
 	})
 }
+
+func TestIntentOfReachableSiteDelaysNoRefusalForPin(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		remover, renamer, pinner := started.mounts[0], started.mounts[1], started.mounts[2]
+		pinner.runTask(func() { pinner.createFragment(subject{started.source, "b"}, syscall.S_IFDIR) })
+		sim.waitForSettlement()
+		sim.network.isDropped = func(message *pb.Message) bool {
+			return message.GetResolve() != nil || message.GetQueryDecision() != nil
+		}
+		renamer.runTask(func() { renamer.renameEntry(subject{started.source, "a"}, subject{started.target, "a"}, false) })
+		heal := sim.network.cutSite(pinner.site.number)
+		remover.checkDuration("the refusal", refusalLimit, func() { remover.removeEntry(subject{fragment.RootID, "source"}) })
+		sim.network.isDropped = nil
+		heal()
+		sim.waitForSettlement()
+	})
+}

@@ -1,5 +1,4 @@
-// Package tomlfile decodes TOML files that people edit. An error names the file and, except for a
-// duration written as a number, the line and the field.
+// Package tomlfile decodes TOML files that people edit. An error names the file, the line and the field.
 // Unknown fields are errors; a UTF-8 byte order mark and CRLF line ends are accepted.
 package tomlfile
 
@@ -7,6 +6,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -62,11 +63,22 @@ func Decode(fileName string, content []byte, document Document) error {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: %s: unknown field", fileName, line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
+	line := findErrorLine(content, document, err)
+	return fmt.Errorf("%s:%d: in %q: %w", fileName, line, getLineText(content, line), err)
+}
+
+// findErrorLine returns the line of a decoding error. The decoder gives no position for a duration that is
+// written as a number, so that is the end of the shortest prefix of content with the same error.
+func findErrorLine(content []byte, document Document, err error) int {
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := decodeError.Position()
-		return fmt.Errorf("%s:%d: in %q: %w", fileName, line, getLineText(content, line), err)
+		return line
 	}
-	return fmt.Errorf("%s: %w", fileName, err)
+	lines := slices.Collect(bytes.Lines(content))
+	return sort.Search(len(lines), func(lineCount int) bool {
+		prefixError := toml.Unmarshal(slices.Concat(lines[:lineCount]...), document)
+		return prefixError != nil && prefixError.Error() == err.Error()
+	})
 }
 
 // getLineText returns the start of the given line, counted from 1.
