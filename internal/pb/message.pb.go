@@ -1024,6 +1024,7 @@ type Read struct {
 	// grants stay at the site.
 	SiteExtraBytes uint32 `protobuf:"varint,12,opt,name=site_extra_bytes,json=siteExtraBytes,proto3" json:"site_extra_bytes,omitempty"`
 	// max_listing raises the number of entries up to which a leased grant brings the whole directory.
+	// From a peer shard, a value other than 0 lowers that number.
 	MaxListing    uint32 `protobuf:"varint,13,opt,name=max_listing,json=maxListing,proto3" json:"max_listing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

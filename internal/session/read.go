@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -19,6 +20,8 @@ type fetchTable struct {
 	lastNumber uint64
 	misses     missStreak
 	lookups    lookupStreak
+	// unleased has only remote directories. For a local one, a request costs more than the wait for another.
+	unleased lease.UnleasedSet
 }
 
 type fetchKey struct {
@@ -159,7 +162,8 @@ func (shard *shard) joinFetch(id uint64, query Query, isRepeated, mayWaitForMuta
 		if mayWaitForMutations && shard.isKeptLocked(id, now) {
 			return View{}, nil, false
 		}
-		if running := table.running[key]; running != nil && (!isRepeated || running.subject == subject) {
+		mayJoin := query.List || !table.unleased.Contains(id, now)
+		if running := table.running[key]; running != nil && mayJoin && (!isRepeated || running.subject == subject) {
 			return View{}, running, false
 		}
 	}
@@ -194,6 +198,9 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if current.grant = FindGrant(reply, id); current.grant != nil {
+		if current.grant.OwnerSite != shard.session.address.Site {
+			shard.fetches.unleased.RecordGrant(current.grant, clock.Now())
+		}
 		if _, isAnswered := buildView(current.grant, query); !isAnswered {
 			shard.cache.Complete(current.grant, &pb.Read{List: fragment.IsDirectory(id), Content: query.Content})
 		}
@@ -201,7 +208,9 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 		err = fmt.Errorf("the reply for %s lacks its grant: %w", fragment.Format(id), syscall.EIO)
 	}
 	for _, key := range current.keys {
-		delete(shard.fetches.running, key)
+		if shard.fetches.running[key] == current {
+			delete(shard.fetches.running, key)
+		}
 	}
 	current.err = err
 	close(current.done)

@@ -23,7 +23,13 @@ func (leader *Leader) addExtras(reply *pb.Reply, request *pb.Message, session *l
 		_, reply.OutboxEnd = leader.view.GetOutboxRange(request.From.Site)
 	}
 	budget, maxContent := int(min(read.ExtraBytes, maxExtraBytes)), int(cmp.Or(read.MaxExtraContent, fragment.MaxInlineLength))
-	if session == nil || budget == 0 || leader.isShared(request.Fragment) {
+	if named := reply.Grants[0].Entries; request.From.Mount == 0 && entries == nil && len(named) == 1 && named[0].Child != 0 {
+		// A lookup reads the file next, which would cost the peer another round trip.
+		entries, budget = named, fragment.MaxInlineLength
+	} else if leader.isShared(request.Fragment) {
+		return
+	}
+	if session == nil || budget == 0 {
 		return
 	}
 	for files := range slices.Chunk(leader.listExtraFiles(request, session, entries), extraBatchLength) {

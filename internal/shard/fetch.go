@@ -2,11 +2,16 @@ package shard
 
 import (
 	"slices"
+	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/task"
 )
+
+// fetchSpacing is the least time between two concurrent fetches of one subject of an unleased directory.
+const fetchSpacing = 10 * time.Millisecond
 
 // fetchSubject is what a read asks for.
 type fetchSubject struct {
@@ -25,6 +30,7 @@ type fetch struct {
 	mount     uint64
 	class     pb.Class
 	hasExtras bool
+	startedAt clock.Instant
 	// byteCount is the size of the owner's reply.
 	byteCount int
 	// reply is nil until the read has finished.
@@ -41,6 +47,27 @@ func (started *fetch) isUsableFor(class pb.Class) bool {
 func (started *fetch) isWriterOnly() bool {
 	grants := started.reply.GetGrants()
 	return len(grants) > 0 && grants[0].Inode.Writer != nil
+}
+
+// waitForFetchSpacing lets the reads of an unleased directory that arrive close together share one fetch.
+func (leader *Leader) waitForFetchSpacing(subject fetchSubject) {
+	previous, now := leader.subjectFetches[subject], leader.env.Now()
+	if previous != nil && now.Sub(previous.startedAt) < fetchSpacing && leader.unleased.Contains(subject.id, now) {
+		leader.scheduler.Sleep(fetchSpacing - now.Sub(previous.startedAt))
+	}
+}
+
+// findJoinableFetch returns the fetch that a read of subject should wait for before it starts its own, or
+// nil. Without a lease, waiting only adds latency, but it bounds the listings on the link.
+func (leader *Leader) findJoinableFetch(subject fetchSubject) *fetch {
+	switch {
+	case !leader.unleased.Contains(subject.id, leader.env.Now()):
+		return leader.fetches[subject.id]
+	case subject.list:
+		return leader.subjectFetches[subject]
+	default:
+		return nil
+	}
 }
 
 // listMissing returns the files that are neither here, with their content, nor on their way.
@@ -66,7 +93,13 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 		read.PushBytes = maxPushBytes
 	}
 	leader.fetchCount++
-	started := &fetch{number: leader.fetchCount, mount: mount, class: max(class, pb.Class_CLASS_DEMAND), hasExtras: read.ExtraBytes > 0}
+	started := &fetch{number: leader.fetchCount, mount: mount, class: max(class, pb.Class_CLASS_DEMAND), startedAt: leader.env.Now()}
+	if leader.listingFetches[id].isUsableFor(class) {
+		read.MaxListing, read.ExtraBytes = 1, 0 // A max_listing of 0 means the default.
+	} else if fragment.IsDirectory(id) {
+		leader.listingFetches[id] = started
+	}
+	started.hasExtras = read.ExtraBytes > 0
 	subject := getFetchSubject(id, read)
 	leader.subjectFetches[subject] = started
 	ids := append([]uint64{id}, read.Extras...)
@@ -78,6 +111,9 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 		started.finished.Notify()
 		if leader.subjectFetches[subject] == started {
 			delete(leader.subjectFetches, subject)
+		}
+		if leader.listingFetches[id] == started {
+			delete(leader.listingFetches, id)
 		}
 		for _, fetched := range ids {
 			if leader.fetches[fetched] == started {
@@ -97,6 +133,7 @@ func (leader *Leader) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Re
 			return &pb.Reply{Code: reply.Code, Errno: reply.Errno, Detail: reply.Detail}
 		}
 		leader.acceptReply(site, reply)
+		leader.unleased.RecordGrant(reply.Grants[0], leader.env.Now())
 		if grant := reply.Grants[0]; leader.cache.Complete(grant, read) {
 			grant.Stamp = 0
 			return &pb.Reply{Grants: []*pb.Grant{grant}}

@@ -26,6 +26,10 @@ type proxy struct {
 	// subjectFetches has the latest read in flight of each subject. fetchCount numbers the reads.
 	subjectFetches map[fetchSubject]*fetch
 	fetchCount     uint64
+	// listingFetches has, by directory, the only read in flight that may bring a listing and files which it
+	// does not need. All reads in flight would otherwise do so when the directory becomes grantable.
+	listingFetches map[uint64]*fetch
+	unleased       lease.UnleasedSet
 	// watcherCounts has, by fragment, the number of reads that any change of it wakes.
 	watcherCounts counterMap
 	// recalledWriters has, by fragment, the mount that the owner last asked to release its write
@@ -36,7 +40,8 @@ type proxy struct {
 func newProxy(maxCacheBytes int) proxy {
 	return proxy{
 		cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}, subjectFetches: map[fetchSubject]*fetch{},
-		watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount),
+		listingFetches: map[uint64]*fetch{},
+		watcherCounts:  counterMap{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount),
 	}
 }
 
@@ -111,6 +116,7 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 	// joined may bring a lease. own began after this read, so it answers it without one too.
 	var joined, own *fetch
 	lastEarlierNumber, mount := leader.fetchCount, getReader(request)
+	leader.waitForFetchSpacing(getFetchSubject(id, read))
 	for hasTriedPin := false; ; leader.waitForProgress(id, cmp.Or(own, joined)) {
 		leader.waitForLeaderLease()
 		if leader.view.IsOwned(id) {
@@ -145,7 +151,7 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 			return own.reply.CloneVT()
 		}
 		if own == nil && joined == nil && !read.Uncached {
-			if inFlight := leader.fetches[id]; inFlight.isUsableFor(request.Class) {
+			if inFlight := leader.findJoinableFetch(getFetchSubject(id, read)); inFlight.isUsableFor(request.Class) {
 				joined = inFlight
 			}
 		}

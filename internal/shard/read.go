@@ -67,7 +67,7 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 
 func getMaxListing(request *pb.Message) uint64 {
 	if request.From.Mount == 0 {
-		return maxPeerListing
+		return uint64(min(cmp.Or(request.GetRead().MaxListing, maxPeerListing), maxPeerListing))
 	}
 	return uint64(min(max(request.GetRead().MaxListing, maxMountListing), maxPeerListing))
 }

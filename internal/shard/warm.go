@@ -48,11 +48,11 @@ func (leader *Leader) warmDirectory(directory uint64, read *pb.Read, reply *pb.R
 		}
 		return nil
 	}
-	if leader.describeCached(directory, leader.env.Now()) == nil {
+	if !leader.hasListing(directory) {
 		reply.Sequence = uint64(leader.runFetch(directory, read).byteCount)
 	}
 	grant := leader.describeCached(directory, leader.env.Now())
-	if grant == nil {
+	if grant == nil || !leader.hasListing(directory) {
 		return nil
 	}
 	grant.Entries, _ = leader.cache.ListEntries(directory, leader.env.Now())
@@ -65,6 +65,12 @@ func (leader *Leader) warmDirectory(directory uint64, read *pb.Read, reply *pb.R
 	})
 }
 
+// hasListing reports whether the site has a lease on directory, with all entries unless there are too many.
+func (leader *Leader) hasListing(directory uint64) bool {
+	inode, _, horizon := leader.cache.GetInode(directory, leader.env.Now())
+	return horizon != 0 && (inode.EntryCount > maxPeerListing || leader.cache.GetKnownDataVersion(directory) == inode.DataVersion)
+}
+
 // runFetch waits for the fetch of id that is in flight, or for a new one.
 func (leader *Leader) runFetch(id uint64, read *pb.Read) *fetch {
 	started := leader.fetches[id]
@@ -72,7 +78,7 @@ func (leader *Leader) runFetch(id uint64, read *pb.Read) *fetch {
 		started = leader.startFetch(id, read, 0, pb.Class_CLASS_PREFETCH)
 	}
 	// A push may bring a directory first.
-	for started.reply == nil && (!fragment.IsDirectory(id) || leader.describeCached(id, leader.env.Now()) == nil) {
+	for started.reply == nil && (!fragment.IsDirectory(id) || !leader.hasListing(id)) {
 		leader.waitForChange(id, livenessPollInterval)
 	}
 	return started
