@@ -64,16 +64,9 @@ func NewClient(config ClientConfig) *Client {
 }
 
 // Put makes data durable on a majority of the extent's replicas at the client's site.
-// claim.Extent.Length must equal len(data). The caller must never modify data again, because the
-// transfer to the slowest replica continues after Put returns.
-func (client *Client) Put(ctx context.Context, claim *pb.ExtentClaim, data []byte) error {
-	_, err := client.PutReusable(ctx, claim, data)
-	return err
-}
-
-// PutReusable is Put for a caller that reuses data. It may do so after an error, or once
-// waitForTransfers has returned.
-func (client *Client) PutReusable(ctx context.Context, claim *pb.ExtentClaim, data []byte) (waitForTransfers func(), err error) {
+// claim.Extent.Length must equal len(data). The transfer to the slowest replica continues after Put
+// returns, so the caller may modify data only after an error, or once waitForTransfers has returned.
+func (client *Client) Put(ctx context.Context, claim *pb.ExtentClaim, data []byte) (waitForTransfers func(), err error) {
 	if err := validateExtent(claim.GetExtent()); err != nil {
 		return nil, err
 	}

@@ -33,9 +33,9 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 	extent := site.putExtent(100)
 	_, warmErr := site.client.Warm(t.Context(), extent.claim, 1<<32-1, 2, prefetch)
 	for name, err := range map[string]error{
-		"put without extent":    site.client.Put(t.Context(), &pb.ExtentClaim{}, nil),
-		"put of other length":   site.client.Put(t.Context(), extent.claim, extent.data[1:]),
-		"put of other content":  site.client.Put(t.Context(), extent.claim, make([]byte, 100)),
+		"put without extent":    site.putData(t.Context(), &pb.ExtentClaim{}, nil),
+		"put of other length":   site.putData(t.Context(), extent.claim, extent.data[1:]),
+		"put of other content":  site.putData(t.Context(), extent.claim, make([]byte, 100)),
 		"read past the end":     site.readAt(t.Context(), extent.claim, make([]byte, 2), 99, demand),
 		"read of unknown class": site.readAt(t.Context(), extent.claim, make([]byte, 1), 0, 9),
 		"warm past the end":     warmErr,
@@ -44,7 +44,7 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 			t.Errorf("%s: error is %v, expected ErrInvalid", name, err)
 		}
 	}
-	requireError(t, site.client.Put(t.Context(), extent.claim, extent.data), nil)
+	requireError(t, site.putData(t.Context(), extent.claim, extent.data), nil)
 	requireError(t, site.readExtents(extent), nil)
 }
 
@@ -76,12 +76,12 @@ func TestPutNeedsMajority(t *testing.T) {
 	site.nodes[2].stopService()
 	site.nodes[3].stopService()
 	extent, start := site.newExtent(100), time.Now()
-	requireError(t, site.client.Put(t.Context(), extent.claim, extent.data), ErrUnreachable)
+	requireError(t, site.putData(t.Context(), extent.claim, extent.data), ErrUnreachable)
 	if elapsed := time.Since(start); elapsed < fragment.RefusalTimeout-retryInterval {
 		t.Errorf("refused after %v, before RefusalTimeout", elapsed)
 	}
 	site.nodes[3].startService()
-	requireError(t, site.client.Put(t.Context(), extent.claim, extent.data), nil)
+	requireError(t, site.putData(t.Context(), extent.claim, extent.data), nil)
 	requireEqual(t, "replica count", site.countReplicas(extent), 2)
 }
 
@@ -121,7 +121,7 @@ func TestPutWithStaleMapReachesCurrentVoters(t *testing.T) {
 	site.nodes[1].shards.set.Store(stale)
 	site.nodes[3].stopService()
 	extent := site.newExtent(100)
-	requireError(t, site.client.Put(t.Context(), extent.claim, extent.data), nil)
+	requireError(t, site.putData(t.Context(), extent.claim, extent.data), nil)
 	requireEqual(t, "replicas on nodes 2 and 4", site.nodes[2].hasReplicas(extent) && site.nodes[4].hasReplicas(extent), true)
 }
 
@@ -160,7 +160,7 @@ func TestFullStoreEvictsCacheAndLosesNothing(t *testing.T) {
 		local = append(local, site.putExtent(512<<10))
 	}
 	refused := site.newExtent(1 << 20)
-	requireError(t, site.client.Put(t.Context(), refused.claim, refused.data), ErrNoSpace)
+	requireError(t, site.putData(t.Context(), refused.claim, refused.data), ErrNoSpace)
 	waitUntil(t, "HasFreeSpace is false", func() bool { return !site.getService(1).HasFreeSpace() })
 	requireError(t, site.readExtents(append(local, remote...)...), nil)
 
@@ -170,14 +170,14 @@ func TestFullStoreEvictsCacheAndLosesNothing(t *testing.T) {
 		waitUntil(t, "the replicas are freed", func() bool { return site.nodes[node].getStatus().ReplicaCount == 0 })
 	}
 	waitUntil(t, "HasFreeSpace is true", site.getService(1).HasFreeSpace)
-	requireError(t, site.client.Put(t.Context(), refused.claim, refused.data), nil)
+	requireError(t, site.putData(t.Context(), refused.claim, refused.data), nil)
 }
 
 func TestReserveIsLeftFree(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, func(config *ServiceConfig) { config.ReserveBytes = 1 << 60 }).sites[1]
 	extent := site.newExtent(1)
-	requireError(t, site.client.Put(t.Context(), extent.claim, extent.data), ErrNoSpace)
+	requireError(t, site.putData(t.Context(), extent.claim, extent.data), ErrNoSpace)
 	requireEqual(t, "HasFreeSpace", site.getService(1).HasFreeSpace(), false)
 }
 
@@ -189,5 +189,5 @@ func TestCancellationEndsPut(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	extent := site.newExtent(100)
-	requireError(t, site.client.Put(ctx, extent.claim, extent.data), context.DeadlineExceeded)
+	requireError(t, site.putData(ctx, extent.claim, extent.data), context.DeadlineExceeded)
 }

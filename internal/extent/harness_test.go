@@ -240,7 +240,7 @@ func (site *testSite) putExtents(count, length int) []testExtent {
 	var group errgroup.Group
 	for index := range extents {
 		extents[index] = site.newExtent(length)
-		group.Go(func() error { return site.client.Put(test.Context(), extents[index].claim, extents[index].data) })
+		group.Go(func() error { return site.putData(test.Context(), extents[index].claim, extents[index].data) })
 	}
 	requireError(test, group.Wait(), nil)
 	for _, number := range site.shards.set.Load().Voters {
@@ -350,4 +350,10 @@ func waitUntil(test testing.TB, description string, condition func() bool) {
 
 func (site *testSite) readAt(ctx context.Context, claim *pb.ExtentClaim, buffer []byte, offset uint32, class pb.Class) error {
 	return site.client.ReadRange(ctx, claim.Extent, offset, len(buffer), class, func(position int, data []byte) { copy(buffer[position:][:len(data)], data) })
+}
+
+// putExtent is Client.Put for data that the test never modifies.
+func (site *testSite) putData(ctx context.Context, claim *pb.ExtentClaim, data []byte) error {
+	_, err := site.client.Put(ctx, claim, data)
+	return err
 }

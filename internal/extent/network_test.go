@@ -122,7 +122,7 @@ func (site *testSite) newExtents(count, length int) []testExtent {
 
 func (site *testSite) putConcurrently(extents []testExtent, workerCount int) []testExtent {
 	test := site.cluster.test
-	visitExtents(test, extents, workerCount, func(extent testExtent) error { return site.client.Put(test.Context(), extent.claim, extent.data) })
+	visitExtents(test, extents, workerCount, func(extent testExtent) error { return site.putData(test.Context(), extent.claim, extent.data) })
 	return extents
 }
 

@@ -66,7 +66,7 @@ func TestVerdictFromBeforeStageOrPutIsIgnored(t *testing.T) {
 		extents := site.putExtents(3, 100)
 		site.setAuditor(func(ctx context.Context, claims []*pb.ExtentClaim) ([]pb.ExtentVerdict, error) {
 			requireError(t, site.stageExtents(extents[0]), nil)
-			requireError(t, site.client.Put(ctx, extents[1].claim, extents[1].data), nil)
+			requireError(t, site.putData(ctx, extents[1].claim, extents[1].data), nil)
 			return slices.Repeat([]pb.ExtentVerdict{verdict}, len(claims)), nil
 		})
 		kept, err := site.getService(1).auditReplicas(t.Context(), getClaims(extents))

@@ -163,7 +163,7 @@ func (mount *testMount) saveFile() (uint64, error) {
 		return 0, err
 	}
 	stored := &pb.Extent{Mount: mount.address.Mount, Sequence: mount.lastID.Add(1), Length: testFileLength, Site: mount.address.Site}
-	if err := mount.extents.Put(context.Background(), &pb.ExtentClaim{Extent: stored, File: file, Fence: 1}, buildContent(file)); err != nil {
+	if _, err := mount.extents.Put(context.Background(), &pb.ExtentClaim{Extent: stored, File: file, Fence: 1}, buildContent(file)); err != nil {
 		return 0, err
 	}
 	change := &pb.ContentChange{Size: testFileLength, Slices: []*pb.Slice{{Length: testFileLength, Extent: stored}}}

@@ -49,7 +49,7 @@ func (writer *fileWriter) startUploadsLocked(uploads []filebuffer.Upload) {
 func (writer *fileWriter) runUpload(buffer *filebuffer.Buffer, upload filebuffer.Upload, fence uint64) {
 	volume, file := writer.volume, writer.state.id
 	claim := &pb.ExtentClaim{Extent: upload.Extent, File: file, Fence: fence}
-	waitForTransfers, err := volume.config.Connection.GetExtentClient().PutReusable(volume.background, claim, upload.Data)
+	waitForTransfers, err := volume.config.Connection.GetExtentClient().Put(volume.background, claim, upload.Data)
 	writer.finishUpload(buffer, upload, volume.convertExtentError(volume.background, file, err))
 	if err == nil {
 		waitForTransfers()
