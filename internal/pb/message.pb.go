@@ -804,7 +804,7 @@ type Reply struct {
 	// created is the fragment that a mutation created.
 	Created uint64 `protobuf:"fixed64,9,opt,name=created,proto3" json:"created,omitempty"`
 	// fragments answers Move: those that the sender must ask for again, because another site owns
-	// them or, with Move.wait, because they are not at the destination yet.
+	// them or, with Move.wait, because they are not at the destination yet. It also answers Warm.
 	Fragments []uint64        `protobuf:"fixed64,10,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
 	Verdicts  []ExtentVerdict `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=roamfs.ExtentVerdict" json:"verdicts,omitempty"`
 	// sequence answers Prepare (the intent's stamp), Deliver (the receive cursor), and Heartbeat and
@@ -1217,7 +1217,8 @@ func (x *Push) GetByteBudget() uint32 {
 // Message.fragment is a directory it covers the listing and the first files; otherwise that file and
 // files, which are in the same shard. The reply has a grant without stamp or content for each
 // fragment that is now at the site, and the number of bytes that crossed the WAN in Reply.sequence.
-// An empty Grant.inline_content states that the site has the content.
+// An empty Grant.inline_content states that the site has the content. Such a file without extents has
+// no grant, only its ID in Reply.fragments.
 type Warm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Files []uint64               `protobuf:"fixed64,1,rep,packed,name=files,proto3" json:"files,omitempty"`

@@ -31,6 +31,7 @@ type model struct {
 	inFlight      []completion
 	wanBytes      int64
 	readBytes     int64
+	requestCount  int
 }
 
 type part struct {
@@ -44,10 +45,11 @@ const (
 )
 
 type completion struct {
-	at       clock.Instant
-	request  *request
-	grants   []*pb.Grant
-	wanBytes int64
+	at            clock.Instant
+	request       *request
+	grants        []*pb.Grant
+	completeFiles []uint64
+	wanBytes      int64
 }
 
 func newModel() *model {
@@ -105,7 +107,10 @@ func (m *model) transferFile(done *completion, id uint64, maxContent uint32) {
 	grant := &pb.Grant{Inode: inode, OwnerSite: remoteSite}
 	if m.transferPart(done, part{id, inodePart}, inodeBytes); maxContent == 0 || inode.InlineLength <= maxContent {
 		m.transferPart(done, part{id, contentPart}, int64(inode.InlineLength))
-		grant.InlineContent = []byte{}
+		if grant.InlineContent = []byte{}; len(inode.Slices) == 0 {
+			done.completeFiles = append(done.completeFiles, id)
+			return
+		}
 	}
 	done.grants = append(done.grants, grant)
 }
@@ -128,21 +133,21 @@ func (m *model) startRequest(next *request) {
 		for _, child := range m.children[id] {
 			done.grants[0].Entries = append(done.grants[0].Entries, &pb.Entry{Child: child})
 			if !fragment.IsDirectory(child) && done.wanBytes < fragment.ListedFileBytes {
-				m.transferFile(&done, child, fragment.MaxListedContent)
+				m.transferFile(&done, child, next.maxContent)
 			}
 		}
 	}
 	for _, loaded := range next.files {
 		m.transferFile(&done, loaded.id, next.maxContent)
 	}
-	m.inFlight = append(m.inFlight, done)
+	m.inFlight, m.requestCount = append(m.inFlight, done), m.requestCount+1
 }
 
 func (m *model) runUntil(end clock.Instant) {
 	for ; m.now < end; m.now = min(end, m.now.Add(planInterval)) {
 		m.inFlight = slices.DeleteFunc(m.inFlight, func(done completion) bool {
 			if done.at <= m.now {
-				m.planner.finishRequest(done.request, done.grants, done.wanBytes, m.now)
+				m.planner.finishRequest(done.request, &pb.Reply{Grants: done.grants, Fragments: done.completeFiles}, done.wanBytes, m.now)
 			}
 			return done.at <= m.now
 		})
@@ -334,6 +339,17 @@ func TestScatteredSmallFilesNeedFewRoundTrips(t *testing.T) {
 		if elapsed := m.finishRun(); elapsed > 50*roundTripTime {
 			t.Errorf("shape %v took %s", shape, elapsed)
 		}
+	}
+}
+
+func TestScatteredOpensFetchASmallDirectoryWithOneRequest(t *testing.T) {
+	m := newModel()
+	leaves := m.addTree(fragment.RootID, []int{1000}, 10, func() uint64 { return 4 * fragment.MaxListedContent })
+	for _, leaf := range shuffleIDs(rand.New(rand.NewPCG(1, 0)), leaves) {
+		m.readRange(m.children[leaf][0], 0, fragment.MaxFileSize)
+	}
+	if m.finishRun(); m.requestCount > len(leaves)+2*maxListedBelow {
+		t.Errorf("%d requests for %d directories", m.requestCount, len(leaves))
 	}
 }
 

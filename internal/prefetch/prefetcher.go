@@ -159,10 +159,10 @@ func (prefetcher *Prefetcher) runRound(ctx context.Context, current *planner, wa
 	}
 	for _, next := range current.planRequests(now) {
 		prefetcher.running.Go(func() {
-			grants, wanBytes := prefetcher.runRequest(ctx, next)
+			reply, wanBytes := prefetcher.runRequest(ctx, next)
 			prefetcher.mutex.Lock()
 			defer prefetcher.mutex.Unlock()
-			current.finishRequest(next, grants, wanBytes, clock.Now())
+			current.finishRequest(next, reply, wanBytes, clock.Now())
 			sendWakeup(wakeup)
 		})
 	}
@@ -170,14 +170,13 @@ func (prefetcher *Prefetcher) runRound(ctx context.Context, current *planner, wa
 }
 
 // runRequest ignores failures: the read that needs the data reports them.
-func (prefetcher *Prefetcher) runRequest(ctx context.Context, next *request) (grants []*pb.Grant, wanBytes int64) {
+func (prefetcher *Prefetcher) runRequest(ctx context.Context, next *request) (reply *pb.Reply, wanBytes int64) {
 	if next.inode != nil {
 		wanBytes, _ = prefetcher.source.WarmRange(ctx, next.inode, next.start, next.end)
 		return nil, wanBytes
 	}
-	var reply *pb.Reply
 	if next.directory != nil {
-		reply, _ = prefetcher.source.WarmMetadata(ctx, next.directory.id, &pb.Warm{MaxBytes: fragment.ListedFileBytes, MaxContent: fragment.MaxListedContent})
+		reply, _ = prefetcher.source.WarmMetadata(ctx, next.directory.id, &pb.Warm{MaxBytes: fragment.ListedFileBytes, MaxContent: next.maxContent})
 	} else {
 		// The sizes of files without an inode were guesses.
 		warm := &pb.Warm{MaxBytes: 8 * maxLoadBytes, MaxContent: next.maxContent}
@@ -186,7 +185,7 @@ func (prefetcher *Prefetcher) runRequest(ctx context.Context, next *request) (gr
 		}
 		reply, _ = prefetcher.source.WarmMetadata(ctx, next.files[0].id, warm)
 	}
-	return reply.GetGrants(), int64(reply.GetSequence())
+	return reply, int64(reply.GetSequence())
 }
 
 // Close cancels the requests in flight and waits for them.

@@ -95,11 +95,16 @@ func (current *round) addRequest(added *request) {
 	current.requests = append(current.requests, added)
 }
 
-// ensureListing reports whether dir is listed, and otherwise requests that if possible.
-func (current *round) ensureListing(dir *directory) bool {
+// ensureListing reports whether dir is listed, and otherwise requests that if possible. In scatterMode
+// the small files come with the listing, which saves a round trip and a second copy of their inodes.
+func (current *round) ensureListing(dir *directory, fetchMode mode) bool {
 	if dir.listing == notRequested && current.canRequest() {
 		dir.listing = requested
-		current.addRequest(&request{directory: dir, expectedBytes: expectedListingBytes})
+		listing := &request{directory: dir, maxContent: fragment.MaxListedContent, expectedBytes: expectedListingBytes}
+		if fetchMode == scatterMode {
+			listing.maxContent, listing.expectedBytes = maxSmallLength, fragment.ListedFileBytes/2
+		}
+		current.addRequest(listing)
 	}
 	return dir.listing == finished
 }
@@ -108,7 +113,7 @@ func (current *round) ensureListing(dir *directory) bool {
 func (current *round) listBelow(top *directory) bool {
 	isDone := true
 	for queue, index := []*directory{top}, 0; index < len(queue); index++ {
-		isDone = current.ensureListing(queue[index]) && isDone
+		isDone = current.ensureListing(queue[index], attributeMode) && isDone
 		children := queue[index].children
 		queue = append(queue, children[:min(len(children), maxListedBelow-len(queue))]...)
 	}
@@ -135,7 +140,7 @@ func (current *round) fetchSubtree(dir *directory, fetchMode mode, parentExpects
 
 // fetchFiles requests the files of dir and reports whether none needs a further request.
 func (current *round) fetchFiles(dir *directory, fetchMode mode) bool {
-	if !current.ensureListing(dir) {
+	if !current.ensureListing(dir, fetchMode) {
 		return false
 	}
 	if fetchMode == attributeMode {
@@ -204,8 +209,8 @@ func (current *round) warmExtents(next *file) bool {
 	return true
 }
 
-// finishRequest records the result of a request. grants is the reply to a listing or a load; a failure has none.
-func (planner *planner) finishRequest(done *request, grants []*pb.Grant, wanBytes int64, now clock.Instant) {
+// finishRequest records the result of a request. reply answers a listing or a load, and is nil after a failure.
+func (planner *planner) finishRequest(done *request, reply *pb.Reply, wanBytes int64, now clock.Instant) {
 	planner.recordEnd(done.expectedBytes, wanBytes, done.startedAt, now)
 	planner.spentBytes += wanBytes - done.expectedBytes
 	if wanBytes > 0 {
@@ -214,6 +219,10 @@ func (planner *planner) finishRequest(done *request, grants []*pb.Grant, wanByte
 	for _, loaded := range done.files {
 		loaded.content = finished
 	}
+	for _, id := range reply.GetFragments() {
+		planner.getFile(id).content = finished
+	}
+	grants := reply.GetGrants()
 	for _, grant := range grants {
 		if dir := done.directory; dir != nil && grant.Inode.Id == dir.id {
 			planner.addEntries(dir, grant.Entries, grant.OwnerSite != planner.site || dir.openCount > 0)
@@ -222,7 +231,7 @@ func (planner *planner) finishRequest(done *request, grants []*pb.Grant, wanByte
 		loaded := planner.getFile(grant.Inode.Id)
 		if loaded.inode = grant.Inode; grant.InlineContent != nil {
 			loaded.content = finished
-		} else if done.maxContent != 0 {
+		} else if done.maxContent != 0 && done.directory == nil {
 			loaded.content = notRequested
 		}
 	}

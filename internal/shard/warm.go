@@ -33,7 +33,9 @@ func (leader *Leader) serveWarm(request *pb.Message, warm *pb.Warm) *pb.Reply {
 	}
 	now := leader.env.Now()
 	for _, file := range files {
-		if grant := leader.describeCached(file, now); grant != nil {
+		if grant := leader.describeCached(file, now); grant.GetInlineContent() != nil && len(grant.Inode.Slices) == 0 {
+			reply.Fragments = append(reply.Fragments, file)
+		} else if grant != nil {
 			reply.Grants = append(reply.Grants, grant)
 		}
 	}

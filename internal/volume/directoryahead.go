@@ -24,18 +24,27 @@ const (
 	walkTimeout = 500 * time.Millisecond
 	// A site probably has the directories of another site if no read has needed that for siteWarmDelay.
 	siteWarmDelay = 10 * time.Second
+	// The first return to a directory earns returnCredit, for a miss within maxScatterGap of the previous one.
+	returnCredit  = 8 * directoryCost
+	maxScatterGap = 20 * time.Millisecond
+	// scatterWarmDelay is siteWarmDelay for such frequent misses.
+	scatterWarmDelay = 50 * time.Millisecond
 )
 
 // directoryAhead loads the directories that a walk will probably enter next from the site into the
 // mount; package prefetch brings them to the site. A walk is a series of misses of directories, with many
-// opens or with listings between them. Only a miss loads anything, and only below the common ancestor of
+// opens, listings or returns to known directories between them. Only a miss loads anything, and only below the common ancestor of
 // that miss and the previous one. journal/direct-reads.md has the measurements.
 type directoryAhead struct {
-	credit atomic.Int32
+	credit, scatterCredit atomic.Int32
+	// lastDirectory is that of the last first open, or 0 after a miss of a directory.
+	lastDirectory atomic.Uint64
 	// mutex is held while directories are loaded, and guards the other fields.
 	mutex        sync.Mutex
 	lastMiss     uint64
 	lastMissTime clock.Instant
+	// loadedEntryCount sums the entries of the directories that this walk has loaded ahead.
+	loadedEntryCount atomic.Uint64
 }
 
 // addCredit rarely writes once the credit is full, so that concurrent opens share the cache line.
@@ -45,15 +54,43 @@ func (ahead *directoryAhead) addCredit(amount int32) {
 	}
 }
 
+// recordFirstOpen earns credit for the first open of a file in directory. Scattered opens return to a
+// directory of the mount about as often as they would use one that is loaded ahead, so they earn nothing
+// in a tree of which they use only a small share. See journal/prefetch.md.
+func (volume *Volume) recordFirstOpen(directory uint64) {
+	ahead := &volume.ahead
+	ahead.addCredit(firstOpenCredit)
+	if previous := ahead.lastDirectory.Swap(directory); previous != 0 && previous != directory && !volume.usage.markOpened(directory) {
+		ahead.scatterCredit.Add(returnCredit)
+	}
+}
+
+// takeAheadCount needs ahead.mutex. It returns the number of directories that a miss may load, and resets the credit.
+func (volume *Volume) takeAheadCount(isRemote bool, now clock.Instant) int {
+	ahead := &volume.ahead
+	credit, scatterCredit, gap := ahead.credit.Swap(0), ahead.scatterCredit.Swap(0), now.Sub(ahead.lastMissTime)
+	if gap >= walkTimeout {
+		ahead.loadedEntryCount.Store(0)
+		return 0
+	}
+	if isRemote && !volume.isSiteWarm(now, siteWarmDelay) {
+		credit = 0
+	}
+	isCacheFull := ahead.loadedEntryCount.Load() >= uint64(volume.config.MetadataCacheBytes/cacheBytesPerRecentFile)
+	if gap > maxScatterGap || isCacheFull || isRemote && !volume.isSiteWarm(now, scatterWarmDelay) {
+		scatterCredit = 0
+	}
+	return min(int(credit+scatterCredit)/directoryCost, maxAheadCount)
+}
+
 // recordDirectoryMiss follows a lookup that waited for missed, a directory. It never blocks.
 func (volume *Volume) recordDirectoryMiss(missed session.View) {
 	ahead, directory, now := &volume.ahead, missed.Inode.Id, clock.Now()
-	if !ahead.mutex.TryLock() {
+	if ahead.lastDirectory.Store(0); !ahead.mutex.TryLock() {
 		return
 	}
-	previous, count := ahead.lastMiss, min(int(ahead.credit.Swap(0))/directoryCost, maxAheadCount)
-	isWalk := count > 0 && now.Sub(ahead.lastMissTime) < walkTimeout && (!volume.isRemote(missed) || volume.isSiteWarm(now))
-	if ahead.lastMiss, ahead.lastMissTime = directory, now; !isWalk {
+	previous, count := ahead.lastMiss, volume.takeAheadCount(volume.isRemote(missed), now)
+	if ahead.lastMiss, ahead.lastMissTime = directory, now; count <= 0 {
 		ahead.mutex.Unlock()
 		return
 	}
@@ -63,9 +100,9 @@ func (volume *Volume) recordDirectoryMiss(missed session.View) {
 	}()
 }
 
-func (volume *Volume) isSiteWarm(now clock.Instant) bool {
+func (volume *Volume) isSiteWarm(now clock.Instant, delay time.Duration) bool {
 	lastRemoteFetch := volume.session.GetLastRemoteFetch()
-	return lastRemoteFetch == 0 || now.Sub(lastRemoteFetch) > siteWarmDelay
+	return lastRemoteFetch == 0 || now.Sub(lastRemoteFetch) > delay
 }
 
 // listKnownAncestors returns directory and its known ancestors below the root, nearest first.
@@ -100,7 +137,8 @@ func (volume *Volume) loadDirectoriesAhead(scopes []uint64, count int) {
 		var group sync.WaitGroup
 		for _, directory := range search.found {
 			group.Go(func() {
-				if view, _, err := volume.readAttributes(volume.background, directory, session.Query{}); err != nil || view.Horizon == 0 {
+				view, _, err := volume.readAttributes(volume.background, directory, session.Query{})
+				if volume.ahead.loadedEntryCount.Add(view.Inode.GetEntryCount()); err != nil || view.Horizon == 0 {
 					mustStop.Store(true)
 				}
 			})

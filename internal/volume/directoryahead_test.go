@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/testcluster"
 )
@@ -52,6 +54,51 @@ func TestWalkLoadsDirectoriesAheadWithinItsCredit(t *testing.T) {
 		walker.ahead.lastMissTime = walker.ahead.lastMissTime.Add(siteWarmDelay) // The test may be slower than walkTimeout.
 		walker.lookUpName(walked, "1")
 		if loadedCount := walker.waitForDirectoriesAhead(children) - 2; loadedCount != test.expectedLoadedCount {
+			t.Errorf("%s: %d directories were loaded ahead, expected %d", test.name, loadedCount, test.expectedLoadedCount)
+		}
+	}
+}
+
+func TestScatteredOpensLoadDirectoriesAheadAfterTheFirstReturn(t *testing.T) {
+	t.Parallel()
+	const countPerReturn = returnCredit / directoryCost
+	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 1, ShardCount: 2})
+	creator := startVolume(t, cluster, 1, Config{})
+	library := creator.makeDirectory("library")
+	var children []uint64
+	for index := range 3 + maxAheadCount {
+		entry, err := creator.MakeNode(t.Context(), nil, library, fmt.Sprint(index), syscall.S_IFDIR|0o777, 0)
+		requireErrno(t, err, 0)
+		children = append(children, entry.Attributes.ID)
+	}
+	for _, directory := range children[:2] {
+		for _, name := range []string{"0", "1", "2"} {
+			requireErrno(t, creator.createFile(directory, name, nil).Release(t.Context()), 0)
+		}
+	}
+	for _, test := range []struct {
+		name                string
+		directoryNames      []string
+		missGap             time.Duration
+		loadedEntryCount    uint64
+		expectedLoadedCount int
+	}{
+		// A negative gap keeps a slow test within maxScatterGap.
+		{"no return", []string{"0", "1", "1"}, -time.Hour, 0, 0},
+		{"one return", []string{"0", "1", "0"}, -time.Hour, 0, countPerReturn},
+		{"infrequent misses", []string{"0", "1", "0"}, 2 * maxScatterGap, 0, 0},
+		{"full cache", []string{"0", "1", "0"}, -time.Hour, DefaultMetadataCacheBytes / cacheBytesPerRecentFile, 0},
+	} {
+		reader := startVolume(t, cluster, 1, Config{})
+		reader.lookUpName(fragment.RootID, "library")
+		for index, name := range test.directoryNames {
+			file := reader.lookUpName(reader.lookUpName(library, name).ID, fmt.Sprint(index)).ID
+			requireErrno(t, reader.openFile(file, syscall.O_RDONLY).Release(t.Context()), 0)
+		}
+		reader.ahead.lastMissTime = clock.Now().Add(-test.missGap)
+		reader.ahead.loadedEntryCount.Store(test.loadedEntryCount)
+		reader.lookUpName(library, "2")
+		if loadedCount := reader.waitForDirectoriesAhead(children) - 3; loadedCount != test.expectedLoadedCount {
 			t.Errorf("%s: %d directories were loaded ahead, expected %d", test.name, loadedCount, test.expectedLoadedCount)
 		}
 	}

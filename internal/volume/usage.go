@@ -81,7 +81,7 @@ func (volume *Volume) countOpen(file session.View, isWrite bool) (isRecent bool)
 		counts.repeatedReads = 1
 	default:
 		counts.firstReads = 1
-		volume.ahead.addCredit(firstOpenCredit)
+		volume.recordFirstOpen(file.Inode.Links[0].Directory)
 	}
 	volume.usage.recordUse(file.Inode.Id, file.Inode.Links[0].Directory, file.OwnerSite, counts)
 	return isRecent
