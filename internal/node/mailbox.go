@@ -1,7 +1,9 @@
 package node
 
 import (
+	"runtime"
 	"sync"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -11,7 +13,12 @@ import (
 type priority int
 
 const (
-	priorityControl priority = iota
+	// priorityLiveness has the messages whose delay makes a peer suspect or gets a mount fenced.
+	priorityLiveness priority = iota
+	priorityPeerRenewal
+	// priorityRenewal has the heartbeats and acknowledgements of mounts, which can be thousands.
+	priorityRenewal
+	priorityControl
 	priorityRead
 	// priorityBulk has the requests and replies between shards that each cover hundreds of files.
 	priorityBulk
@@ -23,8 +30,16 @@ const (
 )
 
 const (
-	maxQueuedMessages = 16384
-	maxQueuedBytes    = 64 << 20
+	// maxBatchLength limits the messages of one priority between two rounds of applies and timers.
+	maxBatchLength = 128
+	// A time slice limits them too, because their costs and the node's speed vary a hundredfold. It is as
+	// long as the round's heartbeats took, within these bounds, so that those cannot starve the requests.
+	minTimeSlice = 2 * time.Millisecond
+	maxTimeSlice = 50 * time.Millisecond
+	// maxHeartbeatTime is added to the time slices of the priorities up to priorityRenewal.
+	maxHeartbeatTime = 200 * time.Millisecond
+	// yieldInterval is how long Raft's heartbeats wait for each busy shard. Go preempts only after 10 ms.
+	yieldInterval = 500 * time.Microsecond
 	// minBulkLength is the number of fragments from which a message has priorityBulk.
 	minBulkLength = 32
 	// A round takes one bulk message, and one more for each bulkShareDivisor of the messages before it.
@@ -41,7 +56,19 @@ func getPriority(message *pb.Message) priority {
 	if isBulk(message) {
 		return priorityBulk
 	}
-	switch message.Body.(type) {
+	switch body := message.Body.(type) {
+	case *pb.Message_Heartbeat, *pb.Message_RecallAck:
+		if message.From.GetMount() != 0 {
+			return priorityRenewal
+		}
+		return priorityPeerRenewal
+	case *pb.Message_Probe:
+		return priorityLiveness
+	case *pb.Message_Reply:
+		if len(body.Reply.GetGrants())+len(body.Reply.GetMoves()) == 0 {
+			return priorityLiveness
+		}
+		return priorityControl
 	case *pb.Message_Read, *pb.Message_Warm, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren:
 		return priorityRead
 	case *pb.Message_Mutation, *pb.Message_Move, *pb.Message_ExpectRemoval:
@@ -59,69 +86,13 @@ func isBulk(message *pb.Message) bool {
 	return len(message.GetReply().GetGrants()) >= minBulkLength
 }
 
-type queuedMessage struct {
-	message   *pb.Message
-	byteCount int
-}
-
-type messageQueue struct {
-	// The elements before head have been taken.
-	elements  []queuedMessage
-	head      int
-	byteCount int
-	// warmRequests has the queued Warm requests. Their mounts repeat them while they wait here.
-	warmRequests map[mountRequest]bool
-}
-
-type mountRequest struct{ mount, id uint64 }
-
-func getMountRequest(message *pb.Message) mountRequest {
-	return mountRequest{message.From.GetMount(), message.RequestId}
-}
-
-// addMessage returns false if the queue is full. It drops the repetition of a queued Warm request.
-func (queue *messageQueue) addMessage(message *pb.Message, byteCount int) bool {
-	if queue.getLength() >= maxQueuedMessages || queue.byteCount >= maxQueuedBytes {
-		return false
-	}
-	if message.GetWarm() != nil {
-		request := getMountRequest(message)
-		if queue.warmRequests[request] {
-			return true
-		}
-		if queue.warmRequests == nil {
-			queue.warmRequests = map[mountRequest]bool{}
-		}
-		queue.warmRequests[request] = true
-	}
-	queue.elements = append(queue.elements, queuedMessage{message, byteCount})
-	queue.byteCount += byteCount
-	return true
-}
-
-func (queue *messageQueue) getLength() int { return len(queue.elements) - queue.head }
-
-func (queue *messageQueue) takeMessages(batch []*pb.Message, limit int) []*pb.Message {
-	for range min(limit, queue.getLength()) {
-		element := &queue.elements[queue.head]
-		batch = append(batch, element.message)
-		queue.byteCount -= element.byteCount
-		delete(queue.warmRequests, getMountRequest(element.message))
-		*element = queuedMessage{}
-		queue.head++
-	}
-	if queue.head >= queue.getLength() {
-		length := copy(queue.elements, queue.elements[queue.head:])
-		clear(queue.elements[length:])
-		queue.elements, queue.head = queue.elements[:length], 0
-	}
-	return batch
-}
-
 // mailbox is the input of one goroutine. Any goroutine may add to it without blocking.
 type mailbox struct {
 	// wake has an element whenever something was added since the consumer last received from it.
 	wake chan struct{}
+	// These belong to the consumer: when it last let other goroutines run, and the time slice of its round.
+	lastYield time.Time
+	timeSlice time.Duration
 
 	mutex sync.Mutex
 	// functions are never dropped. Their producers bound them: Raft by its flow control, and the
@@ -140,14 +111,21 @@ func (box *mailbox) Post(function func()) {
 	sendWakeup(box.wake)
 }
 
-// addMessage queues message, or returns false if its queue is full.
-func (box *mailbox) addMessage(message *pb.Message, byteCount int) bool {
+func (box *mailbox) addMessage(message *pb.Message, byteCount int) admission {
 	queue := &box.queues[getPriority(message)]
 	box.mutex.Lock()
-	hasRoom := queue.addMessage(message, byteCount)
+	result := queue.addMessage(message, byteCount)
 	box.mutex.Unlock()
 	sendWakeup(box.wake)
-	return hasRoom
+	return result
+}
+
+// yieldProcessor lets other goroutines run once per yieldInterval.
+func (box *mailbox) yieldProcessor() {
+	if time.Since(box.lastYield) >= yieldInterval {
+		runtime.Gosched()
+		box.lastYield = time.Now()
+	}
 }
 
 // runFunctions runs the functions that are queued now.
@@ -158,32 +136,72 @@ func (box *mailbox) runFunctions() {
 	box.mutex.Unlock()
 	for _, function := range functions {
 		function()
+		box.yieldProcessor()
 	}
 }
 
-// takeMessages appends up to limit messages of each priority that is not paused to batch. If any of
-// those priorities has more, the mailbox stays awake. hasSkipped reports messages of paused priorities.
-func (box *mailbox) takeMessages(batch []*pb.Message, isPaused func(priority) bool, limit int) (_ []*pb.Message, hasSkipped bool) {
+// runRound passes a batch of each priority that is not paused to dispatch. hasBacklog reports that a batch
+// left messages, which keeps the mailbox awake. hasSkipped reports messages of paused priorities.
+func (box *mailbox) runRound(isPaused func(priority) bool, dispatch func(*pb.Message)) (hasBacklog, hasSkipped bool) {
+	roundStart, totalCount := time.Now(), 0
+	box.timeSlice = minTimeSlice
+	for index, length := range box.getLengths() {
+		queued := priority(index)
+		if length == 0 {
+			continue
+		}
+		if isPaused(queued) {
+			hasSkipped = true
+			continue
+		}
+		count, limit, sliceEnd := 0, min(length, getBatchLimit(queued, totalCount)), time.Since(roundStart)+box.timeSlice
+		if queued <= priorityRenewal {
+			sliceEnd += maxHeartbeatTime
+		}
+		for ; count < limit && (count == 0 || time.Since(roundStart) < sliceEnd); count++ {
+			dispatch(box.takeMessage(queued))
+			box.yieldProcessor()
+		}
+		if queued <= priorityRenewal {
+			box.timeSlice = min(max(time.Since(roundStart), minTimeSlice), maxTimeSlice)
+		}
+		totalCount, hasBacklog = totalCount+count, hasBacklog || count < length
+	}
+	if hasBacklog {
+		sendWakeup(box.wake)
+	}
+	return hasBacklog, hasSkipped
+}
+
+// getBatchLimit returns how many messages of a priority a round takes after earlierCount others.
+func getBatchLimit(queued priority, earlierCount int) int {
+	switch queued {
+	case priorityLiveness, priorityRenewal:
+		return maxQueuedMessages
+	case priorityBulk:
+		return 1 + earlierCount/bulkShareDivisor
+	case priorityPrefetch:
+		return 1
+	case priorityMutation:
+		return maxMutationBatchLength
+	default:
+		return maxBatchLength
+	}
+}
+
+func (box *mailbox) getLengths() (lengths [priorityCount]int) {
 	box.mutex.Lock()
 	defer box.mutex.Unlock()
-	for index := range priorityCount {
-		queue, queueLimit := &box.queues[index], limit
-		switch index {
-		case priorityBulk:
-			queueLimit = 1 + len(batch)/bulkShareDivisor
-		case priorityPrefetch:
-			queueLimit = 1
-		case priorityMutation:
-			queueLimit = maxMutationBatchLength
-		default:
-		}
-		if queue.getLength() > 0 && isPaused(index) {
-			hasSkipped = true
-		} else if batch = queue.takeMessages(batch, queueLimit); queue.getLength() > 0 {
-			sendWakeup(box.wake)
-		}
+	for index := range lengths {
+		lengths[index] = box.queues[index].getLength()
 	}
-	return batch, hasSkipped
+	return lengths
+}
+
+func (box *mailbox) takeMessage(queued priority) *pb.Message {
+	box.mutex.Lock()
+	defer box.mutex.Unlock()
+	return box.queues[queued].takeMessage()
 }
 
 // sendWakeup makes a channel of capacity 1 ready.

@@ -5,6 +5,7 @@
 //   - A shard's applies, callbacks, messages and timers all run on that shard's goroutine.
 //   - No transport reader and no shard goroutine blocks on another: they hand over through bounded
 //     mailboxes. Overload drops requests, which their senders repeat, and never an apply.
+//   - However many requests wait, a heartbeat or probe waits for only one time slice of each kind.
 //   - A message crosses the site's LAN at most twice on its way to a leader.
 //   - Whatever a mount certificate sends passes authorizeMessage before a shard sees it.
 //   - A site map is on disk before the node acts on it.

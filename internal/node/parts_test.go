@@ -66,23 +66,24 @@ func TestStoredSiteMapIsVerified(t *testing.T) {
 func TestFullMailboxDropsOnlyTheFloodedPriority(t *testing.T) {
 	box := newMailbox()
 	for index := range uint64(maxQueuedMessages + 1) {
-		if isQueued := box.addMessage(&pb.Message{RequestId: index, Body: &pb.Message_Mutation{}}, 1); isQueued != (index < maxQueuedMessages) {
+		if isQueued := box.addMessage(&pb.Message{RequestId: index, Body: &pb.Message_Mutation{}}, 1) == admissionQueued; isQueued != (index < maxQueuedMessages) {
 			t.Fatalf("mutation %d: queued is %v", index, isQueued)
 		}
 	}
-	if !box.addMessage(&pb.Message{Body: &pb.Message_Read{}}, maxQueuedBytes) || box.addMessage(&pb.Message{Body: &pb.Message_Read{}}, 1) {
+	if box.addMessage(&pb.Message{Body: &pb.Message_Read{}}, maxQueuedBytes) != admissionQueued ||
+		box.addMessage(&pb.Message{Body: &pb.Message_Read{}}, 1) != admissionDropped {
 		t.Fatal("the byte bound must admit the first read and refuse the second")
 	}
-	if !box.addMessage(&pb.Message{Body: &pb.Message_Heartbeat{}}, 1) {
+	if box.addMessage(&pb.Message{Body: &pb.Message_Heartbeat{}}, 1) != admissionQueued {
 		t.Fatal("a heartbeat was dropped")
 	}
-	if batch, hasSkipped := box.takeMessages(nil, func(queued priority) bool { return queued == priorityMutation }, 100); len(batch) != 2 || getPriority(batch[0]) != priorityControl || !hasSkipped {
+	if batch, hasSkipped := takeRound(box, nil, func(queued priority) bool { return queued == priorityMutation }); len(batch) != 2 || getPriority(batch[0]) != priorityPeerRenewal || !hasSkipped {
 		t.Fatalf("with a congested log, the batch is %v", batch)
 	}
 	var mutations []*pb.Message
 	for len(box.wake) > 0 {
 		<-box.wake
-		mutations, _ = box.takeMessages(mutations, isNeverPaused, 100)
+		mutations, _ = takeRound(box, mutations, isNeverPaused)
 	}
 	for index := range uint64(maxQueuedMessages) {
 		if mutations[index].RequestId != index {
@@ -172,7 +173,7 @@ func TestDemandReadOvertakesPrefetching(t *testing.T) {
 		box.addMessage(&pb.Message{Class: class, Body: &pb.Message_Read{Read: new(pb.Read)}}, 1)
 	}
 	<-box.wake
-	batch, _ := box.takeMessages(nil, isNeverPaused, 100)
+	batch, _ := takeRound(box, nil, isNeverPaused)
 	if len(batch) != 2 || batch[0].Class != pb.Class_CLASS_DEMAND || len(box.wake) == 0 {
 		t.Errorf("got %v and %d wake signals, expected the demand read, one prefetch and a signal for the other", batch, len(box.wake))
 	}
@@ -193,7 +194,7 @@ func TestMutationOvertakesABurstOfBulkMessages(t *testing.T) {
 			box.addMessage(bulk, 1)
 		}
 		box.addMessage(mutation, 1)
-		if batch, _ := box.takeMessages(nil, isNeverPaused, 100); !slices.Equal(batch, []*pb.Message{bulk, mutation}) {
+		if batch, _ := takeRound(box, nil, isNeverPaused); !slices.Equal(batch, []*pb.Message{bulk, mutation}) {
 			t.Errorf("%s: the first round has %d messages, expected one bulk message and the mutation", name, len(batch))
 		}
 	}
@@ -210,7 +211,7 @@ func TestRepeatedWarmRequestIsQueuedOnce(t *testing.T) {
 		addWarm(1)
 		var batch []*pb.Message
 		for range 3 {
-			batch, _ = box.takeMessages(batch, isNeverPaused, 100)
+			batch, _ = takeRound(box, batch, isNeverPaused)
 		}
 		if len(batch) != 2 || batch[0].From.Mount == batch[1].From.Mount {
 			t.Errorf("round %d has %v, expected one request of each mount", round, batch)

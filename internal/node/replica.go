@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// maxBatchLength limits the messages of one priority between two rounds of applies and timers.
-	maxBatchLength = 128
 	// pausePollInterval is how often the messages of a paused priority are considered again.
 	pausePollInterval = 5 * time.Millisecond
 )
@@ -40,6 +38,8 @@ type shardReplica struct {
 	// isLeader is true exactly while leader is not nil. Any goroutine may read it.
 	isLeader atomic.Bool
 	leader   *shard.Leader
+	// lastBacklog is the clock.Instant of the latest round that left messages. Any goroutine may read it.
+	lastBacklog atomic.Int64
 	// lastPrefetch is when the leader last got a message of priorityPrefetch.
 	lastPrefetch clock.Instant
 	term         uint64
@@ -51,8 +51,8 @@ func (replica *shardReplica) runLoop() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	timerDeadline := task.Never
-	var batch []*pb.Message
 	for {
+		isIdle := len(replica.wake) == 0
 		select {
 		case <-replica.wake:
 		case <-timer.C:
@@ -61,11 +61,12 @@ func (replica *shardReplica) runLoop() {
 			replica.stopLeader()
 			return
 		}
+		if isIdle {
+			replica.lastYield = time.Now()
+		}
 		replica.runFunctions()
-		var hasSkipped bool
-		batch, hasSkipped = replica.takeMessages(batch[:0], replica.isPaused, maxBatchLength)
-		deadline := replica.dispatchMessages(batch)
-		clear(batch)
+		hasBacklog, hasSkipped := replica.runRound(replica.isPaused, replica.dispatchMessage)
+		deadline := replica.runTimers()
 		replica.submitProposals()
 		if hasSkipped {
 			deadline = min(deadline, clock.Now().Add(pausePollInterval))
@@ -75,12 +76,30 @@ func (replica *shardReplica) runLoop() {
 			timerDeadline = deadline
 			timer.Reset(deadline.Sub(clock.Now()))
 		}
+		if hasBacklog || hasSkipped {
+			replica.lastBacklog.Store(int64(clock.Now()))
+		}
+	}
+}
+
+// runTimers gives the leader's due work one time slice, and returns when more is due.
+func (replica *shardReplica) runTimers() clock.Instant {
+	if replica.leader == nil {
+		return task.Never
+	}
+	for start := time.Now(); ; replica.yieldProcessor() {
+		if deadline := replica.leader.RunTimers(); deadline > clock.Now() || time.Since(start) >= replica.timeSlice {
+			return deadline
+		}
 	}
 }
 
 func (replica *shardReplica) isPaused(queued priority) bool {
-	if replica.leader == nil {
+	if replica.leader == nil || queued == priorityLiveness || queued == priorityControl {
 		return false
+	}
+	if !replica.group.HasLeaderLease() {
+		return true // The leader would drop a heartbeat, and poll for the lease in each request.
 	}
 	if queued == priorityPrefetch {
 		now := clock.Now()
@@ -89,21 +108,16 @@ func (replica *shardReplica) isPaused(queued priority) bool {
 	return queued == priorityMutation && replica.group.IsCongested()
 }
 
-// dispatchMessages returns when the leader's next timer is due.
-func (replica *shardReplica) dispatchMessages(batch []*pb.Message) clock.Instant {
-	if replica.leader == nil {
-		for _, message := range batch {
-			replica.node.router.redirectMessage(message)
-		}
-		return task.Never
-	}
-	for _, message := range batch {
-		replica.dispatchMessage(message)
-	}
-	return replica.leader.RunTimers()
+// hasActiveBacklog reports whether messages wait although the replica's goroutine makes progress.
+func (replica *shardReplica) hasActiveBacklog() bool {
+	return clock.Now().Sub(clock.Instant(replica.lastBacklog.Load())) < lease.Duration/2
 }
 
 func (replica *shardReplica) dispatchMessage(message *pb.Message) {
+	if replica.leader == nil {
+		replica.node.router.redirectMessage(message)
+		return
+	}
 	queued := getPriority(message)
 	if queued != priorityBulk && queued != priorityPrefetch {
 		replica.leader.Receive(message)

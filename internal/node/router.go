@@ -94,10 +94,11 @@ func (router *router) redirectMessage(message *pb.Message) {
 	if leader == router.node.number {
 		leader = 0
 	}
-	router.sendMessage(&pb.Message{
-		From: message.To, To: message.From, RequestId: message.RequestId,
-		Body: &pb.Message_Reply{Reply: &pb.Reply{Code: pb.Code_CODE_NOT_LEADER, LeaderNode: leader}},
-	})
+	router.sendReply(message, &pb.Reply{Code: pb.Code_CODE_NOT_LEADER, LeaderNode: leader})
+}
+
+func (router *router) sendReply(request *pb.Message, reply *pb.Reply) {
+	router.sendMessage(&pb.Message{From: request.To, To: request.From, RequestId: request.RequestId, Body: &pb.Message_Reply{Reply: reply}})
 }
 
 func (router *router) routeEnvelope(message envelope) {
@@ -182,8 +183,14 @@ func (router *router) decodeEnvelope(message envelope) *pb.Message {
 }
 
 func (router *router) deliverMessage(replica *shardReplica, message *pb.Message, byteCount int) {
-	if !replica.addMessage(message, byteCount) {
+	isShardRequest := message.From.GetSite() != 0 && message.From.Mount == 0 && message.From.Node == 0 && isRequest(message)
+	result := replica.addMessage(message, byteCount)
+	if result == admissionDropped {
 		router.node.metrics.overloadMessages.Inc()
+	}
+	// Without an answer, the sender would refuse its callers after fragment.RefusalTimeout.
+	if result != admissionQueued && isShardRequest && replica.hasActiveBacklog() {
+		router.sendReply(message, &pb.Reply{Code: pb.Code_CODE_PENDING})
 	}
 }
 

@@ -60,6 +60,8 @@ type fuzzWorld struct {
 	// inodes has the latest state of each fragment that a reply has shown.
 	inodes   []*pb.Inode
 	sequence uint64
+	// mountMessageCount counts the messages that the shards have sent to mounts.
+	mountMessageCount int
 }
 
 // fuzzShard is a shard.Environment.
@@ -114,6 +116,7 @@ func (world *fuzzWorld) Send(message *pb.Message) {
 		world.t.Fatal(err)
 	}
 	if received.To.GetMount() != 0 {
+		world.mountMessageCount++
 		world.recordInodes(received.GetReply().GetGrants())
 		return
 	}
@@ -136,7 +139,11 @@ func (world *fuzzWorld) recordInodes(grants []*pb.Grant) {
 func (world *fuzzWorld) advanceTime(duration time.Duration) {
 	world.now = world.now.Add(duration)
 	for _, running := range world.shards {
-		running.leader.RunTimers()
+		for count := 0; running.leader.RunTimers() <= world.now; count++ {
+			if count == maxEventCount {
+				world.t.Fatalf("shard %d still has due work after %d rounds at one instant", running.number, count)
+			}
+		}
 	}
 	for count := 0; len(world.events) > 0; count++ {
 		if count == maxEventCount {

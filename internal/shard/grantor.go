@@ -143,6 +143,15 @@ func (leader *Leader) enrollHolder(holder lease.Holder) {
 	}
 }
 
+// enrollReader is enrollHolder for a read, which must then wait for the leader lease. One batch of the
+// log can enroll hundreds of mounts.
+func (leader *Leader) enrollReader(holder lease.Holder) {
+	if !leader.roster[holder] {
+		leader.enrollHolder(holder)
+		leader.scheduler.Yield()
+	}
+}
+
 func (leader *Leader) startRosterRemoval(holder lease.Holder) {
 	leader.startExclusive(getRosterLock(holder), func() {
 		if leader.roster[holder] && leader.table.GetSession(holder) == nil && !leader.unreset[holder] {

@@ -195,16 +195,21 @@ func (leader *Leader) runMaintenance() {
 	}
 }
 
-// RunTimers does all work that is due and returns when to call it again.
+// RunTimers does a bounded part of the work that is due and returns when to call it again, which may be now.
 func (leader *Leader) RunTimers() clock.Instant {
 	if leader.isStopped {
 		return task.Never
 	}
+	leader.scheduler.WakeYielded()
+	leader.runTasks()
+	return leader.scheduler.GetNextDeadline()
+}
+
+func (leader *Leader) runTasks() {
 	leader.scheduler.Run()
 	leader.table.TakeUnsent(func(holder lease.Holder, recalls *pb.Recalls) {
 		leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: recalls}})
 	})
-	return leader.scheduler.GetNextDeadline()
 }
 
 // Stop abandons all requests. Their senders repeat them at the next leader.
@@ -236,7 +241,7 @@ func (leader *Leader) awaitCallback(start func(finish func())) {
 	start(func() {
 		if !leader.isStopped {
 			finished.Notify()
-			leader.RunTimers()
+			leader.runTasks()
 		}
 	})
 	leader.scheduler.Wait(&finished, task.Never)

@@ -112,7 +112,7 @@ func (leader *Leader) propagateRecalls(site uint32, session uint64, invalidation
 // in flight, by its own read, or from a path pin.
 func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 	id, read := request.Fragment, request.GetRead()
-	leader.enrollHolder(getHolder(request.From))
+	leader.enrollReader(getHolder(request.From))
 	// joined may bring a lease. own began after this read, so it answers it without one too.
 	var joined, own *fetch
 	lastEarlierNumber, mount := leader.fetchCount, getReader(request)
@@ -167,10 +167,11 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 func (leader *Leader) waitForProgress(id uint64, awaited *fetch) {
 	if leader.watcherCounts[id] >= maxWatcherCount {
 		leader.scheduler.Wait(&awaited.finished, leader.env.Now().Add(livenessPollInterval))
-		return
+	} else {
+		defer leader.watcherCounts.markFragment(id)()
+		leader.waitForChange(id, livenessPollInterval)
 	}
-	defer leader.watcherCounts.markFragment(id)()
-	leader.waitForChange(id, livenessPollInterval)
+	leader.scheduler.Yield()
 }
 
 // readCached returns nil unless the site's lease covers the read.

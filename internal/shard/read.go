@@ -27,7 +27,7 @@ func getReader(request *pb.Message) uint64 {
 
 func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	id, read, mount, holder := request.Fragment, request.GetRead(), getReader(request), getHolder(request.From)
-	leader.enrollHolder(holder)
+	leader.enrollReader(holder)
 	inode, intents, failure := leader.waitUntilReadable(request)
 	if failure != nil {
 		return failure

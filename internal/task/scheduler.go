@@ -30,6 +30,8 @@ type Scheduler struct {
 	idle     []*coroutine
 	all      list.List
 	timers   timerHeap
+	// yielded has the tasks that wait for WakeYielded, the oldest first.
+	yielded []*coroutine
 	// waitCount numbers the waits, to order timers that have the same deadline.
 	waitCount uint64
 }
@@ -112,8 +114,26 @@ func (scheduler *Scheduler) Run() {
 	scheduler.runnable, scheduler.current = scheduler.runnable[:0], nil
 }
 
-// GetNextDeadline returns when Run has work to do even if no task is woken.
+// Yield suspends the calling task until WakeYielded reaches it. When one event wakes many tasks with
+// expensive work, it lets other events come between them.
+func (scheduler *Scheduler) Yield() {
+	scheduler.yielded = append(scheduler.yielded, scheduler.current)
+	scheduler.Wait(new(Signal), Never)
+}
+
+// WakeYielded makes the task that has been in Yield longest runnable, if there is one.
+func (scheduler *Scheduler) WakeYielded() {
+	if len(scheduler.yielded) > 0 {
+		scheduler.wakeRoutine(scheduler.yielded[0], true)
+		scheduler.yielded[0], scheduler.yielded = nil, scheduler.yielded[1:]
+	}
+}
+
+// GetNextDeadline returns when WakeYielded or Run has work to do even if no task is woken.
 func (scheduler *Scheduler) GetNextDeadline() clock.Instant {
+	if len(scheduler.yielded) > 0 {
+		return scheduler.now()
+	}
 	if len(scheduler.timers) == 0 {
 		return Never
 	}
@@ -125,7 +145,7 @@ func (scheduler *Scheduler) Stop() {
 	for scheduler.all.Len() > 0 {
 		scheduler.all.Remove(scheduler.all.Front()).(*coroutine).stop()
 	}
-	scheduler.runnable, scheduler.idle, scheduler.timers = nil, nil, nil
+	scheduler.runnable, scheduler.idle, scheduler.timers, scheduler.yielded = nil, nil, nil, nil
 }
 
 // Sleep suspends the calling task for duration.
