@@ -181,9 +181,7 @@ func TestIntentOfReachableSiteDelaysNoRefusalForPin(t *testing.T) {
 		remover, renamer, pinner := started.mounts[0], started.mounts[1], started.mounts[2]
 		pinner.runTask(func() { pinner.createFragment(subject{started.source, "b"}, syscall.S_IFDIR) })
 		sim.waitForSettlement()
-		sim.network.isDropped = func(message *pb.Message) bool {
-			return message.GetResolve() != nil || message.GetQueryDecision() != nil
-		}
+		sim.network.isDropped = isTransactionDecision
 		renamer.runTask(func() { renamer.renameEntry(subject{started.source, "a"}, subject{started.target, "a"}, false) })
 		heal := sim.network.cutSite(pinner.site.number)
 		remover.checkDuration("the refusal", refusalLimit, func() { remover.removeEntry(subject{fragment.RootID, "source"}) })
@@ -191,4 +189,25 @@ func TestIntentOfReachableSiteDelaysNoRefusalForPin(t *testing.T) {
 		heal()
 		sim.waitForSettlement()
 	})
+}
+
+func TestWaitingMkdirIsRefusedIfItsDirectoryIsHeldAtCutOffSite(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		creator, renamer, holdSite := started.mounts[0], started.mounts[1], started.mounts[2].site.number
+		creator.runTask(func() {
+			creator.applyMutation(makeUpdate(&pb.Operation{Fragment: started.source, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: holdSite}}}))
+		})
+		sim.network.isDropped = isTransactionDecision
+		renamer.runTask(func() { renamer.renameEntry(subject{started.source, "a"}, subject{started.target, "a"}, false) })
+		heal := sim.network.cutSite(holdSite)
+		creator.checkDuration("the refusal", refusalLimit, func() { creator.createFragment(subject{started.source, "a"}, syscall.S_IFDIR) })
+		sim.network.isDropped = nil
+		heal()
+		sim.waitForSettlement()
+	})
+}
+
+func isTransactionDecision(message *pb.Message) bool {
+	return message.GetResolve() != nil || message.GetQueryDecision() != nil
 }

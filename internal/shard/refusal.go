@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
@@ -57,7 +58,8 @@ func (leader *Leader) checkNeededSites(request *pb.Message) {
 	})
 }
 
-// checkObstacleSites fails if operation on the owned fragment id needs the decision or the pin of an unreachable site.
+// checkObstacleSites fails if operation on the owned fragment id needs the decision or the pin of an unreachable
+// site, or creates a directory there.
 func (leader *Leader) checkObstacleSites(id uint64, operation *pb.Operation) (failure *pb.Reply) {
 	for _, intent := range leader.view.GetIntents(id) {
 		if state.FindConflict([]*pb.Intent{intent}, operation) == nil {
@@ -65,6 +67,11 @@ func (leader *Leader) checkObstacleSites(id uint64, operation *pb.Operation) (fa
 		}
 		if failure := leader.checkCoordinator(id, intent); failure != nil {
 			return failure
+		}
+	}
+	if set := operation.GetSetEntry(); set.GetNamesCreated() && set.Entry.GetFileType() == syscall.S_IFDIR {
+		if site := leader.view.GetInode(id).GetHoldSite(); site != 0 && leader.isUnreachable(site) {
+			return makeRefusal("%s is held at %s: %s", fragment.Format(id), leader.formatSites(site), leader.describeSilence(site))
 		}
 	}
 	if state.RevokesPins(operation) {
