@@ -61,3 +61,32 @@ func TestSiteRegainsItsLeaseOnAChangedDirectoryWithoutAnotherRoundTrip(t *testin
 		}
 	})
 }
+
+func TestWarmFetchesTheExtrasThatExceedTheBudgetOfAConcurrentRead(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+		owner, far := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		directory, _ := owner.createPopulated("source")
+		var files []uint64
+		owner.runTask(func() {
+			for _, name := range []string{"b", "c", "d"} {
+				files = append(files, owner.createFragment(subject{directory, name}, syscall.S_IFREG))
+				owner.saveFile(files[len(files)-1], true)
+			}
+		})
+		callWarm := func(id uint64, warm *pb.Warm) *pb.Reply {
+			return far.callShard(&pb.Message{Fragment: id, Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Warm{Warm: warm}})
+		}
+		far.runTask(func() { callWarm(directory, &pb.Warm{MaxBytes: 1 << 20, MaxContent: 1}) })
+		far.startTask(func() {
+			far.callShard(&pb.Message{Fragment: files[0], Body: &pb.Message_Read{Read: &pb.Read{Content: true, Extras: files[1:], ExtraBytes: 1}}})
+		})
+		sim.runFor(longOneWayDelay)
+		far.runTask(func() {
+			grants := callWarm(files[2], &pb.Warm{MaxBytes: 1 << 20}).Grants
+			if len(grants) != 1 || grants[0].InlineContent == nil {
+				sim.reportViolation("Warm returned %v, expected one file with its content", grants)
+			}
+		})
+	})
+}

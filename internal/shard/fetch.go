@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // fetchSpacing is the least time between two concurrent fetches of one subject of an unleased directory.
 const fetchSpacing = 10 * time.Millisecond
+
+// grantOverhead bounds the encoded length of a file's grant besides its inode and content.
+const grantOverhead = 32
 
 // fetchSubject is what a read asks for.
 type fetchSubject struct {
@@ -78,6 +82,20 @@ func (leader *Leader) listMissing(files []uint64) []uint64 {
 	}))
 }
 
+// trimExtras removes the extras whose content is known to exceed budget. They would count as on
+// their way, so a Warm request would skip them, and their reads would need another round trip.
+func (leader *Leader) trimExtras(read *pb.Read, budget int) {
+	now := leader.env.Now()
+	read.Extras = slices.DeleteFunc(read.Extras, func(id uint64) bool {
+		inode, _, horizon := leader.cache.GetInode(id, now)
+		if horizon == 0 || inode.InlineLength > cmp.Or(read.MaxExtraContent, fragment.MaxInlineLength) {
+			return false
+		}
+		budget -= grantOverhead + inode.SizeVT() + int(inode.InlineLength)
+		return budget < 0
+	})
+}
+
 // startFetch sends a read of mount to the owner. The reply that it stores has no lease, and answers
 // only reads of the same subject that began earlier.
 func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, class pb.Class) *fetch {
@@ -86,6 +104,7 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original.Extras),
 	}
 	extraBytes := max(original.ExtraBytes, original.SiteExtraBytes)
+	leader.trimExtras(read, int(extraBytes))
 	if inFlight := leader.fetches[id]; len(read.Extras) > 0 || len(original.Extras) == 0 && (inFlight == nil || !inFlight.hasExtras) {
 		read.ExtraBytes = extraBytes
 	}
