@@ -31,7 +31,7 @@ const (
 type fetcher struct {
 	service *Service
 	// budgets has one element per class, so a demand read never waits for the budget of a prefetch.
-	budgets [pb.Class_CLASS_MIGRATION + 1]*semaphore.Weighted
+	budgets [pb.Class_CLASS_SPECULATIVE + 1]*semaphore.Weighted
 	// uncachedBytes bounds the blocks that have been served but not yet written to the cache.
 	uncachedBytes *semaphore.Weighted
 

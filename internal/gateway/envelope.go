@@ -27,7 +27,7 @@ const (
 	envelopeLength = 33
 	// MaxPayloadLength limits every message, request and response.
 	MaxPayloadLength = transport.MaxPayloadLength - envelopeLength
-	classCount       = int(pb.Class_CLASS_MIGRATION) + 1
+	classCount       = int(pb.Class_CLASS_SPECULATIVE) + 1
 	// minCompressedLength is the payload length from which compression is tried.
 	minCompressedLength = 1 << 10
 )
@@ -114,7 +114,7 @@ func sendSignal(sender interface {
 }
 
 func clampClass(class pb.Class) pb.Class {
-	return min(max(class, pb.Class_CLASS_CONTROL), pb.Class_CLASS_MIGRATION)
+	return min(max(class, pb.Class_CLASS_CONTROL), pb.Class(classCount-1))
 }
 
 func newLengthError(length int) error {

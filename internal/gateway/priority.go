@@ -11,6 +11,13 @@ import (
 // maxPriorityCount bounds Gateway.priorities. An evicted call keeps its class.
 const maxPriorityCount = 1 << 15
 
+// classRanks orders the classes. Rank 0 is sent first.
+var classRanks = [classCount]int{
+	pb.Class_CLASS_CONTROL: 0, pb.Class_CLASS_DEMAND: 1, pb.Class_CLASS_PREFETCH: 2, pb.Class_CLASS_SPECULATIVE: 3, pb.Class_CLASS_MIGRATION: 4,
+}
+
+func isHigherClass(class, other pb.Class) bool { return classRanks[class] < classRanks[other] }
+
 // Priority is the class of one or more calls. It can rise while they run.
 type Priority struct {
 	mutex    sync.Mutex
@@ -34,7 +41,7 @@ func (p *Priority) Promote(class pb.Class) {
 	class = clampClass(class)
 	var watchers []*func(pb.Class)
 	p.mutex.Lock()
-	if class < p.class {
+	if isHigherClass(class, p.class) {
 		p.class, watchers = class, slices.Collect(maps.Keys(p.watchers))
 	}
 	p.mutex.Unlock()

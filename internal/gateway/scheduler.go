@@ -74,9 +74,9 @@ type scheduler struct {
 
 func (s *scheduler) getQueue(t *transfer) *list.List {
 	if t.head.totalLength <= maxShortLength {
-		return &s.queues[2*t.head.class]
+		return &s.queues[2*classRanks[t.head.class]]
 	}
-	return &s.queues[2*t.head.class+1]
+	return &s.queues[2*classRanks[t.head.class]+1]
 }
 
 func getQueuedCost(t *transfer) int {
@@ -102,7 +102,7 @@ func (s *scheduler) removeTransfer(t *transfer) {
 }
 
 func (s *scheduler) promoteTransfer(t *transfer, class pb.Class) {
-	if t.element != nil && class < t.head.class {
+	if t.element != nil && isHigherClass(class, t.head.class) {
 		s.removeTransfer(t)
 		t.head.class = class
 		s.addTransfer(t)

@@ -73,6 +73,18 @@ func TestSchedulerPrefersHigherClassesWithoutStarvingLowerOnes(t *testing.T) {
 	}
 }
 
+func TestSpeculativeClassIsBetweenPrefetchAndMigration(t *testing.T) {
+	var s scheduler
+	priority := NewPriority(pb.Class_CLASS_MIGRATION)
+	for _, class := range []pb.Class{pb.Class_CLASS_MIGRATION, pb.Class_CLASS_SPECULATIVE, pb.Class_CLASS_PREFETCH} {
+		s.addTransfer(newTransfer(envelope{kind: kindMessage, class: class}, transport.NewPayload(testData[:1])))
+		priority.Promote(class)
+		if first := s.getFirst().head.class; first != class || priority.GetClass() != class {
+			t.Errorf("the first transfer has %s and the priority %s, expected %s", first, priority.GetClass(), class)
+		}
+	}
+}
+
 func FuzzParseEnvelope(f *testing.F) {
 	compressed, _ := compressPayload(make([]byte, minCompressedLength))
 	f.Add(slices.Concat(envelope{kind: kindMessage, isCompressed: true, source: 1, via: 3}.wrapPayload(transport.NewPayload(compressed)).Parts...))

@@ -154,15 +154,15 @@ func (s *session) serveCall(ctx context.Context, c *call) {
 
 // acquireHandlerSlot returns the channel to which it added a token, or nil if ctx ended first.
 func (s *session) acquireHandlerSlot(ctx context.Context, priority *Priority) chan struct{} {
-	promoted := make(chan pb.Class, classCount)
-	class, stopWatching := priority.watchClass(func(class pb.Class) { promoted <- class })
+	promoted := make(chan struct{}, classCount)
+	class, stopWatching := priority.watchClass(func(pb.Class) { promoted <- struct{}{} })
 	defer stopWatching()
 	for {
 		select {
 		case s.handlerSlots[class] <- struct{}{}:
 			return s.handlerSlots[class]
-		case higher := <-promoted:
-			class = min(class, higher)
+		case <-promoted:
+			class = priority.GetClass()
 		case <-ctx.Done():
 			return nil
 		}

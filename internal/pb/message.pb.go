@@ -30,10 +30,12 @@ const (
 type Class int32
 
 const (
-	Class_CLASS_CONTROL   Class = 0
-	Class_CLASS_DEMAND    Class = 1
-	Class_CLASS_PREFETCH  Class = 2
-	Class_CLASS_MIGRATION Class = 3
+	Class_CLASS_CONTROL  Class = 0
+	Class_CLASS_DEMAND   Class = 1
+	Class_CLASS_PREFETCH Class = 2
+	// Extents of directories that no reader has entered yet. Its number is out of order.
+	Class_CLASS_SPECULATIVE Class = 4
+	Class_CLASS_MIGRATION   Class = 3
 )
 
 // Enum value maps for Class.
@@ -42,13 +44,15 @@ var (
 		0: "CLASS_CONTROL",
 		1: "CLASS_DEMAND",
 		2: "CLASS_PREFETCH",
+		4: "CLASS_SPECULATIVE",
 		3: "CLASS_MIGRATION",
 	}
 	Class_value = map[string]int32{
-		"CLASS_CONTROL":   0,
-		"CLASS_DEMAND":    1,
-		"CLASS_PREFETCH":  2,
-		"CLASS_MIGRATION": 3,
+		"CLASS_CONTROL":     0,
+		"CLASS_DEMAND":      1,
+		"CLASS_PREFETCH":    2,
+		"CLASS_SPECULATIVE": 4,
+		"CLASS_MIGRATION":   3,
 	}
 )
 
@@ -3973,11 +3977,12 @@ const file_message_proto_rawDesc = "" +
 	"\x0fignores_intents\x18\x02 \x01(\bR\x0eignoresIntents\"N\n" +
 	"\tChildLink\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
-	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry*U\n" +
+	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry*l\n" +
 	"\x05Class\x12\x11\n" +
 	"\rCLASS_CONTROL\x10\x00\x12\x10\n" +
 	"\fCLASS_DEMAND\x10\x01\x12\x12\n" +
-	"\x0eCLASS_PREFETCH\x10\x02\x12\x13\n" +
+	"\x0eCLASS_PREFETCH\x10\x02\x12\x15\n" +
+	"\x11CLASS_SPECULATIVE\x10\x04\x12\x13\n" +
 	"\x0fCLASS_MIGRATION\x10\x03*\xb6\x01\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x0e\n" +

@@ -20,7 +20,7 @@ const (
 	mebibyte            = 1 << 20
 )
 
-// model is a remote tree, a link with one queue, a site cache and one reader.
+// model is a remote tree, a link with a prefetch and a speculative queue, a site cache and one reader.
 type model struct {
 	planner  *planner
 	inodes   map[uint64]*pb.Inode
@@ -28,10 +28,13 @@ type model struct {
 	// arrivals has the time at which each part is at the site: the inode, the inline content, or a block.
 	arrivals      map[part]clock.Instant
 	now, linkIdle clock.Instant
-	inFlight      []completion
-	wanBytes      int64
-	readBytes     int64
-	requestCount  int
+	// prefetchIdle is the last arrival from the prefetch queue.
+	prefetchIdle     clock.Instant
+	speculativeQueue []part
+	inFlight         []completion
+	wanBytes         int64
+	readBytes        int64
+	requestCount     int
 }
 
 type part struct {
@@ -94,12 +97,38 @@ func (m *model) transferPart(done *completion, needed part, byteCount int64) {
 		m.linkIdle = max(m.linkIdle, m.now.Add(roundTripTime)).Add(duration)
 		arrival = m.linkIdle
 		m.wanBytes, done.wanBytes = m.wanBytes+byteCount, done.wanBytes+byteCount
-		if done.request == nil {
+		switch {
+		case done.request == nil:
+			m.overtakeSpeculativeQueue(duration)
 			arrival = m.now.Add(roundTripTime + duration)
+		case isSpeculative(done.request):
+			m.speculativeQueue = append(m.speculativeQueue, needed)
+		default:
+			arrival = m.overtakeSpeculativeQueue(duration)
 		}
 		m.arrivals[needed] = arrival
 	}
 	done.at = max(done.at, arrival)
+}
+
+func isSpeculative(sent *request) bool {
+	return sent.inode != nil && sent.class == pb.Class_CLASS_SPECULATIVE
+}
+
+// overtakeSpeculativeQueue returns the arrival of a transfer of duration, and delays the parts that it overtakes.
+func (m *model) overtakeSpeculativeQueue(duration time.Duration) clock.Instant {
+	start := max(m.prefetchIdle, m.now.Add(roundTripTime))
+	m.speculativeQueue = slices.DeleteFunc(m.speculativeQueue, func(queued part) bool { return m.arrivals[queued] <= start })
+	for _, queued := range m.speculativeQueue {
+		m.arrivals[queued] = m.arrivals[queued].Add(duration)
+	}
+	for index, done := range m.inFlight {
+		if isSpeculative(done.request) && done.at > start {
+			m.inFlight[index].at = done.at.Add(duration)
+		}
+	}
+	m.prefetchIdle = start.Add(duration)
+	return m.prefetchIdle
 }
 
 func (m *model) transferFile(done *completion, id uint64, maxContent uint32) {
@@ -157,10 +186,12 @@ func (m *model) runUntil(end clock.Instant) {
 	}
 }
 
+// waitForTransfer repeats transfer, because a speculative part can be overtaken during the wait.
 func (m *model) waitForTransfer(transfer func(*completion)) {
 	var done completion
-	transfer(&done)
-	m.runUntil(done.at)
+	for transfer(&done); m.now < done.at; transfer(&done) {
+		m.runUntil(done.at)
+	}
 }
 
 func (m *model) walkPath(directory uint64) {
@@ -301,6 +332,24 @@ func TestFilesArriveWholeAfterAScanOfTheirHeaders(t *testing.T) {
 	}
 }
 
+func TestEnteredDirectoryDoesNotWaitForSpeculativeRequests(t *testing.T) {
+	m := newModel()
+	leaves := m.addTree(fragment.RootID, []int{64}, 12, func() uint64 { return mebibyte })
+	m.readDirectories(leaves[:16])
+	m.planner.planRequests(m.now)
+	if m.planner.hasRoom(pb.Class_CLASS_SPECULATIVE) {
+		t.Fatalf("%d speculative bytes do not fill the window", m.planner.speculativeBytes)
+	}
+	files := m.children[leaves[63]]
+	m.planner.observeOpen(m.inodes[files[0]], m.now)
+	ranges := slices.DeleteFunc(m.planner.planRequests(m.now), func(next *request) bool {
+		return next.inode == nil || next.class != pb.Class_CLASS_PREFETCH
+	})
+	if len(ranges) != len(files) {
+		t.Errorf("%d of %d files were requested with CLASS_PREFETCH", len(ranges), len(files))
+	}
+}
+
 func TestWindowCoversTheLatencyOfALongLink(t *testing.T) {
 	const latency, requestBytes = 500 * time.Millisecond, mebibyte
 	type transfer struct{ start, end clock.Instant }
@@ -309,10 +358,10 @@ func TestWindowCoversTheLatencyOfALongLink(t *testing.T) {
 	var linkIdle clock.Instant
 	for now := clock.Instant(1); now < clock.Instant(10*time.Second); now = now.Add(planInterval) {
 		for ; len(inFlight) > 0 && inFlight[0].end <= now; inFlight = inFlight[1:] {
-			tested.recordEnd(requestBytes, requestBytes, inFlight[0].start, now)
+			tested.recordEnd(pb.Class_CLASS_PREFETCH, requestBytes, requestBytes, inFlight[0].start, now)
 		}
-		for tested.hasRoom() {
-			tested.recordStart(requestBytes)
+		for tested.hasRoom(pb.Class_CLASS_PREFETCH) {
+			tested.recordStart(pb.Class_CLASS_PREFETCH, requestBytes)
 			linkIdle = max(linkIdle, now.Add(latency)).Add(requestBytes * time.Second / bytesPerSecond)
 			inFlight = append(inFlight, transfer{now, linkIdle})
 		}

@@ -27,7 +27,7 @@ type Source interface {
 	// WarmMetadata sends warm to the shard of id.
 	WarmMetadata(ctx context.Context, id uint64, warm *pb.Warm) (*pb.Reply, error)
 	// WarmRange copies the extents of a range of file to the site, and returns the bytes that crossed the WAN.
-	WarmRange(ctx context.Context, file *pb.Inode, start, end uint64) (int64, error)
+	WarmRange(ctx context.Context, file *pb.Inode, start, end uint64, class pb.Class) (int64, error)
 }
 
 // Prefetcher runs the planner for one mount. It is safe for concurrent use, and has no goroutine
@@ -172,7 +172,7 @@ func (prefetcher *Prefetcher) runRound(ctx context.Context, current *planner, wa
 // runRequest ignores failures: the read that needs the data reports them.
 func (prefetcher *Prefetcher) runRequest(ctx context.Context, next *request) (reply *pb.Reply, wanBytes int64) {
 	if next.inode != nil {
-		wanBytes, _ = prefetcher.source.WarmRange(ctx, next.inode, next.start, next.end)
+		wanBytes, _ = prefetcher.source.WarmRange(ctx, next.inode, next.start, next.end, next.class)
 		return nil, wanBytes
 	}
 	if next.directory != nil {

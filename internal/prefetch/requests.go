@@ -29,6 +29,8 @@ type request struct {
 	maxContent uint32
 	inode      *pb.Inode
 	start, end uint64
+	// class is the WAN priority of a range, and selects the part of the window for every request.
+	class pb.Class
 	// expectedBytes is what the request was charged.
 	expectedBytes int64
 	startedAt     clock.Instant
@@ -39,6 +41,7 @@ type round struct {
 	*planner
 	now      clock.Instant
 	requests []*request
+	class    pb.Class
 	// getBudget returns what the current kind of request may still spend.
 	getBudget func() int64
 }
@@ -50,7 +53,7 @@ func (planner *planner) planRequests(now clock.Instant) []*request {
 		return nil
 	}
 	planner.updatePartLength()
-	current := &round{planner: planner, now: now, getBudget: func() int64 { return planner.getBudget(nearAllowance) }}
+	current := &round{planner: planner, now: now, class: pb.Class_CLASS_PREFETCH, getBudget: func() int64 { return planner.getBudget(nearAllowance) }}
 	if !planner.isSiteWarm {
 		planner.entered = removeDone(planner.entered, current.listBelow)
 	}
@@ -58,14 +61,14 @@ func (planner *planner) planRequests(now clock.Instant) []*request {
 		current.getBudget = func() int64 { return planner.getBudget(nearAllowance + dir.getSmallFileCredit()) }
 		return current.fetchFiles(dir, bulkMode)
 	})
-	current.getBudget = func() int64 { return planner.getBudget(farAllowance) }
+	current.class, current.getBudget = pb.Class_CLASS_SPECULATIVE, func() int64 { return planner.getBudget(farAllowance) }
 	for _, root := range slices.Backward(planner.roots) {
 		current.fetchSubtree(root, bulkMode, false)
 	}
 	if planner.isSiteWarm {
 		return current.requests
 	}
-	current.getBudget = planner.getScatterBudget
+	current.class, current.getBudget = pb.Class_CLASS_PREFETCH, planner.getScatterBudget
 	for _, root := range slices.Backward(planner.roots) {
 		current.fetchSubtree(root, scatterMode, false)
 	}
@@ -86,12 +89,14 @@ func removeDone(recent []*directory, advance func(*directory) bool) []*directory
 	return recent
 }
 
-func (current *round) canRequest() bool { return current.getBudget() > 0 && current.hasRoom() }
+func (current *round) canRequest() bool {
+	return current.getBudget() > 0 && current.hasRoom(current.class)
+}
 
 func (current *round) addRequest(added *request) {
-	added.startedAt = current.now
+	added.startedAt, added.class = current.now, current.class
 	current.spentBytes += added.expectedBytes
-	current.recordStart(added.expectedBytes)
+	current.recordStart(added.class, added.expectedBytes)
 	current.requests = append(current.requests, added)
 }
 
@@ -211,7 +216,7 @@ func (current *round) warmExtents(next *file) bool {
 
 // finishRequest records the result of a request. reply answers a listing or a load, and is nil after a failure.
 func (planner *planner) finishRequest(done *request, reply *pb.Reply, wanBytes int64, now clock.Instant) {
-	planner.recordEnd(done.expectedBytes, wanBytes, done.startedAt, now)
+	planner.recordEnd(done.class, done.expectedBytes, wanBytes, done.startedAt, now)
 	planner.spentBytes += wanBytes - done.expectedBytes
 	if wanBytes > 0 {
 		planner.lastTransfer = now

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 const (
@@ -15,6 +16,9 @@ const (
 	// latency if that is more. With less than one latency it would shrink at each measurement.
 	minWindowDuration = 350 * time.Millisecond
 	windowLatencies   = 2
+	// Speculative requests may fill speculativeFactor windows. The others overtake them on the link, and
+	// they keep it busy while the repair of lost packets doubles the latency.
+	speculativeFactor = 2
 	rateInterval      = 500 * time.Millisecond
 	// maxRequestCount bounds the requests in flight.
 	maxRequestCount = 768
@@ -23,8 +27,9 @@ const (
 // window limits what is in flight to what the link delivers in getDuration, so that a new
 // directory does not queue behind seconds of older guesses.
 type window struct {
-	inFlightBytes int64
-	requestCount  int
+	// speculativeBytes is the part of inFlightBytes that has CLASS_SPECULATIVE.
+	inFlightBytes, speculativeBytes int64
+	requestCount                    int
 	// limit is 0 until the first measurement.
 	limit int64
 	// deliveredBytes crossed the WAN since intervalStart. wasUnderused means that the window was not
@@ -47,8 +52,12 @@ func (window *window) getLimit() int64 {
 	return window.limit
 }
 
-func (window *window) hasRoom() bool {
-	return window.inFlightBytes < window.getLimit() && window.requestCount < maxRequestCount
+func (window *window) hasRoom(class pb.Class) bool {
+	usedBytes := window.inFlightBytes - window.speculativeBytes
+	if class == pb.Class_CLASS_SPECULATIVE {
+		usedBytes = window.inFlightBytes / speculativeFactor
+	}
+	return usedBytes < window.getLimit() && window.requestCount < maxRequestCount
 }
 
 // recordRound is called after each round of planning.
@@ -56,13 +65,19 @@ func (window *window) recordRound() {
 	window.wasUnderused = window.wasUnderused || window.inFlightBytes < window.getLimit()
 }
 
-func (window *window) recordStart(expectedBytes int64) {
-	window.inFlightBytes += expectedBytes
+func (window *window) addInFlightBytes(class pb.Class, byteCount int64) {
+	if window.inFlightBytes += byteCount; class == pb.Class_CLASS_SPECULATIVE {
+		window.speculativeBytes += byteCount
+	}
+}
+
+func (window *window) recordStart(class pb.Class, expectedBytes int64) {
+	window.addInFlightBytes(class, expectedBytes)
 	window.requestCount++
 }
 
-func (window *window) recordEnd(expectedBytes, wanBytes int64, startedAt, now clock.Instant) {
-	window.inFlightBytes -= expectedBytes
+func (window *window) recordEnd(class pb.Class, expectedBytes, wanBytes int64, startedAt, now clock.Instant) {
+	window.addInFlightBytes(class, -expectedBytes)
 	window.requestCount--
 	if wanBytes > 0 {
 		window.deliveredBytes += expectedBytes // The limit is in expected bytes too.

@@ -159,7 +159,7 @@ func (walk *walk) prefetchExtents(ctx context.Context, inode *pb.Inode) error {
 		unslicedBytes -= uint64(slice.Length)
 		err := walk.startTask(func() error {
 			defer walk.markDone(0, uint64(slice.Length))
-			_, err := prefetchSource{walk.volume}.WarmRange(ctx, inode, slice.FileOffset, fragment.GetSliceEnd(slice))
+			_, err := prefetchSource{walk.volume}.WarmRange(ctx, inode, slice.FileOffset, fragment.GetSliceEnd(slice), pb.Class_CLASS_PREFETCH)
 			return err
 		})
 		if err != nil {

@@ -34,11 +34,11 @@ func (source prefetchSource) WarmMetadata(ctx context.Context, id uint64, warm *
 }
 
 // WarmRange fails with ESTALE if file is outdated.
-func (source prefetchSource) WarmRange(ctx context.Context, file *pb.Inode, start, end uint64) (wanBytes int64, err error) {
+func (source prefetchSource) WarmRange(ctx context.Context, file *pb.Inode, start, end uint64, class pb.Class) (wanBytes int64, err error) {
 	extents := source.volume.config.Connection.GetExtentClient()
 	for _, slice := range fragment.ClipSlices(file.Slices, start, end) {
 		claim := &pb.ExtentClaim{Extent: slice.Extent, File: file.Id}
-		byteCount, err := extents.Warm(ctx, claim, slice.ExtentOffset, slice.Length, pb.Class_CLASS_PREFETCH)
+		byteCount, err := extents.Warm(ctx, claim, slice.ExtentOffset, slice.Length, class)
 		wanBytes += byteCount
 		if errors.Is(err, extent.ErrNotFound) {
 			return wanBytes, syscall.ESTALE
