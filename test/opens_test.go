@@ -22,6 +22,9 @@ func TestOpensAreVerifiedWhileShotsMove(t *testing.T) {
 	if nodes := report.LoadUsage.Nodes; report.IdleUsage.Nodes.Count != 6 || nodes.MeanCPUPercent <= 0 || nodes.MaxCPUPercent < nodes.MeanCPUPercent {
 		t.Errorf("the nodes used %+v when idle and %+v under load, expected 6 nodes and CPU time", report.IdleUsage.Nodes, nodes)
 	}
+	if requests := report.NodeRequests; requests == nil || requests.MeanRate <= 0 || requests.MaxRate < requests.MeanRate {
+		t.Errorf("the nodes got the requests %+v, expected positive rates", requests)
+	}
 	for name, record := range stage.Classes {
 		if record.Succeeded == 0 || record.Refused != 0 || record.P50Millis > record.P99Millis || record.P99Millis == 0 {
 			t.Errorf("%s has %+v, expected only successes and ordered percentiles", name, record.LoadSummary)
@@ -29,5 +32,20 @@ func TestOpensAreVerifiedWhileShotsMove(t *testing.T) {
 	}
 	if copyCount := report.Replacement.MaxCopiesPerLink; copyCount < 0.9 || copyCount > 1.5 {
 		t.Errorf("%g copies of the replacing file crossed the link, expected 1", copyCount)
+	}
+}
+
+func TestPromisesHoldUnderLoadAndFaults(t *testing.T) {
+	report := runFailureScenario[bench.PeakFaultsReport](t, "peak-faults", "--sites", "2", "--files", "200", "--library-files", "100",
+		"--clients", "5", "--rates", "200", "--lookup-rates", "200", "--duration", "17s")
+	for _, fault := range []string{"node-kill", "partition", "heal", "node-start"} {
+		if report.History.LongestCalls[fault] == 0 {
+			t.Errorf("the history has no call around the fault %s: %v", fault, report.History.LongestCalls)
+		}
+	}
+	for index, stage := range report.Load.Stages {
+		if name, library := report.StageNames[index], stage.Classes["open_library"]; (library.Refused > 0) != (name == "partition") {
+			t.Errorf("stage %s has %+v for the library, expected refusals exactly during the partition", name, library.Outcomes)
+		}
 	}
 }

@@ -59,6 +59,8 @@ type NodeStatus struct {
 	AvailableBytes uint64 `json:"available_bytes"`
 	ExtentBytes    uint64 `json:"extent_bytes"`
 	CacheBytes     uint64 `json:"cache_bytes"`
+	// RequestCount counts the requests of mounts since the node started, without heartbeats.
+	RequestCount uint64 `json:"requests"`
 }
 
 // LinkStatus is one direction of a WAN link, as its source site sees it.
@@ -180,7 +182,7 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, siteMap *pb.SiteMap, le
 	status := NodeStatus{
 		Name: client.GetNodeName(node.Node), Number: node.Node, State: "up", Error: node.Error,
 		Membership: strings.ToLower(strings.TrimPrefix(membership, "SITE_NODE_STATE_")), LeaderCount: len(node.Leaders),
-		MountCount: node.MountCount, ExtentBytes: node.ExtentBytes, CacheBytes: node.CacheBytes,
+		MountCount: node.MountCount, ExtentBytes: node.ExtentBytes, CacheBytes: node.CacheBytes, RequestCount: node.RequestCount,
 		CapacityBytes: node.Capacity.GetTotalBytes(), AvailableBytes: node.Capacity.GetAvailableBytes(),
 	}
 	if node.Error != "" {

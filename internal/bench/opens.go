@@ -28,6 +28,14 @@ type OpensScenario struct {
 	IdleDuration time.Duration
 }
 
+func (s *OpensScenario) buildTopology() *sim.Topology {
+	topology := sim.NewTopology(s.SiteCount)
+	topology.ShardCount = s.ShardCount
+	topology.SetNodeCount(s.NodeCount)
+	topology.SetMountCount(max(s.MountCount, 1)) // The Go clients use the first mount's certificate.
+	return topology
+}
+
 // Replacement describes a rename over a file that many clients have cached.
 type Replacement struct {
 	ReaderCount int `json:"readers"`
@@ -48,17 +56,30 @@ func (l Launcher) RunOpens(ctx context.Context, scenario OpensScenario) (report 
 	if err := scenario.Validate(); err != nil {
 		return nil, err
 	}
-	topology := sim.NewTopology(scenario.SiteCount)
-	topology.ShardCount = scenario.ShardCount
-	topology.SetNodeCount(scenario.NodeCount)
-	topology.SetMountCount(max(scenario.MountCount, 1)) // The Go clients use the first mount's certificate.
-	err = l.runWithClients(ctx, "", topology, func(c *clientCluster) (err error) {
+	err = l.runWithClients(ctx, "", scenario.buildTopology(), func(c *clientCluster) (err error) {
 		if report, err = c.runGenerators(ctx, scenario); err == nil && scenario.ReaderCount > 0 {
 			report.Replacement, err = c.measureReplacement(ctx, scenario)
 		}
 		return err
 	})
 	return report, err
+}
+
+// createGenerators returns one generator per site, after it has created its files.
+func (c *clientCluster) createGenerators(ctx context.Context, scenario OpensScenario) ([]*OpensGenerator, error) {
+	sites := c.topology.GetSiteNames()
+	var generators []*OpensGenerator
+	var creating errgroup.Group
+	c.reportProgress("Creating %d files at each site", scenario.FileCount)
+	for index, site := range sites {
+		generator := &OpensGenerator{Options: scenario.OpensOptions, Index: index, Connection: c.connections[site], Sites: sites}
+		for mountIndex := range int(scenario.MountCount) {
+			generator.MountPaths = append(generator.MountPaths, c.getPath(site, mountIndex+1, ""))
+		}
+		generators = append(generators, generator)
+		creating.Go(func() error { return generator.CreateFiles(ctx) })
+	}
+	return generators, creating.Wait()
 }
 
 func (c *clientCluster) runGenerators(ctx context.Context, scenario OpensScenario) (_ *OpensReport, err error) {
@@ -69,21 +90,12 @@ func (c *clientCluster) runGenerators(ctx context.Context, scenario OpensScenari
 			return nil, err
 		}
 	}
-	sites := c.topology.GetSiteNames()
-	var generators []*OpensGenerator
-	var creating, loading errgroup.Group
-	c.reportProgress("Creating %d files at each site", scenario.FileCount)
-	for index, site := range sites {
-		generator := &OpensGenerator{Options: scenario.OpensOptions, Index: index, Connection: c.connections[site], Sites: sites}
-		for mountIndex := range int(scenario.MountCount) {
-			generator.MountPaths = append(generator.MountPaths, c.getPath(site, mountIndex+1, ""))
-		}
-		generators = append(generators, generator)
-		creating.Go(func() error { return generator.CreateFiles(ctx) })
-	}
-	if err := creating.Wait(); err != nil {
+	generators, err := c.createGenerators(ctx, scenario)
+	if err != nil {
 		return nil, err
 	}
+	var loading errgroup.Group
+	startStatus, startTime := c.admin.GetStatus(ctx), time.Now()
 	c.reportProgress("Running %d stages of %s", len(scenario.Rates), scenario.Duration)
 	reports := make([]*OpensReport, len(generators))
 	for index, generator := range generators {
@@ -99,6 +111,7 @@ func (c *clientCluster) runGenerators(ctx context.Context, scenario OpensScenari
 	report, err := MergeOpensReports(reports...)
 	if err == nil {
 		report.IdleUsage, report.LoadUsage = idleUsage, loadUsage
+		report.NodeRequests = computeNodeRequests(startStatus, c.admin.GetStatus(ctx), time.Since(startTime))
 	}
 	return report, err
 }

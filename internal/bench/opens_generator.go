@@ -131,10 +131,23 @@ type opensRun struct {
 	readers []fileReader
 	// operator moves the shot, and saves if there is no other Go client.
 	operator *client.Client
+	report   *OpensReport
 }
 
 // RunLoad runs the stages, the first at startTime. Merge the report to get its percentiles.
 func (g *OpensGenerator) RunLoad(ctx context.Context, startTime time.Time) (*OpensReport, error) {
+	run, err := g.startRun()
+	if err != nil {
+		return nil, err
+	}
+	sleepUntil(ctx, startTime)
+	for range g.Options.Rates {
+		run.runNextStage(ctx)
+	}
+	return run.report, run.closeClients(ctx)
+}
+
+func (g *OpensGenerator) startRun() (*opensRun, error) {
 	if g.Options.ClientCount+len(g.MountPaths) == 0 {
 		return nil, errors.New("--clients is 0 and there is no mount")
 	}
@@ -148,23 +161,28 @@ func (g *OpensGenerator) RunLoad(ctx context.Context, startTime time.Time) (*Ope
 	}
 	// Versions continue above those of any earlier run on the same files.
 	firstVersion := uint64(time.Now().UnixNano())
-	report := &OpensReport{ClientCount: len(run.clients), MountCount: len(g.MountPaths)}
+	run.report = &OpensReport{ClientCount: len(run.clients), MountCount: len(g.MountPaths)}
 	for _, tree := range run.trees[:2] {
-		report.FileCount += len(tree.files)
+		run.report.FileCount += len(tree.files)
 		for index := range tree.files {
 			tree.files[index].slots[0].started.Store(firstVersion)
 		}
 	}
-	sleepUntil(ctx, startTime)
-	for index, rate := range g.Options.Rates {
-		lookupRate := g.Options.LookupRates[min(index, len(g.Options.LookupRates)-1)]
-		report.Stages = append(report.Stages, run.runStage(ctx, rate, lookupRate))
-	}
+	return run, nil
+}
+
+// runNextStage repeats the last rates once all have been used.
+func (r *opensRun) runNextStage(ctx context.Context) {
+	getRate := func(rates []float64) float64 { return rates[min(len(r.report.Stages), len(rates)-1)] }
+	r.report.Stages = append(r.report.Stages, r.runStage(ctx, getRate(r.Options.Rates), getRate(r.Options.LookupRates)))
+}
+
+func (r *opensRun) closeClients(ctx context.Context) error {
 	var closing errgroup.Group
-	for _, open := range append(run.clients, run.operator) {
+	for _, open := range append(r.clients, r.operator) {
 		closing.Go(func() error { return open.Close(ctx) })
 	}
-	return report, errors.Join(closing.Wait(), ctx.Err())
+	return errors.Join(closing.Wait(), ctx.Err())
 }
 
 func (r *opensRun) runStage(ctx context.Context, rate, lookupRate float64) *OpensStage {

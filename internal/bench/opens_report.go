@@ -26,6 +26,8 @@ type OpensReport struct {
 	// IdleUsage precedes the creation of the files, and LoadUsage covers all stages. Both need a simulation.
 	IdleUsage *SimulationUsage `json:"idle_usage,omitempty"`
 	LoadUsage *SimulationUsage `json:"load_usage,omitempty"`
+	// NodeRequests has the interval of LoadUsage. It is nil unless all nodes have reported.
+	NodeRequests *NodeRequests `json:"node_requests,omitempty"`
 }
 
 // OpensStage is the result at one offered rate of opens.
@@ -172,6 +174,9 @@ func (r *OpensReport) PrintTable(output io.Writer) error {
 	}
 	if r.LoadUsage != nil {
 		fmt.Fprintf(table, "\nUnder load, %s\n", r.LoadUsage.formatSummary())
+	}
+	if r.NodeRequests != nil {
+		fmt.Fprintf(table, "A node got %.0f requests of clients per second (at most %.0f)\n", r.NodeRequests.MeanRate, r.NodeRequests.MaxRate)
 	}
 	if r.Replacement != nil {
 		fmt.Fprintf(table, "\n%s\n", r.Replacement.formatSummary())

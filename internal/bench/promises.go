@@ -24,6 +24,13 @@ const (
 	auditPollInterval = 500 * time.Millisecond
 )
 
+// Defaults of PromisesOptions.
+const (
+	DefaultPromisesClientCount = 4
+	DefaultThinkTime           = 20 * time.Millisecond
+	DefaultSearchTimeout       = 2 * time.Minute
+)
+
 // PromisesOptions configures RunPromises.
 type PromisesOptions struct {
 	SiteCount int
@@ -86,7 +93,7 @@ func (l Launcher) RunPromises(ctx context.Context, options PromisesOptions) (*Pr
 			return err
 		}
 		run.report = &PromisesReport{Seed: options.Seed}
-		err = run.recordHistory(ctx)
+		err = run.recordHistory(ctx, func(faults *nemesis.Nemesis) error { return faults.InjectFaults(ctx, options.Faults, options.Duration) })
 		return errors.Join(err, run.checkHistory())
 	})
 	if run.report == nil || run.report.Verdict == nil {
@@ -100,7 +107,8 @@ func (r *promisesRun) getRecordPath(name string) string {
 	return filepath.Join(r.simulation.Directory.GetLogDirectory(), "records", name+".jsonl")
 }
 
-func (r *promisesRun) recordHistory(ctx context.Context) (err error) {
+// recordHistory runs all phases. That of the load lasts as long as injectFaults.
+func (r *promisesRun) recordHistory(ctx context.Context, injectFaults func(*nemesis.Nemesis) error) (err error) {
 	if err := os.Mkdir(filepath.Dir(r.getRecordPath("")), 0o755); err != nil {
 		return err
 	}
@@ -110,7 +118,7 @@ func (r *promisesRun) recordHistory(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 	faults := &nemesis.Nemesis{
-		Simulation: r.simulation, Recorder: recorder, Progress: r.Progress, Seed: r.options.Seed, HasOverlaps: r.options.HasOverlaps,
+		Simulation: r.simulation, Sites: r.status.Sites, Recorder: recorder, Progress: r.Progress, Seed: r.options.Seed, HasOverlaps: r.options.HasOverlaps,
 		WaitUntilReplicated: func() error {
 			return r.waitForAudit(ctx, func(audit operator.Audit) bool { return audit.UnderReplicated == 0 })
 		},
@@ -118,10 +126,7 @@ func (r *promisesRun) recordHistory(ctx context.Context) (err error) {
 	if err := r.runPhase(ctx, workload.PhasePrepare, r.listWorkers()[:1], r.options.GroupCount, nil); err != nil {
 		return err
 	}
-	err = r.runPhase(ctx, workload.PhaseLoad, r.listWorkers(), r.options.ClientCount, func() error {
-		return faults.InjectFaults(ctx, r.options.Faults, r.options.Duration)
-	})
-	if err != nil {
+	if err := r.runPhase(ctx, workload.PhaseLoad, r.listWorkers(), r.options.ClientCount, func() error { return injectFaults(faults) }); err != nil {
 		return err
 	}
 	if err := faults.RestartAllSites(); err != nil {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/guhl-pictures/roamfs/internal/admin"
 )
 
 // ProcessUsage describes a group of processes over an interval. 100 percent is one core.
@@ -32,6 +34,32 @@ func (u *SimulationUsage) formatSummary() string {
 	return fmt.Sprintf("a node used %.2f%% of a core (at most %.2f%%) and %.0f MiB (at most %.0f); cores: %.1f nodes, %.1f mounts, %.1f supervisor, %.1f generator",
 		u.Nodes.MeanCPUPercent, u.Nodes.MaxCPUPercent, u.Nodes.MeanResidentMiB, u.Nodes.MaxResidentMiB,
 		u.Nodes.getCoreCount(), u.Mounts.getCoreCount(), u.Supervisor.getCoreCount(), u.Generator.getCoreCount())
+}
+
+// NodeRequests describes the requests per second that the nodes got from clients, without heartbeats.
+type NodeRequests struct {
+	MeanRate float64 `json:"mean_per_s"`
+	MaxRate  float64 `json:"max_per_s"`
+}
+
+// computeNodeRequests returns nil if a node is not up in both statuses.
+func computeNodeRequests(before, after *admin.Status, interval time.Duration) *NodeRequests {
+	requests, nodeCount := &NodeRequests{}, 0.0
+	for siteIndex, site := range after.Sites {
+		earlierNodes := before.Sites[siteIndex].Nodes
+		if !site.IsReachable || len(earlierNodes) != len(site.Nodes) {
+			return nil
+		}
+		for index, node := range site.Nodes {
+			if node.Error != "" || earlierNodes[index].Error != "" {
+				return nil
+			}
+			rate := float64(node.RequestCount-earlierNodes[index].RequestCount) / interval.Seconds()
+			requests.MeanRate, requests.MaxRate, nodeCount = requests.MeanRate+rate, max(requests.MaxRate, rate), nodeCount+1
+		}
+	}
+	requests.MeanRate /= nodeCount
+	return requests
 }
 
 type processSample struct {

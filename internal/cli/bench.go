@@ -19,6 +19,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchToolsCommand(),
 		newBenchOpensCommand(),
 		newBenchPromisesCommand(),
+		newBenchPeakFaultsCommand(),
 		newBenchPingPongCommand(),
 		newBenchPointerStormCommand(),
 		newBenchSplitOwnershipCommand(),

@@ -32,15 +32,35 @@ The subcommands run generators on an existing cluster, and merge their reports.`
   roamfs bench opens --nodes-per-site 40 --shards 256 --mounts-per-site 4 --clients 0 --rates 3333,3333`,
 	}
 	flags := command.Flags()
+	flags.IntVar(&scenario.ReaderCount, "readers", 1000, "number of clients that finally read one file, which is then replaced")
+	flags.DurationVar(&scenario.IdleDuration, "idle-duration", 0, "time for which the idle processes are measured before the files are created")
+	addOpensScenarioFlags(flags, &scenario)
+	command.AddCommand(newBenchOpensRunCommand(), newBenchOpensMergeCommand())
+	return completeFailureCommand(command, &scenario, &scenario.Seed, bench.Launcher.RunOpens)
+}
+
+func newBenchPeakFaultsCommand() *cobra.Command {
+	var scenario bench.OpensScenario
+	command := &cobra.Command{
+		Use:   "peak-faults",
+		Short: "Check the promises while nodes and a site fail under the load of many clients",
+		Long: `Run the load of "bench opens". After its stages, four more follow at the last rates, during which
+the clients of "bench promises" record a history: one without faults, one in which the leader of
+the root's shard is killed at each site, one in which tokyo is cut off for 11 s, and one in which
+the killed nodes start again. Report each stage and the slowest recorded call around each fault.`,
+		Example: `  roamfs bench peak-faults
+  roamfs bench peak-faults --nodes-per-site 40 --shards 256 --rates 1000,10000 --json`,
+	}
+	addOpensScenarioFlags(command.Flags(), &scenario)
+	return completeFailureCommand(command, &scenario, &scenario.Seed, bench.Launcher.RunPeakFaults)
+}
+
+func addOpensScenarioFlags(flags *pflag.FlagSet, scenario *bench.OpensScenario) {
 	flags.IntVar(&scenario.SiteCount, "sites", sim.DefaultSiteCount, "number of sites")
 	flags.Uint32Var(&scenario.NodeCount, "nodes-per-site", sim.DefaultNodeCount, "number of nodes at each site")
 	flags.Uint32Var(&scenario.MountCount, "mounts-per-site", 1, "number of loaded FUSE mounts at each site")
 	flags.Uint32Var(&scenario.ShardCount, "shards", sim.DefaultShardCount, "number of shards at each site")
-	flags.IntVar(&scenario.ReaderCount, "readers", 1000, "number of clients that finally read one file, which is then replaced")
-	flags.DurationVar(&scenario.IdleDuration, "idle-duration", 0, "time for which the idle processes are measured before the files are created")
 	addOpensFlags(flags, &scenario.OpensOptions)
-	command.AddCommand(newBenchOpensRunCommand(), newBenchOpensMergeCommand())
-	return completeFailureCommand(command, &scenario, &scenario.Seed, bench.Launcher.RunOpens)
 }
 
 func addOpensFlags(flags *pflag.FlagSet, options *bench.OpensOptions) {

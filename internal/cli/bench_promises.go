@@ -53,14 +53,14 @@ The subcommands run the workload on an existing cluster, and check the merged re
 }
 
 func addClientFlags(flags *pflag.FlagSet, clientCount, groupCount *int, seed *uint64, thinkTime *time.Duration) {
-	flags.IntVar(clientCount, "clients", 4, "number of clients of each worker process")
+	flags.IntVar(clientCount, "clients", bench.DefaultPromisesClientCount, "number of clients of each worker process")
 	flags.IntVar(groupCount, "groups", 2, "number of groups of clients that share files; keep a group under 25 clients")
 	flags.Uint64Var(seed, "seed", 1, "seed of the clients' and the faults' choices")
-	flags.DurationVar(thinkTime, "think-time", 20*time.Millisecond, "mean pause of a client between two steps")
+	flags.DurationVar(thinkTime, "think-time", bench.DefaultThinkTime, "mean pause of a client between two steps")
 }
 
 func addSearchTimeoutFlag(flags *pflag.FlagSet, timeout *time.Duration) {
-	flags.DurationVar(timeout, "search-timeout", 2*time.Minute, "limit on the search for each file's linearization")
+	flags.DurationVar(timeout, "search-timeout", bench.DefaultSearchTimeout, "limit on the search for each file's linearization")
 }
 
 // workerFlags are the flags of "bench promises run" besides the workload's options.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -21,6 +22,8 @@ type router struct {
 	node   *Node
 	mounts *mountTable
 	held   heldMessages
+	// requestCount is pb.NodeStatus.request_count.
+	requestCount atomic.Uint64
 }
 
 func newRouter(node *Node) *router {
@@ -46,6 +49,9 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 		return err
 	}
 	router.node.metrics.mountMessages.Inc()
+	if isRequest(message) && message.GetHeartbeat() == nil {
+		router.requestCount.Add(1)
+	}
 	if replica := router.getLeadingReplica(message.To.Shard); replica != nil {
 		router.deliverMessage(replica, message, len(payload))
 	} else {

@@ -74,7 +74,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 	host, extents := node.host.GetStatus(), node.extents.GetStatus()
 	status := &pb.NodeStatus{
 		Node: node.number, IsVerified: host.IsVerified, Capacity: node.getCapacity(), MountCount: uint32(node.router.mounts.getCount()),
-		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes),
+		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
 	}
 	ledGroups := node.announcer.listLedGroups()
 	for _, group := range host.Groups {

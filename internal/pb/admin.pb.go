@@ -330,14 +330,16 @@ type NodeStatus struct {
 	// error, if not empty, is why the node did not answer. The other fields are then absent.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// is_verified is false until the node's peers have confirmed that its disk is current.
-	IsVerified    bool             `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	Capacity      *Capacity        `protobuf:"bytes,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	ExtentBytes   uint64           `protobuf:"varint,5,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
-	CacheBytes    uint64           `protobuf:"varint,6,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
-	MountCount    uint32           `protobuf:"varint,7,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
-	Leaders       []*LeaderStatus  `protobuf:"bytes,8,rep,name=leaders,proto3" json:"leaders,omitempty"`
-	Links         []*LinkStatus    `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`
-	Replicas      []*ReplicaStatus `protobuf:"bytes,10,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	IsVerified  bool             `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	Capacity    *Capacity        `protobuf:"bytes,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	ExtentBytes uint64           `protobuf:"varint,5,opt,name=extent_bytes,json=extentBytes,proto3" json:"extent_bytes,omitempty"`
+	CacheBytes  uint64           `protobuf:"varint,6,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	MountCount  uint32           `protobuf:"varint,7,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
+	Leaders     []*LeaderStatus  `protobuf:"bytes,8,rep,name=leaders,proto3" json:"leaders,omitempty"`
+	Links       []*LinkStatus    `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`
+	Replicas    []*ReplicaStatus `protobuf:"bytes,10,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// request_count counts the requests of mounts since the process started, without heartbeats.
+	RequestCount  uint64 `protobuf:"varint,11,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *NodeStatus) GetReplicas() []*ReplicaStatus {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
 }
 
 // ReplicaStatus is the membership that one replica has applied.
@@ -817,7 +826,7 @@ const file_admin_proto_rawDesc = "" +
 	"\ris_not_leader\x18\x04 \x01(\bR\visNotLeader\x12$\n" +
 	"\x04page\x18\x05 \x01(\v2\x10.roamfs.FsckPageR\x04page\x12@\n" +
 	"\x0ereplica_counts\x18\x06 \x03(\v2\x19.roamfs.FsckReplicaCountsR\rreplicaCounts\x12*\n" +
-	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\"\xf7\x02\n" +
+	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\"\x9c\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -833,7 +842,8 @@ const file_admin_proto_rawDesc = "" +
 	"\aleaders\x18\b \x03(\v2\x14.roamfs.LeaderStatusR\aleaders\x12(\n" +
 	"\x05links\x18\t \x03(\v2\x12.roamfs.LinkStatusR\x05links\x121\n" +
 	"\breplicas\x18\n" +
-	" \x03(\v2\x15.roamfs.ReplicaStatusR\breplicas\"=\n" +
+	" \x03(\v2\x15.roamfs.ReplicaStatusR\breplicas\x12#\n" +
+	"\rrequest_count\x18\v \x01(\x04R\frequestCount\"=\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\"\xd5\x01\n" +

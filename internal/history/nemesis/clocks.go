@@ -28,7 +28,7 @@ func (n *Nemesis) jumpClocks(ctx context.Context) error {
 		if clock.SleepFor(ctx, n.drawDuration(100*time.Millisecond, time.Second)) != nil {
 			return nil
 		}
-		site := n.sites[n.random.IntN(len(n.sites))]
+		site := n.Sites[n.random.IntN(len(n.Sites))]
 		processes := slices.Concat(site.Nodes, site.Mounts)
 		index, kind := n.random.IntN(len(processes)), sim.KindNode
 		if index >= len(site.Nodes) {

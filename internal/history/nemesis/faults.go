@@ -17,8 +17,8 @@ const (
 	// An outage lasts from less than an election to more than a lease and a refusal.
 	shortestOutage = 300 * time.Millisecond
 	longestOutage  = 7 * time.Second
-	// partitionLength exceeds check.StallLimit, so a call that waits for the heal is a violation.
-	partitionLength = check.StallLimit + time.Second
+	// PartitionLength exceeds check.StallLimit, so a call that waits for the heal is a violation.
+	PartitionLength = check.StallLimit + time.Second
 	flapCount       = 4
 )
 
@@ -155,7 +155,7 @@ func (n *Nemesis) listLinks(site string) (links [][]string) {
 }
 
 func (n *Nemesis) partitionSite(sites []string) error {
-	return n.cutLinks(n.listLinks(sites[0]), false, partitionLength)
+	return n.cutLinks(n.listLinks(sites[0]), false, PartitionLength)
 }
 
 func (n *Nemesis) partitionSiteBriefly(sites []string) error {
@@ -170,5 +170,17 @@ func (n *Nemesis) partitionSiteOneWay(sites []string) error {
 			slices.Reverse(link)
 		}
 	}
-	return n.cutLinks(links, true, partitionLength)
+	return n.cutLinks(links, true, PartitionLength)
+}
+
+// ControlNodes applies action to at most one node of each site, and records it. Nothing undoes it.
+func (n *Nemesis) ControlNodes(ids []string, action sim.Action) error {
+	return n.recordFault(history.FaultTolerated, "node-"+string(action), ids, func() error { return n.controlProcesses(sim.KindNode, ids, action) })
+}
+
+// PartitionAndHeal cuts site off. It records the heal too, so that a verdict has the slowest call of each.
+func (n *Nemesis) PartitionAndHeal(site string) error {
+	targets := []string{site}
+	err := n.recordFault(history.FaultPartition, "partition", targets, func() error { return n.partitionSite(targets) })
+	return n.recordFault(history.FaultTolerated, "heal", targets, func() error { return err })
 }

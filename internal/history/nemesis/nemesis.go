@@ -5,7 +5,7 @@
 //     recovered, so a node fault never costs a site its majority.
 //   - Clock jumps and overlapping faults have their own random streams, so they do not change the
 //     order, the targets or the lengths of a seed's other faults.
-//   - A fault is undone before it is recorded, even if the context has ended.
+//   - A fault of InjectFaults is undone before it is recorded, even if the context has ended.
 //   - The first mount of each site is never a target, so that commands can use it.
 package nemesis
 
@@ -26,10 +26,11 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/sim"
 )
 
-// Nemesis injects faults. The simulation needs LAN faults, and at least three sites with three
+// Nemesis injects faults. InjectFaults needs LAN faults, and at least three sites with three
 // nodes and two mounts each.
 type Nemesis struct {
 	Simulation *sim.Simulation
+	Sites      []sim.SiteStatus
 	Recorder   *history.Recorder
 	// WaitUntilReplicated returns once every shard and extent has all its replicas.
 	WaitUntilReplicated func() error
@@ -41,7 +42,6 @@ type Nemesis struct {
 	HasOverlaps bool
 
 	random *rand.Rand
-	sites  []sim.SiteStatus
 	// overlapper injects the node faults of HasOverlaps.
 	overlapper *Nemesis
 }
@@ -94,11 +94,7 @@ func CheckFaultNames(names []string) error {
 // InjectFaults injects the named faults in rounds, each in a new random order. It stops after
 // duration, or after one round if duration is 0. Clock jumps are in no round, and recur throughout.
 func (n *Nemesis) InjectFaults(ctx context.Context, names []string, duration time.Duration) error {
-	status, err := n.Simulation.GetStatus()
-	if err != nil {
-		return err
-	}
-	n.random, n.sites = rand.New(rand.NewPCG(n.Seed, streamRounds)), status.Sites
+	n.random = rand.New(rand.NewPCG(n.Seed, streamRounds))
 	n.overlapper = n.forkStream(streamOverlaps)
 	jumpContext, stopJumps := context.WithCancel(ctx)
 	var jumps errgroup.Group
@@ -110,7 +106,7 @@ func (n *Nemesis) InjectFaults(ctx context.Context, names []string, duration tim
 	if len(names) == 0 && duration == 0 {
 		duration = clockJumpsDuration
 	}
-	err = n.injectRounds(ctx, names, duration)
+	err := n.injectRounds(ctx, names, duration)
 	stopJumps()
 	return errors.Join(err, jumps.Wait())
 }
@@ -192,14 +188,14 @@ func (n *Nemesis) drawDuration(shortest, longest time.Duration) time.Duration {
 }
 
 func (n *Nemesis) listSiteNames() (names []string) {
-	for _, site := range n.sites {
+	for _, site := range n.Sites {
 		names = append(names, site.Name)
 	}
 	return names
 }
 
 func (n *Nemesis) listNodes(siteNames []string) (ids []string) {
-	for _, site := range n.sites {
+	for _, site := range n.Sites {
 		if slices.Contains(siteNames, site.Name) {
 			for _, node := range site.Nodes {
 				ids = append(ids, node.ID)
@@ -212,14 +208,14 @@ func (n *Nemesis) listNodes(siteNames []string) (ids []string) {
 // chooseNodes returns one node of each site. Each node leads some shards, and a third of them are
 // the gateway of any one link.
 func (n *Nemesis) chooseNodes() (ids []string) {
-	for _, site := range n.sites {
+	for _, site := range n.Sites {
 		ids = append(ids, site.Nodes[n.random.IntN(len(site.Nodes))].ID)
 	}
 	return ids
 }
 
 func (n *Nemesis) chooseMounts() (ids []string) {
-	for _, site := range n.sites {
+	for _, site := range n.Sites {
 		ids = append(ids, site.Mounts[1+n.random.IntN(len(site.Mounts)-1)].ID)
 	}
 	return ids
@@ -228,6 +224,6 @@ func (n *Nemesis) chooseMounts() (ids []string) {
 func (n *Nemesis) chooseSite() []string { return n.chooseLink()[:1] }
 
 func (n *Nemesis) chooseLink() []string {
-	order := n.random.Perm(len(n.sites))
-	return []string{n.sites[order[0]].Name, n.sites[order[1]].Name}
+	order := n.random.Perm(len(n.Sites))
+	return []string{n.Sites[order[0]].Name, n.Sites[order[1]].Name}
 }
