@@ -223,7 +223,7 @@ func TestThrottleAdmitsItsShareOfTime(t *testing.T) {
 	limit, start := throttle{coreCount: 0.25}, clock.Instant(time.Hour)
 	var workTime time.Duration
 	for now := start; now.Sub(start) < time.Second; now = now.Add(time.Millisecond) {
-		if !limit.isExhausted(now) {
+		if limit.recordOtherWork(now); !limit.isExhausted(now) {
 			limit.chargeWork(now, now.Add(time.Millisecond))
 			workTime += time.Millisecond
 		}

@@ -118,12 +118,12 @@ func (replica *shardReplica) dispatchMessage(message *pb.Message) {
 		replica.node.router.redirectMessage(message)
 		return
 	}
-	queued := getPriority(message)
+	queued, start := getPriority(message), clock.Now()
+	replica.node.prefetchThrottle.recordMessage(message, start)
 	if queued != priorityBulk && queued != priorityPrefetch {
 		replica.leader.Receive(message)
 		return
 	}
-	start := clock.Now()
 	replica.leader.Receive(message)
 	replica.node.prefetchThrottle.chargeWork(start, clock.Now())
 	if queued == priorityPrefetch {
@@ -142,6 +142,7 @@ func (replica *shardReplica) submitProposals() {
 
 // Apply implements multiraft.Application.
 func (replica *shardReplica) Apply(store kv.Store, index uint64, command []byte) any {
+	replica.node.prefetchThrottle.recordOtherWork(clock.Now())
 	return state.Apply(replica.node.site, replica.number, store, index, command)
 }
 

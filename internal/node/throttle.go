@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 const (
@@ -21,14 +22,21 @@ const (
 	maxThrottleDebt = 500 * time.Millisecond
 	// maxThrottleCharge keeps a pause of the process from counting as work.
 	maxThrottleCharge = 50 * time.Millisecond
+	// protectionDuration is how long the throttle applies after other work. See journal/prefetch.md.
+	protectionDuration = 500 * time.Millisecond
 )
 
-// throttle limits the time that the goroutines of a node together spend on one kind of work. It is
-// safe for concurrent use.
+// throttle limits the time that the goroutines of a node together spend on prefetching, while the node
+// has other work that this could delay. It is safe for concurrent use.
 type throttle struct {
 	coreCount float64
 	// paidUntil is the clock.Instant at which the work so far is within its share.
 	paidUntil atomic.Int64
+	// protectedUntil is the clock.Instant until which the node counts as having other work.
+	protectedUntil atomic.Int64
+	// warmingMount sent the latest Warm request, at the clock.Instant lastWarm.
+	warmingMount atomic.Uint64
+	lastWarm     atomic.Int64
 }
 
 func newPrefetchThrottle() *throttle {
@@ -39,8 +47,30 @@ func (limit *throttle) isExhausted(now clock.Instant) bool {
 	return clock.Instant(limit.paidUntil.Load()).Sub(now) > throttleBurst
 }
 
-// chargeWork records work that ran from start to end.
+// recordOtherWork rarely writes, so that the shards share the cache line.
+func (limit *throttle) recordOtherWork(now clock.Instant) {
+	if end := now.Add(protectionDuration); end.Sub(clock.Instant(limit.protectedUntil.Load())) > protectionDuration/10 {
+		limit.protectedUntil.Store(int64(end))
+	}
+}
+
+// recordMessage counts a mount's read as other work, unless the prefetching is for that mount.
+func (limit *throttle) recordMessage(message *pb.Message, now clock.Instant) {
+	switch mount := message.From.GetMount(); {
+	case message.GetWarm() != nil:
+		limit.warmingMount.Store(mount)
+		limit.lastWarm.Store(int64(now))
+	case mount == 0 || message.GetRead() == nil:
+	case mount != limit.warmingMount.Load() || now.Sub(clock.Instant(limit.lastWarm.Load())) > protectionDuration:
+		limit.recordOtherWork(now)
+	}
+}
+
+// chargeWork records prefetching that ran from start to end.
 func (limit *throttle) chargeWork(start, end clock.Instant) {
+	if int64(start) >= limit.protectedUntil.Load() {
+		return
+	}
 	cost := int64(float64(min(end.Sub(start), maxThrottleCharge)) / limit.coreCount)
 	for {
 		previous := limit.paidUntil.Load()
