@@ -42,3 +42,15 @@ compares it with 1%: 0.65% and 0.91% in the two runs. Which sets still moved was
 `--turns 60s` runs one length on all the files.
 
 The on-access run has no settling interval, because that policy has no state.
+
+## Turns about as long as the dwell time
+A third run had 3,233 settled handoffs, and the fivefold bound reached 1.000%. Any threshold has a turn length at which a demand
+sometimes reaches it, and each such turn then moves a few more directories. `TestTurnsOfUnevenUseSettle` replays Poisson use of
+200 directories for each turn length from 0 to 60 s. I expected the late moves at turns of 10 s. The replay had them at 24 to 27 s,
+the borderline of the second move: up to 49 directories. Which set moved on real processes was still not recorded.
+
+| Option | Result |
+|---|---|
+| A longer base dwell time | Not built. It moves the borderline, and delays every takeover. |
+| Require twice the site's longest interrupted demand | Not built. After turns of 60 s, a takeover would wait 110 s instead of 80. |
+| Require that demand plus 5 s, and at most the dwell time plus 5 s (chosen) | At most 1 late move of 200 directories in the replay. `bench ping-pong` at a44a230, on 6 cores: 1 settled handoff, and takeovers in 25 to 99 s, as before. |

@@ -99,5 +99,16 @@ Each shard enforces its own part of the window, so small and uneven moves have a
 - If one shard has nearly all of 3,000 handoffs and each other has 12, the share is 13%.
 - Each link and direction may always release one fragment per shard.
 
-The window does not count a fragment that is installed but whose path is not pinned yet. That is the
-likely reason for 91.5% in one `sources` run, below the window's 92.3%.
+## Arrivals without a pinned path
+One `sources` run at d57b19d left 88.3% usable: 267 fragments were in transfer, and 388 files unusable. An arrival has no path until its
+site has pinned each directory above it, at one round trip each, while a new batch arrives in every round trip.
+`TestArrivalsWithoutPinnedPathFillTheReleaseWindow` confirmed that: with six directories above the files, up to 832 of 3,000 had no path.
+
+| Option | Result |
+|---|---|
+| Pin while staging | Not built. It adds a round trip to every move of inline files, and an unused pin can be collected before its child arrives. |
+| Acknowledge a delivery only once it is pinned | Not built. The directory can be later in the same outbox, and an ancestor at a third site that is down would stall the link. |
+| Both ends count unpinned arrivals against the window (chosen) | The test stays under 300. `sources` left 95.0 and 96.8% usable in two runs on 6 cores. |
+
+The destination waits up to 50 ms for its own shards to confirm pins that exist, so that they do not halve the next batch. Moving 200,000 files
+took 19.9 to 24.4 s before and 19.5 to 20.3 s after, in three alternating runs on 6 cores.
