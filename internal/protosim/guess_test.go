@@ -83,9 +83,9 @@ func TestWarmFetchesTheExtrasThatExceedTheBudgetOfAConcurrentRead(t *testing.T) 
 		})
 		sim.runFor(longOneWayDelay)
 		far.runTask(func() {
-			grants := callWarm(files[2], &pb.Warm{MaxBytes: 1 << 20}).Grants
-			if len(grants) != 1 || grants[0].InlineContent == nil {
-				sim.reportViolation("Warm returned %v, expected one file with its content", grants)
+			reply := callWarm(files[2], &pb.Warm{MaxBytes: 1 << 20})
+			if len(reply.Fragments) != 1 || reply.Fragments[0] != files[2] {
+				sim.reportViolation("Warm returned %v, expected one file with its content", reply)
 			}
 		})
 	})
