@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/node"
 )
 
@@ -53,6 +54,7 @@ func (o *nodeOptions) runNode(command *cobra.Command, _ []string) (err error) {
 	o.config.MetadataCacheBytes = int(o.metadataCacheMiB) << 20
 	o.config.Logger = o.newLogger(command).With("node", o.config.Name)
 	o.reloadOnSignal(command.Context(), o.config.Credentials, o.config.Logger)
+	clock.AlignTicks(o.config.Credentials.GetIdentity().Site)
 	running, err := node.Start(o.config)
 	if err != nil {
 		return err

@@ -171,7 +171,7 @@ func (service *Service) runUnlessClosed(ctx context.Context, operation func(cont
 // startTask runs task after each pause until Close. It logs the first error of a series.
 func (service *Service) startTask(name string, pause time.Duration, task func(context.Context) error) {
 	service.workers.Go(func() {
-		for wasFailing := false; clock.SleepFor(service.ctx, pause) == nil; {
+		for wasFailing := false; clock.SleepFor(service.ctx, clock.AlignDelay(pause)) == nil; {
 			err := task(service.ctx)
 			if err != nil && !wasFailing && service.ctx.Err() == nil {
 				service.config.Logger.Warn("extent task failed and will be retried", "task", name, "error", err)

@@ -126,7 +126,7 @@ func (host *Host) recoverNode(config Config) error {
 		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
 		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance,
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
-	}, core.Environment{Now: clock.Now, TickOrigin: clock.TickOrigin, Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
+	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {
 		return errors.Join(fmt.Errorf("recover %q: %w", config.Directory, err), host.log.Close())
 	}

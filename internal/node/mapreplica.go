@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	planInterval = 250 * time.Millisecond
+	planInterval = 200 * time.Millisecond
 	// planDelay lets the reports of all live nodes reach a new leader before it judges any node.
 	planDelay = 3 * reportInterval
 )
@@ -34,13 +34,14 @@ type mapReplica struct {
 }
 
 func (replica *mapReplica) runLoop() {
-	ticker := time.NewTicker(planInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(planInterval)
+	defer timer.Stop()
 	for {
 		select {
 		case <-replica.wake:
 			replica.runFunctions()
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(clock.GetTickDelay(planInterval))
 			replica.proposePlan()
 		case <-replica.node.applicationContext.Done():
 			return

@@ -27,9 +27,6 @@ const (
 	maxRequestCount = 1 << 14
 )
 
-// sitePhaseStep keeps the heartbeats of different sites from arriving together.
-const sitePhaseStep = 77 * time.Millisecond
-
 // leaderLeasePollInterval applies only while the leader lease has lapsed.
 const leaderLeasePollInterval = 5 * time.Millisecond
 
@@ -189,10 +186,15 @@ func (leader *Leader) runMaintenance() {
 		leader.startOnce(lockCollectPins, leader.collectPins)
 		leader.startOnce(lockCollectOrphans, leader.collectOrphans)
 		leader.startOnce(lockGatherExtents, leader.gatherExtents)
-		// All shards of a site wake at the same wall time, so their heartbeats share system calls and packets.
-		wallTime := time.Duration(leader.env.GetWallTime()) + time.Duration(leader.config.Site)*sitePhaseStep
-		leader.scheduler.Sleep((wallTime + lease.RenewalInterval).Round(lease.RenewalInterval) - wallTime)
+		leader.sleepUntilTick(lease.RenewalInterval)
 	}
+}
+
+// sleepUntilTick sleeps for about duration. All shards of a site wake at the same wall times, one
+// lease.RenewalInterval apart, so their periodic work shares wake-ups, system calls and packets.
+func (leader *Leader) sleepUntilTick(duration time.Duration) {
+	tickTime := clock.GetSiteTickTime(leader.env.GetWallTime(), leader.config.Site)
+	leader.scheduler.Sleep((tickTime + duration).Round(lease.RenewalInterval) - tickTime)
 }
 
 // RunTimers does a bounded part of the work that is due and returns when to call it again, which may be now.

@@ -228,7 +228,7 @@ func (leader *Leader) collectPins() {
 	}
 	leader.pinCollectionInterval = min(max(leader.pinCollectionInterval*5/4, minPinCollectionInterval), maxPinCollectionInterval)
 	for deadline := leader.env.Now().Add(leader.pinCollectionInterval); leader.env.Now() < deadline; {
-		leader.scheduler.Sleep(minPinCollectionInterval)
+		leader.sleepUntilTick(minPinCollectionInterval)
 		if leader.lastPinActivity != leader.status.ReleasedCount {
 			leader.lastPinActivity, leader.pinCollectionInterval = leader.status.ReleasedCount, 0
 			return
