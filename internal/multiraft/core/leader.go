@@ -37,6 +37,9 @@ type follower struct {
 	// confirmedTime is the send time of the newest heartbeat that the follower answered; 0 if none.
 	confirmedTime clock.Instant
 	replyTime     clock.Instant // when that answer arrived
+	// sentTime and sentCommitIndex are those of the newest heartbeat to the follower.
+	sentTime        clock.Instant
+	sentCommitIndex uint64
 	// readySince is when the follower began to be active, ready and caught up; 0 if it is not.
 	readySince clock.Instant
 	// previousCommitIndex is the leader's commit index at the previous heartbeat.
@@ -163,6 +166,7 @@ func (current *leader) sendHeartbeats() {
 		matchIndexes[index] = current.getProgress(remote).Match
 		local.replicatedIndex = min(local.replicatedIndex, matchIndexes[index])
 	}
+	skipped := current.selectSkippedFollower()
 	for index, remote := range current.followers {
 		remote.isCaughtUp = remote.previousCommitIndex > 0 && matchIndexes[index] >= remote.previousCommitIndex
 		remote.previousCommitIndex = local.commitIndex
@@ -171,12 +175,34 @@ func (current *leader) sendHeartbeats() {
 		} else if remote.readySince == 0 {
 			remote.readySince = now
 		}
+		if remote == skipped {
+			continue
+		}
+		remote.sentTime, remote.sentCommitIndex = now, min(local.commitIndex, matchIndexes[index])
 		envelope := current.node.getEnvelope(current.node.getPeer(getNode(remote.member.ReplicaId)), LaneControl)
 		envelope.Heartbeats = append(envelope.Heartbeats, &pb.RaftHeartbeat{
 			Group: local.group.number, From: local.id, To: remote.member.ReplicaId, Term: current.term,
-			CommitIndex: min(local.commitIndex, matchIndexes[index]), ReplicatedIndex: local.replicatedIndex, SendTime: int64(now),
+			CommitIndex: remote.sentCommitIndex, ReplicatedIndex: local.replicatedIndex, SendTime: int64(now),
 		})
 	}
+}
+
+// selectSkippedFollower returns the follower that needs no heartbeat in this round, or nil. Two idle voters
+// take turns: either one renews the lease and blocks an election, so both still happen in every round.
+// An unanswered heartbeat or a new entry ends that.
+func (current *leader) selectSkippedFollower() *follower {
+	needsHeartbeat := func(remote *follower) bool {
+		return remote.member.IsLearner || remote.confirmedTime < remote.sentTime || remote.sentCommitIndex < current.replica.lastIndex
+	}
+	if len(current.followers) != 2 || slices.ContainsFunc(current.followers, needsHeartbeat) {
+		return nil
+	}
+	// Groups with the same followers skip the same node, which then gets no envelope.
+	first, second := current.followers[0], current.followers[1]
+	if getNode(first.member.ReplicaId) < getNode(second.member.ReplicaId) == current.node.isOddRound {
+		return first
+	}
+	return second
 }
 
 func (current *leader) receiveHeartbeatReply(reply *pb.RaftHeartbeatReply) {

@@ -36,6 +36,7 @@ type Node struct {
 	timerTime     clock.Instant // the last result of RunTimers
 	heartbeatTime clock.Instant
 	statusTime    clock.Instant
+	isOddRound    bool // changes with each round of heartbeats
 }
 
 // NewNode returns a node with the state in recovery. The caller must then call RunTimers.
@@ -130,6 +131,7 @@ func (node *Node) postponeTimeouts(delay time.Duration) {
 }
 
 func (node *Node) runHeartbeatTimer() {
+	node.isOddRound = !node.isOddRound
 	if node.identity.phase == phaseUnverified {
 		node.requestVerdicts()
 		node.checkVerdicts()
