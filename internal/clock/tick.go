@@ -42,6 +42,11 @@ func GetTickDelay(interval time.Duration) time.Duration {
 	return now.GetNextTick(GetTickOrigin(), interval).Sub(now)
 }
 
+// GetTickNumber returns the number of the nearest tick of GetTickOrigin.
+func GetTickNumber(interval time.Duration) int {
+	return int(Now().Sub(GetTickOrigin()).Round(interval) / interval)
+}
+
 // AlignDelay returns delay, rounded so that it ends in a wake-up of the periodic work. A delay below
 // baseTickInterval is returned unchanged.
 func AlignDelay(delay time.Duration) time.Duration {

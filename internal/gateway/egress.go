@@ -8,11 +8,17 @@ import (
 )
 
 const (
-	// selectedPollTicks and standbyPollTicks are the intervals between polls of an egress.
+	// These are the intervals between polls of an egress. idlePollTicks applies while this node sends only
+	// deferred messages on the link. It is the interval of the shards' heartbeats, whose packet the poll shares.
 	selectedPollTicks = 3
-	standbyPollTicks  = 9
+	idlePollTicks     = 5
+	standbyPollTicks  = 20
+	// usedTicks is how long selectedPollTicks applies after any other message, or the end of a call.
+	usedTicks = 20
 	// pollTimeoutTicks is how long a poll may stay unanswered before the next candidate takes over.
 	pollTimeoutTicks = 5
+	// pollDelay covers the time in which the shards of a node send their heartbeats.
+	pollDelay = 2 * time.Millisecond
 )
 
 // egress is a node of this site, possibly this node, that can act as gateway of a link. The link's
@@ -22,6 +28,7 @@ type egress struct {
 	peer *transport.Peer // Nil for this node.
 	// unansweredTicks is 0 unless a poll is outstanding.
 	unansweredTicks int
+	lastPollTick    int
 	direct          contact
 	onward          []contact
 	rate            int64
@@ -68,9 +75,12 @@ func (l *link) selectEgress() *egress {
 	return fallback
 }
 
-func (l *link) pollEgresses(tickCount int) {
+func (l *link) pollEgresses(tickNumber int) {
 	l.egresses.runTick(l.newEgress)
 	selected := l.selectEgress()
+	if l.remainingUsedTicks = max(l.remainingUsedTicks-1, 0); l.wasUsed.Swap(false) || l.forwardedCallCount.Load() > 0 {
+		l.remainingUsedTicks = usedTicks
+	}
 	for _, e := range l.egresses.members {
 		if e.peer == nil {
 			l.applyReport(e, l.activateAndReport())
@@ -80,14 +90,31 @@ func (l *link) pollEgresses(tickCount int) {
 		if e.peer = l.gateway.getLANPeer(e.nodeAddress, transport.LaneControl); e.peer.GetConn() == nil {
 			e.direct.isUp = false
 		}
-		isDue := tickCount%standbyPollTicks == 0 || ((e == selected || !e.direct.isUp) && tickCount%selectedPollTicks == 0)
+		intervalTicks := standbyPollTicks
+		if !e.direct.isUp || e == selected && l.remainingUsedTicks > 0 {
+			intervalTicks = selectedPollTicks
+		} else if e == selected || e.unansweredTicks > 0 {
+			intervalTicks = idlePollTicks
+		}
+		isDue := tickNumber/intervalTicks != e.lastPollTick/intervalTicks
 		if isDue {
-			sendSignal(e.peer, &pb.GatewaySignal{Body: &pb.GatewaySignal_PollSite{PollSite: l.site}})
+			e.lastPollTick = tickNumber
+			poll := encodeSignal(&pb.GatewaySignal{Body: &pb.GatewaySignal_PollSite{PollSite: l.site}})
+			e.peer.SendDeferred(transport.ServiceGateway, transport.NewPayload(poll), pollDelay)
 		}
 		if isDue || e.unansweredTicks > 0 {
 			e.unansweredTicks++
 		}
 	}
+}
+
+// GetPollConn returns the open connection on which node polls this one, or nil. Messages to node on it
+// and those from node answer each other, so neither side has to send acknowledgements.
+func (g *Gateway) GetPollConn(node uint32) *transport.Conn {
+	if conn, found := g.pollConns.Load(node); found && conn.(*transport.Conn).Err() == nil {
+		return conn.(*transport.Conn)
+	}
+	return nil
 }
 
 func (l *link) answerPoll() *pb.GatewayReport {

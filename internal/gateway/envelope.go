@@ -109,8 +109,12 @@ func parseEnvelope(frame []byte) (envelope, []byte, error) {
 func sendSignal(sender interface {
 	Send(transport.Service, []byte) bool
 }, signal *pb.GatewaySignal) {
+	sender.Send(transport.ServiceGateway, encodeSignal(signal))
+}
+
+func encodeSignal(signal *pb.GatewaySignal) []byte {
 	encoded, _ := signal.MarshalVT() // Fails for no value.
-	sender.Send(transport.ServiceGateway, append(encoded, byte(kindSignal)))
+	return append(encoded, byte(kindSignal))
 }
 
 func clampClass(class pb.Class) pb.Class {

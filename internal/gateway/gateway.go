@@ -75,6 +75,8 @@ type Gateway struct {
 	// sessionsByConn maps each *transport.Conn between sites to its *session.
 	sessionsByConn    sync.Map
 	congestionWarning sync.Once
+	// pollConns maps the number of a node of this site to the *transport.Conn of its last poll.
+	pollConns sync.Map
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -183,12 +185,13 @@ func (g *Gateway) runTicks() {
 			return
 		case <-timer.C:
 		}
-		now := g.getTime()
+		// Unlike tickCount, tickNumber is the same on all nodes of the site.
+		now, tickNumber := g.getTime(), clock.GetTickNumber(tickInterval)
 		for _, l := range g.getLinks() {
 			if now-lastTime > stallThreshold {
 				l.restartRefusalTimeout(now)
 			}
-			l.runTick(tickCount)
+			l.runTick(tickCount, tickNumber)
 		}
 		lastTime = now
 		timer.Reset(clock.GetTickDelay(tickInterval))

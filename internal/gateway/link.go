@@ -32,9 +32,13 @@ type link struct {
 	// rate is the last estimate in bytes per second, with which a new session starts.
 	rate                    atomic.Int64
 	sentBytes, sentMessages [classCount]atomic.Int64
+	// wasUsed is set by each message that is not deferred, and cleared by each tick.
+	wasUsed            atomic.Bool
+	forwardedCallCount atomic.Int32
 
-	mutex    sync.Mutex
-	egresses candidateSet[*egress]
+	mutex              sync.Mutex
+	egresses           candidateSet[*egress]
+	remainingUsedTicks int
 	// ingresses is empty unless this node acts as egress, which it does while remainingActiveTicks > 0.
 	ingresses            candidateSet[*ingress]
 	remainingActiveTicks int
@@ -88,13 +92,13 @@ func (l *link) closeSessions() {
 	l.updateIngresses()
 }
 
-func (l *link) runTick(tickCount int) {
+func (l *link) runTick(tickCount, tickNumber int) {
 	l.mutex.Lock()
 	if l.sessions == nil {
 		l.mutex.Unlock()
 		return
 	}
-	l.pollEgresses(tickCount)
+	l.pollEgresses(tickNumber)
 	l.updateIngresses()
 	sessions := make([]*session, 0, len(l.sessions))
 	for id, s := range l.sessions {

@@ -60,6 +60,7 @@ func (g *Gateway) receiveLocalSignal(conn *transport.Conn, signal *pb.GatewaySig
 	switch body := signal.Body.(type) {
 	case *pb.GatewaySignal_PollSite:
 		if l := g.getLinks()[body.PollSite]; l != nil && g.ctx.Err() == nil {
+			g.pollConns.Store(conn.GetPeerIdentity().Node, conn)
 			sendSignal(conn, &pb.GatewaySignal{Body: &pb.GatewaySignal_Report{Report: l.answerPoll()}})
 		}
 	case *pb.GatewaySignal_Report:

@@ -35,6 +35,9 @@ func (g *Gateway) routeMessage(head envelope, payload []byte, maxDelay time.Dura
 		return false
 	}
 	if egress := l.getEgress(); egress.node != g.node {
+		if maxDelay == 0 {
+			l.wasUsed.Store(true)
+		}
 		frame := head.wrapPayload(transport.NewPayload(payload))
 		return g.getLANPeer(egress, getLANLane(head, len(payload))).SendDeferred(transport.ServiceGateway, frame, maxDelay)
 	}
@@ -102,7 +105,7 @@ func (g *Gateway) routeCall(ctx context.Context, c *call, isForwarded bool) ([]b
 	}
 	for ctx.Err() == nil {
 		if egress := l.getEgress(); !isForwarded && egress.node != g.node {
-			return g.forwardCall(ctx, egress, c)
+			return g.forwardCall(ctx, l, egress, c)
 		}
 		if s := l.getSession(); s != nil {
 			return s.sendCall(ctx, c)
@@ -132,7 +135,10 @@ func waitBeforeRetry(ctx context.Context, cause error) error {
 	return fmt.Errorf("%w: %w", ErrInterrupted, cause)
 }
 
-func (g *Gateway) forwardCall(ctx context.Context, egress nodeAddress, c *call) ([]byte, error) {
+func (g *Gateway) forwardCall(ctx context.Context, l *link, egress nodeAddress, c *call) ([]byte, error) {
+	l.wasUsed.Store(true)
+	l.forwardedCallCount.Add(1)
+	defer l.forwardedCallCount.Add(-1)
 	head := c.head
 	class, stopWatching := c.priority.watchClass(func(class pb.Class) {
 		sendSignal(g.getLANPeer(egress, transport.LaneControl), newPromotionSignal(c.head.id, class))

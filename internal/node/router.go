@@ -176,6 +176,9 @@ func (router *router) forwardEnvelope(node uint32, message envelope) bool {
 	if len(message.payload) > maxControlLaneBytes {
 		lane = transport.LaneBulk
 	}
+	if conn := router.node.gateway.GetPollConn(node); conn != nil && message.isPeriodic && lane == transport.LaneControl {
+		return conn.SendDeferred(service, transport.NewPayload(message.payload), message.getMaxDelay())
+	}
 	peer := router.node.lan.getPeer(node, lane)
 	return peer != nil && peer.SendDeferred(service, transport.NewPayload(message.payload), message.getMaxDelay())
 }

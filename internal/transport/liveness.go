@@ -12,7 +12,7 @@ import (
 const (
 	tickInterval = 100 * time.Millisecond
 	// ackDelayTicks is how long received traffic may wait for other traffic to answer it.
-	ackDelayTicks = 3
+	ackDelayTicks = 4
 	// silenceTicks is how long sent traffic may stay unanswered, besides the round trip.
 	silenceTicks = 12
 	// callPingTicks and idlePingTicks are the silence after which a connection with and without
