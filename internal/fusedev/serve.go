@@ -43,8 +43,8 @@ type server struct {
 	handle Handler
 	ctx    context.Context
 	stop   context.CancelCauseFunc
-	// stopEvent is an eventfd that becomes readable when ctx ends.
-	stopEvent   int
+	// The waits of waiters end when ctx does.
+	waiters     waiterPool
 	readerLimit int32
 	mayPoll     bool
 	goroutines  sync.WaitGroup
@@ -75,9 +75,14 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 	}
 	stopFile := os.NewFile(uintptr(stopEvent), "eventfd")
 	defer stopFile.Close()
+	waiters, err := newWaiterPool(device.descriptor, stopEvent)
+	if err != nil {
+		return err
+	}
+	defer waiters.closeDescriptors()
 	coreShare := runtime.GOMAXPROCS(0) / coresPerReader
 	server := &server{
-		device: device, handle: handle, stopEvent: stopEvent, unpark: make(chan struct{}),
+		device: device, handle: handle, waiters: waiters, unpark: make(chan struct{}),
 		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), mayPoll: coreShare > 0,
 		interrupts: interruptTable{cancels: map[uint64]context.CancelFunc{}},
 	}
@@ -214,7 +219,9 @@ func (worker *worker) receiveRequest() bool {
 			}
 			isBusy, start = worker.mayPoll, time.Now()
 		default:
-			worker.waitForRequest()
+			if err := worker.waiters.waitForRequest(); err != nil {
+				worker.stop(err)
+			}
 		}
 		if worker.tryRead() {
 			worker.lastWait = time.Since(start)
@@ -244,11 +251,4 @@ func (worker *worker) tryRead() bool {
 		worker.stop(fmt.Errorf("read from %s: %w", devicePath, err))
 	}
 	return false
-}
-
-func (worker *worker) waitForRequest() {
-	events := [...]unix.PollFd{{Fd: int32(worker.device.descriptor), Events: unix.POLLIN}, {Fd: int32(worker.stopEvent), Events: unix.POLLIN}}
-	if _, err := unix.Poll(events[:], -1); err != nil && !errors.Is(err, unix.EINTR) {
-		worker.stop(fmt.Errorf("poll %s: %w", devicePath, err))
-	}
 }
