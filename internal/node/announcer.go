@@ -112,6 +112,7 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 		return err
 	}
 	update.Node = sender
+	announcer.node.lan.shareConn(conn)
 	if update.Map != nil {
 		announcer.node.offerMap(update.Map)
 		update.Map = nil

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/guhl-pictures/roamfs/internal/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/transport"
@@ -16,6 +17,20 @@ const laneLog transport.Lane = 255
 type lan struct {
 	node *Node
 	pool *transport.Pool
+	// sharedConns maps the number of a lower-numbered node to the *transport.Conn that it has dialled for
+	// transport.LaneControl. Both directions use it while it is open, so that replies replace acknowledgements.
+	sharedConns sync.Map
+}
+
+// shareConn is called for each site update, which a node sends first on each new control connection.
+func (lan *lan) shareConn(conn *transport.Conn) {
+	if sender := conn.GetPeerIdentity().Node; sender < lan.node.number {
+		if previous, _ := lan.sharedConns.Swap(sender, conn); previous != conn {
+			// A connection that ends or is replaced may have lost an announcement.
+			lan.node.announcer.updateNode(sender)
+			context.AfterFunc(conn.Context(), func() { lan.node.announcer.updateNode(sender) })
+		}
+	}
 }
 
 func (lan *lan) getPeer(node uint32, lane transport.Lane) *transport.Peer {
@@ -27,7 +42,12 @@ func (lan *lan) getPeer(node uint32, lane transport.Lane) *transport.Peer {
 }
 
 func (lan *lan) sendToNode(node uint32, lane transport.Lane, service transport.Service, payload []byte) {
-	if peer := lan.getPeer(node, lane); peer != nil {
+	peer := lan.getPeer(node, lane)
+	if peer == nil {
+		return
+	}
+	shared, isShared := lan.sharedConns.Load(node)
+	if !isShared || lane != transport.LaneControl || !shared.(*transport.Conn).Send(service, payload) {
 		peer.Send(service, payload)
 	}
 }
