@@ -179,5 +179,8 @@ func (c *clientCluster) isolateSite(site string) error {
 
 // sleepUntil returns false if ctx ends first.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	return clock.SleepFor(ctx, time.Until(deadline)) == nil
+	if delay := time.Until(deadline); delay > 0 {
+		return clock.SleepFor(ctx, delay) == nil
+	}
+	return ctx.Err() == nil
 }

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -13,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/client"
@@ -45,6 +45,8 @@ type fileSet struct {
 type trackedFile struct {
 	length int
 	slots  [slotCount]versionSlot
+	// bodyHash is 0 until getBodyHash has computed it.
+	bodyHash atomic.Uint64
 }
 
 // versionSlot bounds what a read may return: no less than saved at its start, and no more than
@@ -96,6 +98,15 @@ func (s *fileSet) buildContent(index int) []byte {
 	content := make([]byte, s.files[index].length)
 	_, _ = s.newGenerator(index).Read(content[headerLength:]) // It always fills the buffer.
 	return content
+}
+
+// getBodyHash returns the hash of the expected body, which is far cheaper than generating it for each read.
+func (s *fileSet) getBodyHash(index int) uint64 {
+	hash := &s.files[index].bodyHash
+	if hash.Load() == 0 {
+		hash.Store(xxh3.Hash(s.buildContent(index)[headerLength:]))
+	}
+	return hash.Load()
 }
 
 func (s *fileSet) createFiles(ctx context.Context, creator *client.Client) error {
@@ -154,8 +165,8 @@ func (s *fileSet) readFile(ctx context.Context, reader fileReader, index int) er
 	if err != nil {
 		return err
 	}
-	if expected := s.buildContent(index); len(content) != len(expected) || !bytes.Equal(content[headerLength:], expected[headerLength:]) {
-		return fmt.Errorf("%q at %s has %d bytes that differ from the %d written", path, reader.GetSite(), len(content), len(expected))
+	if length := s.files[index].length; len(content) != length || xxh3.Hash(content[headerLength:]) != s.getBodyHash(index) {
+		return fmt.Errorf("%q at %s has %d bytes that differ from the %d written", path, reader.GetSite(), len(content), length)
 	}
 	for slot, minVersion := range minVersions {
 		version, maxVersion := binary.LittleEndian.Uint64(content[slot*slotLength:]), slots[slot].started.Load()
