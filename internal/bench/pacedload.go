@@ -99,24 +99,38 @@ func startPacedLoad(ctx context.Context, rate float64, drawOperation func() load
 func (l *pacedLoad) startArrivals(ctx context.Context, rate float64, drawOperation func() loadOperation, record func(loadSample)) {
 	arrivalContext, cancel := context.WithCancel(ctx)
 	l.cancel, l.record = cancel, record
-	pending := make(chan struct{}, maxPendingCount)
 	l.group.Go(func() {
+		// Workers are reused, because growing the stack of a new goroutine costs a fifth of a cached stat.
+		idleWorkers, workerCount := make(chan scheduledOperation), 0
+		defer close(idleWorkers)
 		for arrival := time.Now(); sleepUntil(arrivalContext, arrival); arrival = arrival.Add(time.Duration(rand.ExpFloat64() / rate * 1e9)) {
-			operation, scheduled := drawOperation(), arrival
-			if operation == nil {
+			next := scheduledOperation{drawOperation(), arrival}
+			if next.run == nil {
 				continue
 			}
 			select {
-			case pending <- struct{}{}:
-				l.group.Go(func() {
-					l.addSample(scheduled, operation(ctx))
-					<-pending
-				})
+			case idleWorkers <- next:
 			default:
-				l.addSample(scheduled, errSkipped)
+				if workerCount == maxPendingCount {
+					l.addSample(arrival, errSkipped)
+					continue
+				}
+				workerCount++
+				l.group.Go(func() { l.runWorker(ctx, next, idleWorkers) })
 			}
 		}
 	})
+}
+
+type scheduledOperation struct {
+	run     loadOperation
+	arrival time.Time
+}
+
+func (l *pacedLoad) runWorker(ctx context.Context, next scheduledOperation, later <-chan scheduledOperation) {
+	for ; next.run != nil; next = <-later {
+		l.addSample(next.arrival, next.run(ctx))
+	}
 }
 
 func (l *pacedLoad) addSample(arrival time.Time, err error) {
