@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/guhl-pictures/roamfs/internal/compaction"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/pebblelog"
 )
@@ -92,6 +93,7 @@ func Open(config Config) (*Store, error) {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Logger:             pebblelog.Adapter{Logger: config.Logger, Database: "extent index"},
 	}
+	options.Experimental.CompactionScheduler = compaction.NewScheduler()
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	var err error
 	if store.index, err = pebble.Open(config.FileSystem.PathJoin(config.Directory, "index"), options); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/guhl-pictures/roamfs/internal/compaction"
 	"github.com/guhl-pictures/roamfs/internal/kv"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -95,6 +96,7 @@ func buildOptions(files vfs.FS, logger *slog.Logger) *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebblelog.Adapter{Logger: logger, Database: "state database"},
 	}
+	options.Experimental.CompactionScheduler = compaction.NewScheduler()
 	// Without the write-ahead log, an ingestion that is queued as a memtable would not be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Compactions move references to large values, not the values. See journal/raft-log.md.
