@@ -1,6 +1,9 @@
 package clock
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestNextTickKeepsThePhaseAndHalfAnInterval(t *testing.T) {
 	const origin, interval = 7, 100
@@ -8,5 +11,15 @@ func TestNextTickKeepsThePhaseAndHalfAnInterval(t *testing.T) {
 		if actual := now.GetNextTick(origin, interval); actual != expected {
 			t.Errorf("the tick after %d is %d, expected %d", now, actual, expected)
 		}
+	}
+}
+
+func TestAlignedTicksFollowTheWallClock(t *testing.T) {
+	const site = 3
+	before := GetSiteTickTime(GetWallTime().UnixNano(), site)
+	AlignTicks(site)
+	elapsed := Now().Sub(GetTickOrigin())
+	if difference := (elapsed - before + tickCycle + time.Second) % tickCycle; difference > time.Minute {
+		t.Errorf("the tick origin was %s ago, expected %s", elapsed, before)
 	}
 }

@@ -36,6 +36,8 @@ type Site struct {
 	loop      *Loop
 	config    Config
 	downLinks map[[2]uint32]bool
+	// heartbeatCount counts the heartbeats that were sent.
+	heartbeatCount int
 }
 
 // NewSite returns a site whose machines have empty disks and are not started.
@@ -96,6 +98,7 @@ type network struct{ process *Process }
 func (network network) Send(to uint32, _ core.Lane, envelope *pb.RaftEnvelope) {
 	machine := network.process.Machine
 	sent := envelope.CloneVT()
+	machine.site.heartbeatCount += len(sent.Heartbeats)
 	machine.site.Transmit(machine.Node, to, func(receiver *Process) {
 		if err := receiver.Raft.Receive(machine.Node, sent.CloneVT()); err != nil {
 			panic(err)
