@@ -29,6 +29,9 @@ const (
 	// nodeThreadFactor is how many times all nodes together may oversubscribe the cores, and also the
 	// number of threads that any node may use.
 	nodeThreadFactor = 4
+	// totalThreadCount limits the threads of a cluster with far more nodes than cores. A node's further
+	// threads would find no free core, and waking them is a third of its idle cost. See journal/idle-cost.md.
+	totalThreadCount = 256
 )
 
 // The supervisor reads a Topology as JSON from its standard input and writes a startupReport to its
@@ -150,11 +153,15 @@ func (s *supervisor) buildCommand(p *process) *exec.Cmd {
 	if p.kind == KindNode {
 		// Hundreds of Go runtimes that each assume the whole machine waste memory and spin. A
 		// GOMAXPROCS in the user's environment comes later and so takes precedence.
-		coreCount := runtime.GOMAXPROCS(0)
-		threadCount := min(coreCount, nodeThreadFactor*max(1, coreCount/len(s.getProcesses(KindNode))))
+		threadCount := getNodeThreadCount(runtime.GOMAXPROCS(0), len(s.getProcesses(KindNode)))
 		command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", threadCount)}, command.Env...)
 	}
 	return command
+}
+
+func getNodeThreadCount(coreCount, nodeCount int) int {
+	share := max(totalThreadCount, nodeThreadFactor*coreCount) / nodeCount
+	return min(coreCount, nodeThreadFactor*max(1, coreCount/nodeCount), max(1, share))
 }
 
 // checkStarted succeeds once a node listens or a mount is mounted.
