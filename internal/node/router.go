@@ -42,7 +42,7 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 	if err := authorizeMessage(conn.GetPeerIdentity(), message); err != nil {
 		return err
 	}
-	if err := router.mounts.bindMount(message.From.Mount, conn); err != nil || message.Body == nil {
+	if err := router.mounts.bindSender(message, conn); err != nil || message.Body == nil {
 		return err
 	}
 	if err := router.checkShard(message.To.Shard); err != nil {
@@ -85,6 +85,11 @@ func (router *router) sendMessage(message *pb.Message) {
 		return
 	}
 	router.routeEnvelope(encoded)
+	// That copy of a probe follows the reply that granted the write lease. This one overtakes a backlog.
+	if message.GetProbe() != nil && encoded.to.mount != 0 {
+		encoded.isPeriodic = true
+		router.routeEnvelope(encoded)
+	}
 }
 
 // redirectMessage handles a message for a shard that this node does not lead.
@@ -110,7 +115,7 @@ func (router *router) sendReply(request *pb.Message, reply *pb.Reply) {
 func (router *router) routeEnvelope(message envelope) {
 	switch to := message.to; {
 	case to.mount != 0:
-		conn := router.mounts.getConn(to.mount)
+		conn := router.mounts.getConn(mountRoute{to.mount, message.isPeriodic})
 		if conn == nil || !conn.SendDeferred(transport.ServiceShard, transport.NewPayload(message.payload), message.getMaxDelay()) {
 			router.node.metrics.undeliverableMessages.Inc()
 		}

@@ -27,6 +27,9 @@ const (
 	refusalLogsPerSecond = 10
 	// heartbeatDelay lets the heartbeats to one node, of all shards and sessions, share packets.
 	heartbeatDelay = 20 * time.Millisecond
+	// laneHeartbeat carries the periodic heartbeats and copies of probes. Behind the replies to a busy
+	// client, they would wait long enough to get it refused and fenced. It is above the lanes of package extent.
+	laneHeartbeat transport.Lane = 255
 )
 
 // Connection holds the connections to all nodes of one site. It is safe for concurrent use.
@@ -143,11 +146,11 @@ func (connection *Connection) broadcastFrame(service transport.Service, payload 
 
 // sendMessage may drop message, like the network.
 func (connection *Connection) sendMessage(node uint32, message *pb.Message) {
-	var maxDelay time.Duration
+	lane, maxDelay := transport.LaneControl, time.Duration(0)
 	if message.IsPeriodic {
-		maxDelay = heartbeatDelay
+		lane, maxDelay = laneHeartbeat, heartbeatDelay
 	}
-	connection.getPeer(node, transport.LaneControl).SendDeferred(transport.ServiceShard, transport.NewPayload(encodeMessage(message)), maxDelay)
+	connection.getPeer(node, lane).SendDeferred(transport.ServiceShard, transport.NewPayload(encodeMessage(message)), maxDelay)
 }
 
 func encodeMessage(message *pb.Message) []byte {
@@ -223,6 +226,6 @@ func (connection *Connection) receiveMessage(conn *transport.Conn, payload []byt
 	session := connection.sessions[message.To.GetMount()]
 	connection.sessionMutex.RUnlock()
 	if session != nil {
-		session.receiveMessage(conn.GetPeerIdentity().Node, message)
+		session.receiveMessage(conn, message)
 	}
 }

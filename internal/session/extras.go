@@ -12,8 +12,8 @@ import (
 const (
 	// maxExtraBytes bounds what one miss brings besides its own fragment: 16 ms of a 1 Gbit/s link.
 	maxExtraBytes = 2 << 20
-	// maxPendingExtraBytes bounds that for all requests in flight on a Connection. Heartbeats and probes
-	// queue behind the replies, so more than a second of them could get a live mount refused or fenced.
+	// maxPendingExtraBytes bounds that for all requests in flight on a Connection. Other replies and
+	// recalls queue behind them.
 	maxPendingExtraBytes = 128 << 20
 	// extraCacheDivisor keeps one miss from evicting more than this fraction of a small cache.
 	extraCacheDivisor = 64

@@ -34,7 +34,9 @@ type fakeSite struct {
 	received chan receivedMessage
 	// leader answers heartbeats. If it is 0, no node does.
 	leader atomic.Uint32
-	conns  [4]atomic.Pointer[transport.Conn]
+	// conns has the connection on which each node got the hello.
+	conns           [4]atomic.Pointer[transport.Conn]
+	heartbeatCounts [4]atomic.Int64
 	// invalidations has each call of the handler, which returns when the test closes its channel.
 	invalidations chan handlerCall
 	releases      chan uint64
@@ -95,10 +97,19 @@ func (site *fakeSite) receiveMessage(node uint32, conn *transport.Conn, payload 
 	if err := message.UnmarshalVT(payload); err != nil {
 		site.t.Error(err)
 	}
-	site.conns[node].Store(conn)
+	if message.Body == nil {
+		site.conns[node].Store(conn)
+	} else if isShared := site.conns[node].Load() == conn; message.IsPeriodic && isShared {
+		site.t.Error("a periodic heartbeat shares the connection of the requests")
+	}
+	if message.GetHeartbeat() != nil {
+		site.heartbeatCounts[node].Add(1)
+	}
 	switch {
 	case message.GetHeartbeat() != nil && site.leader.Load() == node:
-		site.sendReply(message, new(pb.Reply))
+		conn.Send(transport.ServiceShard, encodeMessage(&pb.Message{
+			From: message.To, To: message.From, RequestId: message.RequestId, IsPeriodic: message.IsPeriodic, Body: &pb.Message_Reply{Reply: new(pb.Reply)},
+		}))
 	case message.GetHeartbeat() == nil && message.Body != nil:
 		site.received <- message
 	}

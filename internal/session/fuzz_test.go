@@ -8,6 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/pki/pkitest"
+	"github.com/guhl-pictures/roamfs/internal/transport"
 	"github.com/guhl-pictures/roamfs/internal/transport/transporttest"
 )
 
@@ -29,6 +30,10 @@ func FuzzReceiveMessage(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Cleanup(connection.Close)
+	conn, err := connection.getPeer(1, transport.LaneControl).WaitUntilConnected(f.Context())
+	if err != nil {
+		f.Fatal(err)
+	}
 	recalls := []*pb.LeaseStamp{{Fragment: testFile, Stamp: 2}}
 	f.Add(encodeMessage(&pb.Message{Body: &pb.Message_Recalls{Recalls: &pb.Recalls{Session: testSession, Recalls: recalls}}}))
 	f.Add(encodeMessage(&pb.Message{Body: &pb.Message_Reply{Reply: &pb.Reply{
@@ -43,8 +48,8 @@ func FuzzReceiveMessage(f *testing.F) {
 			return
 		}
 		session := connection.NewSession(nullHandler{}, 1<<20)
-		session.receiveMessage(1, message)
-		session.receiveMessage(1, message)
+		session.receiveMessage(conn, message)
+		session.receiveMessage(conn, message)
 		for _, query := range []Query{{Content: true}, {List: true}, {Name: "name"}} {
 			session.Peek(fragment.RootID, query)
 		}

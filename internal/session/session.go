@@ -12,6 +12,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
 const (
@@ -202,10 +203,11 @@ func (connection *Connection) validateMessage(message *pb.Message) error {
 }
 
 // receiveMessage runs on a reader goroutine and never blocks.
-func (session *Session) receiveMessage(node uint32, message *pb.Message) {
+func (session *Session) receiveMessage(conn *transport.Conn, message *pb.Message) {
+	node := conn.GetPeerIdentity().Node
 	switch body := message.Body.(type) {
 	case *pb.Message_Reply:
-		session.getShardByNumber(message.From.GetShard()).receiveReply(node, message.RequestId, body.Reply)
+		session.getShardByNumber(message.From.GetShard()).receiveReply(node, message)
 	case *pb.Message_Recalls:
 		session.getShardByNumber(message.From.GetShard()).receiveRecalls(node, body.Recalls)
 	case *pb.Message_Probe:
@@ -213,11 +215,11 @@ func (session *Session) receiveMessage(node uint32, message *pb.Message) {
 		if body.Probe.AwaitsCloses {
 			go func() {
 				session.handler.WaitForCloses(body.Probe.Fragment)
-				session.connection.sendMessage(node, answer)
+				conn.Send(transport.ServiceShard, encodeMessage(answer))
 			}()
 			return
 		}
-		session.connection.sendMessage(node, answer)
+		conn.Send(transport.ServiceShard, encodeMessage(answer))
 		if body.Probe.ReleaseFence != 0 {
 			session.handler.RequestRelease(body.Probe.Fragment, body.Probe.ReleaseFence)
 		}

@@ -35,7 +35,7 @@ type shard struct {
 	// sessionNumber is the highest lease session seen. A node that names a lower one is deposed.
 	sessionNumber uint64
 	requests      map[uint64]*request
-	// lastAnsweredID is the highest request ID, also of a heartbeat, that a node has answered.
+	// lastAnsweredID is the highest request ID, also of a heartbeat, that was answered on the connection of the requests.
 	lastAnsweredID uint64
 	// lastRemoteFetch is when a read last made the site ask another site.
 	lastRemoteFetch clock.Instant
@@ -158,14 +158,17 @@ func (shard *shard) refuseRequestLocked(pending *request) {
 	}
 }
 
-func (shard *shard) receiveReply(node uint32, requestID uint64, reply *pb.Reply) {
+func (shard *shard) receiveReply(node uint32, message *pb.Message) {
+	requestID, reply := message.RequestId, message.GetReply()
 	if reply.Code == pb.Code_CODE_NOT_LEADER {
 		shard.followRedirect(node, reply.LeaderNode)
 		return
 	}
 	shard.mutex.Lock()
 	isNewLeader := shard.recordAnswerLocked(node, reply.Session)
-	shard.lastAnsweredID = max(shard.lastAnsweredID, requestID)
+	if !message.IsPeriodic {
+		shard.lastAnsweredID = max(shard.lastAnsweredID, requestID)
+	}
 	pending := shard.requests[requestID]
 	if pending != nil && reply.Code == pb.Code_CODE_BUSY {
 		pending.barrierID = 0

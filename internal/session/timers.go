@@ -112,7 +112,7 @@ func (shard *shard) runTick(current tick) (usedBytes int) {
 	shard.mutex.Lock()
 	shard.redirectCount = 0
 	silence := shard.checkSilenceLocked(current)
-	messages := shard.listDueRequestsLocked(current.now)
+	messages := shard.listDueRequestsLocked(current)
 	if current.isRenewalDue && (shard.isActiveLocked(current.now) || len(shard.usage) > 0) {
 		heartbeat := shard.session.newHeartbeat(shard.usage)
 		heartbeat.IsPeriodic = true
@@ -128,7 +128,7 @@ func (shard *shard) runTick(current tick) (usedBytes int) {
 	for _, message := range messages {
 		shard.sendMessage(leader, message)
 	}
-	if current.isRenewalDue && silence >= searchDelay {
+	if current.isRenewalDue && silence >= searchDelay && !shard.isLeaderConnected(leader) {
 		for _, node := range shard.session.connection.watcher.GetMap().Shards[shard.number].Voters {
 			if node != leader {
 				shard.sendMessage(node, shard.session.newHeartbeat(nil))
@@ -136,6 +136,12 @@ func (shard *shard) runTick(current tick) (usedBytes int) {
 		}
 	}
 	return usedBytes
+}
+
+// isLeaderConnected reports whether node is reachable and has announced that it leads. Its silence is then an overload.
+func (shard *shard) isLeaderConnected(node uint32) bool {
+	connection := shard.session.connection
+	return connection.watcher.GetLeader(shard.number) == node && connection.getPeer(node, laneHeartbeat).GetConn() != nil
 }
 
 // checkSilenceLocked returns how long no leader has answered, and refuses the requests if that is too long.
@@ -149,7 +155,11 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 	shard.silentSince = min(shard.silentSince.Add(current.pause), current.now)
 	silence := current.now.Sub(shard.silentSince)
 	// The timeout starts at the latest answer, but at most one heartbeat interval before silentSince.
-	if min(silence+lease.RenewalInterval, current.now.Sub(cmp.Or(shard.lastAnswer, shard.silentSince))) >= fragment.RefusalTimeout {
+	if min(silence+lease.RenewalInterval, current.now.Sub(cmp.Or(shard.lastAnswer, shard.silentSince))) < fragment.RefusalTimeout {
+		return silence
+	}
+	// The answer may be among the bytes that this process has had no time to read.
+	if conn := shard.session.connection.getPeer(shard.leader, laneHeartbeat).GetConn(); conn == nil || !conn.HasUnreadBytes() {
 		shard.isUnreachable = true
 		for _, pending := range shard.requests {
 			shard.refuseRequestLocked(pending)
@@ -158,14 +168,23 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 	return silence
 }
 
-func (shard *shard) listDueRequestsLocked(now clock.Instant) []*pb.Message {
+// listDueRequestsLocked returns the requests to repeat, and a heartbeat whose answer lets the others be repeated.
+func (shard *shard) listDueRequestsLocked(current tick) []*pb.Message {
 	var messages []*pb.Message
+	needsBarrier := false
 	for _, pending := range shard.requests {
-		if pending.resendAt <= now && (pending.barrierID == 0 || pending.barrierID < shard.lastAnsweredID) {
+		switch {
+		case pending.resendAt > current.now:
+		case pending.barrierID != 0 && pending.barrierID >= shard.lastAnsweredID:
+			needsBarrier = true
+		default:
 			pending.resendInterval = min(2*pending.resendInterval, maxResendInterval)
-			shard.recordSendLocked(pending, now)
+			shard.recordSendLocked(pending, current.now)
 			messages = append(messages, pending.message)
 		}
+	}
+	if needsBarrier && current.isRenewalDue {
+		messages = append(messages, shard.session.newHeartbeat(nil))
 	}
 	return messages
 }

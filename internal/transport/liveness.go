@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/pki"
 )
 
@@ -53,11 +55,20 @@ func (l *liveness) noteReceived(kind frameKind) {
 	}
 }
 
+// HasUnreadBytes reports whether the peer has answered, and the reader goroutine is waiting for a processor.
+func (conn *Conn) HasUnreadBytes() bool {
+	byteCount := 0
+	err := conn.socket.raw.Control(func(descriptor uintptr) {
+		byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) // It is 0 after a failure.
+	})
+	return err == nil && byteCount > 0
+}
+
 // checkLiveness runs once per tick.
 func (conn *Conn) checkLiveness() {
 	l := &conn.liveness
 	isReadSuspended := l.isReadSuspended.Load()
-	if conn.socket.hasReceived.Swap(false) || isReadSuspended {
+	if conn.socket.hasReceived.Swap(false) || isReadSuspended || l.unansweredTicks == l.timeoutTicks-1 && conn.HasUnreadBytes() {
 		l.quietTicks, l.unansweredTicks = 0, 0
 	} else {
 		l.quietTicks++
