@@ -88,6 +88,7 @@ func (client *Client) resolvePath(ctx context.Context, path string, follows bool
 		if found.name == "." || found.name == ".." {
 			continue
 		}
+		processGate.waitForAdmission() // One reply can wake thousands of calls at this component.
 		var entry volume.Entry
 		entry, err = client.volume.Lookup(ctx, directory.ID, found.name)
 		found.inode = entry.Attributes
