@@ -82,6 +82,58 @@ Old and new ran alternately with new seeds. The machine was shared, at load aver
 The cold read of the shot at 150 ms did not change. Four pairs that ran at the same time took 7.18, 6.82, 6.18, 6.36 s against
 7.06, 6.80, 6.20, 6.33 s. Three earlier, alternating pairs took 6.30, 6.13, 6.52 s against 6.16, 6.01, 6.07 s.
 
+## Scattered opens
+`scatter` had grown from 5.2 s to 7.6 to 9.2 s. A timeline of the reader's 5,000 operations showed two phases: about 15 misses over
+the WAN in 3 s, and then 4 s in which the thread missed each of the 2,000 directories at its own site, for 1.2 ms each.
+
+These runs had four cores of a shared machine and two sites, and restarted a stored library. Each row but the second includes those above it.
+
+| Change | Total, s | Of that, waits for the WAN |
+|---|---|---|
+| Before | 6.96, 7.34 | 2.89, 3.29 |
+| No throttle (an experiment) | 5.99, 5.90 | 2.59, 2.21 |
+| A listing brings its small files, instead of a second request that sends the inodes again | 5.77, 6.32 | 2.71, 2.65 |
+| A `Warm` reply names complete files by ID, without their inodes | 6.17, 5.72 | 3.09, 2.85 |
+| The mount loads directories ahead | 4.29, 4.71 | 2.13, 2.41 |
+
+The machine's speed drifted by a quarter, so only the last gain is certain. The shorter replies gained no time by themselves; they
+were kept because the planner no longer holds 100,000 inodes. The same read at the owner's site fell from 3.5 to 4.7 s to 2.4 and 2.6 s.
+
+- **Which directories to load.** A fixed number per miss would multiply the load of a scene that uses a thousandth of a library. The share
+  of opens that return to a known directory estimates how likely a loaded one is to be used, so each directory's first return earns
+  eight. Other factors were not tried. A walk stops earning when it has filled the mount's cache.
+- **The throttle.** From the second row I concluded that it was a minor cause. That was wrong: `bench shapes` still took 6.74, 6.91 and
+  5.57 s on an idle machine (905078b), against 10.88, 8.73 and 7.71 s. It reads a library that was just written, for which the owner needed
+  three times the CPU time, and a quarter of a core per node then carried 22 MB/s. With a new library on four cores, the WAN phase took
+  5.2 s, and 2.4 s once the throttle applied only beside other work. Idle, 1218a30 took 5.14, 5.16 and 4.96 s against 10.05, 7.44 and 8.39 s,
+  with 110 instead of 108 MB.
+- **Its price.** An earlier attempt was reverted ([pointer-repair.md](pointer-repair.md)). It counted only a leader's proposals as other
+  work; this one counts a follower's applies and other mounts' reads too. `pointer-storm` kept its p99 ratios: 1.56, 1.20, 1.19 at
+  tokyo and 1.36, 1.36, 1.12 at london. A site that is never idle gains nothing from this change.
+
+## Two suspected regressions
+The cold read of the shot was reported as 6.51 s and later as 6.69 s, with different seeds. With equal seeds, in turn on an idle machine,
+the two commits do not differ. 1218a30 has the speculative class, whose gain was not measured alone here.
+
+| Seed | c2a8c60 | db84fa4 | 1218a30 |
+|---|---|---|---|
+| 81 | 6.46 | 6.37 | 6.12 |
+| 82 | 6.48 | 6.57 | 6.31 |
+| 83 | 6.85 | 6.71 | 6.35 |
+
+Cached reads beside a move need no node, yet their p99 rises. As controls, the same workload ran in separate processes during both phases
+of `bench move-interference`, on an otherwise idle machine.
+
+| p99 in ms, idle and moving | Seed 91 | 92 | 93 |
+|---|---|---|---|
+| The source's mount | 1.18, 2.28 | 1.13, 1.76 | 1.09, 2.06 |
+| The destination's mount | 1.32, 2.17 | 1.02, 1.76 | 1.38, 1.81 |
+| A mount of an unrelated cluster | 1.43, 2.17 | 1.24, 1.50 | 1.11, 1.69 |
+| Plain ext4 | 0.51, 0.77 | 0.39, 0.46 | 0.43, 0.69 |
+
+More than half of the rise therefore comes from sharing a machine with the nodes. Up to 0.4 ms is not explained. A profile of the move
+showed only TLS, copies and writes, so nothing was changed.
+
 ## Not solved
 - **`published`.** A new name in the library's top directory stops remote readers for at least a round trip. The kernel checks
   the permissions of that directory with the same request as `stat`, so its lease must be recalled. Publishing below
@@ -93,5 +145,5 @@ The cold read of the shot at 150 ms did not change. Four pairs that ran at the s
 - **The shot's last second.** In one trace of 6.30 s, with 5.31 s of transfer, the path walk took two round trips, the first files'
   inodes one, and their bytes one. The planner then waited 0.2 s for its second whole directory. The last request ended with
   the read, so there is no tail. Starting earlier would mean fetching subtrees for a reader of one directory.
-- **`scatter`.** The library is at the site after 2 s, of which five round trips pass before the third scattered open. The
-  rest is the time of one thread's misses at its own site.
+- **`scatter`.** The library is at the site after 2 s, of which five round trips pass before the third scattered open. With
+  the library already in the mount, 5,000 other files take 1.9 and 2.1 s on four cores, which is the time of their FUSE requests.
