@@ -24,6 +24,8 @@ const (
 type Cache struct {
 	objects  map[uint64]*object
 	sessions map[uint32]*heldSession
+	// lastRead is the time of the latest read. A grant counts as used then.
+	lastRead clock.Instant
 	// recency orders objects, most recently used first.
 	recency   list.List
 	usedBytes int
@@ -37,6 +39,7 @@ type object struct {
 	// session and stamp are the lease. stamp is 0 without one.
 	session *heldSession
 	stamp   uint64
+	lastUse clock.Instant
 	// pin is nil unless the object is a path pin.
 	pin *pb.Grant
 
@@ -64,6 +67,7 @@ func NewCache(maxBytes int) *Cache {
 }
 
 func (cache *Cache) getLeased(id uint64, now clock.Instant) (*object, clock.Instant) {
+	cache.lastRead = max(cache.lastRead, now)
 	cached := cache.objects[id]
 	if cached == nil || !cached.isLeased() {
 		return nil, 0
@@ -72,7 +76,7 @@ func (cache *Cache) getLeased(id uint64, now clock.Instant) (*object, clock.Inst
 	if horizon <= now {
 		return nil, 0
 	}
-	cache.recency.MoveToFront(cached.element)
+	cache.markUsed(cached)
 	return cached, horizon
 }
 
@@ -222,7 +226,7 @@ func (cache *Cache) storeGrant(session *heldSession, grant *pb.Grant) bool {
 	}
 	cached.inode, cached.ownerSite = grant.Inode, grant.OwnerSite
 	cached.mergeData(grant)
-	cache.recency.MoveToFront(cached.element)
+	cache.markUsed(cached)
 	cache.updateUsage(cached)
 	return true
 }

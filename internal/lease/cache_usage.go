@@ -30,3 +30,16 @@ func (cache *Cache) evictObjects(maxBytes int, spared *object) {
 		}
 	}
 }
+
+func (cache *Cache) markUsed(cached *object) {
+	cached.lastUse = cache.lastRead
+	cache.recency.MoveToFront(cached.element)
+}
+
+// GetOldestUse returns when the least recently used fragment was used, and false if there is none.
+func (cache *Cache) GetOldestUse() (clock.Instant, bool) {
+	if element := cache.recency.Back(); element != nil {
+		return element.Value.(*object).lastUse, true
+	}
+	return 0, false
+}

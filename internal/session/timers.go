@@ -81,11 +81,7 @@ func (session *Session) runTick(current tick) {
 	for shard := range session.iterateShards {
 		usedBytes += shard.runTick(current)
 	}
-	if usedBytes > session.cacheBytes {
-		for shard := range session.iterateShards {
-			shard.trimCache(float64(session.cacheBytes) / float64(usedBytes))
-		}
-	}
+	session.trimCaches(usedBytes-session.cacheBytes, current.now)
 }
 
 func (session *Session) newHeartbeat(usage []*pb.Usage) *pb.Message {
@@ -187,10 +183,4 @@ func (shard *shard) listDueRequestsLocked(current tick) []*pb.Message {
 		messages = append(messages, shard.session.newHeartbeat(nil))
 	}
 	return messages
-}
-
-func (shard *shard) trimCache(retainedShare float64) {
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	shard.cache.Trim(int(retainedShare * float64(shard.cache.GetUsedBytes())))
 }
