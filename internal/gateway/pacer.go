@@ -30,6 +30,8 @@ const (
 	sampleInterval = 16 * time.Millisecond
 	// minEstimateSpan is the shortest span of samples that can fully replace the rate estimate.
 	minEstimateSpan = 64 * time.Millisecond
+	// An estimate spans jitterSpanFactor times the jitter, which bounds its relative error.
+	jitterSpanFactor = 8
 
 	// Every drainPeriod the pacer lets the queue run empty for drainDuration, to measure the baseline.
 	drainPeriod   = 4 * time.Second
@@ -42,8 +44,8 @@ const (
 
 // probe records the sender's state when it sent a probe, and then the echo's content.
 type probe struct {
-	sendTime  time.Duration
-	sentBytes int64
+	sendTime                      time.Duration
+	sentBytes, retransmittedBytes int64
 	// isPaced means that the pacer predicted a queue, so it was the pacer that limited the sender.
 	isPaced bool
 	// isQuiet means that almost nothing was in flight, so the probe waited for none of our bytes.
@@ -68,6 +70,8 @@ type pacer struct {
 	// emptyTime is when the modelled queue runs empty.
 	emptyTime                 time.Duration
 	sentBytes, confirmedBytes int64
+	// retransmittedBytes is what TCP has repeated on the bulk lanes. The sender adds to it.
+	retransmittedBytes int64
 	// bypassTime is when the bypass allowance is fully restored.
 	bypassTime time.Duration
 
@@ -77,6 +81,8 @@ type pacer struct {
 	lastProbeTime time.Duration
 
 	baseline baseline
+	jitter   jitter
+	overflow overflowDetector
 	// busySamples are the latest consecutive samples that found the bottleneck busy.
 	busySamples    []probe
 	lastSampleTime time.Duration
@@ -86,6 +92,8 @@ type pacer struct {
 	rateBeforeOverload float64
 	// isRecalibrating stops sending until quiet samples have confirmed or replaced the baseline.
 	isRecalibrating bool
+	// recalibrationBytes is sentBytes at the start of the recalibration.
+	recalibrationBytes int64
 }
 
 // plateau is the start of a run of samples with nearly the same delay and no higher rate.
@@ -99,7 +107,11 @@ func newPacer(rate float64) pacer {
 }
 
 func (p *pacer) getTransmissionTime(byteCount int64) time.Duration {
-	return time.Duration(float64(byteCount) / p.rate * float64(time.Second))
+	return getTransmissionTime(byteCount, p.rate)
+}
+
+func getTransmissionTime(byteCount int64, rate float64) time.Duration {
+	return time.Duration(float64(byteCount) / rate * float64(time.Second))
 }
 
 func (p *pacer) getChunkLength() int {
@@ -140,10 +152,20 @@ func (p *pacer) isProbeDue(now time.Duration) bool { return now-p.lastProbeTime 
 func (p *pacer) noteProbe(now time.Duration) {
 	p.lastProbeTime = now
 	p.probes = append(p.probes, probe{
-		sendTime: now, sentBytes: p.sentBytes,
+		sendTime: now, sentBytes: p.sentBytes, retransmittedBytes: p.retransmittedBytes,
 		isPaced: p.getQueueDelay(now) >= targetDelay/2,
-		isQuiet: p.getTransmissionTime(p.sentBytes-p.confirmedBytes) < busyDelay,
+		isQuiet: p.isLinkQuiet(),
 	})
+}
+
+// isLinkQuiet ignores what was sent during a recalibration. That traffic bypasses the pacer and may
+// never pause, so waiting for its end would block the queue forever.
+func (p *pacer) isLinkQuiet() bool {
+	sentBytes := p.sentBytes
+	if p.isRecalibrating {
+		sentBytes = p.recalibrationBytes
+	}
+	return p.getTransmissionTime(sentBytes-p.confirmedBytes) < busyDelay
 }
 
 // noteEcho takes the echo of the oldest unanswered probe. It returns false if there is none.
@@ -191,7 +213,12 @@ func (p *pacer) applySample(sample probe) time.Duration {
 		// The path became longer, so the overload that reduced the rate was not real.
 		p.rate = max(p.rate, p.rateBeforeOverload)
 	}
-	queueDelay := sample.getDelay() - p.baseline.getDelay()
+	if p.overflow.addSample(sample); p.overflow.isDetected {
+		// The repair of dropped probes looks like jitter, whose margin would then hide the full queue.
+		p.jitter = jitter{}
+	}
+	p.jitter.addSample(sample, p.rate)
+	queueDelay := max(sample.getDelay()-p.baseline.getDelay()-p.jitter.getMargin(), 0)
 	if sample.isQuiet {
 		p.busySamples, p.growth, p.plateau = p.busySamples[:0], minGrowth, plateau{}
 		p.isRecalibrating = p.isRecalibrating && !p.baseline.isConfirmed()
@@ -217,12 +244,13 @@ func (p *pacer) applySample(sample probe) time.Duration {
 func (p *pacer) estimateRate(sample probe, queueDelay time.Duration) {
 	p.growth = minGrowth
 	p.busySamples = append(p.busySamples, sample)
-	for sample.arrivalTime-p.busySamples[0].arrivalTime > max(p.roundTripTime, 2*minEstimateSpan) {
+	minSpan := sampleInterval + jitterSpanFactor*p.jitter.getMargin()
+	for sample.arrivalTime-p.busySamples[0].arrivalTime > max(p.roundTripTime, 2*minEstimateSpan, 2*minSpan) {
 		p.busySamples = slices.Delete(p.busySamples, 0, 1)
 	}
 	first := p.busySamples[0]
 	span := sample.arrivalTime - first.arrivalTime
-	if span < sampleInterval {
+	if span < minSpan {
 		return
 	}
 	// Sent bytes are exact for a FIFO queue. Received bytes lag while TCP repairs a loss, but only they
@@ -231,6 +259,12 @@ func (p *pacer) estimateRate(sample probe, queueDelay time.Duration) {
 	if queueDelay >= overloadDelay {
 		byteCount = sample.receivedBytes - first.receivedBytes
 	}
+	// Neither dropped bytes nor the jump at the end of a repair may raise the rate.
+	maxByteCount := int64(p.rate * span.Seconds())
+	if !p.overflow.isDetected {
+		maxByteCount = max(maxByteCount, sample.sentBytes-first.sentBytes)
+	}
+	byteCount = min(byteCount, maxByteCount)
 	// A short delay may be noise on an idle link, which would make every reduction cause the next. A
 	// rate that really is too high raises the delay above the target.
 	if change := float64(byteCount)/span.Seconds() - p.rate; change > 0 || queueDelay >= targetDelay {
@@ -254,7 +288,7 @@ func (p *pacer) detectLongerPath(sendTime, queueDelay time.Duration) {
 	isConstant := queueDelay >= busyDelay && (queueDelay-p.plateau.queueDelay).Abs() < busyDelay
 	if !isConstant || p.rate > p.plateau.rate {
 		p.plateau = plateau{sendTime, queueDelay, p.rate}
-	} else if sendTime-p.plateau.startTime > p.roundTripTime+2*minEstimateSpan && p.rate < 0.9*p.plateau.rate {
-		p.isRecalibrating = true
+	} else if !p.isRecalibrating && sendTime-p.plateau.startTime > p.roundTripTime+2*minEstimateSpan && p.rate < 0.9*p.plateau.rate {
+		p.isRecalibrating, p.recalibrationBytes = true, p.sentBytes
 	}
 }

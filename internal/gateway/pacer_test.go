@@ -23,6 +23,10 @@ type linkModel struct {
 	hasLoss bool
 	// clockDrift is the relative speed error of the receiver's clock.
 	clockDrift float64
+	// controlMbit is sent whatever the pacer says, as control messages are.
+	controlMbit float64
+	// schedulingDelay is the greatest extra delay of an overloaded host, which is drawn anew every 50 ms.
+	schedulingDelay time.Duration
 }
 
 type simulatedEcho struct {
@@ -38,6 +42,7 @@ type simulation struct {
 	echoes         []simulatedEcho
 	lastEcho       simulatedEcho
 	lastArrival    time.Duration
+	hostDelay      time.Duration
 }
 
 func newSimulation(model linkModel) *simulation {
@@ -55,7 +60,7 @@ func (s *simulation) drawLossDelay() time.Duration {
 
 func (s *simulation) sendProbe() {
 	s.pacer.noteProbe(s.now)
-	arrival := max(s.now, s.emptyTime) + s.rtt/2 + time.Duration(s.random.Int64N(int64(s.jitter)+1)) + s.drawLossDelay()
+	arrival := max(s.now, s.emptyTime) + s.rtt/2 + time.Duration(s.random.Int64N(int64(s.jitter)+1)) + s.drawLossDelay() + s.hostDelay
 	if phase := arrival % time.Second; phase < s.stallDuration {
 		arrival += s.stallDuration - phase
 	}
@@ -73,6 +78,11 @@ func (s *simulation) sendProbe() {
 	s.echoes = append(s.echoes, s.lastEcho)
 }
 
+func (s *simulation) sendBytes(length int) {
+	s.pacer.noteSent(s.now, int64(length))
+	s.emptyTime = max(s.emptyTime, s.now) + time.Duration(float64(length)*8e3/s.mbit)
+}
+
 // runFor returns the link's utilisation and the 95th percentile of its queueing delay.
 func (s *simulation) runFor(duration time.Duration, hasData bool) (utilisation float64, queueDelay time.Duration) {
 	var delays []time.Duration
@@ -84,10 +94,14 @@ func (s *simulation) runFor(duration time.Duration, hasData bool) (utilisation f
 		if (hasData && s.pacer.isProbeDue(s.now)) || s.now%(idleProbeTicks*tickInterval) == 0 {
 			s.sendProbe()
 		}
+		if s.schedulingDelay > 0 && s.now%(50*time.Millisecond) == 0 {
+			s.hostDelay = time.Duration(s.random.Int64N(int64(s.schedulingDelay)))
+		}
+		if s.controlMbit > 0 {
+			s.sendBytes(int(s.controlMbit * 1e6 / 8 * simulationStep.Seconds()))
+		}
 		for hasData && s.pacer.getSendDelay(s.now) <= 0 {
-			length := s.pacer.getChunkLength()
-			s.pacer.noteSent(s.now, int64(length))
-			s.emptyTime = max(s.emptyTime, s.now) + time.Duration(float64(length)*8e3/s.mbit)
+			s.sendBytes(s.pacer.getChunkLength())
 		}
 		delays = append(delays, max(s.emptyTime-s.now, 0))
 		busyDuration += min(delays[len(delays)-1], simulationStep)
@@ -163,6 +177,44 @@ func TestPacerDoesNotMistakeALongerPathForItsOwnQueue(t *testing.T) {
 		s.runFor(3*time.Second, true)
 		if utilisation, _ := s.runFor(10*time.Second, true); utilisation < 0.9 {
 			t.Errorf("utilisation is %.3f after the round-trip time rose by %s", utilisation, increase)
+		}
+	}
+}
+
+func TestRecalibrationEndsDespiteContinuousControlTraffic(t *testing.T) {
+	s := newSimulation(linkModel{mbit: 1000, rtt: 150 * time.Millisecond, controlMbit: 30})
+	s.runFor(2*time.Second, true)
+	s.rtt += 30 * time.Millisecond
+	s.runFor(3*time.Second, true)
+	s.expectFullLinkAndShortQueue(t, 5*time.Second)
+}
+
+func TestPacerDoesNotMistakeSchedulingDelayForItsOwnQueue(t *testing.T) {
+	for _, mbit := range []float64{100, 1000} {
+		for _, delay := range []time.Duration{20 * time.Millisecond, 40 * time.Millisecond, 100 * time.Millisecond} {
+			s := newSimulation(linkModel{mbit: mbit, rtt: 150 * time.Millisecond, schedulingDelay: delay})
+			s.runFor(3*time.Second, true) // The queue of initialRate drains.
+			utilisation, queueDelay := s.runFor(time.Minute, true)
+			t.Logf("%g Mbit/s, delay %s: utilisation %.3f, p95 queueing delay %s", mbit, delay, utilisation, queueDelay)
+			if utilisation < 0.8 || queueDelay > 2*delay {
+				t.Errorf("expected a utilisation of at least 0.8 and a queueing delay of at most %s", 2*delay)
+			}
+			s.schedulingDelay, s.hostDelay = 0, 0
+			s.runFor(15*time.Second, true)
+			s.expectFullLinkAndShortQueue(t, 5*time.Second)
+		}
+	}
+}
+
+func TestPacerAllowsNoJitterWhileTheBottleneckOverflows(t *testing.T) {
+	for lossRate, expectsMargin := range map[float64]bool{0.001: true, 0.1: false} {
+		s := newSimulation(linkModel{mbit: 1000, rtt: 150 * time.Millisecond, schedulingDelay: 40 * time.Millisecond})
+		for range 1000 {
+			s.runFor(probeInterval, true)
+			s.pacer.retransmittedBytes = int64(lossRate * float64(s.pacer.sentBytes))
+			if hasMargin := s.pacer.jitter.getMargin() > 0; s.now > 1500*time.Millisecond && hasMargin != expectsMargin {
+				t.Fatalf("the margin is %s after %s at a loss rate of %g", s.pacer.jitter.getMargin(), s.now, lossRate)
+			}
 		}
 	}
 }
