@@ -128,7 +128,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	}
 }
 
-// waitUntilConnected waits until all nodes use the first-ranked egresses and those have all lanes.
+// waitUntilConnected waits until all nodes use the first-ranked egresses and those have their initial lanes.
 func (c *testCluster) waitUntilConnected() {
 	c.Helper()
 	c.waitUntil("all links are up", func() bool {
@@ -137,7 +137,7 @@ func (c *testCluster) waitUntilConnected() {
 				egress := c.getRankedNode(node.site, status.Site, 0)
 				s := egress.getLinks()[status.Site].getSession()
 				if !status.IsUp || status.GatewayNode != egress.node || s == nil || s.remote.node != c.getRankedNode(status.Site, node.site, 0).node ||
-					s.isDialler() != (node.site < status.Site) || !hasAllLanes(s) {
+					s.isDialler() != (node.site < status.Site) || !hasLanes(s, firstBulkLane+initialBulkLaneCount) {
 					return false
 				}
 			}
@@ -146,8 +146,8 @@ func (c *testCluster) waitUntilConnected() {
 	})
 }
 
-func hasAllLanes(s *session) bool {
-	for index := range s.lanes {
+func hasLanes(s *session, count int) bool {
+	for index := range count {
 		if s.lanes[index].conn.Load() == nil {
 			return false
 		}

@@ -138,6 +138,23 @@ func (n *testNode) setRate(site uint32, rate float64) {
 	s.pacer.rate, s.pacer.rateBeforeOverload = rate, rate
 }
 
+func TestSessionAddsLanesOnlyOnceTheLinkHasProvedFast(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, 1, wan.Shape{RTT: 10 * time.Millisecond, Mbit: 50})
+	c.expectRead(c.nodes[11], 2, 2<<20)
+	if c.nodes[11].getLinks()[2].getSession().lanes[laneCount-1].conn.Load() != nil {
+		t.Fatal("a session on a link of 50 Mbit/s has opened its last lane")
+	}
+	c.waitUntil("all lanes are open", func() bool {
+		s := c.nodes[11].getLinks()[2].getSession()
+		if s != nil {
+			s.receivedBytes.Add(1 << 20) // A real transfer at this rate would depend on the machine's load.
+		}
+		return s != nil && hasLanes(s, laneCount)
+	})
+	c.expectDelivery(c.nodes[11], 2, pb.Class_CLASS_PREFETCH, testData[:4<<20])
+}
+
 // listGatewayFaults returns faults of the nodes that carry the link between sites 1 and 2.
 func listGatewayFaults() map[string]func(*testCluster) {
 	return map[string]func(*testCluster){

@@ -10,8 +10,8 @@ import (
 const (
 	// maxSmallLength is the longest control or demand payload that bypasses the bulk lanes.
 	maxSmallLength = 32 << 10
-	// maxLaneBacklog is what a bulk connection may hold before the next chunk goes to another.
-	maxLaneBacklog = 64 << 10
+	// maxLaneBacklog is what a bulk connection may hold untransmitted before the next chunk goes to another.
+	maxLaneBacklog = 16 << 10
 )
 
 func (s *session) sendMessage(head envelope, payload []byte) bool {
@@ -135,12 +135,12 @@ func (s *session) sendQueuedChunk() (delay time.Duration, isSent bool) {
 	if delay := s.pacer.getSendDelay(now); delay > 0 {
 		return min(delay, probeInterval), false
 	}
-	target := s.findFreeBulkLane()
+	target, chunkLength := s.findFreeBulkLane(s.pacer.getChunkLength())
 	if target == nil {
 		return probeInterval, false
 	}
 	t := s.scheduler.selectNext()
-	s.sendChunk(t, target, s.pacer.getChunkLength(), now)
+	s.sendChunk(t, target, chunkLength, now)
 	if t.isSent() {
 		s.scheduler.removeTransfer(t)
 		t.dropReference()
@@ -148,15 +148,41 @@ func (s *session) sendQueuedChunk() (delay time.Duration, isSent bool) {
 	return 0, true
 }
 
-// findFreeBulkLane takes the lanes in turn, and skips those that TCP is holding back.
-func (s *session) findFreeBulkLane() *lane {
-	for range bulkLaneCount {
-		s.nextLane = (s.nextLane + 1) % bulkLaneCount
-		if next := &s.lanes[firstBulkLane+s.nextLane]; next.conn.Load() != nil && next.queuedBytes.Load() < maxLaneBacklog {
-			return next
+// findFreeBulkLane returns the next lane in turn that TCP lets transmit maxLength bytes now, else the
+// one that can transmit the most, else nil. A chunk that waited in a socket, during slow start or the
+// repair of a loss, would lose a round trip and could not be overtaken.
+func (s *session) findFreeBulkLane(maxLength int) (target *lane, chunkLength int) {
+	usedCount := min(max(int(s.pacer.rate/laneRate), initialBulkLaneCount), bulkLaneCount)
+	for range usedCount {
+		s.nextLane = (s.nextLane + 1) % usedCount
+		next := &s.lanes[firstBulkLane+s.nextLane]
+		if usableBytes := s.pollLane(next); usableBytes >= maxLength+minChunkLength {
+			return next, maxLength
+		} else if usableBytes > chunkLength {
+			target, chunkLength = next, usableBytes
 		}
 	}
-	return nil
+	// Most congestion controls enlarge only a window that has been filled.
+	return target, min(chunkLength+minChunkLength, maxLength)
+}
+
+// pollLane returns how many more bytes l can transmit without delay, and counts its retransmissions.
+func (s *session) pollLane(l *lane) int {
+	conn, queuedBytes := l.conn.Load(), int(l.queuedBytes.Load())
+	if conn == nil {
+		return 0
+	}
+	state, err := conn.GetSendState()
+	if err != nil {
+		s.close(err)
+		return 0
+	}
+	s.pacer.retransmittedBytes += state.RetransmittedBytes - l.retransmittedBytes
+	l.retransmittedBytes = state.RetransmittedBytes
+	if queuedBytes+state.UnsentBytes >= maxLaneBacklog {
+		return 0
+	}
+	return state.UsableBytes - queuedBytes
 }
 
 // sendChunk needs the mutex. A chunk that a connection refuses closes the session.

@@ -20,8 +20,10 @@ const (
 	laneControl
 	laneDemand
 	firstBulkLane
-	// bulkLaneCount connections of at most 4 MB each, the Linux default, cover 1 Gbit/s at 300 ms.
-	bulkLaneCount = 16
+	// A session starts with initialBulkLaneCount connections. The initial windows of more would flood a slow link.
+	initialBulkLaneCount = 16
+	// A lost packet holds back one connection for a round trip, so a fast link gets bulkLaneCount.
+	bulkLaneCount = 64
 	laneCount     = firstBulkLane + bulkLaneCount
 )
 
@@ -31,6 +33,9 @@ const (
 	// After suspectTicks without an echo new traffic avoids the session. After closeTicks it is closed.
 	suspectTicks = 7
 	closeTicks   = 15
+	// The sender uses one bulk lane per laneRate bytes per second, and at least the initial ones. On a
+	// slow link, the backlogs of more lanes would add up to a long queue that probes do not see.
+	laneRate = 12e6 / 8
 	// maxUnsentBytes is what the kernel may hold back per bulk connection, where priorities no longer apply.
 	maxUnsentBytes = 128 << 10
 	// congestionControl does not mistake random loss for congestion, unlike the usual default, cubic.
@@ -43,6 +48,8 @@ type lane struct {
 	conn atomic.Pointer[transport.Conn]
 	// queuedBytes have been given to conn and not yet released by it.
 	queuedBytes atomic.Int64
+	// retransmittedBytes is what the pacer has counted for conn. It needs session.mutex.
+	retransmittedBytes int64
 }
 
 // session is a bundle of connections between two nodes of different sites. It delivers everything
@@ -61,6 +68,10 @@ type session struct {
 	handlerSlots [classCount]chan struct{}
 
 	hasRequestedBulk atomic.Bool
+	// These belong to runTick. deliveredBytes is the sum of both directions at lastTickTime.
+	hasAddedLanes  bool
+	deliveredBytes int64
+	lastTickTime   time.Duration
 	// silentTicks counts the ticks since the last echo.
 	silentTicks   atomic.Int32
 	roundTripTime atomic.Int64 // 0 until the first echo.
@@ -133,8 +144,24 @@ func (s *session) requestBulkLanes() {
 		s.sendControlSignal(&pb.GatewaySignal{Body: &pb.GatewaySignal_OpenBulkLanes{OpenBulkLanes: true}})
 		return
 	}
-	for index := firstBulkLane; index < laneCount; index++ {
-		go s.dialLane(uint32(index))
+	s.dialLanes(firstBulkLane, firstBulkLane+initialBulkLaneCount)
+}
+
+// addLanesIfFast opens the remaining bulk lanes once the link has delivered enough to use them.
+func (s *session) addLanesIfFast() {
+	s.mutex.Lock()
+	now, deliveredBytes := s.gateway.getTime(), s.pacer.confirmedBytes+s.receivedBytes.Load()
+	s.mutex.Unlock()
+	if getTransmissionTime(deliveredBytes-s.deliveredBytes, initialBulkLaneCount*laneRate) > max(now-s.lastTickTime, tickInterval) {
+		s.hasAddedLanes = true
+		s.dialLanes(firstBulkLane+initialBulkLaneCount, laneCount)
+	}
+	s.deliveredBytes, s.lastTickTime = deliveredBytes, now
+}
+
+func (s *session) dialLanes(firstIndex, endIndex uint32) {
+	for index := firstIndex; index < endIndex; index++ {
+		go s.dialLane(index)
 	}
 }
 
@@ -206,6 +233,9 @@ func (s *session) getConn(index int) *transport.Conn {
 
 // runTick sends a probe with contacts unless that is nil.
 func (s *session) runTick(contacts []*pb.GatewayContact) {
+	if s.isDialler() && !s.hasAddedLanes {
+		s.addLanesIfFast()
+	}
 	if s.silentTicks.Add(1) >= closeTicks {
 		s.close(fmt.Errorf("node %d of site %d: %w", s.remote.node, s.link.site, transport.ErrPeerSilent))
 	} else if contacts != nil && s.lanes[laneProbe].conn.Load() != nil {

@@ -31,6 +31,27 @@ func (p *testPair) waitUntilConnected(peer *transport.Peer) *transport.Conn {
 	return conn
 }
 
+func TestSendStateShowsAReceiverThatDoesNotRead(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	p.server.HandleMessages(serviceCustom, pki.AllRoles, func(conn *transport.Conn, _ []byte) {
+		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			conn.Send(serviceCustom, nil) // Keeps the sender from closing a silent connection.
+		}
+	})
+	conn := p.waitUntilConnected(p.client.NewPeer(transport.PeerConfig{Address: p.address, Node: 1}))
+	state, err := conn.GetSendState()
+	if err != nil || state.UsableBytes <= 0 {
+		t.Fatalf("an idle connection has the state %+v and error %v", state, err)
+	}
+	for deadline := time.Now().Add(testTimeout); state.UsableBytes >= 0 || state.UnsentBytes == 0; time.Sleep(time.Millisecond) {
+		conn.Send(serviceCustom, make([]byte, 256<<10))
+		if state, err = conn.GetSendState(); err != nil || time.Now().After(deadline) {
+			t.Fatalf("a blocked connection has the state %+v and error %v", state, err)
+		}
+	}
+}
+
 func TestSilentPeerFailsAPendingCallAndIsRedialled(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)
