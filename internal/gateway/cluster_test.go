@@ -193,11 +193,11 @@ func (c *testCluster) expectRead(node *testNode, site uint32, length int) {
 	c.requireNoError(node.readRange(ctx, site, NewPriority(pb.Class_CLASS_DEMAND), 7, length))
 }
 
-// expectDelivery repeats a message, as the users of Send do, until it arrives.
+// expectDelivery repeats a message, as the users of SendDeferred do, until it arrives.
 func (c *testCluster) expectDelivery(node *testNode, site uint32, class pb.Class, payload []byte) {
 	c.Helper()
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
-		node.Send(site, class, transport.ServiceShard, payload)
+		node.SendDeferred(site, class, transport.ServiceShard, payload, 0)
 		select {
 		case message := <-c.messages:
 			if message.source == node.site && message.destination == site && string(message.payload) == string(payload) {

@@ -147,13 +147,9 @@ func (g *Gateway) HandleCalls(service transport.Service, handler CallHandler) {
 	g.callHandlers[service].Store(&handler)
 }
 
-// Send sends payload to some node of another site and never blocks. The caller must not modify
-// payload afterwards. It returns false if this node already knows that the message is lost.
-func (g *Gateway) Send(site uint32, class pb.Class, service transport.Service, payload []byte) bool {
-	return g.SendDeferred(site, class, service, payload, 0)
-}
-
-// SendDeferred is Send with transport.Conn.SendDeferred on the way to the egress.
+// SendDeferred sends payload to some node of another site and never blocks. maxDelay is that of
+// transport.Conn.SendDeferred on the way to the egress. The caller must not modify payload afterwards.
+// It returns false if this node already knows that the message is lost.
 func (g *Gateway) SendDeferred(site uint32, class pb.Class, service transport.Service, payload []byte, maxDelay time.Duration) bool {
 	head := envelope{kind: kindMessage, class: clampClass(class), service: service, source: g.site, destination: site}
 	if len(payload) > MaxPayloadLength {

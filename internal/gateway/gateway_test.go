@@ -84,7 +84,7 @@ func TestHandlerErrorAndCancellationCrossTheLink(t *testing.T) {
 		t.Fatalf("got error %v, expected cancellation", err)
 	}
 	c.waitUntil("the handler is cancelled", isHandlerCancelled.Load)
-	if _, err := node.Call(t.Context(), 9, pb.Class_CLASS_DEMAND, serviceCustom, nil); err == nil || node.Send(9, 0, serviceCustom, nil) {
+	if _, err := node.Call(t.Context(), 9, pb.Class_CLASS_DEMAND, serviceCustom, nil); err == nil || node.SendDeferred(9, 0, serviceCustom, nil, 0) {
 		t.Fatal("unknown site 9 was accepted")
 	}
 }

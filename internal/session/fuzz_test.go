@@ -30,7 +30,7 @@ func FuzzReceiveMessage(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Cleanup(connection.Close)
-	conn, err := connection.getPeer(1, transport.LaneControl).WaitUntilConnected(f.Context())
+	conn, err := connection.getPeer(1, transport.LaneControl).Connect(f.Context())
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -26,9 +26,12 @@ func (p *testPair) waitUntilConnected(peer *transport.Peer) *transport.Conn {
 	p.Helper()
 	ctx, cancel := context.WithTimeout(p.Context(), testTimeout)
 	defer cancel()
-	conn, err := peer.WaitUntilConnected(ctx)
-	p.requireNoError(err)
-	return conn
+	for ; ; time.Sleep(time.Millisecond) {
+		if conn, err := peer.Connect(ctx); err == nil || ctx.Err() != nil {
+			p.requireNoError(err)
+			return conn
+		}
+	}
 }
 
 func TestSendStateShowsAReceiverThatDoesNotRead(t *testing.T) {
@@ -158,7 +161,7 @@ func TestPeerSendsOnConnectFirstAndSurvivesARestart(t *testing.T) {
 	conn = p.waitUntilConnected(peer)
 	pool.RetainNodes(func(uint32) bool { return false })
 	receiveValue(t, conn.Done())
-	if _, err := peer.WaitUntilConnected(t.Context()); !errors.Is(err, transport.ErrDisconnected) {
+	if _, err := peer.Connect(t.Context()); !errors.Is(err, transport.ErrDisconnected) {
 		t.Fatalf("got error %v from a closed peer, expected ErrDisconnected", err)
 	}
 }

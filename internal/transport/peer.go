@@ -80,14 +80,7 @@ func (peer *Peer) IsDown() bool {
 }
 
 // Connect returns the open connection. It waits while the peer is connecting and fails while it is down.
-func (peer *Peer) Connect(ctx context.Context) (*Conn, error) { return peer.awaitConn(ctx, false) }
-
-// WaitUntilConnected is Connect that also waits while the peer is down.
-func (peer *Peer) WaitUntilConnected(ctx context.Context) (*Conn, error) {
-	return peer.awaitConn(ctx, true)
-}
-
-func (peer *Peer) awaitConn(ctx context.Context, waitsWhileDown bool) (*Conn, error) {
+func (peer *Peer) Connect(ctx context.Context) (*Conn, error) {
 	for conn := peer.GetConn(); ; {
 		if conn != nil {
 			return conn, nil
@@ -99,13 +92,13 @@ func (peer *Peer) awaitConn(ctx context.Context, waitsWhileDown bool) (*Conn, er
 		if conn != nil {
 			continue
 		}
-		if changed == nil || (err != nil && !waitsWhileDown) {
+		if err != nil {
 			return nil, err
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return nil, errors.Join(ctx.Err(), err)
+			return nil, ctx.Err()
 		}
 	}
 }
@@ -151,8 +144,8 @@ func (peer *Peer) CallInto(ctx context.Context, service Service, buffer []byte, 
 	return conn.CallInto(ctx, service, buffer, request...)
 }
 
-// setState sets connected (conn), down (err) or connecting (neither). After a final state nothing changes.
-func (peer *Peer) setState(conn *Conn, err error, isFinal bool) {
+// setState sets connected (conn), down (err) or connecting (neither).
+func (peer *Peer) setState(conn *Conn, err error) {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
 	if conn != nil || err != nil {
@@ -170,13 +163,11 @@ func (peer *Peer) setState(conn *Conn, err error, isFinal bool) {
 	}
 	peer.conn.Store(conn)
 	close(peer.changed)
-	if peer.err, peer.changed = err, make(chan struct{}); isFinal {
-		peer.changed = nil
-	}
+	peer.err, peer.changed = err, make(chan struct{})
 }
 
 func (peer *Peer) maintainConn(ctx context.Context) {
-	defer peer.setState(nil, net.ErrClosed, true)
+	defer peer.setState(nil, net.ErrClosed)
 	for delay := time.Duration(0); ; {
 		conn := peer.dialUntilConnected(ctx, delay)
 		if conn == nil {
@@ -184,10 +175,10 @@ func (peer *Peer) maintainConn(ctx context.Context) {
 		}
 		connectTime := time.Now()
 		if peer.config.OnConnect != nil {
-			peer.setState(nil, nil, false) // What OnConnect causes to be sent must wait, not fail.
+			peer.setState(nil, nil) // What OnConnect causes to be sent must wait, not fail.
 			peer.config.OnConnect(conn)
 		}
-		peer.setState(conn, nil, false)
+		peer.setState(conn, nil)
 		select {
 		case <-ctx.Done():
 			conn.Close()
@@ -201,9 +192,9 @@ func (peer *Peer) maintainConn(ctx context.Context) {
 			delay = 0
 		}
 		if delay > minRedialInterval || errors.Is(conn.Err(), ErrPeerSilent) {
-			peer.setState(nil, conn.Err(), false)
+			peer.setState(nil, conn.Err())
 		} else {
-			peer.setState(nil, nil, false)
+			peer.setState(nil, nil)
 		}
 	}
 }
@@ -231,7 +222,7 @@ func (peer *Peer) dialUntilConnected(ctx context.Context, delay time.Duration) *
 			return nil
 		case <-graceTimer.C:
 			if !peer.IsDown() {
-				peer.setState(nil, ErrPeerSilent, false)
+				peer.setState(nil, ErrPeerSilent)
 			}
 		case <-attemptTimer.C:
 			attemptCount++
@@ -241,7 +232,7 @@ func (peer *Peer) dialUntilConnected(ctx context.Context, delay time.Duration) *
 			if result.err == nil {
 				return result.conn
 			}
-			peer.setState(nil, result.err, false)
+			peer.setState(nil, result.err)
 			if attemptCount--; attemptCount == 0 {
 				delay = peer.increaseDelay(delay)
 				attemptTimer.Reset(delay)
