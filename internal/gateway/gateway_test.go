@@ -285,8 +285,10 @@ func TestSetClusterMovesTheGatewayOffARemovedNode(t *testing.T) {
 	removed, node, remote := c.getRankedNode(1, 2, 0), c.getRankedNode(1, 2, 2), c.getRankedNode(2, 1, 0)
 	for _, each := range c.nodes {
 		index := slices.IndexFunc(each.config.Sites[0].Nodes, func(n cluster.Node) bool { return n.Number == removed.node })
-		each.config.Sites[0].Nodes[index].IsRemoved = true
-		each.SetCluster(each.config)
+		changed := &cluster.Config{Sites: slices.Clone(each.config.Sites)} // The gateway still reads the old one.
+		changed.Sites[0].Nodes = slices.Clone(changed.Sites[0].Nodes)
+		changed.Sites[0].Nodes[index].IsRemoved = true
+		each.SetCluster(changed)
 	}
 	c.waitUntil("both sites avoid the removed node", func() bool {
 		s := remote.getLinks()[1].getSession()
