@@ -53,6 +53,8 @@ type probe struct {
 
 	arrivalTime   time.Duration // On the receiver's clock.
 	receivedBytes int64
+	// queueDelay is set in pacer.busySamples.
+	queueDelay time.Duration
 }
 
 // getDelay returns the one-way delay plus the offset between the two clocks.
@@ -242,7 +244,7 @@ func (p *pacer) applySample(sample probe) time.Duration {
 }
 
 func (p *pacer) estimateRate(sample probe, queueDelay time.Duration) {
-	p.growth = minGrowth
+	p.growth, sample.queueDelay = minGrowth, queueDelay
 	p.busySamples = append(p.busySamples, sample)
 	minSpan := sampleInterval + jitterSpanFactor*p.jitter.getMargin()
 	for sample.arrivalTime-p.busySamples[0].arrivalTime > max(p.roundTripTime, 2*minEstimateSpan, 2*minSpan) {
@@ -256,7 +258,7 @@ func (p *pacer) estimateRate(sample probe, queueDelay time.Duration) {
 	// Sent bytes are exact for a FIFO queue. Received bytes lag while TCP repairs a loss, but only they
 	// are right when the queue overflows.
 	byteCount := sample.sentBytes - first.sentBytes
-	if queueDelay >= overloadDelay {
+	if max(first.queueDelay, queueDelay) >= overloadDelay {
 		byteCount = sample.receivedBytes - first.receivedBytes
 	}
 	// Neither dropped bytes nor the jump at the end of a repair may raise the rate.

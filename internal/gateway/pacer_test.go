@@ -218,3 +218,17 @@ func TestPacerAllowsNoJitterWhileTheBottleneckOverflows(t *testing.T) {
 		}
 	}
 }
+
+func TestRateSurvivesTheDrainOfABacklogInTheSockets(t *testing.T) {
+	const rate, sentBytes = 100e6 / 8, 5_000_000
+	p := newPacer(rate)
+	p.applySample(probe{sendTime: 1, arrivalTime: 1, isQuiet: true})
+	// The sender pauses while sentBytes pass through a buffer of 80 ms.
+	for now, endTime := sampleInterval, getTransmissionTime(sentBytes, rate); now < endTime; now += sampleInterval {
+		arrivalTime := min(now+80*time.Millisecond, endTime)
+		p.applySample(probe{sendTime: now, sentBytes: sentBytes, isPaced: true, arrivalTime: arrivalTime, receivedBytes: int64(rate * arrivalTime.Seconds())})
+	}
+	if p.rate < 0.9*rate {
+		t.Errorf("the rate is %g, expected about %g", p.rate, rate)
+	}
+}
