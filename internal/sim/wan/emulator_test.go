@@ -316,3 +316,17 @@ func getCPUTime(tb testing.TB) time.Duration {
 	requireNoError(tb, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// A segment of the old length from each idle connection would occupy a slowed link for many seconds.
+func TestWaitingReadUsesTheNewSegmentLength(t *testing.T) {
+	sender, receiver := startRoute(t, Shape{}).connectPair()
+	link := NewLink(Shape{Mbit: 1000})
+	segments := make(chan segment)
+	go func() { segments <- readSegment(receiver, &link.AToB) }()
+	time.Sleep(silenceDuration)
+	link.SetShape(Shape{Mbit: 2})
+	sendText(t, sender, string(make([]byte, 10*minSegmentLength)))
+	if next := <-segments; next.err != nil || len(next.data) > minSegmentLength {
+		t.Fatalf("read %d bytes with error %v, expected at most %d", len(next.data), next.err, minSegmentLength)
+	}
+}

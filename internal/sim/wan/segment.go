@@ -27,16 +27,17 @@ type segment struct {
 	arrivalTime time.Time
 }
 
-// readSegment reads up to maxLength bytes. It holds no buffer while it waits, because most of a
+// readSegment reads one segment of direction. It holds no buffer while it waits, because most of a
 // large simulation's connections are idle.
-func readSegment(source *net.TCPConn, maxLength int) segment {
+func readSegment(source *net.TCPConn, direction *Direction) segment {
 	raw, err := source.SyscallConn()
 	if err != nil {
 		return segment{err: err}
 	}
 	var result segment
 	err = raw.Read(func(descriptor uintptr) (isDone bool) {
-		result = readAvailableBytes(int(descriptor), maxLength)
+		// The shape may have changed during the wait.
+		result = readAvailableBytes(int(descriptor), direction.getShape().getSegmentLength())
 		return result.err != syscall.EAGAIN //nolint:errorlint // read(2) returns a bare errno.
 	})
 	if err != nil {

@@ -40,7 +40,7 @@ func newStream(source, target *net.TCPConn, direction *Direction, routeGates gat
 // readSegments queues what the source sends, up to and including the end of the stream.
 func (s *stream) readSegments(ctx context.Context) {
 	for {
-		next := readSegment(s.source, s.direction.getShape().getSegmentLength())
+		next := readSegment(s.source, s.direction)
 		if s.gates.waitUntilOpen(ctx) != nil {
 			return
 		}
