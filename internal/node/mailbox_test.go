@@ -82,6 +82,7 @@ func TestCopyOfARequestReplacesItAtItsIndex(t *testing.T) {
 	for requestID := uint64(1); requestID <= 8; requestID++ {
 		queue.addMessage(newMountRead(1, requestID), 1)
 	}
+	time.Sleep(indexDelay)
 	for expectedID := uint64(1); expectedID <= 8; expectedID++ {
 		for requestID := uint64(8); requestID >= expectedID; requestID-- {
 			repeated := newMountRead(1, requestID)

@@ -3,6 +3,7 @@ package node
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
@@ -60,6 +61,7 @@ func TestShardLearnsThatItsRequestIsQueued(t *testing.T) {
 	}
 	sender, receiver := node.replicas[0].Load(), node.replicas[1].Load()
 	sendRequest := func() (replies []*pb.Message) {
+		time.Sleep(indexDelay)
 		newRouter(node).sendMessage(&pb.Message{
 			From: &pb.Address{Site: 1}, To: &pb.Address{Site: 1, Shard: 1}, RequestId: 7, Body: &pb.Message_Prepare{Prepare: new(pb.Prepare)},
 		})

@@ -9,6 +9,8 @@ import (
 const (
 	maxQueuedMessages = 16384
 	maxQueuedBytes    = 64 << 20
+	// indexDelay is below every resend interval. A faster queue has no copies, and saves the cost of its index.
+	indexDelay = 50 * time.Millisecond
 	// A mount's read that was queued for longer than maxDelayWithExtras loses its extras, which are
 	// speculative and most of its cost.
 	maxDelayWithExtras = 100 * time.Millisecond
@@ -58,17 +60,20 @@ type messageQueue struct {
 	elements  []queuedMessage
 	head      int
 	byteCount int
-	// sequences has the number of messages that were added before each queued request.
-	sequences  map[requestKey]int
-	takenCount int
+	// sequences has the number of messages that were added before each request among the first indexedCount.
+	sequences                map[requestKey]int
+	takenCount, indexedCount int
 }
 
 func (queue *messageQueue) addMessage(message *pb.Message, byteCount int) admission {
 	if queue.byteCount >= maxQueuedBytes {
 		return admissionDropped
 	}
-	key := getRequestKey(message)
-	if sequence, isQueued := queue.sequences[key]; isQueued {
+	now := time.Now()
+	if queue.getLength() > 0 && (message.GetWarm() != nil || now.Sub(queue.elements[queue.head].arrivalTime) >= indexDelay) {
+		queue.indexRequests()
+	}
+	if sequence, isQueued := queue.sequences[getRequestKey(message)]; isQueued {
 		earlier := &queue.elements[queue.head+sequence-queue.takenCount]
 		queue.byteCount += byteCount - earlier.byteCount
 		earlier.message, earlier.byteCount = message, byteCount
@@ -77,15 +82,20 @@ func (queue *messageQueue) addMessage(message *pb.Message, byteCount int) admiss
 	if queue.getLength() >= maxQueuedMessages {
 		return admissionDropped
 	}
-	if key != (requestKey{}) {
-		if queue.sequences == nil {
-			queue.sequences = map[requestKey]int{}
-		}
-		queue.sequences[key] = queue.takenCount + queue.getLength()
-	}
-	queue.elements = append(queue.elements, queuedMessage{message, byteCount, time.Now()})
+	queue.elements = append(queue.elements, queuedMessage{message, byteCount, now})
 	queue.byteCount += byteCount
 	return admissionQueued
+}
+
+func (queue *messageQueue) indexRequests() {
+	if queue.sequences == nil {
+		queue.sequences = map[requestKey]int{}
+	}
+	for ; queue.indexedCount < queue.getLength(); queue.indexedCount++ {
+		if message := queue.elements[queue.head+queue.indexedCount].message; isRequest(message) {
+			queue.sequences[getRequestKey(message)] = queue.takenCount + queue.indexedCount
+		}
+	}
 }
 
 func (queue *messageQueue) getLength() int { return len(queue.elements) - queue.head }
@@ -97,7 +107,10 @@ func (queue *messageQueue) takeMessage() *pb.Message {
 	queue.head++
 	queue.takenCount++
 	queue.byteCount -= element.byteCount
-	delete(queue.sequences, getRequestKey(element.message))
+	if queue.indexedCount > 0 {
+		queue.indexedCount--
+		delete(queue.sequences, getRequestKey(element.message))
+	}
 	if queue.head >= queue.getLength() {
 		length := copy(queue.elements, queue.elements[queue.head:])
 		clear(queue.elements[length:])
