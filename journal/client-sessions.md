@@ -24,7 +24,8 @@ a missed announcement is a heartbeat to all replicas of a silent shard.
 Wrong guess: the first version sent those heartbeats on every 100 ms tick. With 200 clients under the
 race detector on the loaded machine, the nodes lost their quorum and reads were refused. The search
 added 6,000 messages a second exactly when the nodes were slowest. It now runs once per heartbeat
-interval, which is a fifth of that. The search was not isolated as the cause of that failure.
+interval, which is a fifth of that. The search was not isolated as the cause of that failure. It is now skipped
+while the announced leader is connected; see `overload.md`.
 
 Silence is measured from the first unanswered message, not from the last answer, so an idle shard is
 not taken for a lost one. A gap of over a second between two ticks means that this process was paused,

@@ -1,0 +1,56 @@
+# Overload
+
+## Problem
+
+A call must never be refused for being slow. On VMs that left a node a fifth of a core, 0.4% of the calls of a cold start
+were refused, a live writer was fenced, and a failover made four sites refuse for 20 s (`579eae3`). Nodes of 2 cores refused 3 of
+4 million opens past saturation. Two loads on one busy machine reproduced both failures. Its speed varied by a factor of 2
+between runs, so the counts of failures say more than the rates. Each row below is one run, unless it says otherwise.
+
+## Starved nodes
+
+Nine nodes share one core; `docs/scale.md` has the load. The counts are those of the local opens of three stages of 10 s.
+
+| Step | Reason | Refused | Fences |
+|---|---|---|---|
+| Before (`b1f9a58`) | | 3,085 | 13 |
+| Time slices per priority, own queues for heartbeats and probes, one queued copy per request, `CODE_PENDING` for a queued request of a shard | A round took 128 reads and 128 heartbeats, whatever they cost. Heartbeats overtake reads, so their answers made mounts repeat every queued read each second, and each copy was served. | 6,233 | 0 |
+| Reads that are woken together yield. Heartbeats and reads wait for the leader lease in the mailbox. A shard yields its processor every 0.5 ms. | A log of slow rounds showed single events of 1 to 3 s: a batch of roster entries, or the reply to a fetch, ran hundreds of reads. It also showed heartbeats that were dropped because Raft's goroutines had waited until the leader lease lapsed. | 0 | 0 |
+| A read that was queued for 100 ms gets no extras | They are most of a reply's cost | 0 | 0 |
+
+I had expected the first step to suffice. The parts of a step were not measured separately. The last step raised the opens
+per second of the second stage from 4,400 to 6,000 with files of 1 KiB, and from 2,900 to 8,700 with files of 8 KiB. There the slowest
+open fell from 64 to 32 s, and the largest node from 514 to 264 MiB.
+
+A limit on the requests in progress was not built. It would have to be near 32 to keep such an event under a second, and
+during a cut that many requests wait for the other side.
+
+## A saturated client process
+
+`bench opens` with 600 clients in one process and 30 nodes, all on 6 cores, offered 220,000 operations a second, about ten times
+what completed. The counts are those of the local opens of two stages of 10 s.
+
+| Step | Reason | Refused | Fences |
+|---|---|---|---|
+| Before (`1218a30`), three runs | Timestamps showed that heartbeats reached a shard in under 1 s, but their replies took up to 8 s to be read | 5,065 to 26,412 | 34 to 54 |
+| A second connection for heartbeats and probes. No search for a leader that is connected. A peer whose bytes are unread is not silent. Two runs. | The replies waited behind those of reads. The search tripled the heartbeats of a slow shard. | 222, 447 | 21, 23 |
+| Calls wait while the run queue takes over 50 ms. Three runs. | With 9,000 runnable goroutines, a reader waited up to 2.5 s for each turn | 0 to 1,352 | 0 to 2 |
+| Each path component waits, from 20 ms. Unread bytes postpone a refusal. Two runs. | One reply wakes many calls in the middle of their paths | 0 | 0 |
+
+The second connection had been rejected once, because a request is repeated only after a later message on its connection
+was answered. An overdue request now causes one such message per heartbeat interval. A probe goes over both connections: the fast copy
+alone could overtake the reply that grants the write lease, and a contended write would wait 250 ms for the next probe.
+The cost is one more connection per mount and node.
+
+## Full caches
+
+A mount trimmed the cache of each shard by the same share. With 256 shards, the root is often alone in its shard, so it was
+evicted at every tick. It now evicts by age over all shards. With one site of 40 nodes and 5,000 opens a second, the misses fell from
+6,390 to 4,338 a second, and the requests at the busiest node from 271 to 182.
+
+## Open
+
+- **Heartbeats set the floor.** With 18 nodes on one core and 64,000 heartbeats a second, Raft leaders lost their majorities, and calls were
+  refused and writers fenced (`63e6436`). A node needs about a tenth of a core for 3,500 heartbeats a second and a useful share of requests.
+  One heartbeat per mount and node, instead of per shard, would lower that. It was not built.
+- **A client process whose goroutines do not run for 3 s is still fenced.** The Go client holds back only its own lookups.
