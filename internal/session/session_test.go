@@ -81,6 +81,8 @@ func TestJoinedReadUsesOnlyALeasedGrant(t *testing.T) {
 		}
 		if stamp == 0 {
 			previous, version = site.receiveAfter(previous), version+1
+			// One read has sent the request, and the other must get the time to join it.
+			time.Sleep(quietPeriod)
 			site.sendGrant(previous, version, 0) // One request serves both, because it was sent after they began.
 		}
 		site.requireVersion(second, version)
