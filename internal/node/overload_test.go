@@ -16,12 +16,16 @@ import (
 // The reads of new mounts wait for their enrolment and, at site 2, for one fetch from the owner.
 func TestReadsThatAreWokenTogetherRunOnePerEvent(t *testing.T) {
 	const mountCount = 200
-	for site := uint32(1); site <= fuzzSiteCount; site++ {
-		world := newFuzzWorld(t, 1)
+	for _, request := range []*pb.Message{
+		{From: &pb.Address{Site: 1}, Body: &pb.Message_Read{Read: new(pb.Read)}},
+		{From: &pb.Address{Site: 2}, Body: &pb.Message_Read{Read: new(pb.Read)}},
+		{From: &pb.Address{Site: 2}, Body: &pb.Message_Warm{Warm: new(pb.Warm)}},
+	} {
+		world, site := newFuzzWorld(t, 1), request.From.Site
 		leader := world.shards[(site-1)*fuzzShardCount].leader
 		for mount := range uint64(mountCount) {
-			read := newMountRead(mount+1, 1)
-			read.From.Site, read.Fragment = site, fragment.RootID
+			read := request.CloneVT()
+			read.From.Mount, read.RequestId, read.Fragment = mount+1, 1, fragment.RootID
 			leader.Receive(read)
 		}
 		for range 3 {

@@ -82,6 +82,7 @@ func (leader *Leader) runFetch(id uint64, read *pb.Read) *fetch {
 	// A push may bring a directory first.
 	for started.reply == nil && (!fragment.IsDirectory(id) || !leader.hasListing(id)) {
 		leader.waitForChange(id, livenessPollInterval)
+		leader.scheduler.Yield()
 	}
 	return started
 }
@@ -89,6 +90,7 @@ func (leader *Leader) runFetch(id uint64, read *pb.Read) *fetch {
 func (leader *Leader) waitForFetch(id uint64) {
 	for inFlight := leader.fetches[id]; inFlight != nil && inFlight.reply == nil; {
 		leader.waitForChange(id, livenessPollInterval)
+		leader.scheduler.Yield()
 	}
 }
 
