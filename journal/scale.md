@@ -40,7 +40,7 @@ changes went in together, so most gains are not separated.
 - **A miss takes 5 to 10 ms at p99 on the VMs**, whose round trip is 2 to 3 ms. On one busy machine, one such generator had a p99 of 2.3 to
   2.6 ms.
 - **Cold read over real TCP.** Between network namespaces with an MTU of 1,500, a loss of 0.1% costs the read 60% and
-  plain TCP 10%. It was not profiled. On VMs with an MTU of 60,000 it had cost 2% in one pair of runs.
+  plain TCP 10%. `wan-pacing.md` has the profile and the fixes. On VMs with an MTU of 60,000 it had cost 2% in one pair of runs.
   A later cluster (2 sites, `cce2b31`) needed 14.6 to 21.1 s, where 16 plain TCP connections needed 8.2 s.
   The first guess was the pacer, misled by the tunnel's jitter: with its target delay at 200 ms instead of 8,
   the read took 22.3 s against 18.7 s, and the sender was mostly waiting for requests. The second was the

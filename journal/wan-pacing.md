@@ -49,16 +49,70 @@ Each part by itself, at 150 ms and 1 Gbit/s, three alternating runs:
 | One bulk connection instead of 16 | 98.4–99.5 | 9.3–9.6 |
 
 The emulator ends TCP on loopback, so it cannot show the reason for 16 connections: Linux's default of
-4 MB in flight per connection. For the same reason, links above about 1 Gbit/s at 300 ms, or 2 Gbit/s at
-150 ms, should need a larger `net.ipv4.tcp_wmem`.
+4 MB in flight per connection.
 
 In the deterministic model of `pacer_test.go`, using every probe instead of the fastest per 16 ms raised the
 p95 queue from 8.5 ms to 65–69 ms with a receiver that stalls 100 ms per second, and to 44–140 ms with loss.
 The periodic drain that refreshes the baseline costs about 0.3% of the link.
 
-**Not measured: real TCP with delay and loss.** The test machine's kernel has no netem. The choice of BBR
-and `TCP_NOTSENT_LOWAT` for bulk connections is therefore untested, and the model covers only what loss does
-to probes and byte counts.
+## Real TCP
+The kernel has no netem, so a program between two TUN devices emulated the link; `docs/scale.md` has the setup.
+
+The first guess, that the pacer takes retransmission delay for a queue, was mostly wrong: at 0.1% loss its rate stayed near
+1 Gbit/s while its queue ran empty. The second, that the prefetch window is too small, was wrong too: 2.5 times the
+window gave 9.0, 10.3 and 10.1 s. The limit was prefetch credit, which the reader earns one directory at a time, and each
+directory took 450 to 800 ms. Three things added round trips to it:
+
+- Its extents queued behind guesses about other directories. Those now have their own class, with twice the window (`08e9098`).
+- A demand read named more siblings than its budget covered. They counted as on their way, so prefetching skipped them (`682dbd3`).
+- Chunks waited in sockets whose window a loss had closed, and each loss held back a sixteenth of the data in flight. The
+  sender now asks `TCP_INFO` which lane can transmit, and a link that has delivered 192 Mbit/s gets 64 lanes (`87a502a`).
+
+Seconds for the cold read, alternating, on a shared machine at load averages of 40 to 96. The changes were tuned on the
+seeds of the first shots; those of the second were new.
+
+| Variant | Loss | First shot of a cluster | Second shot |
+|---|---|---|---|
+| Before (`b1f9a58`) | none | 7.5, 8.5, 8.9 | 7.1, 7.5, 8.1 |
+| After (`5943a3f`) | none | 6.8, 7.3, 12.8 | 6.5, 6.2, 7.8 |
+| Before | 0.1% | 8.8, 11.1, 11.9 | 8.4, 8.6, 8.7 |
+| After | 0.1% | 7.5, 8.6, 9.0 | 7.2, 7.3, 7.3 |
+| After, without the speculative class | 0.1% | 8.5, 9.1, 10.2 | 7.5, 7.3, 8.0 |
+| After, without the limit on siblings | 0.1% | 8.6, 9.0, 10.2 | 7.4, 8.0, 7.2 |
+| After, with 16 lanes in turn | 0.1% | 7.7, 8.5, 9.1 | 7.6, 7.2, 7.9 |
+
+Through the emulator, `bench handover --sites 2` went from 8.23, 6.56, 6.77 s to 6.68, 6.21, 6.43 s. The added delay of a
+small call beside bulk data stayed at a p50 of 9.3 to 10.2 ms. The first transfer over 100 Mbit/s now uses 96.1 to 98.7% of the link.
+
+| Tried and not kept | Result |
+|---|---|
+| All 64 lanes from the start | It shortens slow start by two round trips. But on a real link of 20 Mbit/s their initial windows broke the sessions: 25 and 28 s with `EHOSTUNREACH`, against 12 s. Opened on demand, six runs took 10.7 to 11.9 s. |
+| 192 lanes | 7.9, 9.2, 8.7 s against 7.6, 7.6, 8.2 s with 64, and up to 26,000 packets overflowed the buffer. |
+| Credit of 2.85 bytes per byte and 10 MiB more allowance | A mean of 6.93 s against 7.08 s over five seeds, which is within the noise, and nearer the limit on waste. |
+
+Not built: padding that takes new connections through slow start, which every link would pay after every failover; and
+UDP with forward error correction, which would remove both remaining costs. At 8 Mbit/s, the first transfer still lost its
+sessions in one of three runs, before and after these changes, because the pacer starts at 1 Gbit/s.
+
+## Stalls on a loaded host
+On 240 VMs at peak load, a save and a move once stalled for over 5 s with all links up. Three defects of the pacer can
+each cause that. They were reproduced on one machine, so it is not known which of them, if any, occurred there.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| Recalibration stops the queue until the link is quiet, but control and small demand messages bypass the pacer. | In the model, with 30 Mbit/s of them, the queue never resumed. | Only bytes sent before the recalibration count (`f50ac7a`). |
+| Scheduling delay looks like a queue. The sender slows, measures its own lower rate, and repeats. | With 20, 40 and 100 ms of it, the model used 9.5, 2.6 and 2.2% of 1 Gbit/s. | A delay that falls faster than the link can drain is jitter, and is subtracted: over 80% at each, which a test requires (`f50ac7a`). |
+| After an overflow the sender pauses while the sockets drain, so its sent bytes measure 0. | A trace at 100 Mbit/s fell from 75 to 1 Mbit/s in one sample. | An estimate that begins in an overload uses received bytes (`5943a3f`). |
+
+The second also made `TestDemandAndPromotedCallsOvertakeQueuedResponses` time out under the race detector. Beside 45 busy
+loops on 3 cores it failed three of three runs, each at 1 Mbit/s, and now passes six of six.
+
+Subtracting the jitter was not enough: at 100 ms the rate still collapsed, until each estimate had to span eight times the
+jitter. It then broke a real link of 100 Mbit/s. The overflowing buffer dropped probes, their repair counted as jitter, and the
+margin hid the full queue. Treating any lasting delay as a queue did not prevent that. Retransmissions above 2% now reset the margin.
+
+A drop from 1,000 to 2 Mbit/s in the simulator silenced a link for over 20 s. That was the emulator: each idle connection read one
+more segment of the old length (`a65b083`). The silence is now 0.6 to 1.2 s.
 
 ## What failed
 - Small demand messages bypassed the queue only while the *total* modelled queue was short. On the first
