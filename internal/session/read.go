@@ -91,13 +91,16 @@ func (session *Session) peekAfterMutations(ctx context.Context, id uint64, query
 }
 
 func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View, error) {
-	shard.mutex.Lock()
-	shard.missCount++
-	lastEarlierNumber := shard.fetches.lastNumber
-	shard.mutex.Unlock()
+	var lastEarlierNumber uint64
 	mayWaitForMutations := fragment.IsDirectory(id)
 	for isRepeated := false; ; isRepeated = true {
-		view, current, isSender := shard.joinFetch(id, query, isRepeated, mayWaitForMutations)
+		shard.mutex.Lock()
+		if !isRepeated {
+			shard.missCount++
+			lastEarlierNumber = shard.fetches.lastNumber
+		}
+		view, current, isSender := shard.joinFetchLocked(id, query, isRepeated, mayWaitForMutations)
+		shard.mutex.Unlock()
 		var err error
 		switch {
 		case current == nil && view.Horizon != 0:
@@ -142,13 +145,11 @@ func (current *fetch) waitForResult(ctx context.Context, subject fetchKey) error
 	return nil
 }
 
-// joinFetch returns a cached view and no fetch, a running fetch, or a new one that the caller must run.
+// joinFetchLocked returns a cached view and no fetch, a running fetch, or a new one that the caller must run.
 // With isRepeated, a fetch has already failed to answer the caller, so only one for its subject is joined.
 // With mayWaitForMutations, it returns neither view nor fetch while own mutations keep the lease on id.
-func (shard *shard) joinFetch(id uint64, query Query, isRepeated, mayWaitForMutations bool) (view View, current *fetch, isSender bool) {
+func (shard *shard) joinFetchLocked(id uint64, query Query, isRepeated, mayWaitForMutations bool) (view View, current *fetch, isSender bool) {
 	now := clock.Now()
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
 	table := &shard.fetches
 	subject := fetchKey{id, query.Name, query.List}
 	key := subject

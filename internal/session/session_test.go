@@ -3,7 +3,9 @@ package session
 import (
 	"context"
 	"errors"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -81,13 +83,21 @@ func TestJoinedReadUsesOnlyALeasedGrant(t *testing.T) {
 		}
 		if stamp == 0 {
 			previous, version = site.receiveAfter(previous), version+1
-			// One read has sent the request, and the other must get the time to join it.
-			time.Sleep(quietPeriod)
+			site.waitUntil("one read waits for the request of the other", hasBlockedJoiner)
 			site.sendGrant(previous, version, 0) // One request serves both, because it was sent after they began.
 		}
 		site.requireVersion(second, version)
 		site.requireVersion(third, version)
 	}
+}
+
+// hasBlockedJoiner reports whether a goroutine is blocked on a fetch. The end of a fetch makes its waiters runnable.
+func hasBlockedJoiner() bool {
+	var stacks strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 2) // A strings.Builder does not fail.
+	return slices.ContainsFunc(strings.Split(stacks.String(), "\n\n"), func(stack string) bool {
+		return strings.Contains(stack, "[select") && strings.Contains(stack, "(*fetch).waitForResult")
+	})
 }
 
 func TestRecallIsAcknowledgedAfterItsInvalidation(t *testing.T) {
