@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -11,14 +12,32 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
+const (
+	// A change time that is more than maxTimeReordering ahead of a change is taken to be from a wrong clock.
+	maxTimeReordering = 30 * time.Second
+	// minTimeStep survives the conversion of a time to floating-point seconds.
+	minTimeStep = time.Microsecond
+)
+
+// getChangeTime returns the time to record in inode. A mutation has the time of its arrival, so a later
+// one can overtake it while it waits for a recall or a transaction. The inode's times must still advance.
+// A new inode keeps the time of its creation, which its mount has already reported.
+func (edit *change) getChangeTime(inode *pb.Inode) int64 {
+	if inode.Id == edit.created || inode.CtimeNs > edit.timeNs+int64(maxTimeReordering) {
+		return edit.timeNs
+	}
+	return max(edit.timeNs, inode.CtimeNs+int64(minTimeStep))
+}
+
 func (edit *change) setAttributes(inode *pb.Inode, operation *pb.SetAttributes) error {
+	timeNs := edit.getChangeTime(inode)
 	if operation.Size != nil {
 		size := operation.GetSize()
-		if err := edit.changeContent(inode, &pb.ContentChange{TruncateSize: &size, Size: size, MtimeNs: edit.timeNs}); err != nil {
+		if err := edit.changeContent(inode, &pb.ContentChange{TruncateSize: &size, Size: size, MtimeNs: timeNs}); err != nil {
 			return err
 		}
 	}
-	AssignAttributes(inode, operation, edit.timeNs)
+	AssignAttributes(inode, operation, timeNs)
 	return nil
 }
 
@@ -63,6 +82,6 @@ func (edit *change) setXattr(inode *pb.Inode, operation *pb.SetXattr) error {
 	if byteCount > fragment.MaxXattrBytes {
 		return syscall.ENOSPC
 	}
-	inode.CtimeNs = edit.timeNs
+	inode.CtimeNs = edit.getChangeTime(inode)
 	return nil
 }

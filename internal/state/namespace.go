@@ -76,9 +76,9 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 	countEntry(directory, current, -1)
 	countEntry(directory, entry, 1)
 	directory.DataVersion++
-	timeNs := edit.timeNs
+	timeNs := edit.getChangeTime(directory)
 	if operation.Fence != 0 {
-		timeNs = max(timeNs, directory.CtimeNs) // Buffered creates arrive in any order.
+		timeNs = max(edit.timeNs, directory.CtimeNs) // Buffered creates arrive in any order.
 	}
 	directory.MtimeNs, directory.CtimeNs = timeNs, timeNs
 	edit.addWrite(func() {
@@ -133,7 +133,7 @@ func (edit *change) changeLink(inode *pb.Inode, operation *pb.ChangeLink) error 
 		}
 		edit.addWrite(func() { edit.state.setFlag(makeKey(tableOrphan, inode.Id), true) })
 	}
-	inode.CtimeNs = edit.timeNs
+	inode.CtimeNs = edit.getChangeTime(inode)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -204,5 +205,27 @@ func TestRepeatedAnchorRequestOutlastsAnEarlierClear(t *testing.T) {
 		if index := site.GetAnchorRequestIndex(directory); index != step.expectedIndex || second == 0 {
 			t.Errorf("after a clear through %d the request has index %d, expected %d", step.throughIndex, index, step.expectedIndex)
 		}
+	}
+}
+
+func TestOvertakenChangeAdvancesTheTimes(t *testing.T) {
+	owner := newReplica(1)
+	var sequence uint64
+	executeAt := func(arrival time.Duration, operations ...*pb.Operation) *pb.Inode {
+		sequence++
+		execute := &pb.Execute{Origin: &pb.Origin{Mount: 7, Sequence: sequence}, TimeNs: int64(arrival), Operations: operations}
+		expectCode(t, owner.applyCommand(&pb.Command{Kind: &pb.Command_Execute{Execute: execute}}), pb.Code_CODE_OK)
+		return owner.GetInode(fragment.RootID)
+	}
+	first, second := executeAt(time.Hour, makeCreate("a")...), executeAt(time.Hour-time.Second, makeCreate("b")...)
+	if second.MtimeNs <= first.MtimeNs || second.CtimeNs <= first.CtimeNs {
+		t.Errorf("an overtaken create changed {%v} to {%v}", first, second)
+	}
+	chmod := &pb.Operation{Fragment: fragment.RootID, Kind: &pb.Operation_SetAttributes{SetAttributes: &pb.SetAttributes{Mode: new(uint32(0o777))}}}
+	if third := executeAt(time.Hour-time.Second, chmod); third.CtimeNs <= second.CtimeNs {
+		t.Errorf("an overtaken chmod changed {%v} to {%v}", second, third)
+	}
+	if corrected := executeAt(time.Minute, makeCreate("c")...); corrected.MtimeNs != int64(time.Minute) {
+		t.Errorf("a create after the clock was set back left {%v}", corrected)
 	}
 }
