@@ -22,6 +22,13 @@ I had expected the first step to suffice. The parts of a step were not measured 
 per second of the second stage from 4,400 to 6,000 with files of 1 KiB, and from 2,900 to 8,700 with files of 8 KiB. There the slowest
 open fell from 64 to 32 s, and the largest node from 514 to 264 MiB.
 
+A longer run with caches of 1 MiB still refused 2,229 local opens in eight stages, at the sites where the library is remote. Hundreds of
+`Warm` requests waited there, and did not yield. With that changed (`f7ec9eb`), runs of three and of eight stages refused none.
+
+The mailbox has a cost. `BenchmarkRead` with 256 reads in flight took 11.3 to 13.4 µs per read before and 14.2 to 16.0 µs after, in three alternating
+runs. With the index of queued requests built only after 50 ms of waiting, four more gave 13.2 to 14.8 and 14.4 to 17.9 µs.
+Without the yield of the processor it was no faster. One read at a time is unchanged.
+
 A limit on the requests in progress was not built. It would have to be near 32 to keep such an event under a second, and
 during a cut that many requests wait for the other side.
 
@@ -53,4 +60,7 @@ evicted at every tick. It now evicts by age over all shards. With one site of 40
 - **Heartbeats set the floor.** With 18 nodes on one core and 64,000 heartbeats a second, Raft leaders lost their majorities, and calls were
   refused and writers fenced (`63e6436`). A node needs about a tenth of a core for 3,500 heartbeats a second and a useful share of requests.
   One heartbeat per mount and node, instead of per shard, would lower that. It was not built.
+- **A busy fragment loads one node.** With one shot of Zipf popularity per site, the busiest of 240 nodes gets 1.9 times the mean of the
+  requests. Leaders are balanced by count, not by load.
 - **A client process whose goroutines do not run for 3 s is still fenced.** The Go client holds back only its own lookups.
+  That is the probable cause of one lost save in `bench peak-faults` on a saturated machine. It was not traced.

@@ -28,9 +28,6 @@ changes went in together, so most gains are not separated.
 - **Idle CPU.** What remains per node and second is about 80 Raft heartbeats and replies, 44 gateway polls and
   reports, and 60 batches of peer heartbeats (counted from the intervals). Fewer need quiescent Raft groups or longer intervals, which
   cost failover time. Neither was tried.
-- **A starved node refuses instead of only slowing down.** See the nodes of one core in `docs/scale.md`. Mounts heard
-  nothing from some shards for 4 s, although leaders stepped down only 3 times. Whether the tunnel, the node's queues or a lapsed
-  leader lease held the answers back was not determined.
 - **24 mounts on one machine** keep it 85% busy, with 630,000 context switches/s, so p99 is probably time in the run queue.
   That load was not profiled.
 - **A path through a remote directory that keeps changing costs WAN round trips**, also to a site's own files. This,
