@@ -49,8 +49,8 @@ core over 10 s, for the whole process. Resident memory was 40 to 44 MB. The targ
 | That, out of phase, with followers on 2 nodes instead of 4 | 3.9, 3.6, 3.4 |
 
 The cost follows wake-ups: about six context switches per write call. Halving the heartbeats saves about one
-point, so they cost about two. Aligning the phases works only where nodes share a boot clock, and bunches
-their work, so it is not used.
+point, so they cost about two. The phases were later aligned by the wall clock, and idle groups
+send half the heartbeats; see `idle-cost.md`.
 
 ## Identity
 

@@ -25,11 +25,7 @@ changes went in together, so most gains are not separated.
 - **One `close` hung for at least 5.6 s before the cut** of the last large run, with one node down per site. It wrote a few
   bytes to a file with extents, whose directory was being moved between sites. The mount answered its probes. 3,948 such
   writes in the simulator, with 10 nodes per site, one of them dead, and moves, took at most 2.2 s.
-- **Idle CPU.** What remains per node and second is about 80 Raft heartbeats and replies, 44 gateway polls and
-  reports, and 60 batches of peer heartbeats (counted from the intervals). Fewer need quiescent Raft groups or longer intervals, which
-  cost failover time. Neither was tried.
-- **24 mounts on one machine** keep it 85% busy, with 630,000 context switches/s, so p99 is probably time in the run queue.
-  That load was not profiled.
+- **Idle CPU** and the load on one machine are in `idle-cost.md`.
 - **A path through a remote directory that keeps changing costs WAN round trips**, also to a site's own files. This,
   and no stall, is why many generators created slowly: 120 of them took 4 s with one file each and 15 s with 300. Pins
   could answer such walks, but their times would be stale outside a cut. The generators now make their two roots together.

@@ -49,7 +49,7 @@ Our own buffers are pooled and held only while they contain data; crypto/tls kee
 These options were weighed and not measured.
 - TCP keepalive and `TCP_USER_TIMEOUT` cannot see a paused process, whose kernel still acknowledges.
 - Fixed pings cost 740 × 2 messages per interval, and a ping waits behind a 16 MiB frame.
-- Chosen: any received bytes answer any sent frame, and a receiver that has sent nothing for 300 ms sends
+- Chosen: any received bytes answer any sent frame, and a receiver that has sent nothing for 400 ms sends
   an ack. Pings go out only while calls are pending, or after 10 s. One timer per process scans all
   connections, and timeouts count its ticks, so a starved process does not close healthy connections.
 
