@@ -60,7 +60,7 @@ evicted at every tick. It now evicts by age over all shards. With one site of 40
 - **Heartbeats set the floor.** With 18 nodes on one core and 64,000 heartbeats a second, Raft leaders lost their majorities, and calls were
   refused and writers fenced (`63e6436`). A node needs about a tenth of a core for 3,500 heartbeats a second and a useful share of requests.
   One heartbeat per mount and node, instead of per shard, would lower that. It was not built.
-- **A busy fragment loads one node.** With one shot of Zipf popularity per site, the busiest of 240 nodes gets 1.9 times the mean of the
+- **A busy fragment loads one node.** With one shot of Zipf popularity per site, the busiest of 240 nodes gets 1.8 to 1.9 times the mean of the
   requests. Leaders are balanced by count, not by load.
 - **A client process whose goroutines do not run for 3 s is still fenced.** The Go client holds back only its own lookups.
   That is the probable cause of one lost save in `bench peak-faults` on a saturated machine. It was not traced.
