@@ -51,7 +51,7 @@ func (backend *memoryBackend) getHorizonLocked(id uint64) clock.Instant {
 }
 
 func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
-	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, LinkCount: 1, Horizon: backend.getHorizonLocked(id)}
+	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, UID: uint32(syscall.Getuid()), LinkCount: 1, Horizon: backend.getHorizonLocked(id)}
 	if file := backend.files[id]; file != nil {
 		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|file.mode, uint64(len(file.data)), file.version
 	}
