@@ -88,3 +88,7 @@ map lookups across hundreds of separate caches.
 The ten-minute run in `docs/scale.md` stalled about every 64 s. In a run of a third of its size on a busy machine, the
 generator's last collections were 63 s apart and took up to 0.7 s, and the first stall coincided with one. That run also had a minute of stalls outside
 collections, so the cause is probable and not proven. One generator process per site was no better at 40 clients each.
+
+A run of 270 s at `101d2a8` on the idle machine, with `GODEBUG=gctrace=1` and stages of 10 s, confirmed it. The generator collected about 57, 114, 174 and
+233 s into the load, at a heap of 10 to 14 GB, and those four stages had a p99 of 0.5 to 2.6 s. Of the other 18 stages from 60 s on, 17 had 3.0 to 5.02 ms.
+One had 2.4 s without a collection, and so did the stages before 50 s, while the heap first grew.

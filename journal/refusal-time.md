@@ -32,3 +32,13 @@ Two of 2,000 further seeds (40174 and 41973, at 39ace9d) had a directory's renam
 a revocation that the cut had interrupted. The trace showed that the check ran in time, every 400 ms, and answered that nothing was in the way:
 it looked at the first conflicting intent, found its coordinator reachable, and returned without looking at the pins. That coordinator was itself
 waiting for a new leader. The check now covers every conflicting intent and then the pins (`TestIntentOfReachableSiteDelaysNoRefusalForPin`).
+
+## Open: a system call that first waits for a new leader
+
+`bench promises --seed 3200205 --rtt 300ms --overlap` at 101d2a8 refused a save by rename 7.40 s into a one-way cut. A node of each site had been wiped 2.9 s
+into it, so the new leaders probably waited until 6.5 s for leases that had ended at 3 s. No check of single requests can remove that wait.
+
+| Option | Expected result |
+|---|---|
+| Log the remaining time of a suspect peer's leases every 500 ms | Not built. It helps only after the suspicion at 1.5 s, so the wait can still end at 5.1 s. |
+| Renew a peer's session only up to a time that a follower has confirmed with a Raft heartbeat, and report that time in votes | Not built. The wait would end about 3 s after the cut, whenever the node fails. It changes Raft's messages. |
