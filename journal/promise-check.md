@@ -1,7 +1,7 @@
 # Independent promise check
 
-Two checks on a shared 32-core VM, each by a model that wrote neither the product nor the checker: the
-[release check](#release-check), and the [first check](#first-check) before it.
+Three checks on a shared 32-core VM, each by a model that wrote neither the product nor the checker: the
+[overload and idle check](#overload-and-idle-check), and before it the [release check](#release-check) and the [first check](#first-check).
 
 ## Promises and their checks
 
@@ -25,6 +25,7 @@ Two checks on a shared 32-core VM, each by a model that wrote neither the produc
 | Mapped pages are dropped on a change | guarantees | `TestRecallDropsMappedPages`, `TestReportedBugsAreAbsent`; no recorded history |
 | One owner, also when a cut interrupts handoffs | P3, F3 | `fsck` after each run; sim after each step; `TestCutHandoffsKeepOneOwner`; `spec/handoff.pml` |
 | `EHOSTUNREACH` within 5 s, and no divergence | P3 | Rules `refusal`, `agreement`. Under a flapping cut, the time counts from the latest cut. |
+| No call is refused for being slow; a directory's times do not go back | guarantees, posix | [Clients that time each system call](#clients-that-time-each-system-call), which found exceptions; `TestOvertakenChangeAdvancesTheTimes` |
 | A refused change is whole, and never follows the next one | guarantees | Rule `linearizable`; `TestRefusedMutationCannotFollowTheNextOne` |
 | The owner's site keeps working; a third site relays; one lost node per site causes no error | guarantees | Rules `available`, `progress` |
 | A site that is cut off keeps its paths, with current names and permissions | guarantees | Rule `available`; sim; `TestPinLeaseEndsBeforePermissionsChange`; client `pins` |
@@ -45,6 +46,93 @@ processes; the size in the brief (1 billion files, shots of 2 TB). **No history 
 root squash, changes of membership, full or corrupt disks, power cuts, packet loss, more than three nodes per site, files above 290 MiB,
 or more than one machine. No test in the repository reads through a full block cache under faults.
 
+## Overload and idle check
+
+It followed the changes for saturated nodes, idle timers, unleased directories and WAN pacing. 101d2a8 was built from a clean clone and recorded
+for 33 minutes, with three or four clusters at once on 4 to 6 cores each and one shared disk. No seed was run again to make it pass.
+
+No record had a stale read of saved bytes or of a name, a lost or duplicated saved write, a false `ENOENT` or a non-atomic rename, and `fsck` found
+no damage. **Nine of 30 runs failed**, for errors without a cut, old times of directories, slow calls or a late refusal.
+
+The simulation passed seeds 700,001 to 715,000 of `TestRandomRuns`, and 800,001 to 804,000 of `TestFailoverInCutDelaysNoRefusal`.
+
+| Seed of `bench promises` | Flags | Seconds | Operations | Longest refusal, s | Verdict |
+|---|---|---|---|---|---|
+| 3200101 | `--rtt 4ms --think-time 8ms` | 174 | 126,687 | 4.08 | Valid |
+| 3200102 | `--sites 6 --clients 2` | 214 | 70,342 | 4.09 | Valid |
+| 3200103 | `--sites 5 --clients 2 --rtt 40ms --overlap` | 205 | 85,568 | 4.04 | Valid |
+| 3200104 | `--rtt 10ms --overlap` | 197 | 129,176 | 4.11 | Valid |
+| 3200105 | `--sites 4 --clients 3 --rtt 80ms` | 174 | 74,792 | 4.08 | Valid |
+| 3200106 | `--sites 6 --clients 2 --overlap` | 238 | 72,336 | 4.05 | Valid |
+| 3200107 | `--rtt 20ms` | 176 | 99,311 | 4.09 | Valid |
+| 3200108 | `--rtt 4ms --overlap` | 182 | 105,930 | 4.07 | Valid |
+| 3200109 | `--sites 4 --clients 3 --rtt 30ms --overlap` | 190 | 91,872 | 4.06 | **Failed:** `available`, 110 calls while the machine stalled |
+| 3200110 | `--rtt 20ms --faults site-restart,mount-kill,mount-pause,mount-isolate,clock-jump --duration 110s` | 126 | 70,897 | 4.08 | Valid |
+| 3200201 | `--overlap` | 208 | 59,321 | 4.06 | Valid |
+| 3200202 | `--rtt 300ms` | 231 | 51,532 | 4.09 | **Failed:** `progress`, one rename of 11.1 s |
+| 3200203 | `--rtt 480ms` | 275 | 41,944 | 4.08 | **Failed:** `progress`, six calls of up to 14.1 s |
+| 3200204 | none | 171 | 52,570 | 4.04 | Valid |
+| 3200205 | `--rtt 300ms --overlap` | 246 | 47,362 | 7.40 | **Failed:** `refusal`, one after 7.40 s |
+| 3200206 | `--overlap --faults partition,partition-one-way,partition-flap --duration 150s` | 200 | 52,362 | 4.03 | Valid |
+| 3200207 | `--rtt 200ms` | 192 | 49,305 | 4.06 | Valid |
+| 3200208 | `--rtt 60ms --faults node-kill,node-pause,node-isolate,node-wipe,node-rollback,clock-jump --duration 140s` | 168 | 59,583 | 0.00 | Valid |
+| 3200209 | `--rtt 100ms --overlap` | 210 | 68,697 | 4.04 | Valid |
+
+### Clients that time each system call
+
+They are not in the repository, and compare answers like the [earlier ones](#additional-clients). Any error without a cut or a lost majority fails the run,
+as does a call that spends over 5 s in one cut. Idle periods last 8 to 90 s. Starved nodes share one core with 4 to 40 busy loops.
+
+| Client | Work |
+|---|---|
+| `single` | Overwrites, replacements and reads, with one thread per mount and directory |
+| `churn` | Four writers create, rename and remove files in one directory, and pause for 2 s in every 7. Every mount reads its names, files and times; `many` has five times the readers. |
+| `bulk` | Files of 6 MiB are replaced at one site and read at another |
+| `move` | A directory moves every 1.5 s |
+
+| Seed | Clients | Sites, round trip | Faults | Seconds | System calls | Verdict |
+|---|---|---|---|---|---|---|
+| 701 | single, churn, move | 3, 60 ms | kill, pause, isolate, link | 155 | 310,467 | Valid |
+| 702 | single, bulk, churn | 2, 40 ms | 2, 8 and 20 Mbit/s; 2 Mbit/s with 400 ms | 189 | 260,127 | **Failed:** one read refused |
+| 703 | single, churn | 3, 150 ms | flap | 206 | 366,271 | Valid |
+| 704 | single | 3, 150 ms | idle, then kill, pause, isolate, link | 213 | 55,172 | Valid |
+| 705 | single, churn, move | 3, 60 ms | starved nodes | 158 | 308,278 | **Failed:** 71 refusals, one fence, old times |
+| 706 | single, churn | 3, 150 ms | cut, oneway, loss of a majority; most after idling | 188 | 153,018 | Valid |
+| 707 | single, bulk, churn, move | 3, 150 ms | 2 to 20 Mbit/s | 187 | 251,891 | Valid |
+| 708 | single, bulk, churn, many, move | 2, 150 ms | flap, cut, oneway | 183 | 556,351 | Valid |
+| 709 | single, churn, many, move | 3, 20 ms | kill, pause, isolate, link | 142 | 750,887 | **Failed:** old times; 18 refusals while the machine stalled |
+| 710 | single, churn, move | 3, 60 ms | flap, cut, oneway, a starved site | 172 | 352,896 | **Failed:** refusals while a whole site was starved |
+| 711 | single, churn, move | 3, 60 ms | starved nodes | 209 | 400,553 | **Failed:** one refusal, old times |
+
+They can fail. Without the wait for recalls they got 130 stale reads (seed 907), and with timeouts of 6 s, 13 late refusals (905). They are
+weak against a read that uses an earlier fetch of an unleased directory: only the times showed it, once in 19 s (906).
+
+### Findings
+
+| Finding | Evidence | State |
+|---|---|---|
+| One starved node per site causes errors, where a paused one causes none | In 3 of 18 such faults (705, 711), shards were silent for 4 s, and once a healthy mount was fenced. Its `close` gave `EIO`, and 93 reads lacked that unsaved write. The logs show the gateway route changing back and forth, so the slow node apparently keeps regaining it. b1f9a58 had 759 errors in 12 such faults (801). | **Open** |
+| A read was refused on a link that was up | 10 s after a drop from 1,000 to 2 Mbit/s and from 40 to 400 ms (702). Gateway sessions closed and interrupted the extent's transfer. `retryUntilRefusal` gives up after 4 s of failed attempts, although the site answered other calls. | **Open** |
+| A refusal came 7.40 s into an uninterrupted cut | A node of each site was wiped 2.9 s into a one-way cut (3200205). Inferred: the rename waited behind another of its mount, which waited for a new leader. That is the limit "A node fails early in a cut", at 4.5 s after the failure. | **Open** |
+| Calls take over 10 s at 300 ms too | A rename under a flapping link (3200202). At a65b083, five calls of up to 11.2 s with `--overlap` (3100202). Two were `stat` calls, which apparently waited for the kernel's lock on a directory in which their mount was saving. With the same flags, b1f9a58 reached 9.7 and 9.4 s. | **Open**; the limit is the checker's |
+| `stat` of a remote directory gave times up to 43 s old, without a cut | 705, 709 and 711; once 1.1 s after a node was paused. Inferred from the code: after 1.5 s of its owner's silence, a pinned directory is answered from the pin, with the times that it had when it was pinned. The guarantees allowed this only in a cut, and named the times of the last contact. | **Open** as a limit |
+| Two clusters refused calls in the same second | 3200109 and 709, on separate cores, each while nodes failed: some shards had no leader for 4 s. In a third cluster, local `fsync` calls took up to 2.5 s and ended at the same time. The shared disk probably stalled; it was not measured. | Not examined further |
+| A site whose three nodes share 1/25 of a core is refused | 710; before 101d2a8 also 603, and once at 1/9 (614) | An assumption of the guarantees |
+| Concurrent changes set a directory's times back | By up to 57 ms, 13 times in 35 s without a fault (607, at 5943a3f). A mutation stored the time of its arrival. | Fixed in 9dd3fe6 |
+| A drop to 2 Mbit/s gave 1,205 refusals | 609, at 5943a3f. The emulator queued segments of the old length. | Fixed in a65b083 |
+| Refusals take 6 to 11.4 s around flapping cuts | Each short heal restarts the timeout. In 703, 708 and 710, no call spent more than 3.73 s in one uninterrupted cut. Before 101d2a8, the most was 4.06 s (601). After the loss of a majority it was 4.37 s (706), and 4.63 s before (605). | In the guarantees |
+
+### Changed tests since b1f9a58
+
+None is less strict. Most follow renamed functions.
+
+| Change | Finding |
+|---|---|
+| `TestJoinedReadUsesOnlyALeasedGrant` waits until the read has joined | It establishes the precondition, and changes no assertion. |
+| Two tests of merged requests wait for `indexDelay`; the throttle's test records other work | They follow intended changes of behaviour, with the same assertions. |
+| The scenarios compare a 64-bit hash of a file's body instead of its bytes | As strict, except for collisions. Lengths and versions are still compared. |
+| The emulator applies a lower bandwidth to waiting reads | It removes a burst that the emulator itself made. Sudden drops are easier to survive since. |
+
 ## Release check
 
 Built from clean clones. Two clusters ran at once, and for one minute three, beside the simulation and other work, at load averages
@@ -52,7 +140,7 @@ of 10 to 116. No seed was run again to make it pass.
 
 The final code, 39ace9d, was recorded for 30 minutes. No record of any commit had a stale read, a lost or duplicated write, a false `ENOENT` or
 a non-atomic rename, and `fsck` found no damage. The simulation found one stale read, whose fix ended the record of d57b19d after 22 minutes.
-Still open: renames of over 10 s at round trips near 500 ms, rare late refusals after a failover in a cut, and the 90% of `split-ownership`.
+Renames of over 10 s at round trips near 500 ms are still open. a44a230 fixed the two late refusals of the simulation and the 90% of `split-ownership`.
 
 ### `roamfs bench promises`
 
@@ -120,10 +208,10 @@ recall of leases on pins, `pins` got 1,598 stale answers (seed 902). The seed de
 | d57b19d | 305 | buffered, pins, rm | 3, 100 ms | cut, flap, oneway, oneway | 211 | 1,581,375 | Valid; two paths lost their pins |
 | d57b19d | 306 | walk, tar, replace, big | 2, 20 ms | kill, pause, isolate | 84 | 236,307 | Valid |
 | d57b19d | 401 | big, walk | 3, 40 ms | kill, pause, link, isolate | 153 | 322,382 | Valid |
-| d57b19d | 402 | pins, rm | 3, 60 ms | cut, flap, oneway | 181 | 1,347,716 | Valid; 45 refusals after 5 to 7.2 s, which may span a flap, **not examined** |
+| d57b19d | 402 | pins, rm | 3, 60 ms | cut, flap, oneway | 181 | 1,347,716 | Valid; 45 refusals after 5 to 7.2 s, which may span a flap; see the [later check](#findings) |
 | d57b19d | 403 | tar, rm, replace | 3, 20 ms | kill, pause, link, isolate | 161 | 157,812 | Valid |
 | d57b19d | 404 | buffered, outcome | 3, 30 ms | cut, flap, oneway, restart, kill | 170 | 56,264 | Valid |
-| d57b19d | 406 | pins, walk, replace | 2, 150 ms | cut, flap, oneway, restart, kill | 206 | 943,020 | Valid; one refusal after 9.2 s, which may span a flap, **not examined** |
+| d57b19d | 406 | pins, walk, replace | 2, 150 ms | cut, flap, oneway, restart, kill | 206 | 943,020 | Valid; one refusal after 9.2 s, which may span a flap; see the [later check](#findings) |
 | d57b19d | 407 | big, tar | 3, 40 ms | cut, flap, oneway, restart | 292 | 88,124 | **Failed:** `rsync` hung, and `rm` misreported a refusal |
 | d57b19d, patched | 408 | pins, buffered | 3, 10 ms | kill, pause, isolate, link | 140 | 1,246,911 | Valid |
 | 39ace9d | 501 | pins, rm | 3, 60 ms | cut, flap, oneway | 185 | 1,296,841 | Valid |
@@ -168,7 +256,7 @@ Two of the three runs with round trips near 500 ms reported one. The first came 
 directories, and this one waited 3.5 s for another and then took 7.1 s, or 14 round trips. A rename of the site's own file waited 7.7 s behind it.
 The second overlapped other renames of its mount for 3.6 s, and then the cut of a link. The limit of 10 s is the checker's; no document promises it.
 
-### `split-ownership` missed its 90% (seed 405 at d57b19d, open)
+### `split-ownership` missed its 90% (seed 405 at d57b19d, fixed in a44a230)
 
 | Round | In flight | In transfer | Unusable | Usable | All serve after |
 |---|---|---|---|---|---|
@@ -177,6 +265,7 @@ The second overlapped other renames of its mount for 3.6 s, and then the cut of 
 | `destinations` | 3,091 | 10 | 4 | 99.9% | 1.23 s |
 
 Every promise held. The window kept its bound in `sources`; the other 121 files had probably arrived before their pins. The load average was about 80.
+The window now counts such arrivals ([release-window.md](release-window.md#arrivals-without-a-pinned-path)). At 101d2a8, `sources` left 96.2% usable in both of two runs.
 
 ### Failures of the tools (seeds 302 and 407)
 
@@ -184,10 +273,10 @@ After refusals in a cut, an `rsync` never ended. Its three processes waited in `
 GNU `rm` 9.1 reported "Is a directory" or "Directory not empty" in the cuts; for the second, the mount's log has the refusal of that directory 0.2 s before.
 Later runs gave `rsync` a time limit.
 
-### Two refusals after a failover in a cut were still late (simulation seeds 40174 and 41973 at 39ace9d, open)
+### Two refusals after a failover in a cut were still late (simulation seeds 40174 and 41973 at 39ace9d, fixed in a44a230)
 
 A rename and a removal of a directory were refused after 5.65 and 5.42 s, each for a pin of the site that was cut off. That is the case which
-[refusal-time.md](refusal-time.md) set out to remove. The cause was **not traced**. To replay one:
+[refusal-time.md](refusal-time.md) set out to remove. It now has the cause: [an intent hid the pin](refusal-time.md#an-intent-hid-a-pin). To replay one at 39ace9d:
 `go test ./internal/protosim -run TestFailoverInCutDelaysNoRefusal -seed 40174 -seeds 2`. No recorded run with `--overlap` had a late refusal.
 
 ### Review of changed tests
