@@ -33,6 +33,11 @@ So renames kept the pin, still after 2 minutes, and in a cut the owner could not
 | Search for children before answering a revocation | Not built. It delays every such rename, and needs the lock that a pending acquisition holds while it waits for that rename. |
 | Search before the renewal, and drop the revoked record instead (chosen) | The first rename ends the pin. A child that arrives in the same shard shares the request's row, so the state machine keeps the row if it has one. |
 
+## Pins answered during a failover
+Clients saw directory times that were up to 43 s old 1.06 s into a node's pause, without any cut (101d2a8). Pins answered as soon as the peer was suspect, and a new
+leader starts with 1 s of silence. They now answer only if the gateways have had no round trip for 1.5 s either, or the shard is unreachable
+(`TestSilentShardOfReachableSiteIsNotAnsweredFromPins`).
+
 # Open files that are unlinked
 The first design had recall acknowledgements report open files. A mount can have a file open without a
 lease, if the file is contended or the lease was evicted, and then nobody asks it. Instead the mount

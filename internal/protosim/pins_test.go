@@ -128,3 +128,20 @@ func TestLookupsOfRemoteNamesInCutShareSearches(t *testing.T) {
 		sim.checkRecovery()
 	})
 }
+
+func TestSilentShardOfReachableSiteIsNotAnsweredFromPins(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		_, walker, parent, _, heal := sim.startCutWithLeasedPins()
+		heal()
+		sim.runFor(5 * time.Second)
+		previousCount := sim.counts["pinned read"]
+		sim.network.isDropped = func(message *pb.Message) bool { return message.From.Site != message.To.Site }
+		walker.startTask(func() { walker.readFragment(parent, query{isUncached: true}) })
+		sim.runFor(2500 * time.Millisecond)
+		sim.network.isDropped, sim.forbidsErrors = nil, true
+		sim.waitForIdleMounts()
+		if count := sim.counts["pinned read"] - previousCount; count != 0 {
+			sim.reportViolation("%d reads were answered from a pin without a cut", count)
+		}
+	})
+}

@@ -12,14 +12,14 @@ import (
 )
 
 const (
-	// suspicionTimeout is the silence after which the leader asks other sites too, answers from path
-	// pins, and starts nothing that a cut would leave in doubt.
+	// suspicionTimeout is the silence after which the leader asks other sites too, and starts
+	// nothing that a cut would leave in doubt.
 	suspicionTimeout = 1500 * time.Millisecond
 	// electionAllowance is the least part of fragment.RefusalTimeout that a new leader counts as spent.
 	electionAllowance = time.Second
 	// suspectProbeInterval bounds the time from a heal to the first heartbeat that crosses the link.
 	suspectProbeInterval = 100 * time.Millisecond
-	// recoveryRoundTrips is how long after a suspicion path pins still answer, so that paths to the
+	// recoveryRoundTrips is how long after a cut path pins still answer, so that paths to the
 	// site's own fragments do not wait for the leases that replace them.
 	recoveryRoundTrips = 3
 )
@@ -33,8 +33,10 @@ type peer struct {
 	roundTripTime               time.Duration
 	term                        uint64
 	lastExtraHeartbeat          clock.Instant
-	// recoveryEnd is recoveryRoundTrips, and at most suspicionTimeout, after the end of the last suspicion.
+	// recoveryEnd is recoveryRoundTrips, and at most suspicionTimeout, after the end of the last cut.
 	recoveryEnd clock.Instant
+	// wasCutOff keeps isCutOff true until the next round trip.
+	wasCutOff bool
 	// pulledMoves is how much of the peer's move log the hints reflect.
 	pulledMoves uint64
 	channel
@@ -77,6 +79,13 @@ func (leader *Leader) getSilence(site uint32) time.Duration {
 
 func (leader *Leader) isSuspect(site uint32) bool { return leader.getSilence(site) >= suspicionTimeout }
 
+// isCutOff reports whether path pins answer for site. Their times are old, so a failover, in which only
+// the shard is silent, must not count.
+func (leader *Leader) isCutOff(site uint32) bool {
+	return leader.isUnreachable(site) ||
+		leader.isSuspect(site) && (leader.getPeer(site).wasCutOff || leader.config.GetSiteSilence(site) >= suspicionTimeout)
+}
+
 func (leader *Leader) isRecovering(site uint32) bool {
 	peer := leader.getPeer(site)
 	return peer != nil && leader.env.Now() < peer.recoveryEnd
@@ -100,7 +109,7 @@ func (leader *Leader) probeSuspects() {
 		hasSuspect = false
 		for _, peer := range leader.peers {
 			if leader.isSuspect(peer.site) {
-				hasSuspect = true
+				hasSuspect, peer.wasCutOff = true, leader.isCutOff(peer.site)
 				leader.sendHeartbeat(peer, nil)
 			}
 		}
@@ -127,7 +136,10 @@ func (leader *Leader) receiveHeartbeatReply(message *pb.Message) {
 	}
 	wasSuspect := leader.isSuspect(peer.site)
 	if wasSuspect {
-		peer.reachableSince, peer.recoveryEnd = now, now.Add(min(recoveryRoundTrips*peer.roundTripTime, suspicionTimeout))
+		peer.reachableSince = now
+	}
+	if peer.wasCutOff {
+		peer.wasCutOff, peer.recoveryEnd = false, now.Add(min(recoveryRoundTrips*peer.roundTripTime, suspicionTimeout))
 	}
 	if wasSuspect || reply.Term > peer.term {
 		leader.retryCalls()

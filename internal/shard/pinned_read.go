@@ -42,12 +42,12 @@ func (leader *Leader) readPinned(request *pb.Message) *pb.Reply {
 	return leader.attachSession(&pb.Reply{Grants: []*pb.Grant{grant}}, session, request)
 }
 
-// isPinLeasable is true while the owner of directory is suspect, and afterwards until the site has a
+// isPinLeasable is true while the owner of directory is cut off, and afterwards until the site has a
 // lease or the recovery ends.
 func (leader *Leader) isPinLeasable(directory uint64) bool {
 	site := leader.locateFragment(directory).Site
 	_, _, horizon := leader.cache.GetInode(directory, leader.env.Now())
-	return !leader.view.IsOwned(directory) && (leader.isSuspect(site) || leader.isRecovering(site) && horizon == 0)
+	return !leader.view.IsOwned(directory) && (leader.isCutOff(site) || leader.isRecovering(site) && horizon == 0)
 }
 
 // watchPinLeases recalls the leases on the pin of directory once mounts can get the current times.

@@ -137,7 +137,7 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 			}
 		}
 		ownerSite := leader.locateFragment(id).Site
-		if !hasTriedPin && (leader.isSuspect(ownerSite) || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
+		if !hasTriedPin && (leader.isCutOff(ownerSite) || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
 			hasTriedPin = true
 			if reply := leader.readPinned(request); reply != nil {
 				return reply
