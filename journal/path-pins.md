@@ -38,6 +38,12 @@ Clients saw directory times that were up to 43 s old 1.06 s into a node's pause,
 leader starts with 1 s of silence. They now answer only if the gateways have had no round trip for 1.5 s either, or the shard is unreachable
 (`TestSilentShardOfReachableSiteIsNotAnsweredFromPins`).
 
+## Pins gave stale extended attributes
+`TestPromisesHoldUnderEveryFault` once recorded a directory's old extended attribute 0.9 s after a heal, 0.1 s after another site had changed it.
+A pin stores the whole inode, and only a change of the permissions or the link revokes it, so `getxattr` could be stale whenever a pin answered.
+`TestPinnedDirectoryGivesNoStaleXattr` reproduces that in a plain cut. Revoking pins on `setxattr` was not built: each such call would open a
+window without a path. The mount now asks the owner instead, and is refused in a cut.
+
 # Open files that are unlinked
 The first design had recall acknowledgements report open files. A mount can have a file open without a
 lease, if the file is contended or the lease was evicted, and then nobody asks it. Instead the mount

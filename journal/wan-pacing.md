@@ -144,3 +144,8 @@ failed as unreachable 3.94 to 4.08 s after a site was isolated.
 
 Idle, a link carries 6.5 kB/s of probes each way. Six sites of three nodes and their emulator, all in one
 process, used 0.63 cores; the shares of nodes and emulator were not separated.
+
+## Open: sessions close repeatedly on two cores
+With 18 nodes on 2 cores, `bench split-ownership --handoffs 64 --rounds destinations` logs hundreds of route changes. A session that is silent for 1.5 s closes, and
+its successor needs 19 TLS handshakes, which probably starve the next one. The command failed in 3 of 4 runs at b1f9a58, and in 2 of 4 at 101d2a8, with refusals after
+6.1 and 6.6 s. Closing after 3 s shortened the recovery from 7 to 54 s down to 6 to 8 s, but 3 of 4 runs still had a late refusal, so it was not kept.

@@ -29,6 +29,23 @@ func TestCutOffSiteKeepsWorkingOnItsShot(t *testing.T) {
 	}
 }
 
+func TestPinnedDirectoryGivesNoStaleXattr(t *testing.T) {
+	cluster := harness.StartCluster(t, buildTopology(2, 1))
+	owned, pinned := cluster.GetPath("vancouver-1", "show"), cluster.GetPath("tokyo-1", "show")
+	harness.RequireNoError(t, os.MkdirAll(owned+"/shot", 0o755))
+	harness.RequireNoError(t, syscall.Setxattr(owned, "user.state", []byte("old"), 0))
+	cluster.RunCommand("move", owned+"/shot", "--to", "tokyo", "--wait")
+	harness.RequireNoError(t, syscall.Setxattr(owned, "user.state", []byte("new"), 0))
+	cluster.RunSimCommand("partition", "tokyo", "vancouver")
+
+	_, err := os.Stat(pinned + "/shot")
+	harness.RequireNoError(t, err)
+	value := make([]byte, 3)
+	if _, err := syscall.Getxattr(pinned, "user.state", value); !errors.Is(err, syscall.EHOSTUNREACH) {
+		t.Errorf("getxattr in the cut returned %q and error %v, expected EHOSTUNREACH", value, err)
+	}
+}
+
 // checkCutAndHeal expects that tokyo owns the shot and that the mount tokyo-2 has not accessed it.
 func checkCutAndHeal(t *testing.T, cluster *harness.Cluster) {
 	files := listShotFiles()

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,7 +47,9 @@ func (methods *placement) surveyDirectory(ctx context.Context, call *Call, param
 		return permission.IsGranted(call.Caller, permission.Read|permission.Search, mode, uid, gid)
 	}
 	directory, err := call.ResolvePath(ctx)
-	if err == nil {
+	if err == nil && directory.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+		err = syscall.ENOTDIR
+	} else if err == nil {
 		err = call.CheckAccess(directory, permission.Read|permission.Search)
 	}
 	if err != nil {

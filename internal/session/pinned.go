@@ -12,6 +12,7 @@ func (shard *shard) peekPinned(directory uint64, query Query, now clock.Instant)
 	if !fragment.IsDirectory(directory) || query.List {
 		return View{}, false
 	}
+	view.IsPinned = true
 	shard.mutex.Lock()
 	view.Inode, view.OwnerSite = shard.cache.GetPin(directory, now)
 	view.Entry = shard.cache.GuessPinnedEntry(directory, query.Name, now)

@@ -37,6 +37,8 @@ type View struct {
 	Entry   *pb.Entry
 	Entries []*pb.Entry
 	Content []byte
+	// IsPinned means that a path pin answered. Only the permissions and the link of Inode are then current.
+	IsPinned bool
 	// Horizon is the end of the lease, or 0 if the view must not be cached.
 	Horizon clock.Instant
 	// IsMiss reports that the call waited for a request.
@@ -110,7 +112,7 @@ func (session *Session) Forget(id uint64) {
 
 // buildView answers query from grant, without a lease, if grant has the parts that it asks for.
 func buildView(grant *pb.Grant, query Query) (view View, isAnswered bool) {
-	view = View{Inode: grant.Inode, OwnerSite: grant.OwnerSite, Content: grant.InlineContent}
+	view = View{Inode: grant.Inode, OwnerSite: grant.OwnerSite, Content: grant.InlineContent, IsPinned: grant.IsPinned}
 	switch {
 	case query.Name != "":
 		index, isListed := searchEntries(grant.Entries, query.Name)

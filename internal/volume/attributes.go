@@ -166,11 +166,11 @@ func (volume *Volume) ReadSymlink(ctx context.Context, id uint64) ([]byte, error
 
 // GetXattr returns the value of an extended attribute, or ENODATA. The caller must not modify it.
 func (volume *Volume) GetXattr(ctx context.Context, id uint64, name string) ([]byte, error) {
-	view, _, err := volume.readAttributes(ctx, id, session.Query{})
+	xattrs, err := volume.readXattrs(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	for _, xattr := range view.Inode.Xattrs {
+	for _, xattr := range xattrs {
 		if string(xattr.Name) == name {
 			return xattr.Value, nil
 		}
@@ -178,11 +178,20 @@ func (volume *Volume) GetXattr(ctx context.Context, id uint64, name string) ([]b
 	return nil, syscall.ENODATA
 }
 
+// readXattrs does not trust a path pin, because a change of extended attributes revokes none. No pin answers a listing.
+func (volume *Volume) readXattrs(ctx context.Context, id uint64) ([]*pb.Xattr, error) {
+	view, _, err := volume.readAttributes(ctx, id, session.Query{})
+	if err == nil && view.IsPinned {
+		view, err = volume.session.Read(ctx, id, session.Query{List: true, IsExact: true})
+	}
+	return view.Inode.GetXattrs(), err
+}
+
 // ListXattrs returns the names of the extended attributes of id.
 func (volume *Volume) ListXattrs(ctx context.Context, id uint64) ([]string, error) {
-	view, _, err := volume.readAttributes(ctx, id, session.Query{})
+	xattrs, err := volume.readXattrs(ctx, id)
 	var names []string
-	for _, xattr := range view.Inode.GetXattrs() {
+	for _, xattr := range xattrs {
 		names = append(names, string(xattr.Name))
 	}
 	return names, err
