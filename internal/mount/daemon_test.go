@@ -103,10 +103,10 @@ func runDaemon(mountPoint string) error {
 	}()
 	fs := newFileSystem(mount, daemon.backend)
 	err = mount.device.Serve(ctx, func(request *fusedev.Request) syscall.Errno {
-		errno := fs.serveRequest(request)
 		if request.Opcode < fusedev.OpcodeCount {
 			daemon.requestCounts[request.Opcode].Add(1)
 		}
+		errno := fs.serveRequest(request)
 		if delay := daemon.nextDelay.Load(); delay != nil && delay.Opcode == request.Opcode && daemon.nextDelay.CompareAndSwap(delay, nil) {
 			daemon.isDelayed <- struct{}{}
 			time.Sleep(delay.Duration)
