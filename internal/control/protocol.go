@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	// fileSystemType is the type of a roamfs mount in /proc/self/mountinfo.
 	fileSystemType = "fuse.roamfs"
 )

@@ -165,7 +165,7 @@ func (server *Server) receiveRequest(connection *net.UnixConn, allowOther bool) 
 	case !allowOther && !call.IsPrivileged():
 		err = fmt.Errorf("the mount belongs to user %d and has no allow_other option: %w", os.Geteuid(), syscall.EACCES)
 	case message.Version != protocolVersion:
-		err = fmt.Errorf("the command has control protocol version %d, the mount process has %d", message.Version, protocolVersion)
+		err = fmt.Errorf("the command has control protocol version %d, the mount process has %d: mount again with the same version of roamfs as the command", message.Version, protocolVersion)
 	case server.handlers[message.Method] == nil:
 		err = fmt.Errorf("the mount process has no method %q: mount again with this version of roamfs", message.Method)
 	}

@@ -18,8 +18,12 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/state"
 )
 
-// FormatVersion is the version of the data directory's layout.
-const FormatVersion = 1
+const (
+	// FormatVersion is the version of the data directory's layout, rows and log commands.
+	FormatVersion = 2
+	// minFormatVersion is the earliest version that a node upgrades when it starts.
+	minFormatVersion = 1
+)
 
 const (
 	identityFileName    = "identity.json"
@@ -68,7 +72,7 @@ func openDataDirectory(path string, expected diskIdentity) (*os.File, error) {
 func checkIdentity(directory *os.File, expected diskIdentity) error {
 	content, err := os.ReadFile(filepath.Join(directory.Name(), identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return writeIdentity(directory, expected)
+		return createIdentity(directory, expected)
 	}
 	if err != nil {
 		return err
@@ -77,16 +81,21 @@ func checkIdentity(directory *os.File, expected diskIdentity) error {
 	if err := json.Unmarshal(content, &stored); err != nil {
 		return fmt.Errorf("parse %s: %w", identityFileName, err)
 	}
-	if stored.FormatVersion != expected.FormatVersion {
-		return fmt.Errorf("it has format version %d, and this program reads version %d", stored.FormatVersion, expected.FormatVersion)
+	storedVersion := stored.FormatVersion
+	if storedVersion < minFormatVersion || storedVersion > expected.FormatVersion {
+		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d", storedVersion, minFormatVersion, expected.FormatVersion)
 	}
-	if stored != expected {
+	if stored.FormatVersion = expected.FormatVersion; stored != expected {
 		return fmt.Errorf("it belongs to %v, not to %v", stored, expected)
 	}
-	return nil
+	if storedVersion == expected.FormatVersion {
+		return nil
+	}
+	// The earlier program must refuse the directory before anything is written that it would misread.
+	return writeIdentity(directory, expected)
 }
 
-func writeIdentity(directory *os.File, identity diskIdentity) error {
+func createIdentity(directory *os.File, identity diskIdentity) error {
 	names, err := directory.Readdirnames(0)
 	if err != nil {
 		return err
@@ -97,6 +106,10 @@ func writeIdentity(directory *os.File, identity diskIdentity) error {
 			return fmt.Errorf("it has no %s but contains %q; a new node needs an empty directory", identityFileName, name)
 		}
 	}
+	return writeIdentity(directory, identity)
+}
+
+func writeIdentity(directory *os.File, identity diskIdentity) error {
 	content, err := json.Marshal(identity)
 	if err != nil {
 		return err

@@ -33,12 +33,25 @@ func TestDataDirectoryRefusesMisuse(t *testing.T) {
 	if err := directory.Close(); err != nil {
 		t.Fatal(err)
 	}
-	otherNode, otherCluster, otherFormat := identity, identity, identity
-	otherNode.Node, otherCluster.Cluster, otherFormat.FormatVersion = 2, "other", FormatVersion+1
+	otherNode, otherCluster := identity, identity
+	otherNode.Node, otherCluster.Cluster = 2, "other"
 	expectError(path, otherNode, "belongs to node number 1 ")
 	expectError(path, otherCluster, `in cluster "studio"`)
-	expectError(path, otherFormat, "has format version 1")
 	expectError(filepath.Dir(path), identity, "needs an empty directory")
+}
+
+func TestDataDirectoryIsUpgradedAndNeverDowngraded(t *testing.T) {
+	path := t.TempDir()
+	for _, version := range []int{minFormatVersion, FormatVersion} {
+		directory, err := openDataDirectory(path, diskIdentity{FormatVersion: version})
+		if err != nil || directory.Close() != nil {
+			t.Fatalf("version %d: %v", version, err)
+		}
+	}
+	_, err := openDataDirectory(path, diskIdentity{FormatVersion: minFormatVersion})
+	if expected := "has format version 2"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error is %v, expected %q", err, expected)
+	}
 }
 
 func TestStoredSiteMapIsVerified(t *testing.T) {

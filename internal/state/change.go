@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
 
@@ -135,7 +136,8 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 	case *pb.Operation_Purge:
 		edit.purgeOrphan(inode)
 	default:
-		return syscall.ENOSYS
+		// A recorded failure would diverge from the replicas that know the operation.
+		panic(fmt.Errorf("command %d of shard %d has an operation of an unknown kind: a newer version wrote it", edit.state.index, edit.state.shard))
 	}
 	return nil
 }

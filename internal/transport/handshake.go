@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,6 +18,10 @@ import (
 
 // maxRoundTripAllowance caps the round-trip time that a slow handshake can suggest.
 const maxRoundTripAllowance = 500 * time.Millisecond
+
+// ErrVersionMismatch is the cause of a refused connection between programs of two wire versions.
+var ErrVersionMismatch = errors.New("the peer runs another version of roamfs than this program, whose protocol is " + protocolName +
+	": all nodes, mounts and commands need the same version")
 
 type streamConstructor func(net.Conn, *tls.Config) *tls.Conn
 
@@ -43,12 +48,12 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := stream.HandshakeContext(ctx); err != nil {
-		return nil, err
+		return nil, explainHandshakeError(err)
 	}
 	roundTripTime := min(time.Since(startTime), maxRoundTripAllowance)
 	state := stream.ConnectionState()
 	if state.NegotiatedProtocol != protocolName {
-		return nil, fmt.Errorf("peer speaks protocol %q, expected %q", state.NegotiatedProtocol, protocolName)
+		return nil, ErrVersionMismatch
 	}
 	identity, err := pki.ParseIdentity(state.PeerCertificates[0])
 	if err != nil {
@@ -62,6 +67,14 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	conn.callee.cancels = map[uint32]context.CancelFunc{}
 	conn.liveness.timeoutTicks = silenceTicks + int(2*roundTripTime/tickInterval)
 	return conn, nil
+}
+
+// explainHandshakeError adds ErrVersionMismatch to a failure of ALPN, for which crypto/tls has no error value.
+func explainHandshakeError(err error) error {
+	if strings.Contains(err.Error(), "application protocol") {
+		return fmt.Errorf("%w (%w)", ErrVersionMismatch, err)
+	}
+	return err
 }
 
 // isAbandonedHandshake reports whether the dialler gave up, as it does with redundant attempts.

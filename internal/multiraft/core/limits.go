@@ -64,4 +64,4 @@ const (
 )
 
 // wireVersion is the version of pb.RaftEnvelope.
-const wireVersion = 1
+const wireVersion = 2
