@@ -1004,7 +1004,11 @@ type Operation struct {
 	// revoked_pin_clock states that every path pin up to this pin_clock has been revoked.
 	RevokedPinClock uint64 `protobuf:"varint,32,opt,name=revoked_pin_clock,json=revokedPinClock,proto3" json:"revoked_pin_clock,omitempty"`
 	// is_unforeseen states that the mount's mutation does not name fragment.
-	IsUnforeseen  bool `protobuf:"varint,33,opt,name=is_unforeseen,json=isUnforeseen,proto3" json:"is_unforeseen,omitempty"`
+	IsUnforeseen bool `protobuf:"varint,33,opt,name=is_unforeseen,json=isUnforeseen,proto3" json:"is_unforeseen,omitempty"`
+	// require_lock fails the operation with CODE_FENCED unless the mount still holds a lock on the file.
+	RequireLock bool `protobuf:"varint,40,opt,name=require_lock,json=requireLock,proto3" json:"require_lock,omitempty"`
+	// is_blocking fails a set_lock with EAGAIN if an earlier waiter could take a conflicting lock now.
+	IsBlocking    bool `protobuf:"varint,41,opt,name=is_blocking,json=isBlocking,proto3" json:"is_blocking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,6 +1193,20 @@ func (x *Operation) GetRevokedPinClock() uint64 {
 func (x *Operation) GetIsUnforeseen() bool {
 	if x != nil {
 		return x.IsUnforeseen
+	}
+	return false
+}
+
+func (x *Operation) GetRequireLock() bool {
+	if x != nil {
+		return x.RequireLock
+	}
+	return false
+}
+
+func (x *Operation) GetIsBlocking() bool {
+	if x != nil {
+		return x.IsBlocking
 	}
 	return false
 }
@@ -1441,7 +1459,7 @@ func (x *SetXattr) GetFlags() uint32 {
 type AcquireWrite struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Truncate bool                   `protobuf:"varint,1,opt,name=truncate,proto3" json:"truncate,omitempty"`
-	// require_lock fails the operation with CODE_FENCED unless the mount still holds a lock on the file.
+	// require_lock is Operation.require_lock in logs of format version 1.
 	RequireLock   bool `protobuf:"varint,2,opt,name=require_lock,json=requireLock,proto3" json:"require_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2202,7 +2220,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xe3\x06\n" +
+	"sourceSite\"\xa7\a\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -2222,7 +2240,10 @@ const file_fragment_proto_rawDesc = "" +
 	"\radopt_extents\x18\x16 \x01(\v2\x14.roamfs.AdoptExtentsH\x00R\fadoptExtents\x12%\n" +
 	"\x05purge\x18\x17 \x01(\v2\r.roamfs.PurgeH\x00R\x05purge\x12*\n" +
 	"\x11revoked_pin_clock\x18  \x01(\x04R\x0frevokedPinClock\x12#\n" +
-	"\ris_unforeseen\x18! \x01(\bR\fisUnforeseenB\x06\n" +
+	"\ris_unforeseen\x18! \x01(\bR\fisUnforeseen\x12!\n" +
+	"\frequire_lock\x18( \x01(\bR\vrequireLock\x12\x1f\n" +
+	"\vis_blocking\x18) \x01(\bR\n" +
+	"isBlockingB\x06\n" +
 	"\x04kind\"\xeb\x01\n" +
 	"\rSetAttributes\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +

@@ -2615,8 +2615,11 @@ type Inspect struct {
 	ExplainPlacement bool `protobuf:"varint,3,opt,name=explain_placement,json=explainPlacement,proto3" json:"explain_placement,omitempty"`
 	// tested_operation gives CODE_UNREACHABLE if it would, on Message.fragment, need an unreachable site.
 	TestedOperation *Operation `protobuf:"bytes,4,opt,name=tested_operation,json=testedOperation,proto3" json:"tested_operation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// awaited_lock queues the sender for that lock on Message.fragment. The reply comes when it is the
+	// sender's turn to request it, or with EAGAIN after a second. A repetition keeps the position.
+	AwaitedLock   *Lock `protobuf:"bytes,10,opt,name=awaited_lock,json=awaitedLock,proto3" json:"awaited_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inspect) Reset() {
@@ -2673,6 +2676,13 @@ func (x *Inspect) GetExplainPlacement() bool {
 func (x *Inspect) GetTestedOperation() *Operation {
 	if x != nil {
 		return x.TestedOperation
+	}
+	return nil
+}
+
+func (x *Inspect) GetAwaitedLock() *Lock {
+	if x != nil {
+		return x.AwaitedLock
 	}
 	return nil
 }
@@ -3907,13 +3917,15 @@ const file_message_proto_rawDesc = "" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12#\n" +
 	"\rrelease_fence\x18\x03 \x01(\x04R\freleaseFence\x12#\n" +
-	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"\xc1\x01\n" +
+	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"\xf2\x01\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
 	"testedLock\x12+\n" +
 	"\x11explain_placement\x18\x03 \x01(\bR\x10explainPlacement\x12<\n" +
-	"\x10tested_operation\x18\x04 \x01(\v2\x11.roamfs.OperationR\x0ftestedOperation\"c\n" +
+	"\x10tested_operation\x18\x04 \x01(\v2\x11.roamfs.OperationR\x0ftestedOperation\x12/\n" +
+	"\fawaited_lock\x18\n" +
+	" \x01(\v2\f.roamfs.LockR\vawaitedLock\"c\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
@@ -4131,25 +4143,26 @@ var file_message_proto_depIdxs = []int32{
 	17, // 55: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
 	51, // 56: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
 	48, // 57: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	29, // 58: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	52, // 59: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	12, // 60: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	11, // 61: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	30, // 62: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	31, // 63: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	48, // 64: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	17, // 65: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	30, // 66: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	30, // 67: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	29, // 68: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	38, // 69: roamfs.Transfer.rows:type_name -> roamfs.Row
-	53, // 70: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	47, // 71: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	51, // 58: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	29, // 59: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	52, // 60: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	12, // 61: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	11, // 62: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	30, // 63: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	31, // 64: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	48, // 65: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	17, // 66: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	30, // 67: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	30, // 68: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	29, // 69: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	38, // 70: roamfs.Transfer.rows:type_name -> roamfs.Row
+	53, // 71: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	47, // 72: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
