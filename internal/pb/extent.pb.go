@@ -369,12 +369,14 @@ func (x *ExtentReplicaSet) GetLearners() []uint32 {
 }
 
 type ExtentPut struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claim         *ExtentClaim           `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
-	Checksums     []uint32               `protobuf:"fixed32,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
-	Class         Class                  `protobuf:"varint,3,opt,name=class,proto3,enum=roamfs.Class" json:"class,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Claim     *ExtentClaim           `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Checksums []uint32               `protobuf:"fixed32,2,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	Class     Class                  `protobuf:"varint,3,opt,name=class,proto3,enum=roamfs.Class" json:"class,omitempty"`
+	// A node refuses the put if it would leave less than headroom_percent of its capacity available.
+	HeadroomPercent uint32 `protobuf:"varint,4,opt,name=headroom_percent,json=headroomPercent,proto3" json:"headroom_percent,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExtentPut) Reset() {
@@ -426,6 +428,13 @@ func (x *ExtentPut) GetClass() Class {
 		return x.Class
 	}
 	return Class_CLASS_CONTROL
+}
+
+func (x *ExtentPut) GetHeadroomPercent() uint32 {
+	if x != nil {
+		return x.HeadroomPercent
+	}
+	return 0
 }
 
 // ExtentRead names the blocks [first_block, end_block) of an extent.
@@ -758,6 +767,9 @@ type ExtentResponse struct {
 	Pages []*ExtentLogPage `protobuf:"bytes,6,rep,name=pages,proto3" json:"pages,omitempty"`
 	// silence_ns, with EXTENT_CODE_UNAVAILABLE, is how long the nodes that the receiver needs have been silent.
 	SilenceNs int64 `protobuf:"varint,7,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
+	// cache_node and cache_limit_bytes answer warm: the receiver, and the most that its cache can hold now.
+	CacheNode       uint32 `protobuf:"varint,8,opt,name=cache_node,json=cacheNode,proto3" json:"cache_node,omitempty"`
+	CacheLimitBytes int64  `protobuf:"varint,9,opt,name=cache_limit_bytes,json=cacheLimitBytes,proto3" json:"cache_limit_bytes,omitempty"`
 	// checksums and data answer read and read_stored.
 	Checksums     []uint32 `protobuf:"fixed32,14,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	Data          []byte   `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
@@ -840,6 +852,20 @@ func (x *ExtentResponse) GetPages() []*ExtentLogPage {
 func (x *ExtentResponse) GetSilenceNs() int64 {
 	if x != nil {
 		return x.SilenceNs
+	}
+	return 0
+}
+
+func (x *ExtentResponse) GetCacheNode() uint32 {
+	if x != nil {
+		return x.CacheNode
+	}
+	return 0
+}
+
+func (x *ExtentResponse) GetCacheLimitBytes() int64 {
+	if x != nil {
+		return x.CacheLimitBytes
 	}
 	return 0
 }
@@ -1240,11 +1266,12 @@ const file_extent_proto_rawDesc = "" +
 	"\x10ExtentReplicaSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\rR\blearners\"y\n" +
+	"\blearners\x18\x03 \x03(\rR\blearners\"\xa4\x01\n" +
 	"\tExtentPut\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12#\n" +
-	"\x05class\x18\x03 \x01(\x0e2\r.roamfs.ClassR\x05class\"\xb2\x01\n" +
+	"\x05class\x18\x03 \x01(\x0e2\r.roamfs.ClassR\x05class\x12)\n" +
+	"\x10headroom_percent\x18\x04 \x01(\rR\x0fheadroomPercent\"\xb2\x01\n" +
 	"\n" +
 	"ExtentRead\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x1f\n" +
@@ -1269,7 +1296,7 @@ const file_extent_proto_rawDesc = "" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12 \n" +
 	"\fis_caught_up\x18\x05 \x01(\bR\n" +
-	"isCaughtUp\"\xc3\x02\n" +
+	"isCaughtUp\"\x8e\x03\n" +
 	"\x0eExtentResponse\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.roamfs.ExtentCodeR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x129\n" +
@@ -1280,7 +1307,10 @@ const file_extent_proto_rawDesc = "" +
 	"is_durable\x18\x05 \x03(\bR\tisDurable\x12+\n" +
 	"\x05pages\x18\x06 \x03(\v2\x15.roamfs.ExtentLogPageR\x05pages\x12\x1d\n" +
 	"\n" +
-	"silence_ns\x18\a \x01(\x03R\tsilenceNs\x12\x1c\n" +
+	"silence_ns\x18\a \x01(\x03R\tsilenceNs\x12\x1d\n" +
+	"\n" +
+	"cache_node\x18\b \x01(\rR\tcacheNode\x12*\n" +
+	"\x11cache_limit_bytes\x18\t \x01(\x03R\x0fcacheLimitBytes\x12\x1c\n" +
 	"\tchecksums\x18\x0e \x03(\aR\tchecksums\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04data\"]\n" +
 	"\x12ExtentRecordHeader\x12)\n" +

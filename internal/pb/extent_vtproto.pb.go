@@ -161,6 +161,7 @@ func (m *ExtentPut) CloneVT() *ExtentPut {
 	r := new(ExtentPut)
 	r.Claim = m.Claim.CloneVT()
 	r.Class = m.Class
+	r.HeadroomPercent = m.HeadroomPercent
 	if rhs := m.Checksums; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -301,6 +302,8 @@ func (m *ExtentResponse) CloneVT() *ExtentResponse {
 	r.ReplicaSet = m.ReplicaSet.CloneVT()
 	r.WanBytes = m.WanBytes
 	r.SilenceNs = m.SilenceNs
+	r.CacheNode = m.CacheNode
+	r.CacheLimitBytes = m.CacheLimitBytes
 	if rhs := m.IsDurable; rhs != nil {
 		tmpContainer := make([]bool, len(rhs))
 		copy(tmpContainer, rhs)
@@ -823,6 +826,11 @@ func (m *ExtentPut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeadroomPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeadroomPercent))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Class != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Class))
 		i--
@@ -1192,6 +1200,16 @@ func (m *ExtentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Checksums)*4))
 		i--
 		dAtA[i] = 0x72
+	}
+	if m.CacheLimitBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CacheLimitBytes))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.CacheNode != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CacheNode))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.SilenceNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceNs))
@@ -1755,6 +1773,9 @@ func (m *ExtentPut) SizeVT() (n int) {
 	if m.Class != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Class))
 	}
+	if m.HeadroomPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeadroomPercent))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1899,6 +1920,12 @@ func (m *ExtentResponse) SizeVT() (n int) {
 	}
 	if m.SilenceNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceNs))
+	}
+	if m.CacheNode != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CacheNode))
+	}
+	if m.CacheLimitBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CacheLimitBytes))
 	}
 	if len(m.Checksums) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Checksums)*4)) + len(m.Checksums)*4
@@ -2878,6 +2905,25 @@ func (m *ExtentPut) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadroomPercent", wireType)
+			}
+			m.HeadroomPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadroomPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3787,6 +3833,44 @@ func (m *ExtentResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SilenceNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheNode", wireType)
+			}
+			m.CacheNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CacheNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheLimitBytes", wireType)
+			}
+			m.CacheLimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CacheLimitBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5514,6 +5598,25 @@ func (m *ExtentPut) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadroomPercent", wireType)
+			}
+			m.HeadroomPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeadroomPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6427,6 +6530,44 @@ func (m *ExtentResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SilenceNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheNode", wireType)
+			}
+			m.CacheNode = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CacheNode |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheLimitBytes", wireType)
+			}
+			m.CacheLimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CacheLimitBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1000,6 +1000,7 @@ type Operation struct {
 	//	*Operation_SetPin
 	//	*Operation_AdoptExtents
 	//	*Operation_Purge
+	//	*Operation_ReplaceSlices
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// revoked_pin_clock states that every path pin up to this pin_clock has been revoked.
 	RevokedPinClock uint64 `protobuf:"varint,32,opt,name=revoked_pin_clock,json=revokedPinClock,proto3" json:"revoked_pin_clock,omitempty"`
@@ -1183,6 +1184,15 @@ func (x *Operation) GetPurge() *Purge {
 	return nil
 }
 
+func (x *Operation) GetReplaceSlices() *ReplaceSlices {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ReplaceSlices); ok {
+			return x.ReplaceSlices
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetRevokedPinClock() uint64 {
 	if x != nil {
 		return x.RevokedPinClock
@@ -1273,6 +1283,10 @@ type Operation_Purge struct {
 	Purge *Purge `protobuf:"bytes,23,opt,name=purge,proto3,oneof"`
 }
 
+type Operation_ReplaceSlices struct {
+	ReplaceSlices *ReplaceSlices `protobuf:"bytes,30,opt,name=replace_slices,json=replaceSlices,proto3,oneof"`
+}
+
 func (*Operation_SetAttributes) isOperation_Kind() {}
 
 func (*Operation_SetXattr) isOperation_Kind() {}
@@ -1300,6 +1314,8 @@ func (*Operation_SetPin) isOperation_Kind() {}
 func (*Operation_AdoptExtents) isOperation_Kind() {}
 
 func (*Operation_Purge) isOperation_Kind() {}
+
+func (*Operation_ReplaceSlices) isOperation_Kind() {}
 
 type SetAttributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2097,6 +2113,71 @@ func (x *AdoptExtents) GetEpoch() uint64 {
 	return 0
 }
 
+// ReplaceSlices makes a file use a copy of some of its bytes. It changes no content, time or
+// data_version, and skips the parts of sources that have been overwritten since.
+type ReplaceSlices struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// sources is sorted by file_offset and has no overlaps.
+	Sources []*Slice `protobuf:"bytes,1,rep,name=sources,proto3" json:"sources,omitempty"`
+	// extent is durable at the file's owner, and holds the concatenated bytes of sources.
+	Extent *Extent `protobuf:"bytes,2,opt,name=extent,proto3" json:"extent,omitempty"`
+	// epoch is the file's epoch when extent was stored. Another owner may have had it freed.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceSlices) Reset() {
+	*x = ReplaceSlices{}
+	mi := &file_fragment_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceSlices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceSlices) ProtoMessage() {}
+
+func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
+func (*ReplaceSlices) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReplaceSlices) GetSources() []*Slice {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *ReplaceSlices) GetExtent() *Extent {
+	if x != nil {
+		return x.Extent
+	}
+	return nil
+}
+
+func (x *ReplaceSlices) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Purge deletes an orphan.
 type Purge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2106,7 +2187,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2199,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2212,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{24}
+	return file_fragment_proto_rawDescGZIP(), []int{25}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
@@ -2220,7 +2301,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xa7\a\n" +
+	"sourceSite\"\xe7\a\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -2238,7 +2319,8 @@ const file_fragment_proto_rawDesc = "" +
 	"fenceMount\x12)\n" +
 	"\aset_pin\x18\x15 \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12;\n" +
 	"\radopt_extents\x18\x16 \x01(\v2\x14.roamfs.AdoptExtentsH\x00R\fadoptExtents\x12%\n" +
-	"\x05purge\x18\x17 \x01(\v2\r.roamfs.PurgeH\x00R\x05purge\x12*\n" +
+	"\x05purge\x18\x17 \x01(\v2\r.roamfs.PurgeH\x00R\x05purge\x12>\n" +
+	"\x0ereplace_slices\x18\x1e \x01(\v2\x15.roamfs.ReplaceSlicesH\x00R\rreplaceSlices\x12*\n" +
 	"\x11revoked_pin_clock\x18  \x01(\x04R\x0frevokedPinClock\x12#\n" +
 	"\ris_unforeseen\x18! \x01(\bR\fisUnforeseen\x12!\n" +
 	"\frequire_lock\x18( \x01(\bR\vrequireLock\x12\x1f\n" +
@@ -2305,7 +2387,11 @@ const file_fragment_proto_rawDesc = "" +
 	"\tpin_clock\x18\x03 \x01(\x04R\bpinClock\"N\n" +
 	"\fAdoptExtents\x12(\n" +
 	"\aextents\x18\x01 \x03(\v2\x0e.roamfs.ExtentR\aextents\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"v\n" +
+	"\rReplaceSlices\x12'\n" +
+	"\asources\x18\x01 \x03(\v2\r.roamfs.SliceR\asources\x12&\n" +
+	"\x06extent\x18\x02 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\a\n" +
 	"\x05Purge*O\n" +
 	"\bLockType\x12\x14\n" +
 	"\x10LOCK_TYPE_UNLOCK\x10\x00\x12\x14\n" +
@@ -2325,7 +2411,7 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_fragment_proto_goTypes = []any{
 	(LockType)(0),         // 0: roamfs.LockType
 	(*Inode)(nil),         // 1: roamfs.Inode
@@ -2352,7 +2438,8 @@ var file_fragment_proto_goTypes = []any{
 	(*FenceMount)(nil),    // 22: roamfs.FenceMount
 	(*SetPin)(nil),        // 23: roamfs.SetPin
 	(*AdoptExtents)(nil),  // 24: roamfs.AdoptExtents
-	(*Purge)(nil),         // 25: roamfs.Purge
+	(*ReplaceSlices)(nil), // 25: roamfs.ReplaceSlices
+	(*Purge)(nil),         // 26: roamfs.Purge
 }
 var file_fragment_proto_depIdxs = []int32{
 	2,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
@@ -2376,19 +2463,22 @@ var file_fragment_proto_depIdxs = []int32{
 	22, // 18: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
 	23, // 19: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
 	24, // 20: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	25, // 21: roamfs.Operation.purge:type_name -> roamfs.Purge
-	16, // 22: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	6,  // 23: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	1,  // 24: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	3,  // 25: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	2,  // 26: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	2,  // 27: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	5,  // 28: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	26, // 21: roamfs.Operation.purge:type_name -> roamfs.Purge
+	25, // 22: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	16, // 23: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	6,  // 24: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	1,  // 25: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	3,  // 26: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	2,  // 27: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	2,  // 28: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	5,  // 29: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	6,  // 30: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	5,  // 31: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -2411,6 +2501,7 @@ func file_fragment_proto_init() {
 		(*Operation_SetPin)(nil),
 		(*Operation_AdoptExtents)(nil),
 		(*Operation_Purge)(nil),
+		(*Operation_ReplaceSlices)(nil),
 	}
 	file_fragment_proto_msgTypes[11].OneofWrappers = []any{}
 	file_fragment_proto_msgTypes[15].OneofWrappers = []any{}
@@ -2420,7 +2511,7 @@ func file_fragment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -827,7 +827,9 @@ type Reply struct {
 	// unpinned_count answers Deliver: the number of the sender's fragments that are installed but have no pinned path yet.
 	UnpinnedCount uint32 `protobuf:"varint,18,opt,name=unpinned_count,json=unpinnedCount,proto3" json:"unpinned_count,omitempty"`
 	// placement answers Inspect: why Message.fragment is staying or moving, as text for people.
-	Placement     string `protobuf:"bytes,30,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement string `protobuf:"bytes,30,opt,name=placement,proto3" json:"placement,omitempty"`
+	// space answers the Heartbeat of a peer.
+	Space         *SiteSpace `protobuf:"bytes,31,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +997,68 @@ func (x *Reply) GetPlacement() string {
 	return ""
 }
 
+func (x *Reply) GetSpace() *SiteSpace {
+	if x != nil {
+		return x.Space
+	}
+	return nil
+}
+
+// SiteSpace is what a site can receive by handoffs.
+type SiteSpace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// move_capacity_bytes is the file data that fits without the headroom for the site's own saves.
+	MoveCapacityBytes uint64 `protobuf:"varint,1,opt,name=move_capacity_bytes,json=moveCapacityBytes,proto3" json:"move_capacity_bytes,omitempty"`
+	// is_full states that the sender's shard has no space for metadata either.
+	IsFull        bool `protobuf:"varint,2,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteSpace) Reset() {
+	*x = SiteSpace{}
+	mi := &file_message_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteSpace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteSpace) ProtoMessage() {}
+
+func (x *SiteSpace) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteSpace.ProtoReflect.Descriptor instead.
+func (*SiteSpace) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SiteSpace) GetMoveCapacityBytes() uint64 {
+	if x != nil {
+		return x.MoveCapacityBytes
+	}
+	return 0
+}
+
+func (x *SiteSpace) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
 // Read asks for a fragment's Inode. The first grant of the reply is for Message.fragment.
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1036,7 +1100,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_message_proto_msgTypes[3]
+	mi := &file_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1112,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[3]
+	mi := &file_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1125,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{3}
+	return file_message_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Read) GetName() []byte {
@@ -1168,7 +1232,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_message_proto_msgTypes[4]
+	mi := &file_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1244,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[4]
+	mi := &file_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1257,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{4}
+	return file_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Push) GetDirectory() uint64 {
@@ -1235,7 +1299,7 @@ type Warm struct {
 
 func (x *Warm) Reset() {
 	*x = Warm{}
-	mi := &file_message_proto_msgTypes[5]
+	mi := &file_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1311,7 @@ func (x *Warm) String() string {
 func (*Warm) ProtoMessage() {}
 
 func (x *Warm) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[5]
+	mi := &file_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1324,7 @@ func (x *Warm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warm.ProtoReflect.Descriptor instead.
 func (*Warm) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{5}
+	return file_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Warm) GetFiles() []uint64 {
@@ -1311,7 +1375,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_message_proto_msgTypes[6]
+	mi := &file_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1387,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[6]
+	mi := &file_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1400,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{6}
+	return file_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grant) GetInode() *Inode {
@@ -1436,7 +1500,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_message_proto_msgTypes[7]
+	mi := &file_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1512,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[7]
+	mi := &file_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1525,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{7}
+	return file_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mutation) GetMount() uint64 {
@@ -1622,7 +1686,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1698,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1711,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{8}
+	return file_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Abandoned) GetThroughSequence() uint64 {
@@ -1687,7 +1751,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1763,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1776,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{9}
+	return file_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Credentials) GetUid() uint32 {
@@ -1776,7 +1840,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1852,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1865,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{10}
+	return file_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -1892,7 +1956,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1968,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1981,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{11}
+	return file_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -1948,7 +2012,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2024,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2037,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{12}
+	return file_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Remove) GetDirectory() uint64 {
@@ -2021,7 +2085,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2097,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2110,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{13}
+	return file_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rename) GetSourceDirectory() uint64 {
@@ -2124,7 +2188,7 @@ type LeaseStamp struct {
 
 func (x *LeaseStamp) Reset() {
 	*x = LeaseStamp{}
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2200,7 @@ func (x *LeaseStamp) String() string {
 func (*LeaseStamp) ProtoMessage() {}
 
 func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2213,7 @@ func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStamp.ProtoReflect.Descriptor instead.
 func (*LeaseStamp) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{14}
+	return file_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LeaseStamp) GetFragment() uint64 {
@@ -2185,7 +2249,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2261,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2274,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{15}
+	return file_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Heartbeat) GetUsage() []*Usage {
@@ -2245,7 +2309,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2321,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2334,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{16}
+	return file_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Usage) GetDirectory() uint64 {
@@ -2323,7 +2387,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2399,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2412,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{17}
+	return file_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Renewal) GetSentAtNs() int64 {
@@ -2382,7 +2446,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2458,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2471,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{18}
+	return file_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Horizon) GetOwnerSite() uint32 {
@@ -2436,7 +2500,7 @@ type Recalls struct {
 
 func (x *Recalls) Reset() {
 	*x = Recalls{}
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2512,7 @@ func (x *Recalls) String() string {
 func (*Recalls) ProtoMessage() {}
 
 func (x *Recalls) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2525,7 @@ func (x *Recalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalls.ProtoReflect.Descriptor instead.
 func (*Recalls) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{19}
+	return file_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Recalls) GetSession() uint64 {
@@ -2488,7 +2552,7 @@ type RecallAck struct {
 
 func (x *RecallAck) Reset() {
 	*x = RecallAck{}
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2564,7 @@ func (x *RecallAck) String() string {
 func (*RecallAck) ProtoMessage() {}
 
 func (x *RecallAck) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2577,7 @@ func (x *RecallAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallAck.ProtoReflect.Descriptor instead.
 func (*RecallAck) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{20}
+	return file_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecallAck) GetSession() uint64 {
@@ -2548,7 +2612,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2624,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2637,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{21}
+	return file_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Probe) GetMount() uint64 {
@@ -2624,7 +2688,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2700,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2713,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{22}
+	return file_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -2700,7 +2764,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2776,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2789,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{23}
+	return file_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -2760,7 +2824,7 @@ type ExpectRemoval struct {
 
 func (x *ExpectRemoval) Reset() {
 	*x = ExpectRemoval{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2836,7 @@ func (x *ExpectRemoval) String() string {
 func (*ExpectRemoval) ProtoMessage() {}
 
 func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2849,7 @@ func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRemoval.ProtoReflect.Descriptor instead.
 func (*ExpectRemoval) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 // AuditExtents asks what the sender's site must do with its replicas of extents. The reply has one
@@ -2800,7 +2864,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2876,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2889,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -2854,7 +2918,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2930,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2943,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -2916,7 +2980,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +2992,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3005,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -2987,7 +3051,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3063,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3076,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -3072,7 +3136,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3148,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3161,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -3149,7 +3213,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3225,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3238,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -3209,7 +3273,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3285,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3298,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -3261,7 +3325,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3273,7 +3337,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3286,7 +3350,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -3310,7 +3374,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3386,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3399,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -3370,7 +3434,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3446,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3459,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -3415,7 +3479,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3491,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3504,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3466,7 +3530,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3542,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3555,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -3512,7 +3576,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3588,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3601,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -3564,7 +3628,7 @@ type EnsureAnchor struct {
 
 func (x *EnsureAnchor) Reset() {
 	*x = EnsureAnchor{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3640,7 @@ func (x *EnsureAnchor) String() string {
 func (*EnsureAnchor) ProtoMessage() {}
 
 func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3653,7 @@ func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsureAnchor.ProtoReflect.Descriptor instead.
 func (*EnsureAnchor) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EnsureAnchor) GetDirectory() uint64 {
@@ -3612,7 +3676,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3688,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3701,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -3664,7 +3728,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3740,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3753,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -3756,7 +3820,7 @@ const file_message_proto_rawDesc = "" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04pushB\x06\n" +
-	"\x04body\"\x85\x05\n" +
+	"\x04body\"\xae\x05\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -3779,7 +3843,11 @@ const file_message_proto_rawDesc = "" +
 	"outbox_end\x18\x10 \x01(\x04R\toutboxEnd\x12%\n" +
 	"\x0erelease_window\x18\x11 \x01(\rR\rreleaseWindow\x12%\n" +
 	"\x0eunpinned_count\x18\x12 \x01(\rR\runpinnedCount\x12\x1c\n" +
-	"\tplacement\x18\x1e \x01(\tR\tplacement\"\xa7\x03\n" +
+	"\tplacement\x18\x1e \x01(\tR\tplacement\x12'\n" +
+	"\x05space\x18\x1f \x01(\v2\x11.roamfs.SiteSpaceR\x05space\"T\n" +
+	"\tSiteSpace\x12.\n" +
+	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xa7\x03\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -4027,7 +4095,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_message_proto_goTypes = []any{
 	(Class)(0),            // 0: roamfs.Class
 	(Code)(0),             // 1: roamfs.Code
@@ -4035,134 +4103,136 @@ var file_message_proto_goTypes = []any{
 	(*Address)(nil),       // 3: roamfs.Address
 	(*Message)(nil),       // 4: roamfs.Message
 	(*Reply)(nil),         // 5: roamfs.Reply
-	(*Read)(nil),          // 6: roamfs.Read
-	(*Push)(nil),          // 7: roamfs.Push
-	(*Warm)(nil),          // 8: roamfs.Warm
-	(*Grant)(nil),         // 9: roamfs.Grant
-	(*Mutation)(nil),      // 10: roamfs.Mutation
-	(*Abandoned)(nil),     // 11: roamfs.Abandoned
-	(*Credentials)(nil),   // 12: roamfs.Credentials
-	(*Create)(nil),        // 13: roamfs.Create
-	(*Link)(nil),          // 14: roamfs.Link
-	(*Remove)(nil),        // 15: roamfs.Remove
-	(*Rename)(nil),        // 16: roamfs.Rename
-	(*LeaseStamp)(nil),    // 17: roamfs.LeaseStamp
-	(*Heartbeat)(nil),     // 18: roamfs.Heartbeat
-	(*Usage)(nil),         // 19: roamfs.Usage
-	(*Renewal)(nil),       // 20: roamfs.Renewal
-	(*Horizon)(nil),       // 21: roamfs.Horizon
-	(*Recalls)(nil),       // 22: roamfs.Recalls
-	(*RecallAck)(nil),     // 23: roamfs.RecallAck
-	(*Probe)(nil),         // 24: roamfs.Probe
-	(*Inspect)(nil),       // 25: roamfs.Inspect
-	(*Move)(nil),          // 26: roamfs.Move
-	(*ExpectRemoval)(nil), // 27: roamfs.ExpectRemoval
-	(*AuditExtents)(nil),  // 28: roamfs.AuditExtents
-	(*ExtentClaim)(nil),   // 29: roamfs.ExtentClaim
-	(*TransactionID)(nil), // 30: roamfs.TransactionID
-	(*Origin)(nil),        // 31: roamfs.Origin
-	(*Prepare)(nil),       // 32: roamfs.Prepare
-	(*Resolve)(nil),       // 33: roamfs.Resolve
-	(*QueryDecision)(nil), // 34: roamfs.QueryDecision
-	(*Stage)(nil),         // 35: roamfs.Stage
-	(*Deliver)(nil),       // 36: roamfs.Deliver
-	(*Transfer)(nil),      // 37: roamfs.Transfer
-	(*Row)(nil),           // 38: roamfs.Row
-	(*PullMoves)(nil),     // 39: roamfs.PullMoves
-	(*RevokePin)(nil),     // 40: roamfs.RevokePin
-	(*EnsureAnchor)(nil),  // 41: roamfs.EnsureAnchor
-	(*FindChildren)(nil),  // 42: roamfs.FindChildren
-	(*ChildLink)(nil),     // 43: roamfs.ChildLink
-	(*Pointer)(nil),       // 44: roamfs.Pointer
-	(*SetPin)(nil),        // 45: roamfs.SetPin
-	(*Inode)(nil),         // 46: roamfs.Inode
-	(*Entry)(nil),         // 47: roamfs.Entry
-	(*Operation)(nil),     // 48: roamfs.Operation
-	(*CommitWrite)(nil),   // 49: roamfs.CommitWrite
-	(*SetAttributes)(nil), // 50: roamfs.SetAttributes
-	(*Lock)(nil),          // 51: roamfs.Lock
-	(*Extent)(nil),        // 52: roamfs.Extent
-	(*ParentLink)(nil),    // 53: roamfs.ParentLink
+	(*SiteSpace)(nil),     // 6: roamfs.SiteSpace
+	(*Read)(nil),          // 7: roamfs.Read
+	(*Push)(nil),          // 8: roamfs.Push
+	(*Warm)(nil),          // 9: roamfs.Warm
+	(*Grant)(nil),         // 10: roamfs.Grant
+	(*Mutation)(nil),      // 11: roamfs.Mutation
+	(*Abandoned)(nil),     // 12: roamfs.Abandoned
+	(*Credentials)(nil),   // 13: roamfs.Credentials
+	(*Create)(nil),        // 14: roamfs.Create
+	(*Link)(nil),          // 15: roamfs.Link
+	(*Remove)(nil),        // 16: roamfs.Remove
+	(*Rename)(nil),        // 17: roamfs.Rename
+	(*LeaseStamp)(nil),    // 18: roamfs.LeaseStamp
+	(*Heartbeat)(nil),     // 19: roamfs.Heartbeat
+	(*Usage)(nil),         // 20: roamfs.Usage
+	(*Renewal)(nil),       // 21: roamfs.Renewal
+	(*Horizon)(nil),       // 22: roamfs.Horizon
+	(*Recalls)(nil),       // 23: roamfs.Recalls
+	(*RecallAck)(nil),     // 24: roamfs.RecallAck
+	(*Probe)(nil),         // 25: roamfs.Probe
+	(*Inspect)(nil),       // 26: roamfs.Inspect
+	(*Move)(nil),          // 27: roamfs.Move
+	(*ExpectRemoval)(nil), // 28: roamfs.ExpectRemoval
+	(*AuditExtents)(nil),  // 29: roamfs.AuditExtents
+	(*ExtentClaim)(nil),   // 30: roamfs.ExtentClaim
+	(*TransactionID)(nil), // 31: roamfs.TransactionID
+	(*Origin)(nil),        // 32: roamfs.Origin
+	(*Prepare)(nil),       // 33: roamfs.Prepare
+	(*Resolve)(nil),       // 34: roamfs.Resolve
+	(*QueryDecision)(nil), // 35: roamfs.QueryDecision
+	(*Stage)(nil),         // 36: roamfs.Stage
+	(*Deliver)(nil),       // 37: roamfs.Deliver
+	(*Transfer)(nil),      // 38: roamfs.Transfer
+	(*Row)(nil),           // 39: roamfs.Row
+	(*PullMoves)(nil),     // 40: roamfs.PullMoves
+	(*RevokePin)(nil),     // 41: roamfs.RevokePin
+	(*EnsureAnchor)(nil),  // 42: roamfs.EnsureAnchor
+	(*FindChildren)(nil),  // 43: roamfs.FindChildren
+	(*ChildLink)(nil),     // 44: roamfs.ChildLink
+	(*Pointer)(nil),       // 45: roamfs.Pointer
+	(*SetPin)(nil),        // 46: roamfs.SetPin
+	(*Inode)(nil),         // 47: roamfs.Inode
+	(*Entry)(nil),         // 48: roamfs.Entry
+	(*Operation)(nil),     // 49: roamfs.Operation
+	(*CommitWrite)(nil),   // 50: roamfs.CommitWrite
+	(*SetAttributes)(nil), // 51: roamfs.SetAttributes
+	(*Lock)(nil),          // 52: roamfs.Lock
+	(*Extent)(nil),        // 53: roamfs.Extent
+	(*ParentLink)(nil),    // 54: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	44, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	45, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
-	6,  // 5: roamfs.Message.read:type_name -> roamfs.Read
-	10, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
-	18, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	23, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	25, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	26, // 10: roamfs.Message.move:type_name -> roamfs.Move
-	8,  // 11: roamfs.Message.warm:type_name -> roamfs.Warm
-	27, // 12: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
-	22, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	24, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
-	28, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	32, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	33, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	34, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	35, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
-	36, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	39, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	40, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	41, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
-	42, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	45, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	7,  // 26: roamfs.Message.push:type_name -> roamfs.Push
+	7,  // 5: roamfs.Message.read:type_name -> roamfs.Read
+	11, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
+	19, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
+	24, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	26, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	27, // 10: roamfs.Message.move:type_name -> roamfs.Move
+	9,  // 11: roamfs.Message.warm:type_name -> roamfs.Warm
+	28, // 12: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
+	23, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	25, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
+	29, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	33, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	34, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	35, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	36, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
+	37, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	40, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	41, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	42, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
+	43, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	46, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	8,  // 26: roamfs.Message.push:type_name -> roamfs.Push
 	1,  // 27: roamfs.Reply.code:type_name -> roamfs.Code
-	44, // 28: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	9,  // 29: roamfs.Reply.grants:type_name -> roamfs.Grant
-	20, // 30: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	45, // 28: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	10, // 29: roamfs.Reply.grants:type_name -> roamfs.Grant
+	21, // 30: roamfs.Reply.renewal:type_name -> roamfs.Renewal
 	2,  // 31: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	44, // 32: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	43, // 33: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	46, // 34: roamfs.Grant.inode:type_name -> roamfs.Inode
-	47, // 35: roamfs.Grant.entries:type_name -> roamfs.Entry
-	12, // 36: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	17, // 37: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	11, // 38: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	17, // 39: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	13, // 40: roamfs.Mutation.create:type_name -> roamfs.Create
-	14, // 41: roamfs.Mutation.link:type_name -> roamfs.Link
-	15, // 42: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	16, // 43: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	48, // 44: roamfs.Mutation.update:type_name -> roamfs.Operation
-	49, // 45: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	50, // 46: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	47, // 47: roamfs.Link.entry:type_name -> roamfs.Entry
-	47, // 48: roamfs.Remove.entry:type_name -> roamfs.Entry
-	47, // 49: roamfs.Rename.source:type_name -> roamfs.Entry
-	47, // 50: roamfs.Rename.target:type_name -> roamfs.Entry
-	19, // 51: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	21, // 52: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	17, // 53: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	17, // 54: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	17, // 55: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	51, // 56: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	48, // 57: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	51, // 58: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	29, // 59: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	52, // 60: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	12, // 61: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	11, // 62: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	30, // 63: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	31, // 64: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	48, // 65: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	17, // 66: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	30, // 67: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	30, // 68: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	29, // 69: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	38, // 70: roamfs.Transfer.rows:type_name -> roamfs.Row
-	53, // 71: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	47, // 72: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	45, // 32: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	44, // 33: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	6,  // 34: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	47, // 35: roamfs.Grant.inode:type_name -> roamfs.Inode
+	48, // 36: roamfs.Grant.entries:type_name -> roamfs.Entry
+	13, // 37: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	18, // 38: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	12, // 39: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	18, // 40: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
+	14, // 41: roamfs.Mutation.create:type_name -> roamfs.Create
+	15, // 42: roamfs.Mutation.link:type_name -> roamfs.Link
+	16, // 43: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	17, // 44: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	49, // 45: roamfs.Mutation.update:type_name -> roamfs.Operation
+	50, // 46: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	51, // 47: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	48, // 48: roamfs.Link.entry:type_name -> roamfs.Entry
+	48, // 49: roamfs.Remove.entry:type_name -> roamfs.Entry
+	48, // 50: roamfs.Rename.source:type_name -> roamfs.Entry
+	48, // 51: roamfs.Rename.target:type_name -> roamfs.Entry
+	20, // 52: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	22, // 53: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	18, // 54: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	18, // 55: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	18, // 56: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	52, // 57: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	49, // 58: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	52, // 59: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	30, // 60: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	53, // 61: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	13, // 62: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	12, // 63: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	31, // 64: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	32, // 65: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	49, // 66: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	18, // 67: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	31, // 68: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	31, // 69: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	30, // 70: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	39, // 71: roamfs.Transfer.rows:type_name -> roamfs.Row
+	54, // 72: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	48, // 73: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -4196,8 +4266,8 @@ func file_message_proto_init() {
 		(*Message_SetPin)(nil),
 		(*Message_Push)(nil),
 	}
-	file_message_proto_msgTypes[6].OneofWrappers = []any{}
-	file_message_proto_msgTypes[7].OneofWrappers = []any{
+	file_message_proto_msgTypes[7].OneofWrappers = []any{}
+	file_message_proto_msgTypes[8].OneofWrappers = []any{
 		(*Mutation_Create)(nil),
 		(*Mutation_Link)(nil),
 		(*Mutation_Remove)(nil),
@@ -4210,7 +4280,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
