@@ -826,6 +826,8 @@ type Reply struct {
 	ReleaseWindow uint32 `protobuf:"varint,17,opt,name=release_window,json=releaseWindow,proto3" json:"release_window,omitempty"`
 	// unpinned_count answers Deliver: the number of the sender's fragments that are installed but have no pinned path yet.
 	UnpinnedCount uint32 `protobuf:"varint,18,opt,name=unpinned_count,json=unpinnedCount,proto3" json:"unpinned_count,omitempty"`
+	// revoked_pin_sites answers Prepare. Bit N is set if it revoked the path pin of site N.
+	RevokedPinSites uint32 `protobuf:"varint,24,opt,name=revoked_pin_sites,json=revokedPinSites,proto3" json:"revoked_pin_sites,omitempty"`
 	// placement answers Inspect: why Message.fragment is staying or moving, as text for people.
 	Placement string `protobuf:"bytes,30,opt,name=placement,proto3" json:"placement,omitempty"`
 	// space answers the Heartbeat of a peer.
@@ -986,6 +988,13 @@ func (x *Reply) GetReleaseWindow() uint32 {
 func (x *Reply) GetUnpinnedCount() uint32 {
 	if x != nil {
 		return x.UnpinnedCount
+	}
+	return 0
+}
+
+func (x *Reply) GetRevokedPinSites() uint32 {
+	if x != nil {
+		return x.RevokedPinSites
 	}
 	return 0
 }
@@ -3620,8 +3629,10 @@ func (x *RevokePin) GetPinClock() uint64 {
 
 // EnsureAnchor is answered once the receiver's site owns or pins directory and all its ancestors.
 type EnsureAnchor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// is_renewal follows a change of directory. It asks for nothing unless the site owns directory or still needs its pin.
+	IsRenewal     bool `protobuf:"varint,2,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3661,6 +3672,13 @@ func (x *EnsureAnchor) GetDirectory() uint64 {
 		return x.Directory
 	}
 	return 0
+}
+
+func (x *EnsureAnchor) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
 }
 
 // FindChildren looks for fragments that the receiver owns or pins by their parent link. An empty
@@ -3820,7 +3838,7 @@ const file_message_proto_rawDesc = "" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04pushB\x06\n" +
-	"\x04body\"\xae\x05\n" +
+	"\x04body\"\xda\x05\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -3842,7 +3860,8 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"outbox_end\x18\x10 \x01(\x04R\toutboxEnd\x12%\n" +
 	"\x0erelease_window\x18\x11 \x01(\rR\rreleaseWindow\x12%\n" +
-	"\x0eunpinned_count\x18\x12 \x01(\rR\runpinnedCount\x12\x1c\n" +
+	"\x0eunpinned_count\x18\x12 \x01(\rR\runpinnedCount\x12*\n" +
+	"\x11revoked_pin_sites\x18\x18 \x01(\rR\x0frevokedPinSites\x12\x1c\n" +
 	"\tplacement\x18\x1e \x01(\tR\tplacement\x12'\n" +
 	"\x05space\x18\x1f \x01(\v2\x11.roamfs.SiteSpaceR\x05space\"T\n" +
 	"\tSiteSpace\x12.\n" +
@@ -4049,9 +4068,11 @@ const file_message_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"F\n" +
 	"\tRevokePin\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1b\n" +
-	"\tpin_clock\x18\x02 \x01(\x04R\bpinClock\",\n" +
+	"\tpin_clock\x18\x02 \x01(\x04R\bpinClock\"K\n" +
 	"\fEnsureAnchor\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\"a\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x02 \x01(\bR\tisRenewal\"a\n" +
 	"\fFindChildren\x12(\n" +
 	"\x05links\x18\x01 \x03(\v2\x12.roamfs.ParentLinkR\x05links\x12'\n" +
 	"\x0fignores_intents\x18\x02 \x01(\bR\x0eignoresIntents\"N\n" +

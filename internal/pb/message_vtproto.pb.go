@@ -294,6 +294,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.OutboxEnd = m.OutboxEnd
 	r.ReleaseWindow = m.ReleaseWindow
 	r.UnpinnedCount = m.UnpinnedCount
+	r.RevokedPinSites = m.RevokedPinSites
 	r.Placement = m.Placement
 	r.Space = m.Space.CloneVT()
 	if rhs := m.Grants; rhs != nil {
@@ -1255,6 +1256,7 @@ func (m *EnsureAnchor) CloneVT() *EnsureAnchor {
 	}
 	r := new(EnsureAnchor)
 	r.Directory = m.Directory
+	r.IsRenewal = m.IsRenewal
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2146,6 +2148,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.RevokedPinSites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevokedPinSites))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.UnpinnedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpinnedCount))
@@ -4712,6 +4721,16 @@ func (m *EnsureAnchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRenewal {
+		i--
+		if m.IsRenewal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Directory != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Directory))
@@ -5287,6 +5306,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.UnpinnedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpinnedCount))
+	}
+	if m.RevokedPinSites != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevokedPinSites))
 	}
 	l = len(m.Placement)
 	if l > 0 {
@@ -6231,6 +6253,9 @@ func (m *EnsureAnchor) SizeVT() (n int) {
 	_ = l
 	if m.Directory != 0 {
 		n += 9
+	}
+	if m.IsRenewal {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8132,6 +8157,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnpinnedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedPinSites", wireType)
+			}
+			m.RevokedPinSites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevokedPinSites |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13770,6 +13814,26 @@ func (m *EnsureAnchor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Directory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15858,6 +15922,25 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnpinnedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedPinSites", wireType)
+			}
+			m.RevokedPinSites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevokedPinSites |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21481,6 +21564,26 @@ func (m *EnsureAnchor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Directory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1192,12 +1192,15 @@ func (x *UpdatePointers) GetMoves() []*Pointer {
 
 // ChangeRoster adds or removes a holder that may have read leases.
 type ChangeRoster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
-	Mount         uint64                 `protobuf:"fixed64,2,opt,name=mount,proto3" json:"mount,omitempty"`
-	Remove        bool                   `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Site   uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	Mount  uint64                 `protobuf:"fixed64,2,opt,name=mount,proto3" json:"mount,omitempty"`
+	Remove bool                   `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	// remaining_lease_ns, if present, states that the leases of the peer at site end within this time,
+	// and that no leader renews them before the next ChangeRoster of that peer.
+	RemainingLeaseNs *int64 `protobuf:"varint,4,opt,name=remaining_lease_ns,json=remainingLeaseNs,proto3,oneof" json:"remaining_lease_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangeRoster) Reset() {
@@ -1249,6 +1252,13 @@ func (x *ChangeRoster) GetRemove() bool {
 		return x.Remove
 	}
 	return false
+}
+
+func (x *ChangeRoster) GetRemainingLeaseNs() int64 {
+	if x != nil && x.RemainingLeaseNs != nil {
+		return *x.RemainingLeaseNs
+	}
+	return 0
 }
 
 // Pin is a site's durable copy of the permissions and the parent link of a directory that another
@@ -1396,11 +1406,13 @@ const file_state_proto_rawDesc = "" +
 	"\x0eUpdatePointers\x12\x1b\n" +
 	"\tpeer_site\x18\x01 \x01(\rR\bpeerSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
-	"\x05moves\x18\x03 \x03(\v2\x0f.roamfs.PointerR\x05moves\"P\n" +
+	"\x05moves\x18\x03 \x03(\v2\x0f.roamfs.PointerR\x05moves\"\x9a\x01\n" +
 	"\fChangeRoster\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\"V\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\x121\n" +
+	"\x12remaining_lease_ns\x18\x04 \x01(\x03H\x00R\x10remainingLeaseNs\x88\x01\x01B\x15\n" +
+	"\x13_remaining_lease_ns\"V\n" +
 	"\x03Pin\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12*\n" +
 	"\x11revoked_pin_clock\x18\x02 \x01(\x04R\x0frevokedPinClockB-Z+github.com/guhl-pictures/roamfs/internal/pbb\x06proto3"
@@ -1511,6 +1523,7 @@ func file_state_proto_init() {
 		(*Command_DropPins)(nil),
 		(*Command_ClearAnchorRequests)(nil),
 	}
+	file_state_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

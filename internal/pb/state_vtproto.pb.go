@@ -506,6 +506,10 @@ func (m *ChangeRoster) CloneVT() *ChangeRoster {
 	r.Site = m.Site
 	r.Mount = m.Mount
 	r.Remove = m.Remove
+	if rhs := m.RemainingLeaseNs; rhs != nil {
+		tmpVal := *rhs
+		r.RemainingLeaseNs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1736,6 +1740,11 @@ func (m *ChangeRoster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemainingLeaseNs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RemainingLeaseNs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Remove {
 		i--
 		if m.Remove {
@@ -2336,6 +2345,9 @@ func (m *ChangeRoster) SizeVT() (n int) {
 	}
 	if m.Remove {
 		n += 2
+	}
+	if m.RemainingLeaseNs != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RemainingLeaseNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4855,6 +4867,26 @@ func (m *ChangeRoster) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Remove = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingLeaseNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemainingLeaseNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7484,6 +7516,26 @@ func (m *ChangeRoster) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Remove = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingLeaseNs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemainingLeaseNs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
