@@ -339,7 +339,9 @@ type NodeStatus struct {
 	Links       []*LinkStatus    `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`
 	Replicas    []*ReplicaStatus `protobuf:"bytes,10,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// request_count counts the requests of mounts since the process started, without heartbeats.
-	RequestCount  uint64 `protobuf:"varint,11,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	RequestCount uint64 `protobuf:"varint,11,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// degradation is, for a node that did not answer, the last one that it announced.
+	Degradation   *Degradation `protobuf:"bytes,12,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +451,13 @@ func (x *NodeStatus) GetRequestCount() uint64 {
 		return x.RequestCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetDegradation() *Degradation {
+	if x != nil {
+		return x.Degradation
+	}
+	return nil
 }
 
 // ReplicaStatus is the membership that one replica has applied.
@@ -808,7 +817,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x06roamfs\x1a\n" +
-	"fsck.proto\x1a\rsitemap.proto\"\xcb\x02\n" +
+	"fsck.proto\x1a\fhealth.proto\x1a\rsitemap.proto\"\xcb\x02\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
@@ -826,7 +835,7 @@ const file_admin_proto_rawDesc = "" +
 	"\ris_not_leader\x18\x04 \x01(\bR\visNotLeader\x12$\n" +
 	"\x04page\x18\x05 \x01(\v2\x10.roamfs.FsckPageR\x04page\x12@\n" +
 	"\x0ereplica_counts\x18\x06 \x03(\v2\x19.roamfs.FsckReplicaCountsR\rreplicaCounts\x12*\n" +
-	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\"\x9c\x03\n" +
+	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\"\xd3\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -843,7 +852,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x05links\x18\t \x03(\v2\x12.roamfs.LinkStatusR\x05links\x121\n" +
 	"\breplicas\x18\n" +
 	" \x03(\v2\x15.roamfs.ReplicaStatusR\breplicas\x12#\n" +
-	"\rrequest_count\x18\v \x01(\x04R\frequestCount\"=\n" +
+	"\rrequest_count\x18\v \x01(\x04R\frequestCount\x125\n" +
+	"\vdegradation\x18\f \x01(\v2\x13.roamfs.DegradationR\vdegradation\"=\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\"\xd5\x01\n" +
@@ -916,6 +926,7 @@ var file_admin_proto_goTypes = []any{
 	(*FsckPage)(nil),          // 13: roamfs.FsckPage
 	(*FsckReplicaCounts)(nil), // 14: roamfs.FsckReplicaCounts
 	(*FsckDigest)(nil),        // 15: roamfs.FsckDigest
+	(*Degradation)(nil),       // 16: roamfs.Degradation
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
@@ -932,12 +943,13 @@ var file_admin_proto_depIdxs = []int32{
 	5,  // 11: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
 	7,  // 12: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
 	4,  // 13: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
-	6,  // 14: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 14: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
+	6,  // 15: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -946,6 +958,7 @@ func file_admin_proto_init() {
 		return
 	}
 	file_fsck_proto_init()
+	file_health_proto_init()
 	file_sitemap_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{
 		(*AdminRequest_Query)(nil),

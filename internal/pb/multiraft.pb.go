@@ -1095,8 +1095,10 @@ type RaftEnvelope struct {
 	HeartbeatReplies  []*RaftHeartbeatReply   `protobuf:"bytes,11,rep,name=heartbeat_replies,json=heartbeatReplies,proto3" json:"heartbeat_replies,omitempty"`
 	MembershipQueries []*RaftMembershipQuery  `protobuf:"bytes,12,rep,name=membership_queries,json=membershipQueries,proto3" json:"membership_queries,omitempty"`
 	MembershipNotices []*RaftMembershipNotice `protobuf:"bytes,13,rep,name=membership_notices,json=membershipNotices,proto3" json:"membership_notices,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// health is set on the control lane.
+	Health        *HealthReport `protobuf:"bytes,14,opt,name=health,proto3" json:"health,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftEnvelope) Reset() {
@@ -1216,6 +1218,13 @@ func (x *RaftEnvelope) GetMembershipQueries() []*RaftMembershipQuery {
 func (x *RaftEnvelope) GetMembershipNotices() []*RaftMembershipNotice {
 	if x != nil {
 		return x.MembershipNotices
+	}
+	return nil
+}
+
+func (x *RaftEnvelope) GetHealth() *HealthReport {
+	if x != nil {
+		return x.Health
 	}
 	return nil
 }
@@ -1411,7 +1420,7 @@ var File_multiraft_proto protoreflect.FileDescriptor
 
 const file_multiraft_proto_rawDesc = "" +
 	"\n" +
-	"\x0fmultiraft.proto\x12\x06roamfs\"l\n" +
+	"\x0fmultiraft.proto\x12\x06roamfs\x1a\fhealth.proto\"l\n" +
 	"\n" +
 	"RaftMember\x12\x1d\n" +
 	"\n" +
@@ -1514,7 +1523,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\vlast_change\x18\x03 \x01(\v2\x1a.roamfs.RaftCommittedEntryR\n" +
 	"lastChange\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xf5\x04\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xa3\x05\n" +
 	"\fRaftEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
@@ -1533,7 +1542,8 @@ const file_multiraft_proto_rawDesc = "" +
 	"heartbeats\x12G\n" +
 	"\x11heartbeat_replies\x18\v \x03(\v2\x1a.roamfs.RaftHeartbeatReplyR\x10heartbeatReplies\x12J\n" +
 	"\x12membership_queries\x18\f \x03(\v2\x1b.roamfs.RaftMembershipQueryR\x11membershipQueries\x12K\n" +
-	"\x12membership_notices\x18\r \x03(\v2\x1c.roamfs.RaftMembershipNoticeR\x11membershipNotices\"g\n" +
+	"\x12membership_notices\x18\r \x03(\v2\x1c.roamfs.RaftMembershipNoticeR\x11membershipNotices\x12,\n" +
+	"\x06health\x18\x0e \x01(\v2\x14.roamfs.HealthReportR\x06health\"g\n" +
 	"\vRaftVerdict\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1f\n" +
 	"\vis_outdated\x18\x02 \x01(\bR\n" +
@@ -1580,6 +1590,7 @@ var file_multiraft_proto_goTypes = []any{
 	(*RaftVerdict)(nil),          // 14: roamfs.RaftVerdict
 	(*RaftSnapshotRequest)(nil),  // 15: roamfs.RaftSnapshotRequest
 	(*RaftSnapshotChunk)(nil),    // 16: roamfs.RaftSnapshotChunk
+	(*HealthReport)(nil),         // 17: roamfs.HealthReport
 }
 var file_multiraft_proto_depIdxs = []int32{
 	0,  // 0: roamfs.RaftMembership.members:type_name -> roamfs.RaftMember
@@ -1595,12 +1606,13 @@ var file_multiraft_proto_depIdxs = []int32{
 	10, // 10: roamfs.RaftEnvelope.heartbeat_replies:type_name -> roamfs.RaftHeartbeatReply
 	11, // 11: roamfs.RaftEnvelope.membership_queries:type_name -> roamfs.RaftMembershipQuery
 	12, // 12: roamfs.RaftEnvelope.membership_notices:type_name -> roamfs.RaftMembershipNotice
-	2,  // 13: roamfs.RaftSnapshotRequest.offer:type_name -> roamfs.RaftReplicaState
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	17, // 13: roamfs.RaftEnvelope.health:type_name -> roamfs.HealthReport
+	2,  // 14: roamfs.RaftSnapshotRequest.offer:type_name -> roamfs.RaftReplicaState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_multiraft_proto_init() }
@@ -1608,6 +1620,7 @@ func file_multiraft_proto_init() {
 	if File_multiraft_proto != nil {
 		return
 	}
+	file_health_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -472,6 +472,8 @@ type SiteUpdate struct {
 	// The remaining fields are sent only to nodes.
 	ReadyLearners []*ReadyLearner `protobuf:"bytes,5,rep,name=ready_learners,json=readyLearners,proto3" json:"ready_learners,omitempty"`
 	Capacity      *Capacity       `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	// degradation is sent to nodes and mounts.
+	Degradation   *Degradation `protobuf:"bytes,9,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +560,13 @@ func (x *SiteUpdate) GetReadyLearners() []*ReadyLearner {
 func (x *SiteUpdate) GetCapacity() *Capacity {
 	if x != nil {
 		return x.Capacity
+	}
+	return nil
+}
+
+func (x *SiteUpdate) GetDegradation() *Degradation {
+	if x != nil {
+		return x.Degradation
 	}
 	return nil
 }
@@ -723,7 +732,7 @@ var File_sitemap_proto protoreflect.FileDescriptor
 
 const file_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"\rsitemap.proto\x12\x06roamfs\"\x95\x02\n" +
+	"\rsitemap.proto\x12\x06roamfs\x1a\fhealth.proto\"\x95\x02\n" +
 	"\aSiteMap\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
@@ -755,7 +764,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"addedNodes\x12!\n" +
 	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
-	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\"\xc0\x02\n" +
+	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\"\xf7\x02\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
@@ -767,7 +776,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"process_id\x18\a \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bsequence\x18\b \x01(\x04R\bsequence\x12;\n" +
 	"\x0eready_learners\x18\x05 \x03(\v2\x14.roamfs.ReadyLearnerR\rreadyLearners\x12,\n" +
-	"\bcapacity\x18\x06 \x01(\v2\x10.roamfs.CapacityR\bcapacity\"M\n" +
+	"\bcapacity\x18\x06 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x125\n" +
+	"\vdegradation\x18\t \x01(\v2\x13.roamfs.DegradationR\vdegradation\"M\n" +
 	"\fReadyLearner\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12'\n" +
 	"\x0flearner_version\x18\x02 \x01(\x04R\x0elearnerVersion\"T\n" +
@@ -809,6 +819,7 @@ var file_sitemap_proto_goTypes = []any{
 	(*ReadyLearner)(nil),     // 7: roamfs.ReadyLearner
 	(*Capacity)(nil),         // 8: roamfs.Capacity
 	(*Leadership)(nil),       // 9: roamfs.Leadership
+	(*Degradation)(nil),      // 10: roamfs.Degradation
 }
 var file_sitemap_proto_depIdxs = []int32{
 	2,  // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
@@ -821,11 +832,12 @@ var file_sitemap_proto_depIdxs = []int32{
 	9,  // 7: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
 	7,  // 8: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
 	8,  // 9: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 10: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_sitemap_proto_init() }
@@ -833,6 +845,7 @@ func file_sitemap_proto_init() {
 	if File_sitemap_proto != nil {
 		return
 	}
+	file_health_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
