@@ -24,7 +24,8 @@ type anchors struct {
 	// revoking has the owned directories on which no pin is granted.
 	revoking counterMap
 	// lastEnsured has the time of the last request for each anchor.
-	lastEnsured *simplelru.LRU[uint64, clock.Instant]
+	lastEnsured   *simplelru.LRU[uint64, clock.Instant]
+	ancestorWalks *simplelru.LRU[uint64, *ancestorWalk]
 	// childShards remembers which local shard answered a lookup from a pin.
 	childShards *simplelru.LRU[linkKey, uint32]
 	// nextChildSearch collects the names for the search that starts next, or is nil.
@@ -42,6 +43,7 @@ type linkKey struct {
 func newAnchors() anchors {
 	return anchors{
 		revoking: counterMap{}, lastEnsured: newLRU[uint64, clock.Instant](maxRecentCount), childShards: newLRU[linkKey, uint32](maxRecentCount),
+		ancestorWalks: newLRU[uint64, *ancestorWalk](maxRecentCount),
 	}
 }
 
@@ -140,83 +142,6 @@ func (leader *Leader) serveSetPin(request *pb.Message) *pb.Reply {
 	return reply
 }
 
-// getAnchor returns the inode of a directory that this site owns or pins, or nil.
-func (leader *Leader) getAnchor(directory uint64) *pb.Inode {
-	if inode := leader.view.GetInode(directory); inode != nil {
-		return inode
-	}
-	return leader.view.GetPin(directory).GetInode()
-}
-
-// ensureAnchor anchors directory, which is in this shard, and its ancestors. A deleted directory
-// needs no anchor.
-func (leader *Leader) ensureAnchor(directory uint64) (failure *pb.Reply) {
-	leader.lastEnsured.Add(directory, leader.env.Now())
-	release := leader.acquireLock(lockKey{lockPin, directory, 0})
-	anchor := leader.getAnchor(directory)
-	for ; anchor == nil && failure == nil; anchor = leader.getAnchor(directory) {
-		failure = leader.acquirePin(directory)
-	}
-	isDeleted := anchor == nil && (failure.Code == pb.Code_CODE_GONE || failure.Code == pb.Code_CODE_ERRNO)
-	if isDeleted && leader.view.GetPin(directory) != nil {
-		leader.dropPins([]uint64{directory}) // The record of a revocation would keep the anchor request.
-	}
-	release()
-	if isDeleted {
-		return nil
-	} else if anchor == nil {
-		return failure
-	}
-	if len(anchor.Links) > 0 {
-		_, failure = leader.ensureAnchors([]uint64{anchor.Links[0].Directory})
-		return failure
-	}
-	return nil
-}
-
-func (leader *Leader) acquirePin(directory uint64) (failure *pb.Reply) {
-	if failure := leader.waitUntilCreated(directory); failure.GetCode() != pb.Code_CODE_NOT_OWNER {
-		return failure
-	}
-	reply, _ := leader.callOwner(&pb.Message{Fragment: directory, Body: &pb.Message_SetPin{SetPin: new(pb.SetPin)}})
-	if reply.Code == pb.Code_CODE_OK && len(reply.Grants) > 0 {
-		leader.proposeCommand(&pb.Command{Kind: &pb.Command_StorePin{StorePin: reply.Grants[0].Inode}})
-	}
-	if reply.Code == pb.Code_CODE_NOT_OWNER {
-		return nil
-	}
-	return getFailure(reply)
-}
-
-// ensureAnchors anchors directories, which may be in any shard, and returns those that succeeded.
-func (leader *Leader) ensureAnchors(directories []uint64) (anchored []uint64, failure *pb.Reply) {
-	leader.scheduler.RunAll(len(directories), func(index int) {
-		directory := directories[index]
-		request := &pb.Message{Body: &pb.Message_EnsureAnchor{EnsureAnchor: &pb.EnsureAnchor{Directory: directory}}}
-		if reply := leader.callShard(leader.getLocalAddress(directory), request); reply.Code == pb.Code_CODE_OK {
-			anchored = append(anchored, directory)
-		} else {
-			failure = reply
-		}
-	})
-	return anchored, failure
-}
-
-func (leader *Leader) ensureRequestedAnchors() {
-	scanBatches(leader.view.ListAnchorRequests, func(directories []uint64) {
-		// A pin can be dropped, and a new child arrive, while the batch waits for its slowest anchor.
-		satisfied := new(pb.ClearAnchorRequests)
-		for _, directory := range directories {
-			satisfied.ThroughIndex = max(satisfied.ThroughIndex, leader.view.GetAnchorRequestIndex(directory))
-		}
-		dropped := leader.dropUnusedRevocations(directories)
-		directories = slices.DeleteFunc(directories, func(directory uint64) bool { return slices.Contains(dropped, directory) })
-		if satisfied.Directories, _ = leader.ensureAnchors(directories); len(satisfied.Directories) > 0 {
-			leader.proposeCommand(&pb.Command{Kind: &pb.Command_ClearAnchorRequests{ClearAnchorRequests: satisfied}})
-		}
-	})
-}
-
 // collectPins drops the pins on directories below which this site has nothing.
 func (leader *Leader) collectPins() {
 	hasDropped := false
@@ -300,5 +225,8 @@ func (leader *Leader) removePinsAtOwners(directories []uint64) {
 // dropPins needs the lockPin locks of directories, so that no grant which a revocation overtook is in flight.
 func (leader *Leader) dropPins(directories []uint64) {
 	defer leader.endPinLeases(directories...)()
+	for _, directory := range directories {
+		leader.ancestorWalks.Remove(directory)
+	}
 	leader.proposeCommand(&pb.Command{Kind: &pb.Command_DropPins{DropPins: &pb.FragmentList{Fragments: directories}}})
 }
