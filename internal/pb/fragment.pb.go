@@ -1323,9 +1323,11 @@ type SetAttributes struct {
 	Uid   *uint32                `protobuf:"varint,2,opt,name=uid,proto3,oneof" json:"uid,omitempty"`
 	Gid   *uint32                `protobuf:"varint,3,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
 	// Setting size also sets the modification time, unless mtime_ns is present.
-	Size          *uint64 `protobuf:"varint,4,opt,name=size,proto3,oneof" json:"size,omitempty"`
-	AtimeNs       *int64  `protobuf:"fixed64,5,opt,name=atime_ns,json=atimeNs,proto3,oneof" json:"atime_ns,omitempty"`
-	MtimeNs       *int64  `protobuf:"fixed64,6,opt,name=mtime_ns,json=mtimeNs,proto3,oneof" json:"mtime_ns,omitempty"`
+	Size    *uint64 `protobuf:"varint,4,opt,name=size,proto3,oneof" json:"size,omitempty"`
+	AtimeNs *int64  `protobuf:"fixed64,5,opt,name=atime_ns,json=atimeNs,proto3,oneof" json:"atime_ns,omitempty"`
+	MtimeNs *int64  `protobuf:"fixed64,6,opt,name=mtime_ns,json=mtimeNs,proto3,oneof" json:"mtime_ns,omitempty"`
+	// cleared is applied last.
+	Cleared       *Privileges `protobuf:"bytes,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1402,6 +1404,68 @@ func (x *SetAttributes) GetMtimeNs() int64 {
 	return 0
 }
 
+func (x *SetAttributes) GetCleared() *Privileges {
+	if x != nil {
+		return x.Cleared
+	}
+	return nil
+}
+
+// Privileges selects what a change of a regular file's content removes from it.
+type Privileges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// set_id is the set-user-ID bit, and the set-group-ID bit if the group may execute the file.
+	SetId bool `protobuf:"varint,1,opt,name=set_id,json=setId,proto3" json:"set_id,omitempty"`
+	// capabilities is the extended attribute security.capability.
+	Capabilities  bool `protobuf:"varint,2,opt,name=capabilities,proto3" json:"capabilities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Privileges) Reset() {
+	*x = Privileges{}
+	mi := &file_fragment_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Privileges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Privileges) ProtoMessage() {}
+
+func (x *Privileges) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Privileges.ProtoReflect.Descriptor instead.
+func (*Privileges) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Privileges) GetSetId() bool {
+	if x != nil {
+		return x.SetId
+	}
+	return false
+}
+
+func (x *Privileges) GetCapabilities() bool {
+	if x != nil {
+		return x.Capabilities
+	}
+	return false
+}
+
 type SetXattr struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1415,7 +1479,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1491,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1504,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{12}
+	return file_fragment_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetXattr) GetName() []byte {
@@ -1476,14 +1540,16 @@ type AcquireWrite struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Truncate bool                   `protobuf:"varint,1,opt,name=truncate,proto3" json:"truncate,omitempty"`
 	// require_lock is Operation.require_lock in logs of format version 1.
-	RequireLock   bool `protobuf:"varint,2,opt,name=require_lock,json=requireLock,proto3" json:"require_lock,omitempty"`
+	RequireLock bool `protobuf:"varint,2,opt,name=require_lock,json=requireLock,proto3" json:"require_lock,omitempty"`
+	// cleared is applied with truncate.
+	Cleared       *Privileges `protobuf:"bytes,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireWrite) Reset() {
 	*x = AcquireWrite{}
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1561,7 @@ func (x *AcquireWrite) String() string {
 func (*AcquireWrite) ProtoMessage() {}
 
 func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1574,7 @@ func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireWrite.ProtoReflect.Descriptor instead.
 func (*AcquireWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{13}
+	return file_fragment_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcquireWrite) GetTruncate() bool {
@@ -1523,6 +1589,13 @@ func (x *AcquireWrite) GetRequireLock() bool {
 		return x.RequireLock
 	}
 	return false
+}
+
+func (x *AcquireWrite) GetCleared() *Privileges {
+	if x != nil {
+		return x.Cleared
+	}
+	return nil
 }
 
 // CommitWrite fails with CODE_FENCED unless fence is the current write lease.
@@ -1542,7 +1615,7 @@ type CommitWrite struct {
 
 func (x *CommitWrite) Reset() {
 	*x = CommitWrite{}
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1627,7 @@ func (x *CommitWrite) String() string {
 func (*CommitWrite) ProtoMessage() {}
 
 func (x *CommitWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1640,7 @@ func (x *CommitWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitWrite.ProtoReflect.Descriptor instead.
 func (*CommitWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{14}
+	return file_fragment_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitWrite) GetFence() uint64 {
@@ -1616,7 +1689,7 @@ type ContentChange struct {
 
 func (x *ContentChange) Reset() {
 	*x = ContentChange{}
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1701,7 @@ func (x *ContentChange) String() string {
 func (*ContentChange) ProtoMessage() {}
 
 func (x *ContentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1714,7 @@ func (x *ContentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChange.ProtoReflect.Descriptor instead.
 func (*ContentChange) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{15}
+	return file_fragment_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ContentChange) GetTruncateSize() uint64 {
@@ -1688,7 +1761,7 @@ type SetHold struct {
 
 func (x *SetHold) Reset() {
 	*x = SetHold{}
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1773,7 @@ func (x *SetHold) String() string {
 func (*SetHold) ProtoMessage() {}
 
 func (x *SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1786,7 @@ func (x *SetHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
 func (*SetHold) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{16}
+	return file_fragment_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetHold) GetSite() uint32 {
@@ -1735,7 +1808,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1820,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1833,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{17}
+	return file_fragment_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateInode) GetInode() *Inode {
@@ -1799,7 +1872,7 @@ type SetEntry struct {
 
 func (x *SetEntry) Reset() {
 	*x = SetEntry{}
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1884,7 @@ func (x *SetEntry) String() string {
 func (*SetEntry) ProtoMessage() {}
 
 func (x *SetEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1897,7 @@ func (x *SetEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEntry.ProtoReflect.Descriptor instead.
 func (*SetEntry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{18}
+	return file_fragment_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetEntry) GetEntry() *Entry {
@@ -1866,7 +1939,7 @@ type ChangeLink struct {
 
 func (x *ChangeLink) Reset() {
 	*x = ChangeLink{}
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1951,7 @@ func (x *ChangeLink) String() string {
 func (*ChangeLink) ProtoMessage() {}
 
 func (x *ChangeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1964,7 @@ func (x *ChangeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLink.ProtoReflect.Descriptor instead.
 func (*ChangeLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{19}
+	return file_fragment_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeLink) GetRemoved() *ParentLink {
@@ -1918,7 +1991,7 @@ type CheckParent struct {
 
 func (x *CheckParent) Reset() {
 	*x = CheckParent{}
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2003,7 @@ func (x *CheckParent) String() string {
 func (*CheckParent) ProtoMessage() {}
 
 func (x *CheckParent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2016,7 @@ func (x *CheckParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckParent.ProtoReflect.Descriptor instead.
 func (*CheckParent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{20}
+	return file_fragment_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckParent) GetParent() uint64 {
@@ -1963,7 +2036,7 @@ type FenceMount struct {
 
 func (x *FenceMount) Reset() {
 	*x = FenceMount{}
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2048,7 @@ func (x *FenceMount) String() string {
 func (*FenceMount) ProtoMessage() {}
 
 func (x *FenceMount) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2061,7 @@ func (x *FenceMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMount.ProtoReflect.Descriptor instead.
 func (*FenceMount) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{21}
+	return file_fragment_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FenceMount) GetMount() uint64 {
@@ -2010,7 +2083,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2095,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2108,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{22}
+	return file_fragment_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetPin) GetSite() uint32 {
@@ -2071,7 +2144,7 @@ type AdoptExtents struct {
 
 func (x *AdoptExtents) Reset() {
 	*x = AdoptExtents{}
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2156,7 @@ func (x *AdoptExtents) String() string {
 func (*AdoptExtents) ProtoMessage() {}
 
 func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2169,7 @@ func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptExtents.ProtoReflect.Descriptor instead.
 func (*AdoptExtents) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{23}
+	return file_fragment_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AdoptExtents) GetExtents() []*Extent {
@@ -2129,7 +2202,7 @@ type ReplaceSlices struct {
 
 func (x *ReplaceSlices) Reset() {
 	*x = ReplaceSlices{}
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2214,7 @@ func (x *ReplaceSlices) String() string {
 func (*ReplaceSlices) ProtoMessage() {}
 
 func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2227,7 @@ func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
 func (*ReplaceSlices) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{24}
+	return file_fragment_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplaceSlices) GetSources() []*Slice {
@@ -2187,7 +2260,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2272,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2285,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{25}
+	return file_fragment_proto_rawDescGZIP(), []int{26}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
@@ -2326,28 +2399,34 @@ const file_fragment_proto_rawDesc = "" +
 	"\frequire_lock\x18( \x01(\bR\vrequireLock\x12\x1f\n" +
 	"\vis_blocking\x18) \x01(\bR\n" +
 	"isBlockingB\x06\n" +
-	"\x04kind\"\xeb\x01\n" +
+	"\x04kind\"\x99\x02\n" +
 	"\rSetAttributes\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
 	"\x03gid\x18\x03 \x01(\rH\x02R\x03gid\x88\x01\x01\x12\x17\n" +
 	"\x04size\x18\x04 \x01(\x04H\x03R\x04size\x88\x01\x01\x12\x1e\n" +
 	"\batime_ns\x18\x05 \x01(\x10H\x04R\aatimeNs\x88\x01\x01\x12\x1e\n" +
-	"\bmtime_ns\x18\x06 \x01(\x10H\x05R\amtimeNs\x88\x01\x01B\a\n" +
+	"\bmtime_ns\x18\x06 \x01(\x10H\x05R\amtimeNs\x88\x01\x01\x12,\n" +
+	"\acleared\x18\a \x01(\v2\x12.roamfs.PrivilegesR\aclearedB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\a\n" +
 	"\x05_sizeB\v\n" +
 	"\t_atime_nsB\v\n" +
-	"\t_mtime_ns\"b\n" +
+	"\t_mtime_ns\"G\n" +
+	"\n" +
+	"Privileges\x12\x15\n" +
+	"\x06set_id\x18\x01 \x01(\bR\x05setId\x12\"\n" +
+	"\fcapabilities\x18\x02 \x01(\bR\fcapabilities\"b\n" +
 	"\bSetXattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05flags\x18\x04 \x01(\rR\x05flags\"M\n" +
+	"\x05flags\x18\x04 \x01(\rR\x05flags\"{\n" +
 	"\fAcquireWrite\x12\x1a\n" +
 	"\btruncate\x18\x01 \x01(\bR\btruncate\x12!\n" +
-	"\frequire_lock\x18\x02 \x01(\bR\vrequireLock\"\x97\x01\n" +
+	"\frequire_lock\x18\x02 \x01(\bR\vrequireLock\x12,\n" +
+	"\acleared\x18\x03 \x01(\v2\x12.roamfs.PrivilegesR\acleared\"\x97\x01\n" +
 	"\vCommitWrite\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12-\n" +
 	"\x06change\x18\x02 \x01(\v2\x15.roamfs.ContentChangeR\x06change\x12\x18\n" +
@@ -2411,7 +2490,7 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_fragment_proto_goTypes = []any{
 	(LockType)(0),         // 0: roamfs.LockType
 	(*Inode)(nil),         // 1: roamfs.Inode
@@ -2426,20 +2505,21 @@ var file_fragment_proto_goTypes = []any{
 	(*Pointer)(nil),       // 10: roamfs.Pointer
 	(*Operation)(nil),     // 11: roamfs.Operation
 	(*SetAttributes)(nil), // 12: roamfs.SetAttributes
-	(*SetXattr)(nil),      // 13: roamfs.SetXattr
-	(*AcquireWrite)(nil),  // 14: roamfs.AcquireWrite
-	(*CommitWrite)(nil),   // 15: roamfs.CommitWrite
-	(*ContentChange)(nil), // 16: roamfs.ContentChange
-	(*SetHold)(nil),       // 17: roamfs.SetHold
-	(*CreateInode)(nil),   // 18: roamfs.CreateInode
-	(*SetEntry)(nil),      // 19: roamfs.SetEntry
-	(*ChangeLink)(nil),    // 20: roamfs.ChangeLink
-	(*CheckParent)(nil),   // 21: roamfs.CheckParent
-	(*FenceMount)(nil),    // 22: roamfs.FenceMount
-	(*SetPin)(nil),        // 23: roamfs.SetPin
-	(*AdoptExtents)(nil),  // 24: roamfs.AdoptExtents
-	(*ReplaceSlices)(nil), // 25: roamfs.ReplaceSlices
-	(*Purge)(nil),         // 26: roamfs.Purge
+	(*Privileges)(nil),    // 13: roamfs.Privileges
+	(*SetXattr)(nil),      // 14: roamfs.SetXattr
+	(*AcquireWrite)(nil),  // 15: roamfs.AcquireWrite
+	(*CommitWrite)(nil),   // 16: roamfs.CommitWrite
+	(*ContentChange)(nil), // 17: roamfs.ContentChange
+	(*SetHold)(nil),       // 18: roamfs.SetHold
+	(*CreateInode)(nil),   // 19: roamfs.CreateInode
+	(*SetEntry)(nil),      // 20: roamfs.SetEntry
+	(*ChangeLink)(nil),    // 21: roamfs.ChangeLink
+	(*CheckParent)(nil),   // 22: roamfs.CheckParent
+	(*FenceMount)(nil),    // 23: roamfs.FenceMount
+	(*SetPin)(nil),        // 24: roamfs.SetPin
+	(*AdoptExtents)(nil),  // 25: roamfs.AdoptExtents
+	(*ReplaceSlices)(nil), // 26: roamfs.ReplaceSlices
+	(*Purge)(nil),         // 27: roamfs.Purge
 }
 var file_fragment_proto_depIdxs = []int32{
 	2,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
@@ -2451,34 +2531,36 @@ var file_fragment_proto_depIdxs = []int32{
 	5,  // 6: roamfs.Slice.extent:type_name -> roamfs.Extent
 	0,  // 7: roamfs.Lock.type:type_name -> roamfs.LockType
 	12, // 8: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	13, // 9: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	14, // 10: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	15, // 11: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	14, // 9: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	15, // 10: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	16, // 11: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
 	8,  // 12: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	17, // 13: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	18, // 14: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	19, // 15: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	20, // 16: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	21, // 17: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	22, // 18: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	23, // 19: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	24, // 20: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	26, // 21: roamfs.Operation.purge:type_name -> roamfs.Purge
-	25, // 22: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	16, // 23: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	6,  // 24: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	1,  // 25: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	3,  // 26: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	2,  // 27: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	2,  // 28: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	5,  // 29: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	6,  // 30: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	5,  // 31: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 13: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	19, // 14: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	20, // 15: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	21, // 16: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	22, // 17: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	23, // 18: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	24, // 19: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	25, // 20: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	27, // 21: roamfs.Operation.purge:type_name -> roamfs.Purge
+	26, // 22: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	13, // 23: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	13, // 24: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	17, // 25: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	6,  // 26: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	1,  // 27: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	3,  // 28: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	2,  // 29: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	2,  // 30: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	5,  // 31: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	6,  // 32: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	5,  // 33: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -2504,14 +2586,14 @@ func file_fragment_proto_init() {
 		(*Operation_ReplaceSlices)(nil),
 	}
 	file_fragment_proto_msgTypes[11].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
