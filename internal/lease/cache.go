@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -30,6 +32,8 @@ type Cache struct {
 	recency   list.List
 	usedBytes int
 	maxBytes  int
+	// pinnedTimes is nil until a grant has a directory with path pins.
+	pinnedTimes *simplelru.LRU[uint64, directoryTimes]
 }
 
 // object is the cached state of one fragment. content and entries belong to inode.DataVersion.
@@ -195,6 +199,7 @@ func (cache *Cache) Accept(grantorSite uint32, reply *pb.Reply) Invalidation {
 		session.applyRenewal(reply.Renewal)
 	}
 	for _, grant := range reply.Grants {
+		cache.recordPinnedTimes(grant)
 		if grant.Stamp != 0 && !grant.IsPatch && (session == nil || !cache.storeGrant(session, grant)) {
 			grant.Stamp = 0
 		}

@@ -83,3 +83,6 @@ check_mutant lease-kept-without-freeze LeavesDuringAForwarded 'stale or wrong re
 
 check_mutant mount-recovery-wait RandomRuns 'stale or wrong read' \
   shard/proxy.go 'leader.waitForMountRecovery()' ''
+
+check_mutant pinned-times RandomRuns 'times went back' \
+  lease/cache.go 'cache.recordPinnedTimes(grant)' ''

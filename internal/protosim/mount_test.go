@@ -44,6 +44,8 @@ type mount struct {
 	// isOpen is true for an open file, and false for one that a removal has declared closed.
 	isOpen      map[uint64]bool
 	writeLeases map[uint64]*writeLease
+	// returnedVersions has the highest version of each fragment that a read has returned.
+	returnedVersions map[uint64]uint64
 }
 
 type mountShard struct {
@@ -66,7 +68,7 @@ func (sim *simulation) startMount(siteNumber uint32, cacheBytes int) *mount {
 	sim.counts["mount"]++
 	created := &mount{
 		machineClock: sim.newClock(), sim: sim, site: sim.getSite(siteNumber), id: uint64(100*sim.counts["mount"]) + uint64(siteNumber),
-		lockedSubjects: map[subject]bool{}, isOpen: map[uint64]bool{}, writeLeases: map[uint64]*writeLease{},
+		lockedSubjects: map[subject]bool{}, isOpen: map[uint64]bool{}, writeLeases: map[uint64]*writeLease{}, returnedVersions: map[uint64]uint64{},
 	}
 	created.scheduler = task.NewScheduler(created.Now)
 	created.timer = timer{clock: &created.machineClock, schedule: created.scheduleEvent, run: func() {}}

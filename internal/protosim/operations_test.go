@@ -33,6 +33,7 @@ func (mount *mount) readCached(id uint64, asked query) (result view, isCached bo
 		mount.sim.counts["read of a leased pin"]++
 	}
 	mount.sim.model.checkView(mount, id, mount.sim.takeTick(), asked, result)
+	mount.checkVersion(result.inode, mount.returnedVersions[id])
 	for _, slice := range result.inode.GetSlices() {
 		if extents := &mount.sim.extents; extents.getReplica(slice.Extent.Site, slice.Extent) == nil && extents.getReplica(mount.site.number, slice.Extent) == nil {
 			mount.sim.reportViolation("mount %d has a lease on %s but cannot read its extent %v", mount.id, fragment.Format(id), slice.Extent)
@@ -57,6 +58,7 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 		return result, nil
 	}
 	sim, cache, startTick := mount.sim, mount.getShard(id).cache, mount.sim.takeTick()
+	minVersion := mount.returnedVersions[id]
 	read := &pb.Read{
 		Name: []byte(asked.name), List: asked.list, Content: !fragment.IsDirectory(id), Uncached: asked.isUncached,
 		KnownDataVersion: cache.GetKnownDataVersion(id),
@@ -78,6 +80,7 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 		if grant := reply.Grants[0]; cache.Complete(grant, read) {
 			result = mount.buildView(grant, asked)
 			sim.model.checkView(mount, id, startTick, asked, result)
+			mount.checkVersion(result.inode, minVersion)
 			return result, nil
 		} else if read.KnownDataVersion == 0 {
 			sim.reportViolation("the reply to %v lacks the entries or the content: %v", message, reply)

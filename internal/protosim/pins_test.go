@@ -145,3 +145,39 @@ func TestSilentShardOfReachableSiteIsNotAnsweredFromPins(t *testing.T) {
 		}
 	})
 }
+
+// Neither the restarted shard nor the mount's cache still has the inode that the mount returned.
+func TestPinnedDirectoryKeepsTheNewestTimes(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		owner, _, parent, child, heal := sim.startCutWithLeasedPins()
+		heal()
+		sim.runFor(5 * time.Second)
+		owner.runTask(func() { owner.createFragment(subject{parent, "b"}, syscall.S_IFDIR) })
+		walker := sim.startMount(2, largeCacheBytes)
+		var before, during view
+		walker.runTask(func() { before, _ = walker.readFragment(parent, query{}) })
+		walker.getShard(parent).cache.Forget(parent)
+		heal = sim.network.cutSite(1)
+		crashSite(walker.site)()
+		sim.runFor(6 * time.Second)
+		walker.requireWalk(child)
+		walker.runTask(func() { during, _ = walker.readFragment(parent, query{}) })
+		if during.inode.GetMtimeNs() != before.inode.MtimeNs || during.inode.GetSubdirectoryCount() != 2 {
+			sim.reportViolation("the cut changed the directory from %v to %v", before.inode, during.inode)
+		}
+		heal()
+		sim.checkRecovery()
+	})
+}
+
+// checkVersion checks that a read did not return older times than the reads of mount that preceded it,
+// the newest of which had minVersion. inode may be nil.
+func (mount *mount) checkVersion(inode *pb.Inode, minVersion uint64) {
+	if inode == nil {
+		return
+	}
+	if inode.Version < minVersion {
+		mount.sim.reportViolation("times went back: mount %d read version %d of %s after version %d", mount.id, inode.Version, fragment.Format(inode.Id), minVersion)
+	}
+	mount.returnedVersions[inode.Id] = max(mount.returnedVersions[inode.Id], inode.Version)
+}

@@ -34,6 +34,7 @@ func (leader *Leader) readPinned(request *pb.Message) *pb.Reply {
 		return nil
 	}
 	grant.Inode.Writer = nil
+	grant.Inode = leader.cache.AdvancePinnedTimes(grant.Inode)
 	session, key := leader.getSession(getHolder(request.From)), fragment.GetPinKey(directory)
 	if session != nil && leader.frozen[key] == 0 && leader.isPinLeasable(directory) {
 		grant.PinStamp = leader.table.Grant(session, key, leader.config.Site)
