@@ -42,6 +42,7 @@ type Handle interface {
 	Flush(ctx context.Context, lockOwner uint64) error
 	Release(ctx context.Context) error
 	SetLock(ctx context.Context, lock *pb.Lock, wait bool) error
+	CheckLockOwner(owner uint64) error
 	FindConflictingLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error)
 }
 

@@ -104,6 +104,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		err = fs.checkSquashedRequest(request)
 	}
 	if err == nil {
+		err = fs.checkLockOwner(request)
+	}
+	if err == nil {
 		err = operation.serve(fs, request)
 	}
 	errno := volume.GetErrno(err)

@@ -64,3 +64,24 @@ func (fs *fileSystem) findConflictingLock(request request) error {
 	}
 	return err
 }
+
+// checkLockOwner fails an access by a process whose lock on the file is lost. The kernel names the process
+// in direct reads and writes and in truncations.
+func (fs *fileSystem) checkLockOwner(request request) error {
+	switch request.Opcode {
+	case fusedev.OpRead:
+		if input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
+		}
+	case fusedev.OpWrite:
+		if input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request); input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
+			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
+		}
+	case fusedev.OpSetattr:
+		const truncation = fuse.FATTR_FH | fuse.FATTR_SIZE
+		if input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request); input.Valid&truncation == truncation {
+			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
+		}
+	}
+	return nil
+}

@@ -15,6 +15,7 @@ import (
 const (
 	destinationField = 2
 	isPeriodicField  = 15
+	replyField       = 16
 )
 
 // periodicDelay covers the time in which a node handles one round of heartbeats.
@@ -76,11 +77,27 @@ func parseEnvelope(payload []byte, hopCount int) (envelope, error) {
 	return envelope{to: convertAddress(address), payload: payload, hopCount: hopCount, isPeriodic: isPeriodic}, nil
 }
 
-// decodeMessage returns a message that aliases payload.
+// decodeMessage returns a message that aliases payload, unless it is a reply. The site's cache keeps parts
+// of replies, and one small file would keep its whole reply in memory.
 func decodeMessage(payload []byte) (*pb.Message, error) {
 	message := &pb.Message{}
-	if err := message.UnmarshalVTUnsafe(payload); err != nil {
+	unmarshal := message.UnmarshalVTUnsafe
+	if hasField(payload, replyField) {
+		unmarshal = message.UnmarshalVT
+	}
+	if err := unmarshal(payload); err != nil {
 		return nil, fmt.Errorf("decode message: %w", err)
 	}
 	return message, nil
+}
+
+func hasField(payload []byte, expected protowire.Number) bool {
+	for len(payload) > 0 {
+		number, _, fieldLength := protowire.ConsumeField(payload)
+		if fieldLength < 0 || number == expected {
+			return fieldLength >= 0
+		}
+		payload = payload[fieldLength:]
+	}
+	return false
 }

@@ -164,7 +164,10 @@ func (shard *shard) joinFetchLocked(id uint64, query Query, isRepeated, mayWaitF
 			return View{}, nil, false
 		}
 		mayJoin := query.List || !table.unleased.Contains(id, now)
-		if running := table.running[key]; running != nil && mayJoin && (!isRepeated || running.subject == subject) {
+		// The holder of a write lease reads exactly. The fetch of a sibling may be waiting for the release of
+		// another write lease, whose holder could in turn be waiting for this release.
+		needsOwnSubject := isRepeated || query.IsExact && !fragment.IsDirectory(id)
+		if running := table.running[key]; running != nil && mayJoin && (!needsOwnSubject || running.subject == subject) {
 			return View{}, running, false
 		}
 	}

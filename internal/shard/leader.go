@@ -133,6 +133,8 @@ type Leader struct {
 	stagingCounts counterMap
 	// watches has the mounts that are being probed.
 	watches map[watchKey]bool
+	// lockTickets has, by file, the waiters for advisory locks in their order of arrival.
+	lockTickets *simplelru.LRU[uint64, []*lockTicket]
 	// mutators has the recently changed directories.
 	mutators *simplelru.LRU[uint64, mutatorRecord]
 }
@@ -153,7 +155,7 @@ func NewLeader(config Config, env Environment) *Leader {
 		grantor: newGrantor(config.Term), proxy: newProxy(config.CacheBudget.MaxBytes), transactions: newTransactions(), anchors: newAnchors(),
 		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(),
 		moves: map[uint64]*move{}, stagingCounts: counterMap{}, watches: map[watchKey]bool{},
-		mutators: newLRU[uint64, mutatorRecord](maxRecentCount),
+		mutators: newLRU[uint64, mutatorRecord](maxRecentCount), lockTickets: newLRU[uint64, []*lockTicket](maxRecentCount),
 	}
 	leader.view.ScanRoster(func(site uint32, mount uint64) {
 		holder := lease.Holder{Site: site, Mount: mount}

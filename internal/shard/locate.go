@@ -242,6 +242,11 @@ func (leader *Leader) serveInspect(request *pb.Message) *pb.Reply {
 	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
+	if awaited := request.GetInspect().GetAwaitedLock(); awaited != nil {
+		if failure := leader.waitForLockTurn(request.Fragment, awaited, request.From.Site); failure != nil {
+			return failure
+		}
+	}
 	if operation := request.GetInspect().GetTestedOperation(); operation != nil {
 		return replyOrSuccess(leader.checkObstacleSites(request.Fragment, operation))
 	}

@@ -54,7 +54,9 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	if rename := mutation.GetRename(); rename != nil {
 		defer leader.acquireLock(lockKey{lockTargetName, request.Fragment, xxh3.Hash(rename.Target.GetName())})()
 	}
-	leader.waitForClosedLocks(request.Fragment, mutation.GetUpdate().GetSetLock(), mutation.Mount)
+	if !mutation.GetUpdate().GetIsBlocking() {
+		leader.waitForClosedLocks(request.Fragment, mutation.GetUpdate().GetSetLock(), mutation.Mount)
+	}
 	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
@@ -77,8 +79,10 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	if failure != nil {
 		return failure
 	}
-	if lock := mutation.GetUpdate().GetSetLock(); lock != nil && result.Errno == syscall.EAGAIN {
+	if lock := getRequestedLock(run); lock != nil && result.Errno == syscall.EAGAIN {
 		leader.watchLockHolders(request.Fragment, lock, mutation.Mount)
+	} else if lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
+		leader.removeLockTickets(request.Fragment, lock)
 	}
 	leader.waitForLeaderLease()
 	return leader.makeMutationReply(request, run, result)
@@ -111,6 +115,9 @@ func (leader *Leader) executeMutation(run *execution, mutation *pb.Mutation) (*s
 	}
 	if consumesSpace(mutation) && !leader.env.HasFreeSpace() {
 		return leader.recordFailure(run, makeErrno(syscall.ENOSPC))
+	}
+	if leader.isLockRequestEarly(run) {
+		return leader.recordFailure(run, makeErrno(syscall.EAGAIN))
 	}
 	if mutation.GetUpdate().GetAcquireWrite() != nil {
 		if failure := leader.waitForTurnToWrite(run); failure != nil {

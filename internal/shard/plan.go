@@ -31,7 +31,10 @@ func planOperations(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation, s
 	case *pb.Mutation_Rename:
 		return planRename(kind.Rename)
 	case *pb.Mutation_Update:
-		return []*pb.Operation{{Fragment: kind.Update.GetFragment(), Kind: kind.Update.GetKind()}}, checkUpdate(kind.Update)
+		update := kind.Update
+		return []*pb.Operation{{
+			Fragment: update.GetFragment(), Kind: update.GetKind(), RequireLock: update.GetRequireLock(), IsBlocking: update.GetIsBlocking(),
+		}}, checkUpdate(update)
 	}
 	return nil, syscall.ENOSYS
 }

@@ -130,7 +130,7 @@ func (leader *Leader) isWatchNeeded(key watchKey) bool {
 	if key.releaseFence != 0 {
 		return isWriter && inode.Writer.Fence == key.releaseFence
 	}
-	return isWriter || slices.ContainsFunc(inode.GetLocks(), func(lock *pb.Lock) bool { return lock.Mount == key.holder.Mount })
+	return isWriter || state.HasLock(inode, key.holder.Mount)
 }
 
 func (leader *Leader) startWatch(key watchKey) {

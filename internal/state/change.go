@@ -101,6 +101,9 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 }
 
 func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation) error {
+	if (operation.RequireLock || operation.GetAcquireWrite().GetRequireLock()) && !HasLock(inode.Inode, edit.origin.GetMount()) {
+		return errFenced
+	}
 	inode.isAffected = inode.isAffected || operation.GetCheckParent() == nil && !operation.IsUnforeseen
 	if IsLeased(operation) {
 		inode.Version++

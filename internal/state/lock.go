@@ -2,13 +2,15 @@ package state
 
 import (
 	"math"
+	"slices"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
-func haveSameOwner(a, b *pb.Lock) bool {
+// HaveSameOwner reports whether a and b belong to one process or open file description.
+func HaveSameOwner(a, b *pb.Lock) bool {
 	return a.Mount == b.Mount && a.Owner == b.Owner && a.IsFlock == b.IsFlock
 }
 
@@ -18,26 +20,41 @@ func ListConflictingLocks(held []*pb.Lock, requested *pb.Lock) []*pb.Lock {
 	for _, lock := range held {
 		isExclusive := lock.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE || requested.Type == pb.LockType_LOCK_TYPE_EXCLUSIVE
 		if isExclusive && requested.Type != pb.LockType_LOCK_TYPE_UNLOCK && lock.IsFlock == requested.IsFlock &&
-			!haveSameOwner(lock, requested) && lock.Start <= requested.End && requested.Start <= lock.End {
+			!HaveSameOwner(lock, requested) && lock.Start <= requested.End && requested.Start <= lock.End {
 			conflicting = append(conflicting, lock)
 		}
 	}
 	return conflicting
 }
 
-// setLock replaces the owner's locks in the requested range, and merges adjacent ones of one type.
+// HasLock reports whether mount holds a lock on inode, which may be nil.
+func HasLock(inode *pb.Inode, mount uint64) bool {
+	return slices.ContainsFunc(inode.GetLocks(), func(lock *pb.Lock) bool { return lock.Mount == mount })
+}
+
 func setLock(inode *pb.Inode, operation *pb.Lock, origin *pb.Origin) error {
 	requested := operation.CloneVT()
 	requested.Mount, requested.Site = origin.GetMount(), origin.GetSite()
 	if len(ListConflictingLocks(inode.Locks, requested)) > 0 {
 		return syscall.EAGAIN
 	}
+	locks := ReplaceLocks(inode.Locks, requested)
+	if len(locks) > fragment.MaxLockCount {
+		return syscall.ENOLCK
+	}
+	inode.Locks = locks
+	return nil
+}
+
+// ReplaceLocks returns held with the owner's locks in the requested range replaced, and adjacent ones
+// of one type merged. Unless requested is an unlock, it becomes an element of the result and may be widened.
+func ReplaceLocks(held []*pb.Lock, requested *pb.Lock) []*pb.Lock {
 	start, end := requested.Start, requested.End
 	var locks []*pb.Lock
-	for _, lock := range inode.Locks {
+	for _, lock := range held {
 		isApart := end < math.MaxUint64 && lock.Start > end+1 || start > 0 && lock.End < start-1
 		switch {
-		case isApart || !haveSameOwner(lock, requested):
+		case isApart || !HaveSameOwner(lock, requested):
 			locks = append(locks, lock)
 		case lock.Type == requested.Type:
 			requested.Start, requested.End = min(requested.Start, lock.Start), max(requested.End, lock.End)
@@ -53,11 +70,7 @@ func setLock(inode *pb.Inode, operation *pb.Lock, origin *pb.Origin) error {
 	if requested.Type != pb.LockType_LOCK_TYPE_UNLOCK {
 		locks = append(locks, requested)
 	}
-	if len(locks) > fragment.MaxLockCount {
-		return syscall.ENOLCK
-	}
-	inode.Locks = locks
-	return nil
+	return locks
 }
 
 func cloneLock(lock *pb.Lock, start, end uint64) *pb.Lock {

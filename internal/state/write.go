@@ -17,9 +17,6 @@ func (edit *change) grantWriteLease(inode *pb.Inode) {
 }
 
 func (edit *change) acquireWrite(inode *pb.Inode, operation *pb.AcquireWrite) error {
-	if operation.RequireLock && !slices.ContainsFunc(inode.Locks, func(lock *pb.Lock) bool { return lock.Mount == edit.origin.GetMount() }) {
-		return errFenced
-	}
 	edit.endWriteLease(inode)
 	edit.grantWriteLease(inode)
 	if fragment.IsDirectory(inode.Id) {

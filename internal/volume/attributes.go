@@ -132,13 +132,13 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutation *pb.Mutation) (*pb.Reply, error) {
 	state := volume.states.retainState(file)
 	defer volume.states.releaseState(state)
-	writer := volume.getFileWriter(state)
+	writer, lockLossCount := volume.getFileWriter(state), state.getLockLossCount()
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	if err := writer.commitOrDiscard(commitAndKeep); err != nil {
 		return nil, err
 	}
-	reply, err := volume.sendMutation(ctx, mutation)
+	reply, err := volume.sendUnderLocks(ctx, state, mutation, lockLossCount)
 	// The next write must not build on a size that a delayed copy of the mutation can still change.
 	writer.isUncertain = writer.isUncertain || writer.fence != 0 && session.IsOutcomeUnknown(err)
 	return reply, err

@@ -173,7 +173,7 @@ func (writer *directoryWriter) acquireIfUncontended(ctx context.Context, caller 
 	if writer.fence != 0 || !isLeased || writer.volume.creates.isInBackoff(writer.state.id) {
 		return
 	}
-	granted, _ := writer.acquireLease(ctx, caller, new(pb.AcquireWrite))
+	granted, _ := writer.acquireLease(ctx, caller, new(pb.AcquireWrite), 0)
 	if granted == nil {
 		return
 	}

@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -68,8 +69,8 @@ func (writer *fileWriter) adoptFirstLease() {
 }
 
 // acquireFileLease is acquireLease for a file. The caller holds operation, and no lease.
-func (writer *fileWriter) acquireFileLease(ctx context.Context, caller *pb.Credentials, truncate bool) error {
-	granted, err := writer.acquireLease(ctx, caller, &pb.AcquireWrite{Truncate: truncate, RequireLock: writer.state.isLocked()})
+func (writer *fileWriter) acquireFileLease(ctx context.Context, caller *pb.Credentials, truncate bool, lockLossCount uint64) error {
+	granted, err := writer.acquireLease(ctx, caller, &pb.AcquireWrite{Truncate: truncate}, lockLossCount)
 	if granted != nil {
 		writer.setTimer(commitInterval)
 	}
@@ -160,6 +161,7 @@ func (writer *fileWriter) applyChange(handle *Handle, base *pb.Inode, change fun
 
 // prepareChange waits for space in the buffer and acquires the lease.
 func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle) error {
+	lockLossCount := writer.state.getLockLossCount()
 	err := handle.getFailure()
 	switch {
 	case err != nil:
@@ -173,7 +175,10 @@ func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle) err
 		err = writer.waitForSpace()
 	}
 	if err == nil && writer.fence == 0 {
-		err = writer.acquireFileLease(ctx, handle.caller, false)
+		err = writer.acquireFileLease(ctx, handle.caller, false, lockLossCount)
+	}
+	if errors.Is(err, errLockLost) && handle.getLockFailure() == nil {
+		return writer.prepareChange(ctx, handle) // The lost locks were those of other handles.
 	}
 	return err
 }

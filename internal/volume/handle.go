@@ -25,6 +25,10 @@ type Handle struct {
 	// failure is set for good once bytes that were written through this handle are lost.
 	failure    atomic.Pointer[error]
 	isReleased atomic.Bool
+	// hasLostLock is set for good once a lock that the handle relies on is lost. lockLossCount is the
+	// number of the file's losses that preceded the open.
+	hasLostLock   atomic.Bool
+	lockLossCount uint64
 }
 
 func isWritable(flags int) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
@@ -62,6 +66,8 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 		volume.states.closeState(handle.state)
 		return nil, Attributes{}, err
 	}
+	_ = handle.checkLocks(view.Inode) // A new handle relies on no lock.
+	handle.lockLossCount = handle.state.getLockLossCount()
 	isRecent := volume.countOpen(view, isWritable(flags))
 	if handle.isObserved = !isWritable(flags) && volume.isRemote(view) && (!isRecent || view.IsMiss); handle.isObserved {
 		handle.stream.ExpectedEnd = volume.prefetcher.ObserveOpen(view.Inode)
@@ -78,14 +84,14 @@ func (handle *Handle) truncateAtOpen(ctx context.Context) error {
 	if err := writer.commitBuffer(commitAndRelease); writer.fence != 0 {
 		return err
 	}
-	return writer.acquireFileLease(ctx, handle.caller, true)
+	return writer.acquireFileLease(ctx, handle.caller, true, handle.state.getLockLossCount())
 }
 
 func (handle *Handle) getFailure() error {
 	if failure := handle.failure.Load(); failure != nil {
 		return *failure
 	}
-	return nil
+	return handle.getLockFailure()
 }
 
 // changeFile is fileWriter.changeBuffer with the locking and the O_DSYNC of the handle.
@@ -179,7 +185,7 @@ func (handle *Handle) Flush(_ context.Context, owner uint64) error {
 	err := handle.saveWrites()
 	// A failed unlock is repeated in the background, and says nothing about the writes.
 	_ = handle.volume.releaseLocks(handle.state, func(held lockOwner, _ *Handle) bool { return held == lockOwner{id: owner} })
-	return err
+	return cmp.Or(err, handle.getLockFailure())
 }
 
 // Release ends the handle: it commits what was written since Flush, and releases the locks whose

@@ -21,64 +21,80 @@ type lockOwner struct {
 	isFlock bool
 }
 
-// lockTable lists the owners that may hold locks on one file. The owner site has the ranges.
+func getLockOwner(lock *pb.Lock) lockOwner { return lockOwner{lock.Owner, lock.IsFlock} }
+
+// lockTable lists the owners that may hold locks on one file.
 type lockTable struct {
 	// mutex is held during each lock mutation, so their replies are processed in order.
 	mutex sync.Mutex
 	// holders maps an owner to the handle through which it last locked, or to nil if its release
 	// has failed and must be repeated. While it is not empty, it has a reference on the inodeState.
 	holders map[lockOwner]*Handle
-	// isLocked states that this mount held a lock according to the latest reply.
-	isLocked atomic.Bool
+	// waiterCount is the number of blocking requests that have met a conflict.
+	waiterCount atomic.Int64
+	confirmed   confirmedLocks
 }
 
-func (file *inodeState) isLocked() bool {
-	table := file.locks.Load()
-	return table != nil && table.isLocked.Load()
+func (file *inodeState) getLockTable() *lockTable {
+	return loadOrCreate(&file.locks, func() *lockTable { return &lockTable{holders: map[lockOwner]*Handle{}} })
 }
 
 // SetLock takes or releases a lock, of which the caller sets owner, type, start, end, is_flock and
-// pid. A conflict is EAGAIN or, with wait, blocks until ctx ends (EINTR).
+// pid. A conflict is EAGAIN or, with wait, blocks until ctx ends (EINTR). Waiters get the lock in
+// their order of arrival at the file's owner.
 func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) error {
 	if err := handle.volume.commitCreates(handle.state.id); err != nil {
 		return err
 	}
-	for attempt := 0; ; attempt++ {
-		if err := handle.attemptLock(lock); !wait || !errors.Is(err, syscall.EAGAIN) {
-			return err
-		}
-		if lock.IsFlock && attempt == 0 {
-			// As on a local disk, a conversion gives up the old lock, or two of them would deadlock.
-			if err := handle.attemptLock(newUnlock(lockOwner{lock.Owner, true})); err != nil {
-				return err
-			}
-		}
-		if err := waitBeforeRetry(ctx, attempt); err != nil {
-			return err
+	table := handle.state.getLockTable()
+	table.mutex.Lock()
+	err := handle.attemptLock(lock, wait, wait)
+	if !wait || !errors.Is(err, syscall.EAGAIN) {
+		table.mutex.Unlock()
+		return err
+	}
+	table.waiterCount.Add(1)
+	defer table.waiterCount.Add(-1)
+	if lock.IsFlock {
+		// As on a local disk, a conversion gives up the old lock, or two of them would deadlock.
+		err = cmp.Or(handle.attemptLock(newUnlock(getLockOwner(lock)), false, false), err)
+	}
+	table.mutex.Unlock()
+	awaited := lock.CloneVT()
+	awaited.Mount = handle.volume.session.GetMountID()
+	for errors.Is(err, syscall.EAGAIN) {
+		if _, err = handle.volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{handle.state.id}, AwaitedLock: awaited}); err == nil {
+			table.mutex.Lock()
+			err = handle.attemptLock(lock, true, false)
+			table.mutex.Unlock()
 		}
 	}
+	return err
 }
 
-func (handle *Handle) attemptLock(lock *pb.Lock) error {
-	table := loadOrCreate(&handle.state.locks, func() *lockTable { return &lockTable{holders: map[lockOwner]*Handle{}} })
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	owner := lockOwner{lock.Owner, lock.IsFlock}
+// attemptLock sends one request. With mayQueue, it gives EAGAIN without one if this mount knows of a
+// conflict: a row of failing requests would delay the unlock that they wait for. The caller holds the table's mutex.
+func (handle *Handle) attemptLock(lock *pb.Lock, isBlocking, mayQueue bool) error {
+	table, owner := handle.state.getLockTable(), getLockOwner(lock)
 	holder, mayHold := table.holders[owner]
 	if mayHold && holder == nil {
 		// The new lock must not be merged with those that a close should have released.
-		if err := handle.volume.sendLock(handle.state, newUnlock(owner), nil); err != nil {
+		if err := handle.volume.sendLock(handle.state, newUnlock(owner), nil, false); err != nil {
 			return err
 		}
 		mayHold = false
 	}
-	if lock.Type != pb.LockType_LOCK_TYPE_UNLOCK {
-		return handle.volume.sendLock(handle.state, lock, handle)
+	if lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
+		var err error
+		if mayHold {
+			err = handle.volume.sendLock(handle.state, lock, holder, false)
+		}
+		return cmp.Or(handle.getLockFailure(), err)
 	}
-	if !mayHold {
-		return nil
+	if mayQueue && (table.waiterCount.Load() > 0 || table.confirmed.hasConflict(lock)) {
+		return syscall.EAGAIN
 	}
-	return handle.volume.sendLock(handle.state, lock, holder)
+	return handle.volume.sendLock(handle.state, lock, handle, isBlocking)
 }
 
 func newUnlock(owner lockOwner) *pb.Lock {
@@ -87,23 +103,23 @@ func newUnlock(owner lockOwner) *pb.Lock {
 
 // sendLock sends one lock mutation, which cannot be abandoned, and records holder for its owner
 // while that may hold a lock. The caller holds the table's mutex.
-func (volume *Volume) sendLock(file *inodeState, lock *pb.Lock, holder *Handle) error {
-	table, owner := file.locks.Load(), lockOwner{lock.Owner, lock.IsFlock}
-	mutation := newUpdate(nil, &pb.Operation{Fragment: file.id, Kind: &pb.Operation_SetLock{SetLock: lock}})
-	// A lock changes nothing that the caches below hold.
-	reply, err := volume.session.Mutate(volume.background, mutation, func([]uint64) {})
+func (volume *Volume) sendLock(file *inodeState, lock *pb.Lock, holder *Handle, isBlocking bool) error {
+	table := file.getLockTable()
+	reply, err := volume.exchangeLock(file, lock, holder, isBlocking)
+	if errors.Is(err, errLockLost) {
+		reply, err = volume.exchangeLock(file, lock, holder, isBlocking) // The handles that relied on them have the failure.
+	}
 
 	wasEmpty := len(table.holders) == 0
 	if err == nil || session.IsOutcomeUnknown(err) {
-		table.holders[owner] = holder
+		table.holders[getLockOwner(lock)] = holder
 	}
 	if grant := session.FindGrant(reply, file.id); grant != nil || errors.Is(err, syscall.ESTALE) {
 		maps.DeleteFunc(table.holders, func(owner lockOwner, _ *Handle) bool {
 			return !slices.ContainsFunc(grant.GetInode().GetLocks(), func(held *pb.Lock) bool {
-				return held.Mount == volume.session.GetMountID() && owner == lockOwner{held.Owner, held.IsFlock}
+				return held.Mount == volume.session.GetMountID() && owner == getLockOwner(held)
 			})
 		})
-		table.isLocked.Store(len(table.holders) > 0)
 	}
 	if isEmpty := len(table.holders) == 0; wasEmpty && !isEmpty {
 		volume.states.retainState(file.id)
@@ -111,6 +127,31 @@ func (volume *Volume) sendLock(file *inodeState, lock *pb.Lock, holder *Handle) 
 		volume.states.releaseState(file)
 	}
 	return err
+}
+
+// exchangeLock is the mutation of sendLock, with its effect on the confirmed locks.
+func (volume *Volume) exchangeLock(file *inodeState, lock *pb.Lock, holder *Handle, isBlocking bool) (*pb.Reply, error) {
+	confirmed := &file.getLockTable().confirmed
+	condition := confirmed.beginRequest(lock)
+	defer confirmed.endRequest()
+	operation := &pb.Operation{Fragment: file.id, Kind: &pb.Operation_SetLock{SetLock: lock}, RequireLock: condition.isRequired, IsBlocking: isBlocking}
+	// A lock changes nothing that the caches below hold.
+	reply, err := volume.session.Mutate(volume.background, newUpdate(nil, operation), func([]uint64) {})
+	if condition.isRequired && errors.Is(err, session.ErrFenced) {
+		volume.reportLockLoss(file, condition)
+		return nil, errLockLost
+	}
+	if err != nil || lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
+		return reply, err
+	}
+	grant := session.FindGrant(reply, file.id)
+	if grant == nil {
+		if grant, err = volume.inspectFragment(volume.background, file.id); err != nil {
+			return nil, err
+		}
+	}
+	confirmed.addLock(lock, holder, grant.Inode)
+	return reply, nil
 }
 
 // releaseLocks releases all locks of the selected owners, and those whose release failed before.
@@ -123,7 +164,7 @@ func (volume *Volume) releaseLocks(file *inodeState, isSelected func(lockOwner, 
 	defer table.mutex.Unlock()
 	for owner, holder := range table.holders {
 		if holder == nil || isSelected(owner, holder) {
-			err = cmp.Or(err, volume.sendLock(file, newUnlock(owner), nil))
+			err = cmp.Or(err, volume.sendLock(file, newUnlock(owner), nil, false))
 		}
 	}
 	return err

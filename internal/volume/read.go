@@ -82,6 +82,9 @@ func (handle *Handle) ReadVector(ctx context.Context, buffer []byte, offset uint
 
 func (handle *Handle) readAndObserve(ctx context.Context, buffer []byte, offset uint64, vector *blockcache.Vector) (readResult, error) {
 	result, err := handle.volume.readFile(ctx, handle.state.id, buffer, offset, &handle.stream, vector)
+	if err == nil {
+		err = handle.checkLocks(result.view.Inode)
+	}
 	if result.length > 0 && (handle.isObserved || result.view.IsMiss && handle.volume.isRemote(result.view)) {
 		handle.volume.prefetcher.ObserveRead(handle.state.id, offset, result.length)
 	}

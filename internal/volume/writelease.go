@@ -45,14 +45,16 @@ func (volume *Volume) isWriterOf(inode *pb.Inode, fence uint64) bool {
 	return inode.GetWriter().GetMount() == volume.session.GetMountID() && inode.Writer.Fence == fence
 }
 
-// acquireLease returns the new lease, or nil if it has already ended again. The caller holds operation.
-func (lease *writeLease) acquireLease(ctx context.Context, caller *pb.Credentials, acquire *pb.AcquireWrite) (*pb.Writer, error) {
+// acquireLease returns the new lease, or nil if it has already ended again. lockLossCount is that of
+// sendUnderLocks. The caller holds operation.
+func (lease *writeLease) acquireLease(ctx context.Context, caller *pb.Credentials, acquire *pb.AcquireWrite, lockLossCount uint64) (*pb.Writer, error) {
 	volume, id := lease.volume, lease.state.id
 	lease.mutex.Lock()
 	lease.acquisition = make(chan struct{})
 	lease.mutex.Unlock()
 
-	reply, err := volume.sendMutation(ctx, newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_AcquireWrite{AcquireWrite: acquire}}))
+	mutation := newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_AcquireWrite{AcquireWrite: acquire}})
+	reply, err := volume.sendUnderLocks(ctx, lease.state, mutation, lockLossCount)
 	view := session.View{Inode: session.FindGrant(reply, id).GetInode()}
 	if err == nil && view.Inode == nil {
 		view, err = volume.session.Read(ctx, id, session.Query{IsExact: true})
