@@ -94,6 +94,7 @@ type AdminRequest struct {
 	//	*AdminRequest_ReadShard
 	//	*AdminRequest_InspectExtents
 	//	*AdminRequest_DigestShard
+	//	*AdminRequest_ReportHistory
 	Kind          isAdminRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -195,6 +196,15 @@ func (x *AdminRequest) GetDigestShard() uint32 {
 	return 0
 }
 
+func (x *AdminRequest) GetReportHistory() *SiteReport {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_ReportHistory); ok {
+			return x.ReportHistory
+		}
+	}
+	return nil
+}
+
 type isAdminRequest_Kind interface {
 	isAdminRequest_Kind()
 }
@@ -220,6 +230,11 @@ type AdminRequest_DigestShard struct {
 	DigestShard uint32 `protobuf:"varint,7,opt,name=digest_shard,json=digestShard,proto3,oneof"`
 }
 
+type AdminRequest_ReportHistory struct {
+	// report_history needs a node certificate.
+	ReportHistory *SiteReport `protobuf:"bytes,16,opt,name=report_history,json=reportHistory,proto3,oneof"`
+}
+
 func (*AdminRequest_Query) isAdminRequest_Kind() {}
 
 func (*AdminRequest_ChangeMembership) isAdminRequest_Kind() {}
@@ -229,6 +244,8 @@ func (*AdminRequest_ReadShard) isAdminRequest_Kind() {}
 func (*AdminRequest_InspectExtents) isAdminRequest_Kind() {}
 
 func (*AdminRequest_DigestShard) isAdminRequest_Kind() {}
+
+func (*AdminRequest_ReportHistory) isAdminRequest_Kind() {}
 
 type AdminResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -241,8 +258,10 @@ type AdminResponse struct {
 	// replica_counts has one element per claim.
 	ReplicaCounts []*FsckReplicaCounts `protobuf:"bytes,6,rep,name=replica_counts,json=replicaCounts,proto3" json:"replica_counts,omitempty"`
 	Digest        *FsckDigest          `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// recorded_position is the latest position of the reporting site that this site has stored.
+	RecordedPosition *SitePosition `protobuf:"bytes,16,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -324,6 +343,13 @@ func (x *AdminResponse) GetDigest() *FsckDigest {
 	return nil
 }
 
+func (x *AdminResponse) GetRecordedPosition() *SitePosition {
+	if x != nil {
+		return x.RecordedPosition
+	}
+	return nil
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -341,7 +367,9 @@ type NodeStatus struct {
 	// request_count counts the requests of mounts since the process started, without heartbeats.
 	RequestCount uint64 `protobuf:"varint,11,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// degradation is, for a node that did not answer, the last one that it announced.
-	Degradation   *Degradation `protobuf:"bytes,12,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	Degradation *Degradation `protobuf:"bytes,12,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	// suspension is that of SiteUpdate.
+	Suspension    string `protobuf:"bytes,16,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +486,13 @@ func (x *NodeStatus) GetDegradation() *Degradation {
 		return x.Degradation
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetSuspension() string {
+	if x != nil {
+		return x.Suspension
+	}
+	return ""
 }
 
 // ReplicaStatus is the membership that one replica has applied.
@@ -817,7 +852,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x06roamfs\x1a\n" +
-	"fsck.proto\x1a\fhealth.proto\x1a\rsitemap.proto\"\xcb\x02\n" +
+	"fsck.proto\x1a\fhealth.proto\x1a\rsitemap.proto\"\x88\x03\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
@@ -826,8 +861,9 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"read_shard\x18\x05 \x01(\v2\x10.roamfs.FsckReadH\x00R\treadShard\x12>\n" +
 	"\x0finspect_extents\x18\x06 \x01(\v2\x13.roamfs.FsckInspectH\x00R\x0einspectExtents\x12#\n" +
-	"\fdigest_shard\x18\a \x01(\rH\x00R\vdigestShardB\x06\n" +
-	"\x04kind\"\xc2\x02\n" +
+	"\fdigest_shard\x18\a \x01(\rH\x00R\vdigestShard\x12;\n" +
+	"\x0ereport_history\x18\x10 \x01(\v2\x12.roamfs.SiteReportH\x00R\rreportHistoryB\x06\n" +
+	"\x04kind\"\x85\x03\n" +
 	"\rAdminResponse\x12,\n" +
 	"\bcapacity\x18\x01 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x12!\n" +
 	"\x03map\x18\x02 \x01(\v2\x0f.roamfs.SiteMapR\x03map\x12(\n" +
@@ -835,7 +871,8 @@ const file_admin_proto_rawDesc = "" +
 	"\ris_not_leader\x18\x04 \x01(\bR\visNotLeader\x12$\n" +
 	"\x04page\x18\x05 \x01(\v2\x10.roamfs.FsckPageR\x04page\x12@\n" +
 	"\x0ereplica_counts\x18\x06 \x03(\v2\x19.roamfs.FsckReplicaCountsR\rreplicaCounts\x12*\n" +
-	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\"\xd3\x03\n" +
+	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\x12A\n" +
+	"\x11recorded_position\x18\x10 \x01(\v2\x14.roamfs.SitePositionR\x10recordedPosition\"\xf3\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -853,7 +890,10 @@ const file_admin_proto_rawDesc = "" +
 	"\breplicas\x18\n" +
 	" \x03(\v2\x15.roamfs.ReplicaStatusR\breplicas\x12#\n" +
 	"\rrequest_count\x18\v \x01(\x04R\frequestCount\x125\n" +
-	"\vdegradation\x18\f \x01(\v2\x13.roamfs.DegradationR\vdegradation\"=\n" +
+	"\vdegradation\x18\f \x01(\v2\x13.roamfs.DegradationR\vdegradation\x12\x1e\n" +
+	"\n" +
+	"suspension\x18\x10 \x01(\tR\n" +
+	"suspension\"=\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\"\xd5\x01\n" +
@@ -921,35 +961,39 @@ var file_admin_proto_goTypes = []any{
 	(*MembershipChange)(nil),  // 8: roamfs.MembershipChange
 	(*FsckRead)(nil),          // 9: roamfs.FsckRead
 	(*FsckInspect)(nil),       // 10: roamfs.FsckInspect
-	(*Capacity)(nil),          // 11: roamfs.Capacity
-	(*SiteMap)(nil),           // 12: roamfs.SiteMap
-	(*FsckPage)(nil),          // 13: roamfs.FsckPage
-	(*FsckReplicaCounts)(nil), // 14: roamfs.FsckReplicaCounts
-	(*FsckDigest)(nil),        // 15: roamfs.FsckDigest
-	(*Degradation)(nil),       // 16: roamfs.Degradation
+	(*SiteReport)(nil),        // 11: roamfs.SiteReport
+	(*Capacity)(nil),          // 12: roamfs.Capacity
+	(*SiteMap)(nil),           // 13: roamfs.SiteMap
+	(*FsckPage)(nil),          // 14: roamfs.FsckPage
+	(*FsckReplicaCounts)(nil), // 15: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),        // 16: roamfs.FsckDigest
+	(*SitePosition)(nil),      // 17: roamfs.SitePosition
+	(*Degradation)(nil),       // 18: roamfs.Degradation
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
 	8,  // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
 	9,  // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
 	10, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
-	11, // 4: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
-	12, // 5: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
-	3,  // 6: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
-	13, // 7: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
-	14, // 8: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
-	15, // 9: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
-	11, // 10: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
-	5,  // 11: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	7,  // 12: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
-	4,  // 13: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
-	16, // 14: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
-	6,  // 15: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
+	12, // 5: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
+	13, // 6: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
+	3,  // 7: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
+	14, // 8: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
+	15, // 9: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
+	16, // 10: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
+	17, // 11: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
+	12, // 12: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	5,  // 13: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
+	7,  // 14: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	4,  // 15: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
+	18, // 16: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
+	6,  // 17: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -966,6 +1010,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_ReadShard)(nil),
 		(*AdminRequest_InspectExtents)(nil),
 		(*AdminRequest_DigestShard)(nil),
+		(*AdminRequest_ReportHistory)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

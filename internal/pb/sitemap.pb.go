@@ -467,15 +467,21 @@ type SiteUpdate struct {
 	Leaderships []*Leadership `protobuf:"bytes,4,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
 	// sequence orders the updates of the sender's process, which process_id identifies. A closed
 	// connection can still deliver older ones after its successor.
-	ProcessId uint64 `protobuf:"fixed64,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Sequence  uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ProcessId  uint64 `protobuf:"fixed64,7,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Sequence   uint64 `protobuf:"varint,8,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ShardCount uint32 `protobuf:"varint,13,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// suspension, if not empty, is why the sender serves no request.
+	Suspension string `protobuf:"bytes,10,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// The remaining fields are sent only to nodes.
 	ReadyLearners []*ReadyLearner `protobuf:"bytes,5,rep,name=ready_learners,json=readyLearners,proto3" json:"ready_learners,omitempty"`
 	Capacity      *Capacity       `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// degradation is sent to nodes and mounts.
-	Degradation   *Degradation `protobuf:"bytes,9,opt,name=degradation,proto3" json:"degradation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Degradation *Degradation   `protobuf:"bytes,9,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	Admission   *SiteAdmission `protobuf:"bytes,11,opt,name=admission,proto3" json:"admission,omitempty"`
+	// has_original_directory means that the sender's data directory has served, and is not a copy.
+	HasOriginalDirectory bool `protobuf:"varint,12,opt,name=has_original_directory,json=hasOriginalDirectory,proto3" json:"has_original_directory,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SiteUpdate) Reset() {
@@ -550,6 +556,20 @@ func (x *SiteUpdate) GetSequence() uint64 {
 	return 0
 }
 
+func (x *SiteUpdate) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *SiteUpdate) GetSuspension() string {
+	if x != nil {
+		return x.Suspension
+	}
+	return ""
+}
+
 func (x *SiteUpdate) GetReadyLearners() []*ReadyLearner {
 	if x != nil {
 		return x.ReadyLearners
@@ -571,6 +591,390 @@ func (x *SiteUpdate) GetDegradation() *Degradation {
 	return nil
 }
 
+func (x *SiteUpdate) GetAdmission() *SiteAdmission {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+func (x *SiteUpdate) GetHasOriginalDirectory() bool {
+	if x != nil {
+		return x.HasOriginalDirectory
+	}
+	return false
+}
+
+// SiteAdmission is what the running nodes of a site know about the age of its disks. It is never
+// stored, so it lasts exactly while some node of the site runs.
+type SiteAdmission struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	IsAdmitted bool                   `protobuf:"varint,1,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
+	// confirmed_sites has bit N set if site N has found that these disks lack nothing that it has seen.
+	ConfirmedSites uint32 `protobuf:"fixed32,2,opt,name=confirmed_sites,json=confirmedSites,proto3" json:"confirmed_sites,omitempty"`
+	// objecting_sites has bit N set if site N has seen a state that these disks lack.
+	ObjectingSites uint32 `protobuf:"fixed32,3,opt,name=objecting_sites,json=objectingSites,proto3" json:"objecting_sites,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SiteAdmission) Reset() {
+	*x = SiteAdmission{}
+	mi := &file_sitemap_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteAdmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteAdmission) ProtoMessage() {}
+
+func (x *SiteAdmission) ProtoReflect() protoreflect.Message {
+	mi := &file_sitemap_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteAdmission.ProtoReflect.Descriptor instead.
+func (*SiteAdmission) Descriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SiteAdmission) GetIsAdmitted() bool {
+	if x != nil {
+		return x.IsAdmitted
+	}
+	return false
+}
+
+func (x *SiteAdmission) GetConfirmedSites() uint32 {
+	if x != nil {
+		return x.ConfirmedSites
+	}
+	return 0
+}
+
+func (x *SiteAdmission) GetObjectingSites() uint32 {
+	if x != nil {
+		return x.ObjectingSites
+	}
+	return 0
+}
+
+// SiteHistory identifies the state of a site's disks. The leader of the site map group advances it.
+type SiteHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// runs has the latest leaderships of the site map group, oldest first.
+	Runs []*SiteRun `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// tick counts the advances in all runs.
+	Tick          uint64 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteHistory) Reset() {
+	*x = SiteHistory{}
+	mi := &file_sitemap_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteHistory) ProtoMessage() {}
+
+func (x *SiteHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_sitemap_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteHistory.ProtoReflect.Descriptor instead.
+func (*SiteHistory) Descriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SiteHistory) GetRuns() []*SiteRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *SiteHistory) GetTick() uint64 {
+	if x != nil {
+		return x.Tick
+	}
+	return 0
+}
+
+type SiteRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// id is random, so two continuations of one history differ.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	FirstTick     uint64 `protobuf:"varint,2,opt,name=first_tick,json=firstTick,proto3" json:"first_tick,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteRun) Reset() {
+	*x = SiteRun{}
+	mi := &file_sitemap_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteRun) ProtoMessage() {}
+
+func (x *SiteRun) ProtoReflect() protoreflect.Message {
+	mi := &file_sitemap_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteRun.ProtoReflect.Descriptor instead.
+func (*SiteRun) Descriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SiteRun) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SiteRun) GetFirstTick() uint64 {
+	if x != nil {
+		return x.FirstTick
+	}
+	return 0
+}
+
+// SitePosition is one point of a SiteHistory.
+type SitePosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Tick          uint64                 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SitePosition) Reset() {
+	*x = SitePosition{}
+	mi := &file_sitemap_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SitePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SitePosition) ProtoMessage() {}
+
+func (x *SitePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_sitemap_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SitePosition.ProtoReflect.Descriptor instead.
+func (*SitePosition) Descriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SitePosition) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *SitePosition) GetTick() uint64 {
+	if x != nil {
+		return x.Tick
+	}
+	return 0
+}
+
+// SiteReport asks another site to record the end of history.
+type SiteReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	History       *SiteHistory           `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteReport) Reset() {
+	*x = SiteReport{}
+	mi := &file_sitemap_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteReport) ProtoMessage() {}
+
+func (x *SiteReport) ProtoReflect() protoreflect.Message {
+	mi := &file_sitemap_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteReport.ProtoReflect.Descriptor instead.
+func (*SiteReport) Descriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SiteReport) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *SiteReport) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *SiteReport) GetHistory() *SiteHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// HistoryCommand is a log entry of the site map group.
+type HistoryCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*HistoryCommand_AdvanceRun
+	//	*HistoryCommand_RecordReport
+	Kind          isHistoryCommand_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryCommand) Reset() {
+	*x = HistoryCommand{}
+	mi := &file_sitemap_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryCommand) ProtoMessage() {}
+
+func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_sitemap_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryCommand.ProtoReflect.Descriptor instead.
+func (*HistoryCommand) Descriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HistoryCommand) GetKind() isHistoryCommand_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *HistoryCommand) GetAdvanceRun() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*HistoryCommand_AdvanceRun); ok {
+			return x.AdvanceRun
+		}
+	}
+	return 0
+}
+
+func (x *HistoryCommand) GetRecordReport() *SiteReport {
+	if x != nil {
+		if x, ok := x.Kind.(*HistoryCommand_RecordReport); ok {
+			return x.RecordReport
+		}
+	}
+	return nil
+}
+
+type isHistoryCommand_Kind interface {
+	isHistoryCommand_Kind()
+}
+
+type HistoryCommand_AdvanceRun struct {
+	// advance_run adds one tick to the own history, in the run with this id.
+	AdvanceRun uint64 `protobuf:"fixed64,1,opt,name=advance_run,json=advanceRun,proto3,oneof"`
+}
+
+type HistoryCommand_RecordReport struct {
+	RecordReport *SiteReport `protobuf:"bytes,2,opt,name=record_report,json=recordReport,proto3,oneof"`
+}
+
+func (*HistoryCommand_AdvanceRun) isHistoryCommand_Kind() {}
+
+func (*HistoryCommand_RecordReport) isHistoryCommand_Kind() {}
+
 // ReadyLearner states that the sender holds the state and extents of a group.
 type ReadyLearner struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -582,7 +986,7 @@ type ReadyLearner struct {
 
 func (x *ReadyLearner) Reset() {
 	*x = ReadyLearner{}
-	mi := &file_sitemap_proto_msgTypes[6]
+	mi := &file_sitemap_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +998,7 @@ func (x *ReadyLearner) String() string {
 func (*ReadyLearner) ProtoMessage() {}
 
 func (x *ReadyLearner) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[6]
+	mi := &file_sitemap_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +1011,7 @@ func (x *ReadyLearner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyLearner.ProtoReflect.Descriptor instead.
 func (*ReadyLearner) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{6}
+	return file_sitemap_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadyLearner) GetGroup() uint32 {
@@ -634,7 +1038,7 @@ type Capacity struct {
 
 func (x *Capacity) Reset() {
 	*x = Capacity{}
-	mi := &file_sitemap_proto_msgTypes[7]
+	mi := &file_sitemap_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +1050,7 @@ func (x *Capacity) String() string {
 func (*Capacity) ProtoMessage() {}
 
 func (x *Capacity) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[7]
+	mi := &file_sitemap_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +1063,7 @@ func (x *Capacity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
 func (*Capacity) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{7}
+	return file_sitemap_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Capacity) GetTotalBytes() uint64 {
@@ -686,7 +1090,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_sitemap_proto_msgTypes[8]
+	mi := &file_sitemap_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +1102,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[8]
+	mi := &file_sitemap_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +1115,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{8}
+	return file_sitemap_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Leadership) GetGroup() uint32 {
@@ -764,7 +1168,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"addedNodes\x12!\n" +
 	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
-	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\"\xf7\x02\n" +
+	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\"\xa3\x04\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
@@ -774,10 +1178,44 @@ const file_sitemap_proto_rawDesc = "" +
 	"\vleaderships\x18\x04 \x03(\v2\x12.roamfs.LeadershipR\vleaderships\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\a \x01(\x06R\tprocessId\x12\x1a\n" +
-	"\bsequence\x18\b \x01(\x04R\bsequence\x12;\n" +
+	"\bsequence\x18\b \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vshard_count\x18\r \x01(\rR\n" +
+	"shardCount\x12\x1e\n" +
+	"\n" +
+	"suspension\x18\n" +
+	" \x01(\tR\n" +
+	"suspension\x12;\n" +
 	"\x0eready_learners\x18\x05 \x03(\v2\x14.roamfs.ReadyLearnerR\rreadyLearners\x12,\n" +
 	"\bcapacity\x18\x06 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x125\n" +
-	"\vdegradation\x18\t \x01(\v2\x13.roamfs.DegradationR\vdegradation\"M\n" +
+	"\vdegradation\x18\t \x01(\v2\x13.roamfs.DegradationR\vdegradation\x123\n" +
+	"\tadmission\x18\v \x01(\v2\x15.roamfs.SiteAdmissionR\tadmission\x124\n" +
+	"\x16has_original_directory\x18\f \x01(\bR\x14hasOriginalDirectory\"\x82\x01\n" +
+	"\rSiteAdmission\x12\x1f\n" +
+	"\vis_admitted\x18\x01 \x01(\bR\n" +
+	"isAdmitted\x12'\n" +
+	"\x0fconfirmed_sites\x18\x02 \x01(\aR\x0econfirmedSites\x12'\n" +
+	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\"F\n" +
+	"\vSiteHistory\x12#\n" +
+	"\x04runs\x18\x01 \x03(\v2\x0f.roamfs.SiteRunR\x04runs\x12\x12\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\"8\n" +
+	"\aSiteRun\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
+	"\n" +
+	"first_tick\x18\x02 \x01(\x04R\tfirstTick\"4\n" +
+	"\fSitePosition\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\"p\n" +
+	"\n" +
+	"SiteReport\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x12-\n" +
+	"\ahistory\x18\x03 \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\"v\n" +
+	"\x0eHistoryCommand\x12!\n" +
+	"\vadvance_run\x18\x01 \x01(\x06H\x00R\n" +
+	"advanceRun\x129\n" +
+	"\rrecord_report\x18\x02 \x01(\v2\x12.roamfs.SiteReportH\x00R\frecordReportB\x06\n" +
+	"\x04kind\"M\n" +
 	"\fReadyLearner\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12'\n" +
 	"\x0flearner_version\x18\x02 \x01(\x04R\x0elearnerVersion\"T\n" +
@@ -807,7 +1245,7 @@ func file_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_sitemap_proto_goTypes = []any{
 	(SiteNodeState)(0),       // 0: roamfs.SiteNodeState
 	(*SiteMap)(nil),          // 1: roamfs.SiteMap
@@ -816,10 +1254,16 @@ var file_sitemap_proto_goTypes = []any{
 	(*ReplicaSet)(nil),       // 4: roamfs.ReplicaSet
 	(*MembershipChange)(nil), // 5: roamfs.MembershipChange
 	(*SiteUpdate)(nil),       // 6: roamfs.SiteUpdate
-	(*ReadyLearner)(nil),     // 7: roamfs.ReadyLearner
-	(*Capacity)(nil),         // 8: roamfs.Capacity
-	(*Leadership)(nil),       // 9: roamfs.Leadership
-	(*Degradation)(nil),      // 10: roamfs.Degradation
+	(*SiteAdmission)(nil),    // 7: roamfs.SiteAdmission
+	(*SiteHistory)(nil),      // 8: roamfs.SiteHistory
+	(*SiteRun)(nil),          // 9: roamfs.SiteRun
+	(*SitePosition)(nil),     // 10: roamfs.SitePosition
+	(*SiteReport)(nil),       // 11: roamfs.SiteReport
+	(*HistoryCommand)(nil),   // 12: roamfs.HistoryCommand
+	(*ReadyLearner)(nil),     // 13: roamfs.ReadyLearner
+	(*Capacity)(nil),         // 14: roamfs.Capacity
+	(*Leadership)(nil),       // 15: roamfs.Leadership
+	(*Degradation)(nil),      // 16: roamfs.Degradation
 }
 var file_sitemap_proto_depIdxs = []int32{
 	2,  // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
@@ -829,15 +1273,19 @@ var file_sitemap_proto_depIdxs = []int32{
 	0,  // 4: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
 	3,  // 5: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
 	1,  // 6: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
-	9,  // 7: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
-	7,  // 8: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
-	8,  // 9: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
-	10, // 10: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 7: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
+	13, // 8: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
+	14, // 9: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
+	16, // 10: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
+	7,  // 11: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
+	9,  // 12: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
+	8,  // 13: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
+	11, // 14: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_sitemap_proto_init() }
@@ -846,13 +1294,17 @@ func file_sitemap_proto_init() {
 		return
 	}
 	file_health_proto_init()
+	file_sitemap_proto_msgTypes[11].OneofWrappers = []any{
+		(*HistoryCommand_AdvanceRun)(nil),
+		(*HistoryCommand_RecordReport)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sitemap_proto_rawDesc), len(file_sitemap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
