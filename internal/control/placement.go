@@ -100,7 +100,10 @@ func (call *Call) resolveTree(ctx context.Context, access permission.Access) (vo
 	if err != nil {
 		return volume.Subtree{}, err
 	}
-	return volume.Subtree{Root: root.ID, Permit: permit, Report: call.ReportProgress}, permit(root.Mode, root.UID, root.GID)
+	if permit != nil {
+		err = permit(root.Mode, root.UID, root.GID)
+	}
+	return volume.Subtree{Root: root.ID, Permit: permit, Report: call.ReportProgress}, err
 }
 
 func (methods *placement) locateInode(ctx context.Context, call *Call, _ struct{}) (Location, error) {

@@ -69,7 +69,11 @@ func CheckAccess(caller *pb.Credentials, access Access, mode, uid, gid uint32) e
 
 // NewSubtreeCheck returns the check that an operation on a subtree makes for each inode: caller needs
 // access to it, and must be able to list a directory. The owner passes, since it could change the mode.
+// It returns nil for user 0, who needs no check.
 func NewSubtreeCheck(caller *pb.Credentials, access Access) func(mode, uid, gid uint32) error {
+	if caller.GetUid() == 0 {
+		return nil
+	}
 	return func(mode, uid, gid uint32) error {
 		switch {
 		case uid == caller.GetUid():

@@ -91,41 +91,6 @@ func (volume *Volume) validateSite(site uint32) error {
 	return nil
 }
 
-// HoldTree excludes subtree from automatic placement, and moves it to site. Site 0 clears the hold.
-func (volume *Volume) HoldTree(ctx context.Context, caller *pb.Credentials, subtree Subtree, site uint32) error {
-	if site != 0 {
-		if err := volume.validateSite(site); err != nil {
-			return err
-		}
-	}
-	setHold := func(ctx context.Context, grant *pb.Grant) error {
-		if grant.Inode.HoldSite == site {
-			return nil
-		}
-		_, err := volume.sendMutation(ctx, newUpdate(caller, &pb.Operation{Fragment: grant.Inode.Id, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: site}}}))
-		return err
-	}
-	// A directory is held before it is listed, so that a child is either listed or inherits the hold.
-	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}, prepareDirectory: setHold}
-	walk.visit = func(ctx context.Context, grants []*pb.Grant) error {
-		for _, grant := range grants {
-			if !fragment.IsDirectory(grant.Inode.Id) {
-				if err := walk.startTask(func() error { return setHold(ctx, grant) }); err != nil {
-					return err
-				}
-			}
-			if site == 0 {
-				walk.markDone(1, grant.Inode.Size)
-			}
-		}
-		return nil
-	}
-	if err := walk.visitAll(ctx); err != nil || site == 0 {
-		return err
-	}
-	return volume.MoveTree(ctx, subtree, site, true)
-}
-
 // PrefetchTree copies subtree into the caches of the mount's site. It skips files that are being written.
 func (volume *Volume) PrefetchTree(ctx context.Context, subtree Subtree) error {
 	walk := &walk{volume: volume, subtree: subtree}

@@ -32,10 +32,18 @@ const (
 )
 
 // MoveTree hands subtree to site. With wait, it returns once site owns it and has pinned its paths.
+// It moves nothing unless subtree.Permit accepts all of it.
 func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {
 	if err := volume.validateSite(site); err != nil {
 		return err
 	}
+	if err := volume.checkTreePermission(ctx, subtree); err != nil {
+		return err
+	}
+	return volume.movePermittedTree(ctx, subtree, site, wait)
+}
+
+func (volume *Volume) movePermittedTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}}
 	queue := &moveQueue{

@@ -71,6 +71,16 @@ func (walk *walk) visitAll(ctx context.Context) error {
 	return walk.group.Wait()
 }
 
+// checkTreePermission calls subtree.Permit for the whole subtree, before an operation changes any of it.
+func (volume *Volume) checkTreePermission(ctx context.Context, subtree Subtree) error {
+	if subtree.Permit == nil {
+		return nil
+	}
+	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}}
+	walk.visit = func(context.Context, []*pb.Grant) error { return nil }
+	return walk.visitAll(ctx)
+}
+
 // startTask runs task on a new goroutine or, at the limit, on the caller's. A removed fragment is no error.
 func (walk *walk) startTask(task func() error) error {
 	run := func() error {
