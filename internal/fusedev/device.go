@@ -27,8 +27,6 @@ const (
 	minMinorVersion = 28
 	// ownMinorVersion is that of the message layouts in use.
 	ownMinorVersion = 39
-	// epochMinorVersion is that of Linux 6.16, the first with NOTIFY_INC_EPOCH.
-	epochMinorVersion = 44
 )
 
 // Options configures Mount.
@@ -57,9 +55,8 @@ type Device struct {
 	mountPoint string
 	// major and minor are the device number of the mount.
 	major, minor int
-	// kernelMinorVersion and capabilities are the result of the INIT exchange.
-	kernelMinorVersion uint32
-	capabilities       uint64
+	// capabilities is the result of the INIT exchange.
+	capabilities uint64
 	// releaseStates has the *releaseState of each worker as a key.
 	releaseStates sync.Map
 }
@@ -99,7 +96,6 @@ func (device *Device) initializeConnection(options Options) error {
 	if offer.Opcode != opInit || offer.Major != majorVersion || offer.Minor < minMinorVersion {
 		return fmt.Errorf("the kernel has FUSE %d.%d, but %d.%d (Linux 4.20) is required", offer.Major, offer.Minor, majorVersion, minMinorVersion)
 	}
-	device.kernelMinorVersion = offer.Minor
 	device.capabilities = offer.Flags64() & (options.Capabilities | fuse.CAP_INIT_EXT | fuse.CAP_BIG_WRITES | fuse.CAP_MAX_PAGES | fuse.CAP_HAS_EXPIRE_ONLY)
 	err = device.writeMessage(0, offer.Unique, getBytes(&fuse.InitOut{
 		Major: majorVersion, Minor: min(offer.Minor, ownMinorVersion),

@@ -1,6 +1,6 @@
 // Package fusedev is the connection to the Linux FUSE device: mounting, the request loop and
 // notifications. Message layouts come from go-fuse. Its server is not used, because it is several
-// times slower for small requests, cannot send NOTIFY_INC_EPOCH or EXPIRE_ONLY, and does not tell
+// times slower for small requests, cannot send EXPIRE_ONLY, and does not tell
 // when a reply was written (journal/fuse-request-loop.md).
 //
 // Invariants:

@@ -54,18 +54,14 @@ func (device *Device) RaiseSize(nodeID, size uint64) error {
 // the lock of the directory.
 func (device *Device) InvalidateName(directoryNodeID uint64, name string, expireOnly bool) error {
 	message := fuse.NotifyInvalEntryOut{Parent: directoryNodeID, NameLen: uint32(len(name))}
-	if expireOnly && device.HasCapability(fuse.CAP_HAS_EXPIRE_ONLY) {
+	if expireOnly && device.CanExpireNames() {
 		message.Flags = fuse.EXPIRE_ONLY
 	}
 	return device.sendNotification(fuse.NOTIFY_INVAL_ENTRY, getBytes(&message), append([]byte(name), 0))
 }
 
-// HasEpoch reports whether the kernel supports IncrementEpoch.
-func (device *Device) HasEpoch() bool { return device.kernelMinorVersion >= epochMinorVersion }
-
-// IncrementEpoch invalidates all names of the mount, including those of LOOKUP requests in flight.
-// It does not block. The kernel then evicts the inodes that are not open, with their pages.
-func (device *Device) IncrementEpoch() error { return device.sendNotification(fuse.NOTIFY_INC_EPOCH) }
+// CanExpireNames reports whether InvalidateName can keep a dentry, as it can from Linux 6.2.
+func (device *Device) CanExpireNames() bool { return device.HasCapability(fuse.CAP_HAS_EXPIRE_ONLY) }
 
 // sendNotification takes a code of go-fuse, which negates the kernel's.
 func (device *Device) sendNotification(code int32, parts ...[]byte) error {

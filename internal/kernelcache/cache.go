@@ -23,8 +23,7 @@ type Notifier interface {
 	StoreBytes(nodeID, offset uint64, data []byte) error
 	RaiseSize(nodeID, size uint64) error
 	InvalidateName(directoryNodeID uint64, name string, expireOnly bool) error
-	HasEpoch() bool
-	IncrementEpoch() error
+	CanExpireNames() bool
 }
 
 // Cache is the record of one mount's kernel caches. It is safe for concurrent use. Its size is
@@ -38,7 +37,12 @@ type Cache struct {
 	// aliasTargets maps each alias in stripes to its fragment ID. aliasCount numbers new aliases.
 	aliasTargets sync.Map
 	aliasCount   atomic.Uint64
-	stripes      [1 << stripeBits]stripe
+	// expirationCount counts the directories that have an expiration.
+	expirationCount atomic.Int32
+	// lastCallers has the latest Caller of each thread, indexed by the thread's low bits.
+	lastCallers [threadSlotCount]atomic.Uint64
+	dentries    dentryTable
+	stripes     [1 << stripeBits]stripe
 }
 
 type stripe struct {
@@ -66,12 +70,7 @@ type node struct {
 
 	// parentNodeID is the directory under which the kernel knows a directory.
 	parentNodeID uint64
-	// names holds the names of a directory, existing or not, that were given a timeout.
-	names map[string]nameRecord
-	// pruneCount is the size at which the expired elements of names are deleted.
-	pruneCount int
-	// listedAt is the time of the latest READDIRPLUS that gave timeouts.
-	listedAt instant
+	directoryState
 
 	pages pageState
 }

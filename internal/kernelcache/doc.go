@@ -7,9 +7,10 @@
 //     The kernel counts a timeout from when it processes the reply; one that was written too late
 //     for the margin is revoked at once.
 //   - A result gets no timeout if an invalidation began after its Grant did.
+//   - A dentry is dropped only if its name is missing or its inode has no name (expiration.go).
 //   - Attributes that another mount has changed are sent only after the timeouts of the old ones.
 //   - No invalidation depends on a notification that can block. Attributes have one that never
-//     does. Names fall back to the kernel's epoch, or to waiting for their timeouts. Pages need none
+//     does. Names fall back to blocking the path walks through their directory. Pages need none
 //     for read(2), which revalidates the attributes first.
 //   - The pages of a file belong to one data version. Before the kernel receives the attributes of
 //     another version for an open file, or opens the file, they are dropped.

@@ -1,7 +1,6 @@
 package kernelcache
 
 import (
-	"maps"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
@@ -9,9 +8,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
-
-// minPruneCount is the smallest value of node.pruneCount.
-const minPruneCount = 64
 
 // Grant gives the timeouts of one reply. It must begin before the volume call whose results it is
 // given, and must not be used across a wait.
@@ -24,6 +20,8 @@ type Grant struct {
 	// The attributes of nodeIDs, and names, were given a timeout.
 	nodeIDs []uint64
 	names   []Name
+	// isInodeKnown states that the kernel may have had the inode of the latest AddInode already.
+	isInodeKnown bool
 }
 
 // BeginGrant returns a Grant. A copy that has given no timeout is an independent Grant.
@@ -43,6 +41,7 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 	if stripe.nodes[nodeID] == nil {
 		grant.cache.insertNode(stripe, attributes.ID, nodeID, &node{pages: pageState{size: sizeState{lowerBound: attributes.Size, announced: attributes.Size}}})
 	}
+	grant.isInodeKnown = stripe.nodes[nodeID].lookupCount > 0
 	stripe.nodes[nodeID].lookupCount++
 	stripe.nodes[nodeID].parentNodeID = directoryNodeID
 	stripe.mutex.Unlock()
@@ -65,31 +64,6 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 	return timeout
 }
 
-// AddName records that the reply to a LOOKUP or, if isListed, a READDIRPLUS resolves name to child,
-// which is 0 for a missing name. It returns the name's timeout.
-func (grant *Grant) AddName(name Name, child uint64, horizon clock.Instant, isListed bool) (timeout time.Duration) {
-	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
-		record, isRecorded := directory.names[name.Name]
-		if getNow() >= directory.contendedUntil && (isRecorded || directory.reserveName()) {
-			timeout = grant.extendValidity(grant.cache.getStripe(name.DirectoryNodeID), &record.validity, horizon, lease.Duration)
-		}
-		switch {
-		case timeout > 0:
-			record.isSuperseded, record.isDirectory = false, fragment.IsDirectory(child)
-			grant.names = append(grant.names, name)
-			if isListed {
-				directory.listedAt = record.grantedAt
-			}
-		case isRecorded && !isListed:
-			record.isSuperseded = true
-		default:
-			return
-		}
-		directory.names[name.Name] = record
-	})
-	return timeout
-}
-
 // GetDeadline returns the time by which the reply must be written. If it is written later, Revoke
 // must follow. hasTimeouts is false if there is no deadline.
 func (grant *Grant) GetDeadline() (deadline time.Time, hasTimeouts bool) {
@@ -99,17 +73,12 @@ func (grant *Grant) GetDeadline() (deadline time.Time, hasTimeouts bool) {
 // Revoke invalidates all that was given a timeout, whatever the record says about it by now.
 func (grant *Grant) Revoke() {
 	cache := grant.cache
-	if len(grant.names) > 0 && cache.kernel.HasEpoch() {
-		cache.checkNotification(cache.kernel.IncrementEpoch())
-	}
 	for _, nodeID := range grant.nodeIDs {
 		now := getNow()
 		cache.updateNode(nodeID, func(node *node) { node.attributes = validity{now, now.addDuration(lease.Duration)} })
 		cache.invalidateAttributes(nodeID)
 	}
-	for _, name := range grant.names {
-		cache.checkNotification(cache.kernel.InvalidateName(name.DirectoryNodeID, name.Name, false))
-	}
+	cache.revokeNames(grant.names)
 }
 
 // extendValidity returns the timeout for horizon, and adds it to current. The caller holds the lock of stripe.
@@ -127,20 +96,4 @@ func (grant *Grant) extendValidity(stripe *stripe, current *validity, horizon cl
 	}
 	*current = validity{grantedAt: getNow(), expiry: max(current.expiry, grant.now.addDuration(remaining))}
 	return remaining - ReplyMargin
-}
-
-// reserveName reports whether directory.names has room for one more element.
-func (directory *node) reserveName() bool {
-	if directory.names == nil {
-		directory.names = map[string]nameRecord{}
-	}
-	if len(directory.names) >= maxNameCount {
-		directory.contendedUntil = getNow().addDuration(contentionDuration) // This limits the rate of pruning.
-	}
-	if len(directory.names) >= min(directory.pruneCount, maxNameCount) {
-		now := getNow()
-		maps.DeleteFunc(directory.names, func(_ string, record nameRecord) bool { return record.expiry <= now })
-		directory.pruneCount = max(2*len(directory.names), minPruneCount)
-	}
-	return len(directory.names) < maxNameCount
 }

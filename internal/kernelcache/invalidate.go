@@ -61,10 +61,8 @@ func (cache *Cache) PrepareMutation(fragments []uint64, names []volume.Name) {
 			cache.invalidateAttributes(nodeID)
 		}
 	}
-	if expiry := cache.markMutated(names); expiry > getNow() {
-		if !cache.kernel.HasEpoch() || !cache.checkNotification(cache.kernel.IncrementEpoch()) {
-			time.Sleep(expiry.getRemainingTime())
-		}
+	for _, nodeID := range cache.markMutated(names) {
+		cache.blockDirectory(nodeID)
 	}
 }
 

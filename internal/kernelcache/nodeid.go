@@ -77,6 +77,7 @@ func (cache *Cache) insertNode(stripe *stripe, id, nodeID uint64, inserted *node
 }
 
 func (cache *Cache) deleteNode(stripe *stripe, nodeID uint64) {
+	cache.dentries.deleteNode(nodeID)
 	if delete(stripe.nodes, nodeID); isAlias(nodeID) {
 		id := cache.GetFragmentID(nodeID)
 		cache.aliasTargets.Delete(nodeID)

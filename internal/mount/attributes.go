@@ -54,6 +54,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
 		use = kernelcache.SizeFromKernel
 	}
+	fs.cache.YieldToExpiration(request.NodeId)
 	var attributes volume.Attributes
 	grant, err := fs.cache.FetchAttributes(func() (_ volume.Attributes, err error) {
 		attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
@@ -62,6 +63,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 	if err != nil {
 		return err
 	}
+	fs.cache.WaitUntilUnblocked(request.id)
 	request.replyAttributes(&grant, &attributes)
 	return nil
 }

@@ -191,8 +191,8 @@ func TestCachesSurviveUnrelatedChanges(t *testing.T) {
 	time.Sleep(memoryLeaseDuration)
 	mount.writeRemotely("other", "2")
 	mount.expectContent("file", "content")
-	if counts := mount.takeCounts(); counts.Epochs+counts.Requests[fusedev.OpRead]+counts.Requests[fusedev.OpGetxattr] != 0 {
-		t.Errorf("counts are %+v, expected no epoch, READ or GETXATTR", counts)
+	if counts := mount.takeCounts(); counts.Requests[fusedev.OpRead]+counts.Requests[fusedev.OpGetxattr] != 0 {
+		t.Errorf("counts are %+v, expected no READ or GETXATTR", counts)
 	}
 }
 

@@ -26,8 +26,8 @@ import (
 const (
 	// mountPointVariable makes the test binary serve a memoryBackend at that path.
 	mountPointVariable = "ROAMFS_TEST_MOUNT_POINT"
-	// noEpochVariable makes it behave as on a kernel without NOTIFY_INC_EPOCH.
-	noEpochVariable = "ROAMFS_TEST_NO_EPOCH"
+	// noExpireOnlyVariable makes it behave as on a kernel without FUSE_EXPIRE_ONLY.
+	noExpireOnlyVariable = "ROAMFS_TEST_NO_EXPIRE_ONLY"
 	// noSharedMappingVariable leaves out the capability that kernels before Linux 6.6 lack.
 	noSharedMappingVariable = "ROAMFS_TEST_NO_SHARED_MAPPING"
 	// directReadsVariable selects the default of Mount.HasCachedReads. The other mode is the harder one.
@@ -50,7 +50,6 @@ type Daemon struct {
 	*fusedev.Device
 	backend       *memoryBackend
 	requestCounts [fusedev.OpcodeCount]atomic.Int64
-	epochCount    atomic.Int64
 	// nextDelay applies to one reply, between computing and writing it.
 	nextDelay atomic.Pointer[ReplyDelay]
 	isDelayed chan struct{}
@@ -73,10 +72,9 @@ type ReplyDelay struct {
 	Duration time.Duration
 }
 
-// Counts are the numbers of requests by opcode, of epoch increments and of Handle.Sync calls.
+// Counts are the numbers of requests by opcode and of Handle.Sync calls.
 type Counts struct {
 	Requests [fusedev.OpcodeCount]int64
-	Epochs   int64
 	Syncs    int64
 }
 
@@ -116,13 +114,8 @@ func runDaemon(mountPoint string) error {
 	return errors.Join(err, mount.device.Unmount())
 }
 
-func (daemon *Daemon) HasEpoch() bool {
-	return os.Getenv(noEpochVariable) == "" && daemon.Device.HasEpoch()
-}
-
-func (daemon *Daemon) IncrementEpoch() error {
-	daemon.epochCount.Add(1)
-	return daemon.Device.IncrementEpoch()
+func (daemon *Daemon) CanExpireNames() bool {
+	return os.Getenv(noExpireOnlyVariable) == "" && daemon.Device.CanExpireNames()
 }
 
 func (daemon *Daemon) WriteFile(write RemoteWrite, _ *bool) error {
@@ -161,7 +154,7 @@ func (daemon *Daemon) TakeCounts(_ bool, counts *Counts) error {
 	for opcode := range counts.Requests {
 		counts.Requests[opcode] = daemon.requestCounts[opcode].Swap(0)
 	}
-	counts.Epochs, counts.Syncs = daemon.epochCount.Swap(0), daemon.backend.syncCount.Swap(0)
+	counts.Syncs = daemon.backend.syncCount.Swap(0)
 	return nil
 }
 
@@ -188,10 +181,10 @@ func startMount(t testing.TB, environment ...string) *testMount {
 	return mount
 }
 
-// runOnEachKernel runs test with and without NOTIFY_INC_EPOCH.
+// runOnEachKernel runs test with and without FUSE_EXPIRE_ONLY.
 func runOnEachKernel(t *testing.T, test func(*testing.T, *testMount)) {
 	t.Parallel()
-	for name, environment := range map[string][]string{"this kernel": nil, "no epoch": {noEpochVariable + "=1"}} {
+	for name, environment := range map[string][]string{"this kernel": nil, "no EXPIRE_ONLY": {noExpireOnlyVariable + "=1"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, startMount(t, environment...))

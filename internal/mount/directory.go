@@ -81,13 +81,13 @@ func getListedEntry(directory uint64, listing *volume.Listing, offset uint64) fu
 
 // fillListedInode saves the kernel a later LOOKUP if that takes no waiting. It leaves output zero otherwise.
 func (fs *fileSystem) fillListedInode(request request, output *fuse.EntryOut, grant *kernelcache.Grant, entry fuse.DirEntry, horizon clock.Instant) {
-	name, child := kernelcache.Name{DirectoryNodeID: request.NodeId, Name: entry.Name}, entry.Ino
+	name, child := request.getKernelName(entry.Name), entry.Ino
 	attributes, isCached := fs.backend.GetCachedAttributes(child)
-	if !isCached || fs.cache.IsOpen(child) || fs.cache.GetChangeDelay(&attributes) > 0 {
+	if !isCached || fs.cache.IsOpen(child) || fs.cache.IsBlocked(child) || fs.cache.GetChangeDelay(&attributes) > 0 {
 		return
 	}
-	if timeout := grant.AddName(name, child, horizon, true); timeout > 0 {
-		request.fillInode(output, grant, &attributes)
+	if timeout := grant.AddListedName(name, horizon); timeout > 0 {
+		fs.fillInode(name, output, grant, &attributes)
 		output.SetEntryTimeout(timeout)
 	}
 }

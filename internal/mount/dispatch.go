@@ -100,6 +100,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	}
 	var err error
 	request := request{message, id, fs.checkSquashedAccess != nil}
+	if operation.locksDirectory || message.Opcode == fusedev.OpGetattr || message.Opcode == fusedev.OpOpen || message.Opcode == fusedev.OpOpendir {
+		fs.cache.RecordCaller(request.getThread())
+	}
 	if request.hasRootSquash {
 		err = fs.checkSquashedRequest(request)
 	}

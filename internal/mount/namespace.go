@@ -32,26 +32,37 @@ func (fs *fileSystem) lookUpName(request request) error {
 	}
 	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 	if entry.Attributes.ID != 0 {
-		request.fillInode(output, &grant, &entry.Attributes)
+		fs.cache.WaitUntilUnblocked(entry.Attributes.ID)
+		fs.fillInode(request.getKernelName(name.Name), output, &grant, &entry.Attributes)
 	}
-	output.SetEntryTimeout(grant.AddName(kernelcache.Name{DirectoryNodeID: request.NodeId, Name: name.Name}, entry.Attributes.ID, entry.Horizon, false))
+	output.SetEntryTimeout(grant.AddLookup(request.getKernelName(name.Name), entry.Attributes.ID == 0, entry.Horizon, request.getThread()))
 	request.finishGrant(&grant)
 	return nil
 }
 
-// fillInode gives the kernel a reference to an inode in the directory of the request.
-func (request request) fillInode(output *fuse.EntryOut, grant *kernelcache.Grant, attributes *volume.Attributes) {
-	nodeID, timeout := grant.AddInode(request.NodeId, attributes)
+// getKernelName returns name in the directory of the request.
+func (request request) getKernelName(name string) kernelcache.Name {
+	return kernelcache.Name{DirectoryNodeID: request.NodeId, Name: name}
+}
+
+func (request request) getThread() kernelcache.Caller {
+	return kernelcache.Caller{Thread: request.Pid, Request: uint32(request.Unique)}
+}
+
+// fillInode gives the kernel a reference to the inode that has name.
+func (fs *fileSystem) fillInode(name kernelcache.Name, output *fuse.EntryOut, grant *kernelcache.Grant, attributes *volume.Attributes) {
+	nodeID, timeout := grant.AddInode(name.DirectoryNodeID, attributes)
+	fs.cache.RecordDentry(name, nodeID)
 	output.NodeId, output.Attr = nodeID, convertAttributes(attributes)
 	output.SetAttrTimeout(timeout)
 }
 
 // fillCreatedInode gives no timeouts: the kernel applies the reply to a creation even if it raced
 // with an invalidation.
-func (fs *fileSystem) fillCreatedInode(request request, output *fuse.EntryOut, attributes volume.Attributes) {
+func (fs *fileSystem) fillCreatedInode(name kernelcache.Name, output *fuse.EntryOut, attributes volume.Attributes) {
 	attributes.Horizon = 0
 	time.Sleep(fs.cache.GetChangeDelay(&attributes))
-	request.fillInode(output, new(fs.cache.BeginGrant()), &attributes)
+	fs.fillInode(name, output, new(fs.cache.BeginGrant()), &attributes)
 }
 
 // beginMutation returns ESTALE if the kernel should first look up names again. The new lookups get
@@ -66,6 +77,7 @@ func (fs *fileSystem) beginMutation(request request, names ...volume.Name) error
 		return nil
 	}
 	fs.retries.recordRetry(request.Pid, names[0].Name)
+	fs.cache.BeginRetry(names...)
 	return errLookUpAgain
 }
 
@@ -76,7 +88,7 @@ func (fs *fileSystem) createName(request request, name volume.Name, create func(
 	}
 	entry, err := create()
 	if err == nil {
-		fs.fillCreatedInode(request, fusedev.NewOutput[fuse.EntryOut](request.Request), entry.Attributes)
+		fs.fillCreatedInode(request.getKernelName(name.Name), fusedev.NewOutput[fuse.EntryOut](request.Request), entry.Attributes)
 	}
 	return err
 }
@@ -155,7 +167,7 @@ func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNod
 	if err := fs.beginMutation(request, source, target); err != nil {
 		return err
 	}
-	from, to := kernelcache.Name{DirectoryNodeID: request.NodeId, Name: source.Name}, kernelcache.Name{DirectoryNodeID: targetNodeID, Name: target.Name}
+	from, to := request.getKernelName(source.Name), kernelcache.Name{DirectoryNodeID: targetNodeID, Name: target.Name}
 	moves := []dentryMove{{from: from, to: to}}
 	if flags&unix.RENAME_EXCHANGE != 0 {
 		moves = append(moves, dentryMove{from: to, to: from})
@@ -168,6 +180,7 @@ func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNod
 	if err := fs.backend.Rename(uninterruptible, request.getCaller(), source, target, flags); err != nil {
 		return err
 	}
+	fs.cache.MoveDentry(from, to, flags&unix.RENAME_EXCHANGE != 0)
 	for _, move := range moves {
 		if fragment.IsDirectory(move.child) {
 			fs.cache.MoveDirectory(move.child, move.from.DirectoryNodeID, move.to.DirectoryNodeID)

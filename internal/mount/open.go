@@ -84,7 +84,7 @@ func (fs *fileSystem) createFile(request request) error {
 	handle, attributes, err := fs.createOrOpen(request, name, input)
 	if err == nil {
 		output := fusedev.NewOutput[fuse.CreateOut](request.Request)
-		fs.fillCreatedInode(request, &output.EntryOut, attributes)
+		fs.fillCreatedInode(request.getKernelName(name.Name), &output.EntryOut, attributes)
 		output.OpenOut = fs.registerHandle(request, handle, &attributes, input.Flags)
 	}
 	return err
