@@ -122,7 +122,7 @@ func (r *peakRun) recordHistory(ctx context.Context, seed uint64) (err error) {
 		Seed: seed, ClientCount: DefaultPromisesClientCount, GroupCount: 1 + len(recording.listWorkers())*DefaultPromisesClientCount/maxGroupSize,
 		ThinkTime: DefaultThinkTime, SearchTimeout: DefaultSearchTimeout,
 	}
-	err = recording.recordHistory(ctx, func(faults *nemesis.Nemesis) error {
+	err = recording.recordHistory(ctx, func(ctx context.Context, faults *nemesis.Nemesis) error {
 		err := r.injectFaults(ctx, faults)
 		var closing errgroup.Group
 		for _, load := range r.loads {

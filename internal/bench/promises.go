@@ -42,6 +42,8 @@ type PromisesOptions struct {
 	Seed     uint64
 	// HasOverlaps adds a node fault at every site to each fault of a link or a mount.
 	HasOverlaps bool
+	// Profiles are run in addition to the general one.
+	Profiles []string
 	// ClientCount is the number of clients on each of a site's two mounts, and of its Go clients.
 	ClientCount, GroupCount int
 	ThinkTime               time.Duration
@@ -77,7 +79,7 @@ func (l Launcher) RunPromises(ctx context.Context, options PromisesOptions) (*Pr
 	if options.GroupCount < 1 || options.ClientCount < options.GroupCount {
 		return nil, fmt.Errorf("--groups must be from 1 to the %d of --clients, not %d", options.ClientCount, options.GroupCount)
 	}
-	if err := nemesis.CheckFaultNames(options.Faults); err != nil {
+	if err := errors.Join(nemesis.CheckFaultNames(options.Faults), workload.CheckProfileNames(options.Profiles)); err != nil {
 		return nil, err
 	}
 	topology := sim.NewTopology(options.SiteCount)
@@ -93,7 +95,9 @@ func (l Launcher) RunPromises(ctx context.Context, options PromisesOptions) (*Pr
 			return err
 		}
 		run.report = &PromisesReport{Seed: options.Seed}
-		err = run.recordHistory(ctx, func(faults *nemesis.Nemesis) error { return faults.InjectFaults(ctx, options.Faults, options.Duration) })
+		err = run.recordHistory(ctx, func(ctx context.Context, faults *nemesis.Nemesis) error {
+			return faults.InjectFaults(ctx, options.Faults, options.Duration)
+		})
 		return errors.Join(err, run.checkHistory())
 	})
 	if run.report == nil || run.report.Verdict == nil {
@@ -108,7 +112,7 @@ func (r *promisesRun) getRecordPath(name string) string {
 }
 
 // recordHistory runs all phases. That of the load lasts as long as injectFaults.
-func (r *promisesRun) recordHistory(ctx context.Context, injectFaults func(*nemesis.Nemesis) error) (err error) {
+func (r *promisesRun) recordHistory(ctx context.Context, injectFaults func(context.Context, *nemesis.Nemesis) error) (err error) {
 	if err := os.Mkdir(filepath.Dir(r.getRecordPath("")), 0o755); err != nil {
 		return err
 	}
@@ -119,20 +123,21 @@ func (r *promisesRun) recordHistory(ctx context.Context, injectFaults func(*neme
 	defer func() { err = errors.Join(err, recorder.Close()) }()
 	faults := &nemesis.Nemesis{
 		Simulation: r.simulation, Sites: r.status.Sites, Recorder: recorder, Progress: r.Progress, Seed: r.options.Seed, HasOverlaps: r.options.HasOverlaps,
-		WaitUntilReplicated: func() error {
+		WaitUntilReplicated: func(ctx context.Context) error {
 			return r.waitForAudit(ctx, func(audit operator.Audit) bool { return audit.UnderReplicated == 0 })
 		},
 	}
-	if err := r.runPhase(ctx, workload.PhasePrepare, r.listWorkers()[:1], r.options.GroupCount, nil); err != nil {
+	groupWorkers := r.listProfileWorkers(workload.ProfileGeneral, r.options.GroupCount)
+	if err := r.runPhase(ctx, workload.PhasePrepare, groupWorkers[:1], nil); err != nil {
 		return err
 	}
-	if err := r.runPhase(ctx, workload.PhaseLoad, r.listWorkers(), r.options.ClientCount, func() error { return injectFaults(faults) }); err != nil {
+	if err := r.runPhase(ctx, workload.PhaseLoad, r.listLoadWorkers(), func(ctx context.Context) error { return injectFaults(ctx, faults) }); err != nil {
 		return err
 	}
-	if err := faults.RestartAllSites(); err != nil {
+	if err := faults.RestartAllSites(ctx); err != nil {
 		return err
 	}
-	if err := r.runPhase(ctx, workload.PhaseFinal, r.listWorkers(), r.options.GroupCount, nil); err != nil {
+	if err := r.runPhase(ctx, workload.PhaseFinal, groupWorkers, nil); err != nil {
 		return err
 	}
 	err = r.waitForAudit(ctx, func(audit operator.Audit) bool { return audit == operator.Audit{Fragments: audit.Fragments} })
@@ -141,7 +146,9 @@ func (r *promisesRun) recordHistory(ctx context.Context, injectFaults func(*neme
 
 // waitForAudit runs fsck until isDone accepts its result. It fails at once if fsck finds damage.
 func (r *promisesRun) waitForAudit(ctx context.Context, isDone func(operator.Audit) bool) error {
-	for deadline := time.Now().Add(repairTimeout); ; time.Sleep(auditPollInterval) {
+	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	for ; ; time.Sleep(auditPollInterval) {
 		audit, err := r.Program.AuditCluster(ctx, r.status.Sites[0].Mounts[0].Path)
 		r.report.Audit = audit
 		switch {
@@ -149,13 +156,15 @@ func (r *promisesRun) waitForAudit(ctx context.Context, isDone func(operator.Aud
 			return errors.Join(fmt.Errorf("fsck finds damage: %+v", audit), err)
 		case err == nil && isDone(audit):
 			return nil
-		case ctx.Err() != nil || time.Now().After(deadline):
+		case ctx.Err() != nil:
 			return errors.Join(fmt.Errorf("fsck still reports %+v after %s", audit, repairTimeout), err)
 		}
 	}
 }
 
 func (r *promisesRun) countHandoffs(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, workerTimeout)
+	defer cancel()
 	for _, path := range workload.ListMigratingPaths(workload.DefaultDirectory, r.options.GroupCount) {
 		location, err := r.Program.LocateFragment(ctx, filepath.Join(r.status.Sites[0].Mounts[0].Path, path))
 		if err != nil {

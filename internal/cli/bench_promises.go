@@ -42,6 +42,7 @@ The subcommands run the workload on an existing cluster, and check the merged re
 	flags.IntVar(&options.SiteCount, "sites", bench.PromisesSiteCount, "number of sites")
 	flags.DurationVar(&options.RTT, "rtt", 0, "round-trip time of every link; a short one gives more operations and races (default: as in \"sim up\")")
 	flags.StringSliceVar(&options.Faults, "faults", nemesis.ListFaultNames(), "faults to inject, in random order; clock-jump recurs throughout")
+	flags.StringSliceVar(&options.Profiles, "profiles", workload.ListProfileNames(), "kinds of client to run; general is always among them")
 	flags.BoolVar(&options.HasOverlaps, "overlap", false, "also fail one node of each site during each fault of a link or a mount")
 	flags.DurationVar(&options.Duration, "duration", 0, "length of the load (default: until each fault was injected once)")
 	flags.String("dir", "", "new directory for the simulation and the records, which is kept (default: a temporary directory)")
@@ -87,6 +88,7 @@ With --cluster, each client is an instance of the Go client with its own cache.`
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Phase, "phase", workload.PhaseLoad, "prepare, load or final")
+	flags.StringVar(&options.Profile, "profile", workload.ProfileGeneral, "kind of client of the phase load: general, methods, locks, or mappings with --clients 1")
 	flags.StringVar(&worker.recordPath, "record", "", "record file to create")
 	flags.StringVar(&worker.mountPath, "mount", "", "mount point to use")
 	flags.BoolVar(&worker.hasCachedReads, "cached-reads", false, "the mount has --cached-reads, so a read that overlaps a write is atomic only per page")

@@ -47,6 +47,14 @@ func (runs Runs) CountBlocks() (count int64) {
 	return count
 }
 
+// GetFirstStamp returns the stamp of the first block, or StampHole if there is none.
+func (runs Runs) GetFirstStamp() ID {
+	if len(runs) == 0 {
+		return StampHole
+	}
+	return runs[0].Stamp
+}
+
 // AppendRuns adds content to the end. Like append, it may modify the receiver's array.
 func (runs Runs) AppendRuns(added ...Run) Runs {
 	for _, run := range added {

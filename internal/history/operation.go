@@ -26,6 +26,10 @@ const (
 	ClassLock Class = "lock"
 	// ClassAttribute is the mode or one extended attribute of a file or directory.
 	ClassAttribute Class = "attribute"
+	// ClassSlots is a page of 8-byte slots. Each slot has one writer, which stores its operations' IDs.
+	ClassSlots Class = "slots"
+	// ClassCounter is a file of one block that is read and replaced only under an exclusive lock.
+	ClassCounter Class = "counter"
 )
 
 // Kind is the type of an operation.
@@ -36,13 +40,14 @@ const (
 	KindOpen  Kind = "open"
 	KindSync  Kind = "sync"
 	KindClose Kind = "close"
-	// KindRead requests Count blocks at Offset, and returns Runs.
+	// KindRead requests Count blocks at Offset, and returns Runs. Of a ClassSlots it returns Slots.
 	KindRead Kind = "read"
 	// KindSize is stat or fstat, and returns Size.
 	KindSize Kind = "size"
-	// KindWrite writes Count blocks at Offset.
+	// KindWrite writes Count blocks at Offset. Of a ClassCounter, it replaces the block of the write
+	// Predecessor. Of a ClassSlots, it writes its ID to its client's slot.
 	KindWrite Kind = "write"
-	// KindAppend writes Count blocks with O_APPEND.
+	// KindAppend writes Count blocks with O_APPEND or RWF_APPEND.
 	KindAppend Kind = "append"
 	// KindTruncate sets the size to Size.
 	KindTruncate Kind = "truncate"
@@ -80,6 +85,12 @@ func (k Kind) IsMutation() bool {
 	return false
 }
 
+// IsLock reports whether operations of this kind take a lock.
+func (k Kind) IsLock() bool { return k == KindLock || k == KindLockShared }
+
+// IsSave reports whether operations of this kind save the writes of their descriptor.
+func (k Kind) IsSave() bool { return k == KindSync || k == KindClose }
+
 // Object is what an operation acts on. Operations on different objects are independent.
 type Object struct {
 	// Path is relative to the root of the file system.
@@ -102,7 +113,10 @@ type Operation struct {
 	Handle ID `json:"handle,omitempty"`
 	// IsFinal marks the operations that run after all faults and all mutations have ended.
 	IsFinal bool `json:"final,omitempty"`
-	// MayUsePageCache marks a read through a read-only descriptor of a FUSE mount with cached reads.
+	// Method is how a read or a write transfers its bytes.
+	Method Method `json:"method,omitempty"`
+	// MayUsePageCache marks a read whose Method uses the page cache, or one through a read-only
+	// descriptor of a FUSE mount with cached reads.
 	MayUsePageCache bool `json:"page_cache,omitempty"`
 
 	Offset     int64 `json:"offset,omitempty"`
@@ -114,6 +128,9 @@ type Operation struct {
 	Target     int   `json:"target,omitempty"`
 	Candidates []int `json:"candidates,omitempty"`
 	Found      []int `json:"found,omitempty"`
+	// Slots are the values that are not 0. One that is in another client's slot is StampCorrupt.
+	Slots       []ID `json:"slots,omitempty"`
+	Predecessor ID   `json:"predecessor,omitempty"`
 
 	CallNs int64 `json:"call_ns"`
 	// ReturnNs is 0 while the operation is pending.
@@ -131,7 +148,10 @@ type ID uint64
 // NewID returns the ID of a client's operation. Sequence numbers start at 1.
 func NewID(client, sequence uint32) ID { return ID(client)<<32 | ID(sequence) }
 
-func (id ID) String() string { return fmt.Sprintf("%d.%d", id>>32, uint32(id)) }
+// GetClient returns the number of the client that made the operation.
+func (id ID) GetClient() uint32 { return uint32(id >> 32) }
+
+func (id ID) String() string { return fmt.Sprintf("%d.%d", id.GetClient(), uint32(id)) }
 
 // IsPending reports whether the operation never returned.
 func (o *Operation) IsPending() bool { return o.ReturnNs == 0 }
@@ -150,7 +170,7 @@ func (o *Operation) HasResult() bool {
 	case syscall.EEXIST:
 		return o.Kind == KindCreate || o.Kind == KindRename
 	case syscall.EAGAIN:
-		return o.Kind == KindLock || o.Kind == KindLockShared
+		return o.Kind.IsLock()
 	}
 	return false
 }
@@ -163,6 +183,15 @@ func (o *Operation) Precedes(other *Operation) bool {
 func (o *Operation) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "[%s, %s] %s %s %s", FormatTime(o.CallNs), FormatTime(o.ReturnNs), o.ID, o.Mount, o.Kind)
+	if o.Method != MethodPlain {
+		fmt.Fprintf(&text, " method=%s", o.Method)
+	}
+	if o.Slots != nil {
+		fmt.Fprintf(&text, " slots=%v", o.Slots)
+	}
+	if o.Predecessor != 0 {
+		fmt.Fprintf(&text, " predecessor=%s", o.Predecessor)
+	}
 	if o.Handle != 0 {
 		fmt.Fprintf(&text, " handle=%s", o.Handle)
 	}

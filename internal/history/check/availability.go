@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -45,19 +46,24 @@ func canSeparateFromOwner(fault *history.Fault, operation *history.Operation) bo
 
 // checkAvailability checks every error and duration.
 func (c *checker) checkAvailability() {
-	hasUnsavedWrites := map[history.ID]bool{}
+	// These have the call of each descriptor's first unsaved write, and of its first lock.
+	writeTimes, lockTimes := map[history.ID]int64{}, map[history.ID]int64{}
 	for _, operation := range c.Operations {
 		if operation.Kind == history.KindMove {
 			continue
 		}
-		if !operation.IsPending() && !operation.HasResult() {
-			c.checkError(operation, hasUnsavedWrites[operation.Handle])
+		handle := operation.Handle
+		if !operation.IsPending() && !operation.HasResult() && !c.canReportLoss(operation, cmp.Or(lockTimes[handle], writeTimes[handle])) {
+			c.checkError(operation)
 		}
 		c.checkDuration(operation)
-		if operation.Handle != 0 && operation.Kind.IsMutation() {
-			hasUnsavedWrites[operation.Handle] = true
-		} else if operation.Kind == history.KindSync && operation.IsSuccessful() {
-			delete(hasUnsavedWrites, operation.Handle)
+		switch {
+		case handle != 0 && operation.Kind.IsMutation():
+			writeTimes[handle] = cmp.Or(writeTimes[handle], operation.CallNs)
+		case operation.Kind == history.KindSync && operation.IsSuccessful():
+			delete(writeTimes, handle)
+		case operation.Kind.IsLock() && operation.IsSuccessful():
+			lockTimes[handle] = cmp.Or(lockTimes[handle], operation.CallNs)
 		}
 	}
 	for _, fault := range c.Faults {
@@ -68,26 +74,52 @@ func (c *checker) checkAvailability() {
 	}
 }
 
-func (c *checker) checkError(operation *history.Operation, hasUnsavedWrites bool) {
-	openNs := operation.CallNs
-	if open := c.operationsByID[operation.Handle]; open != nil {
-		openNs = open.CallNs
-	}
-	// These operations may report the loss of what they have just written.
-	hasUnsavedWrites = hasUnsavedWrites || slices.Contains(
+// canReportLoss reports whether operation failed with EIO, and a fault can have ended a lease that it
+// relies on. leaseNs is since when its descriptor has had a lock or unsaved writes, or 0.
+func (c *checker) canReportLoss(operation *history.Operation, leaseNs int64) bool {
+	// These operations can acquire a write lease and lose it before they return.
+	isWrite := operation.Method == history.MethodCopyFileRange || slices.Contains(
 		[]history.Kind{history.KindWrite, history.KindAppend, history.KindReplace, history.KindCreate}, operation.Kind)
+	return operation.Errno == syscall.EIO && slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
+		return fault.Kind != history.FaultMountKill && canSeparateFromOwner(fault, operation) &&
+			(leaseNs != 0 && isDuringFault(fault, leaseNs, operation.ReturnNs) ||
+				isWrite && operation.CallNs < fault.EndNs && fault.StartNs < operation.ReturnNs)
+	})
+}
+
+// getOpenTime returns when the operation's descriptor was opened, or else when it was called.
+func (c *checker) getOpenTime(operation *history.Operation) int64 {
+	return cmp.Or(c.operationsByID[operation.Handle], operation).CallNs
+}
+
+// isRefusal reports whether operation has the error of a refusal, which for a page fault is SIGBUS.
+func isRefusal(operation *history.Operation) bool {
+	return operation.Errno == syscall.EHOSTUNREACH || operation.Errno == history.ErrnoBusError && operation.Method.IsMapping()
+}
+
+// isErrorOfDeadMount reports whether operation has an error that the kernel returns for a dead mount.
+func isErrorOfDeadMount(operation *history.Operation) bool {
+	switch operation.Errno {
+	case syscall.ENOTCONN, syscall.ECONNABORTED:
+		return true
+	case history.ErrnoBusError:
+		return operation.Method.IsMapping()
+	case syscall.EIO:
+		// The kernel reports a failed write-back as EIO, to every descriptor of the file.
+		return operation.Class == history.ClassSlots
+	}
+	return false
+}
+
+func (c *checker) checkError(operation *history.Operation) {
 	canBeRefused := false
 	for _, fault := range c.Faults {
-		if !canSeparateFromOwner(fault, operation) || !isDuringFault(fault, openNs, operation.ReturnNs) {
-			continue
-		}
 		switch {
+		case !canSeparateFromOwner(fault, operation):
 		case fault.Kind == history.FaultMountKill:
-			if operation.Errno == syscall.ENOTCONN || operation.Errno == syscall.ECONNABORTED {
+			if isDuringFault(fault, c.getOpenTime(operation), operation.ReturnNs) && isErrorOfDeadMount(operation) {
 				return
 			}
-		case operation.Errno == syscall.EIO && hasUnsavedWrites:
-			return // The descriptor reports that its writes are lost.
 		case fault.Kind != history.FaultMountPause && isDuringFault(fault, operation.CallNs, operation.ReturnNs):
 			canBeRefused = true
 		}
@@ -97,7 +129,7 @@ func (c *checker) checkError(operation *history.Operation, hasUnsavedWrites bool
 		c.addViolation(RuleFalseENOENT, operation.Path, "a path that exists is reported missing", operation)
 	case !canBeRefused:
 		c.addViolation(RuleAvailable, operation.Path, "a call fails although no fault separates it from the owner", operation)
-	case operation.Errno != syscall.EHOSTUNREACH:
+	case !isRefusal(operation):
 		c.addViolation(RuleRefusal, operation.Path, "a refusal has an error other than EHOSTUNREACH", operation)
 	default:
 		refusalTime := c.getWaitTime(operation)
@@ -152,7 +184,7 @@ func (c *checker) checkDuration(operation *history.Operation) {
 	}
 	c.verdict.LongestCalls[faultName] = max(c.verdict.LongestCalls[faultName], operation.LongestCall.Seconds())
 	if operation.IsPending() {
-		c.addViolation(RuleProgress, operation.Path, "a call never returns", operation)
+		c.addViolation(RuleHang, operation.Path, "a call never returns", operation)
 	} else if c.getWaitTime(operation) > StallLimit {
 		c.addViolation(RuleProgress, operation.Path, fmt.Sprintf("a call takes %s, more than %s", operation.LongestCall, StallLimit), operation)
 	}

@@ -5,7 +5,7 @@
 //
 // Invariants:
 //   - An operation that failed or never returned may have taken effect, whole, or not at all.
-//   - A write is saved if the next fsync or close of its descriptor succeeded. Only other writes,
+//   - A write is saved if a later fsync or close of its descriptor succeeded. Only other writes,
 //     called revocable, may be lost, and only until a different mount has observed them.
 //   - A check that cannot be completed is a violation, never a pass.
 package check
@@ -39,12 +39,22 @@ const (
 	RuleFalseENOENT Rule = "false_enoent"
 	// RuleLock: locks exclude each other, and end with their holder.
 	RuleLock Rule = "lock"
+	// RuleLostLock: a descriptor whose lock another one has taken neither reads nor writes again.
+	RuleLostLock Rule = "lost_lock"
+	// RuleLostUpdate: a record that is only changed under a lock includes every saved update.
+	RuleLostUpdate Rule = "lost_update"
+	// RuleSlots: a saved store survives, and no write-back of a page reverts other bytes.
+	RuleSlots Rule = "slots"
+	// RuleOpenFile: a descriptor keeps its file after the path is replaced.
+	RuleOpenFile Rule = "open_file"
 	// RuleAvailable: a call fails only if a fault separates it from the object's owner.
 	RuleAvailable Rule = "available"
 	// RuleRefusal: such a call fails with EHOSTUNREACH, within RefusalLimit.
 	RuleRefusal Rule = "refusal"
-	// RuleProgress: no call hangs, and a site that is cut off keeps changing what it owns.
+	// RuleProgress: no call exceeds StallLimit, and a site that is cut off keeps changing what it owns.
 	RuleProgress Rule = "progress"
+	// RuleHang: every call returns.
+	RuleHang Rule = "hang"
 	// RuleAgreement: all mounts read the same final state.
 	RuleAgreement Rule = "agreement"
 	// RuleComplete: the history has what the checkers need, and each search finished.
@@ -72,6 +82,12 @@ type Verdict struct {
 	KindCounts      map[history.Kind]int `json:"successful_by_kind"`
 	ErrorCounts     map[string]int       `json:"errors"`
 	FaultCounts     map[string]int       `json:"faults"`
+	// MethodCounts counts the successful reads and writes that are not plain, such as "read mmap".
+	MethodCounts map[string]int `json:"successful_by_method"`
+	// LostLockCount is the number of descriptors of counters that were used after they had lost their lock.
+	LostLockCount int `json:"lost_locks"`
+	// UncheckedReadCount counts the reads of the page cache of a paused or dead mount.
+	UncheckedReadCount int `json:"unchecked_reads"`
 	// LongestCalls is the slowest call during each kind of fault in seconds, except on paused mounts.
 	LongestCalls map[string]float64 `json:"longest_call_s"`
 	// LongestRefusal is the slowest call that failed with EHOSTUNREACH, in seconds.
@@ -91,12 +107,12 @@ func (v *Verdict) GetError() error {
 type checker struct {
 	*history.History
 	operationsByID map[history.ID]*history.Operation
-	// isRevocable contains the writes through a descriptor whose next fsync or close did not succeed.
-	isRevocable map[history.ID]bool
+	// saves maps each write through a descriptor to the first later fsync or close of it that succeeded.
+	saves map[history.ID]*history.Operation
 	// searchTimeout limits the search for a linearization of one object.
 	searchTimeout time.Duration
 
-	// mutex guards the violations of verdict.
+	// mutex guards verdict while the objects are checked.
 	mutex   sync.Mutex
 	verdict Verdict
 }
@@ -105,17 +121,19 @@ type checker struct {
 func Run(merged *history.History, searchTimeout time.Duration) *Verdict {
 	c := &checker{
 		History: merged, searchTimeout: searchTimeout,
-		operationsByID: map[history.ID]*history.Operation{}, isRevocable: findRevocableWrites(merged.Operations),
+		operationsByID: map[history.ID]*history.Operation{}, saves: findSaves(merged.Operations),
 		verdict: Verdict{
 			ViolationCounts: map[Rule]int{}, KindCounts: map[history.Kind]int{}, ErrorCounts: map[string]int{},
-			FaultCounts: map[string]int{}, LongestCalls: map[string]float64{}, Violations: []Violation{},
+			FaultCounts: map[string]int{}, MethodCounts: map[string]int{}, LongestCalls: map[string]float64{}, Violations: []Violation{},
 		},
 	}
 	operationsByPath := map[string][]*history.Operation{}
 	for _, operation := range merged.Operations {
 		c.operationsByID[operation.ID] = operation
 		c.countOperation(operation)
-		if operation.Kind != history.KindMove {
+		if c.isReadOfStoppedMount(operation) {
+			c.verdict.UncheckedReadCount++
+		} else if operation.Kind != history.KindMove {
 			operationsByPath[operation.Path] = append(operationsByPath[operation.Path], operation)
 		}
 	}
@@ -140,29 +158,61 @@ func (c *checker) countOperation(operation *history.Operation) {
 	c.verdict.OperationCount++
 	if operation.IsSuccessful() {
 		c.verdict.KindCounts[operation.Kind]++
+		if operation.Method != history.MethodPlain {
+			c.verdict.MethodCounts[fmt.Sprint(operation.Kind, " ", operation.Method)]++
+		}
 	} else if !operation.HasResult() && !operation.IsPending() && operation.Kind != history.KindMove {
 		c.verdict.ErrorCounts[unix.ErrnoName(operation.Errno)]++
 	}
 }
 
-func findRevocableWrites(operations []*history.Operation) map[history.ID]bool {
-	isRevocable, isNextSaveSuccessful := map[history.ID]bool{}, map[history.ID]bool{}
+func findSaves(operations []*history.Operation) map[history.ID]*history.Operation {
+	saves, nextSaveByHandle := map[history.ID]*history.Operation{}, map[history.ID]*history.Operation{}
 	for _, operation := range slices.Backward(operations) {
 		switch {
-		case operation.Kind == history.KindSync || operation.Kind == history.KindClose:
-			isNextSaveSuccessful[operation.Handle] = operation.IsSuccessful()
-		case operation.Kind.IsMutation() && operation.Handle != 0 && !isNextSaveSuccessful[operation.Handle]:
-			isRevocable[operation.ID] = true
+		case operation.Kind.IsSave() && operation.IsSuccessful():
+			nextSaveByHandle[operation.Handle] = operation
+		case operation.Kind.IsMutation() && operation.Handle != 0:
+			saves[operation.ID] = nextSaveByHandle[operation.Handle]
 		}
 	}
-	return isRevocable
+	return saves
+}
+
+// isRevocable reports whether operation is a write through a descriptor that was never saved.
+func (c *checker) isRevocable(operation *history.Operation) bool {
+	return operation.Kind.IsMutation() && operation.Handle != 0 && c.saves[operation.ID] == nil
+}
+
+// isSaved reports whether operation is a mutation that must survive.
+func (c *checker) isSaved(operation *history.Operation) bool {
+	return operation.Kind.IsMutation() && operation.IsSuccessful() && !c.isRevocable(operation)
+}
+
+// findFinalRead reports a violation and returns nil if there is none.
+func (c *checker) findFinalRead(operations []*history.Operation) *history.Operation {
+	for _, operation := range operations {
+		if operation.IsFinal && operation.Kind == history.KindRead && operation.IsSuccessful() {
+			return operation
+		}
+	}
+	c.addViolation(RuleComplete, operations[0].Path, "no final read succeeded")
+	return nil
 }
 
 func (c *checker) checkObject(operations []*history.Operation) {
 	keepReturnedPages(operations)
 	switch object := operations[0].Object; object.Class {
-	case history.ClassFile, history.ClassSave:
+	case history.ClassFile:
 		c.checkContent(operations)
+	case history.ClassSave:
+		c.checkContent(c.checkOpenFiles(operations))
+	case history.ClassSlots:
+		c.checkSlots(operations)
+	case history.ClassCounter:
+		c.checkLocks(operations)
+		c.checkLostLocks(operations)
+		c.checkUpdates(operations)
 	case history.ClassLog:
 		c.checkLog(operations)
 	case history.ClassName:
@@ -181,7 +231,7 @@ func (c *checker) checkObject(operations []*history.Operation) {
 func (c *checker) checkAgreement(operations []*history.Operation) {
 	firstByArguments := map[string]*history.Operation{}
 	for _, operation := range operations {
-		if !operation.IsFinal || !operation.HasResult() || operation.Class == history.ClassLock {
+		if !operation.IsFinal || !operation.HasResult() || operation.Kind.IsLock() {
 			continue
 		}
 		arguments := fmt.Sprint(operation.Kind, operation.Position, operation.Candidates)
@@ -189,7 +239,7 @@ func (c *checker) checkAgreement(operations []*history.Operation) {
 		if first == nil {
 			firstByArguments[arguments] = operation
 		} else if first.Errno != operation.Errno || first.Size != operation.Size || first.Value != operation.Value ||
-			!slices.Equal(first.Runs, operation.Runs) || !slices.Equal(first.Found, operation.Found) {
+			!slices.Equal(first.Runs, operation.Runs) || !slices.Equal(first.Found, operation.Found) || !slices.Equal(first.Slots, operation.Slots) {
 			c.addViolation(RuleAgreement, operation.Path, "two mounts read different final states", first, operation)
 		}
 	}

@@ -371,7 +371,7 @@ func TestErrorsAndDurations(t *testing.T) {
 		"killed mount":                {"", callDuring(history.FaultMountKill, "", 0, syscall.ENOTCONN, 0)},
 		"slow call":                   {RuleProgress, callDuring(history.FaultPartition, "", 0, 0, StallLimit+1)},
 		"slow call on a paused mount": {"", callDuring(history.FaultMountPause, "", 0, 0, StallLimit+1)},
-		"call never returns": {RuleProgress, func(b *builder) {
+		"call never returns": {RuleHang, func(b *builder) {
 			b.addRead("b")
 			b.addRead("a").ReturnNs = 0
 		}},

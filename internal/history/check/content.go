@@ -57,7 +57,7 @@ func (c *checker) buildEntries(operations []*history.Operation, observationKinds
 // mutation must not take effect after that.
 func (c *checker) findNextSavedMutation(failed *history.Operation, later []*history.Operation) int64 {
 	for _, next := range later {
-		if next.Mount == failed.Mount && next.Kind.IsMutation() && next.IsSuccessful() && !c.isRevocable[next.ID] && failed.Precedes(next) {
+		if next.Mount == failed.Mount && c.isSaved(next) && failed.Precedes(next) {
 			return next.ReturnNs
 		}
 	}
@@ -75,7 +75,7 @@ func (c *checker) stepContent(state contentState, operation *history.Operation) 
 			kept = contentState{versions: []history.Runs{visible}}
 		}
 		switch {
-		case c.isRevocable[operation.ID]:
+		case c.isRevocable(operation):
 			states = append(states, contentState{append(kept.versions, applyMutation(visible, operation)), operation.Mount})
 		case operation.Kind.IsMutation():
 			states = append(states, contentState{versions: []history.Runs{applyMutation(visible, operation)}})

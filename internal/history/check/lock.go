@@ -19,7 +19,7 @@ func (c *checker) checkLocks(operations []*history.Operation) {
 	var held []*history.Operation
 	var lastFinal *history.Operation
 	for _, lock := range operations {
-		if lock.Kind != history.KindLock && lock.Kind != history.KindLockShared {
+		if !lock.Kind.IsLock() {
 			continue
 		}
 		if lock.IsFinal && (lastFinal == nil || !lastFinal.IsSuccessful()) {
@@ -34,7 +34,7 @@ func (c *checker) checkLocks(operations []*history.Operation) {
 		held = slices.DeleteFunc(held, func(other *history.Operation) bool { return closeTimes[other.Handle] < lock.CallNs })
 		for _, other := range held {
 			overlapStart := max(lock.ReturnNs, other.ReturnNs)
-			isConflict := (lock.Kind == history.KindLock || other.Kind == history.KindLock) &&
+			isConflict := lock.Handle != other.Handle && (lock.Kind == history.KindLock || other.Kind == history.KindLock) &&
 				overlapStart < min(closeTimes[lock.Handle], closeTimes[other.Handle])
 			if isConflict && !c.canLoseLock(lock, overlapStart) && !c.canLoseLock(other, overlapStart) {
 				c.addViolation(RuleLock, lock.Path, "two conflicting locks are held at "+history.FormatTime(overlapStart), other, lock)

@@ -21,15 +21,8 @@ type logCheck struct {
 }
 
 func (c *checker) checkLog(operations []*history.Operation) {
-	index := slices.IndexFunc(operations, func(o *history.Operation) bool {
-		return o.IsFinal && o.Kind == history.KindRead && o.IsSuccessful()
-	})
-	if index < 0 {
-		c.addViolation(RuleComplete, operations[0].Path, "no final read succeeded")
-		return
-	}
-	l := &logCheck{checker: c, final: operations[index]}
-	if l.checkFinalContent(operations) {
+	l := &logCheck{checker: c, final: c.findFinalRead(operations)}
+	if l.final != nil && l.checkFinalContent(operations) {
 		l.checkOrder()
 		l.checkReads(operations)
 	}
@@ -62,7 +55,7 @@ func (l *logCheck) checkFinalContent(operations []*history.Operation) bool {
 	for _, operation := range operations {
 		switch {
 		case operation.Kind != history.KindAppend || isPresent[operation.ID]:
-		case l.isRevocable[operation.ID]:
+		case l.isRevocable(operation):
 			l.lost = append(l.lost, operation)
 		case operation.IsSuccessful():
 			l.addAppendViolation("a saved append is lost", operation)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 
@@ -14,6 +15,8 @@ const (
 	blocksPerPage = 4096 / history.BlockSize
 	// maxSampledPages bounds the parts of one read, each of which doubles the cost of a search.
 	maxSampledPages = 4
+	// resumeLimit is how long a mount that resumes may take to drop the pages of its expired leases.
+	resumeLimit = 500 * time.Millisecond
 )
 
 // splitCachedReads replaces each read through the page cache that is concurrent with a mutation.
@@ -127,11 +130,27 @@ func samplePages(read *history.Operation, suspectBlock int64) (parts []*history.
 	return parts
 }
 
+// isReadOfStoppedMount reports whether operation may have taken its pages from the cache of a mount
+// whose process was paused or dead. The kernel sends no request for such pages and has no timeout for
+// them, so no mount can keep them current. A mount that is only cut off must drop them.
+func (c *checker) isReadOfStoppedMount(operation *history.Operation) bool {
+	if operation.Kind != history.KindRead || !operation.Method.UsesPageCache() {
+		return false
+	}
+	return slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
+		if fault.StartNs > operation.ReturnNs || !slices.Contains(fault.Targets, operation.Mount) {
+			return false
+		}
+		return fault.Kind == history.FaultMountPause && operation.CallNs < fault.EndNs+int64(resumeLimit) ||
+			fault.Kind == history.FaultMountKill && c.getOpenTime(operation) < fault.EndNs
+	})
+}
+
 // keepReturnedPages replaces each read that returned cached pages before its error by a successful
 // read of just those pages, which must be as current as any others.
 func keepReturnedPages(operations []*history.Operation) {
 	for index, operation := range operations {
-		if operation.MayUsePageCache && operation.Errno != 0 && len(operation.Runs) > 0 {
+		if operation.MayUsePageCache && operation.Errno != 0 && len(operation.Runs) > 0 && operation.Class != history.ClassSave {
 			read := *operation
 			read.Errno, read.Error, read.Count = 0, "", read.Runs.CountBlocks()
 			operations[index] = &read

@@ -33,7 +33,7 @@ type Nemesis struct {
 	Sites      []sim.SiteStatus
 	Recorder   *history.Recorder
 	// WaitUntilReplicated returns once every shard and extent has all its replicas.
-	WaitUntilReplicated func() error
+	WaitUntilReplicated func(context.Context) error
 	Progress            io.Writer
 	Seed                uint64
 	// HasOverlaps adds a node fault to each fault of a link or a mount, which tests failovers during
@@ -119,7 +119,7 @@ func (n *Nemesis) injectRounds(ctx context.Context, names []string, duration tim
 				return ctx.Err()
 			}
 			time.Sleep(n.drawDuration(time.Second, 2*time.Second))
-			if err := n.injectFault(definitions[slices.Index(ListFaultNames(), names[index])]); err != nil {
+			if err := n.injectFault(ctx, definitions[slices.Index(ListFaultNames(), names[index])]); err != nil {
 				return err
 			}
 		}
@@ -131,14 +131,14 @@ func (n *Nemesis) injectRounds(ctx context.Context, names []string, duration tim
 }
 
 // RestartAllSites kills every node at once and starts it again, so that only stored state remains.
-func (n *Nemesis) RestartAllSites() error {
-	return n.injectFault(definition{"cluster-restart", history.FaultSiteDown, 1, (*Nemesis).listSiteNames, func(n *Nemesis, sites []string) error {
+func (n *Nemesis) RestartAllSites(ctx context.Context) error {
+	return n.injectFault(ctx, definition{"cluster-restart", history.FaultSiteDown, 1, (*Nemesis).listSiteNames, func(n *Nemesis, sites []string) error {
 		return n.interruptProcesses(sim.KindNode, n.listNodes(sites), sim.ActionKill, 0)
 	}})
 }
 
 // injectFault returns once the cluster has recovered from the fault and from any that overlaps it.
-func (n *Nemesis) injectFault(d definition) error {
+func (n *Nemesis) injectFault(ctx context.Context, d definition) error {
 	var overlap errgroup.Group
 	if n.HasOverlaps && !d.stopsNodes() {
 		overlap.Go(n.overlapper.applyNodeFault)
@@ -149,7 +149,7 @@ func (n *Nemesis) injectFault(d definition) error {
 	if d.kind == history.FaultPartition || d.kind == history.FaultSiteDown {
 		time.Sleep(check.RecoveryLimit) // Otherwise this fault would excuse errors during the next.
 	}
-	if err := n.WaitUntilReplicated(); err != nil {
+	if err := n.WaitUntilReplicated(ctx); err != nil {
 		return fmt.Errorf("after the fault %s: %w", d.name, err)
 	}
 	return nil

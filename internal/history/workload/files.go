@@ -24,6 +24,7 @@ var callBuffers = sync.Pool{New: func() any { return new([maxCallBlocks * histor
 type handleKey struct {
 	object *object
 	flags  int
+	method history.Method
 }
 
 // handle is an open descriptor.
@@ -50,10 +51,14 @@ func countBlocks(size int64) int64 {
 
 // openHandle returns the client's descriptor with these flags, or nil if it cannot be opened.
 func (c *client) openHandle(o *object, flags int) *handle {
-	key := handleKey{o, flags}
+	return c.openMethodHandle(handleKey{object: o, flags: flags})
+}
+
+func (c *client) openMethodHandle(key handleKey) *handle {
+	o := key.object
 	if c.handles[key] == nil {
 		h, operation := &handle{handleKey: key}, &history.Operation{Kind: history.KindOpen}
-		if c.runOperation(o, operation, func() (err error) { h.File, err = c.OpenFile(o.Path, flags); return err }) {
+		if c.runOperation(o, operation, func() (err error) { h.File, err = c.OpenFile(o.Path, key.flags, key.method); return err }) {
 			h.id, c.handles[key] = operation.ID, h
 		}
 	}
@@ -65,17 +70,36 @@ func (c *client) closeHandle(h *handle) {
 	c.runOperation(h.object, &history.Operation{Kind: history.KindClose, Handle: h.id}, h.Close)
 }
 
+func (c *client) closeHandles() {
+	for _, h := range c.handles {
+		c.closeHandle(h)
+	}
+}
+
+// runOnHandle records an operation of one call on h, and reports whether it succeeded.
+func (c *client) runOnHandle(h *handle, operation *history.Operation, call func() error) bool {
+	operation.Handle = h.id
+	return c.runOperation(h.object, operation, call)
+}
+
+func (c *client) syncHandle(h *handle) bool {
+	return c.runOnHandle(h, &history.Operation{Kind: history.KindSync}, h.Sync)
+}
+
+func (c *client) truncateHandle(h *handle, size int64) {
+	c.runOnHandle(h, &history.Operation{Kind: history.KindTruncate, Size: size}, func() error { return h.Truncate(size * history.BlockSize) })
+}
+
 // useHandle runs operation through a descriptor that may have been opened long before. Afterwards
 // it syncs the descriptor, closes it, or leaves it open with its writes unsaved.
 func (c *client) useHandle(o *object, flags int, operation *history.Operation, call func(File) error) {
-	h := c.openHandle(o, flags)
+	h := c.openMethodHandle(handleKey{o, flags, operation.Method})
 	if h == nil {
 		return
 	}
-	operation.Handle = h.id
-	isSuccessful := c.runOperation(o, operation, func() error { return call(h) })
+	isSuccessful := c.runOnHandle(h, operation, func() error { return call(h) })
 	if isSuccessful && operation.Kind.IsMutation() && c.drawChance(30) {
-		isSuccessful = c.runOperation(o, &history.Operation{Kind: history.KindSync, Handle: h.id}, h.Sync)
+		isSuccessful = c.syncHandle(h)
 	}
 	closePercent := 10
 	if operation.Kind.IsMutation() {
@@ -189,7 +213,7 @@ func (c *client) statPath(o *object) {
 // openWithin opens a file as one call of an operation.
 func (c *client) openWithin(runCall callRunner, path string, flags int) (file File, err error) {
 	err = runCall(func() (err error) {
-		file, err = c.OpenFile(path, flags)
+		file, err = c.OpenFile(path, flags, history.MethodPlain)
 		return err
 	})
 	return file, err

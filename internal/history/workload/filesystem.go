@@ -3,13 +3,15 @@ package workload
 import (
 	"context"
 	"io/fs"
+
+	"github.com/guhl-pictures/roamfs/internal/history"
 )
 
 // FileSystem is one mount. Paths are relative to its root. Each method makes as few calls as it
 // can and never retries, and its errors wrap a syscall.Errno. It is safe for concurrent use.
 type FileSystem interface {
-	// OpenFile takes the flags of open(2).
-	OpenFile(path string, flags int) (File, error)
+	// OpenFile takes the flags of open(2). The File's ReadAt, WriteAt and Append use method.
+	OpenFile(path string, flags int, method history.Method) (File, error)
 	// GetSize is stat(2).
 	GetSize(path string) (int64, error)
 	// GetMode returns at least the permission bits.

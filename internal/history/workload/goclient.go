@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	roamfs "github.com/guhl-pictures/roamfs/client"
+	"github.com/guhl-pictures/roamfs/internal/history"
 )
 
 // cacheBytes lets one process run hundreds of clients, and makes each evict and wait for uploads.
@@ -42,7 +43,10 @@ func ConnectGoClients(clusterPath, certificatePath, name string, count int) (tar
 	}, nil
 }
 
-func (g goClient) OpenFile(path string, flags int) (File, error) {
+func (g goClient) OpenFile(path string, flags int, method history.Method) (File, error) {
+	if method != history.MethodPlain {
+		return nil, fmt.Errorf("the Go client has no method %s", method)
+	}
 	file, err := g.Client.OpenFile(context.Background(), path, flags, 0o644)
 	return goFile{file}, err
 }

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	blocksPerKiB = 1024 / history.BlockSize
-	blocksPerMiB = 1024 * blocksPerKiB
+	blocksPerKiB  = 1024 / history.BlockSize
+	blocksPerMiB  = 1024 * blocksPerKiB
+	blocksPerPage = 4 * blocksPerKiB
 	// maxCallBlocks is the largest call that the kernel does not split.
 	maxCallBlocks = blocksPerMiB
 	// childName is the file within a directory that is renamed.
@@ -30,7 +31,9 @@ type object struct {
 	// and any other is renamed.
 	positions   []string
 	isDirectory bool
-	// isFlock selects the kind of lock of a ClassLock.
+	// hasFixedSize states that a ClassFile always has maxBlocks blocks, so that it can be mapped.
+	hasFixedSize bool
+	// isFlock selects the kind of lock of a ClassLock or a ClassCounter.
 	isFlock bool
 	// isXattr selects an extended attribute instead of the mode for a ClassAttribute.
 	isXattr bool
@@ -42,6 +45,11 @@ type area struct {
 	objects []*object
 	// attributes are the objects of ClassAttribute, which have their own clients.
 	attributes []*object
+	// siblings are files of one directory that all mounts overwrite.
+	siblings []*object
+	// These are used only by the profiles other than ProfileGeneral, like siblings.
+	resized, journal, slots, published *object
+	counters                           []*object
 }
 
 // layout is the areas of one group of clients.
@@ -90,12 +98,15 @@ func buildLayout(directory string, sites []string, group int) *layout {
 // buildArea lists the objects from the most popular to the least.
 func buildArea(directory, heldAt string) *area {
 	a := &area{path: directory}
-	add := func(name string, class history.Class, parameters object) {
+	build := func(name string, class history.Class, parameters object) *object {
 		parameters.Object, parameters.area = history.Object{Path: path.Join(directory, name), Class: class, HeldAt: heldAt}, a
+		return &parameters
+	}
+	add := func(name string, class history.Class, parameters object) {
 		if class == history.ClassAttribute {
-			a.attributes = append(a.attributes, &parameters)
+			a.attributes = append(a.attributes, build(name, class, parameters))
 		} else {
-			a.objects = append(a.objects, &parameters)
+			a.objects = append(a.objects, build(name, class, parameters))
 		}
 	}
 	listPositions := func(name string, parents ...string) (positions []string) {
@@ -119,7 +130,20 @@ func buildArea(directory, heldAt string) *area {
 	add("b/directory-mode", history.ClassAttribute, object{isDirectory: true})
 	add("b/c/file-xattr", history.ClassAttribute, object{isXattr: true})
 	add("a/directory-xattr", history.ClassAttribute, object{isXattr: true, isDirectory: true})
+	for index, sizeKiB := range []int64{4, 4, 14, 96} {
+		a.siblings = append(a.siblings, build(fmt.Sprintf("a/sibling.%d", index), history.ClassFile, object{maxBlocks: sizeKiB * blocksPerKiB, hasFixedSize: true}))
+	}
+	a.resized = build("b/resized", history.ClassFile, object{maxBlocks: 64 * blocksPerKiB})
+	a.journal = build("b/c/journal", history.ClassLog, object{})
+	a.slots = build("b/slots", history.ClassSlots, object{maxBlocks: blocksPerPage, hasFixedSize: true})
+	a.published = build("b/published", history.ClassSave, object{maxBlocks: 256 * blocksPerKiB})
+	a.counters = []*object{build("b/flock-counter", history.ClassCounter, object{isFlock: true}), build("a/fcntl-counter", history.ClassCounter, object{})}
 	return a
+}
+
+// listObjects returns the objects of all profiles, except the attributes.
+func (a *area) listObjects() []*object {
+	return slices.Concat(a.objects, a.siblings, a.counters, []*object{a.resized, a.journal, a.slots, a.published})
 }
 
 // findObject returns the most popular object of class.

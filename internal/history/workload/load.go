@@ -21,8 +21,8 @@ const (
 	moveTimeout = 2 * time.Second
 )
 
-// runLoad runs random steps on objects of Zipf-distributed popularity until ctx ends.
-func (c *client) runLoad(ctx context.Context) error {
+// runGeneralLoad runs random steps on objects of Zipf-distributed popularity until ctx ends.
+func (c *client) runGeneralLoad(ctx context.Context) {
 	isLocal := int(c.number)/c.options.GroupCount%localClientRatio == 0
 	popularity := rand.NewZipf(c.random, 1.1, 3, uint64(len(c.layout.shared.objects)-1))
 	nextMoveTime := time.Now().Add(c.drawPause(c.options.MoveInterval))
@@ -38,10 +38,6 @@ func (c *client) runLoad(ctx context.Context) error {
 		}
 		time.Sleep(c.drawPause(c.options.ThinkTime))
 	}
-	for _, h := range c.handles {
-		c.closeHandle(h)
-	}
-	return nil
 }
 
 func (c *client) chooseArea() *area {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/history"
 	"github.com/guhl-pictures/roamfs/internal/sim/operator"
 )
 
@@ -60,9 +61,18 @@ func (m *Mount) wrapError(call, path string, err error) error {
 }
 
 // OpenFile implements FileSystem.
-func (m *Mount) OpenFile(path string, flags int) (File, error) {
+func (m *Mount) OpenFile(path string, flags int, method history.Method) (File, error) {
 	descriptor, err := unix.Openat(m.root, path, flags|unix.O_CLOEXEC, 0o644)
-	return mountFile(descriptor), m.wrapError("open", path, err)
+	switch file := mountFile(descriptor); {
+	case err != nil:
+		return nil, m.wrapError("open", path, err)
+	case method == history.MethodPlain:
+		return file, nil
+	case method.IsMapping():
+		return mapFile(file, flags, method)
+	default:
+		return methodFile{file, method}, nil
+	}
 }
 
 // GetSize implements FileSystem.

@@ -41,6 +41,6 @@ func (c *client) writeAndSync(o *object) {
 	defer c.closeHandle(h)
 	write := &history.Operation{Kind: history.KindWrite, Handle: h.id, Count: c.drawLength(o.maxBlocks)}
 	if c.runOperation(o, write, func() error { return writeStampedBlocks(h, write) }) {
-		c.runOperation(o, &history.Operation{Kind: history.KindSync, Handle: h.id}, h.Sync)
+		c.syncHandle(h)
 	}
 }

@@ -40,6 +40,8 @@ const DefaultDirectory = "promises"
 // Options configures one phase in one process.
 type Options struct {
 	Phase string
+	// Profile selects the clients of the phase load.
+	Profile string
 	// Directory, Sites and GroupCount must be the same in all processes of a run.
 	Directory  string
 	Sites      []string
@@ -67,8 +69,8 @@ type Target struct {
 	HasCachedReads bool
 }
 
-// Run runs one client per target. The load phase adds a saver and a client of attributes on the first
-// target, and lasts until ctx ends and the calls in progress have returned.
+// Run runs one client per target. The load of ProfileGeneral adds a saver and a client of attributes
+// on the first target. A load lasts until ctx ends and the calls in progress have returned.
 func Run(ctx context.Context, options *Options, targets []Target, recorder *history.Recorder) error {
 	runPhase, isKnown := map[string]func(*client, context.Context) error{
 		PhasePrepare: (*client).prepareAreas, PhaseLoad: (*client).runLoad, PhaseFinal: (*client).readFinalState,
@@ -76,12 +78,17 @@ func Run(ctx context.Context, options *Options, targets []Target, recorder *hist
 	switch {
 	case !isKnown:
 		return fmt.Errorf("phase must be %s, %s or %s, not %q", PhasePrepare, PhaseLoad, PhaseFinal, options.Phase)
+	case options.Profile == ProfileMappings && (len(targets) != 1 || targets[0].IsGoClient):
+		return fmt.Errorf("the profile %s needs a mount and one client, not %d", ProfileMappings, len(targets))
 	case !slices.Contains(options.Sites, options.Site):
 		return fmt.Errorf("site %q is not one of the sites %v", options.Site, options.Sites)
 	case options.GroupCount < 1 || len(targets) < 1:
 		return fmt.Errorf("the group count %d and the client count %d must be positive", options.GroupCount, len(targets))
 	case options.Phase == PhasePrepare && len(targets) != options.GroupCount:
 		return fmt.Errorf("the phase %s needs one client per group: %d, not %d", PhasePrepare, options.GroupCount, len(targets))
+	}
+	if err := CheckProfileNames([]string{options.Profile}); err != nil {
+		return err
 	}
 	var group errgroup.Group
 	for index, target := range targets {
@@ -99,11 +106,11 @@ func runExtraClients(ctx context.Context, options *Options, targets []Target, re
 		return newClient(options, (options.FirstClient+uint32(index))|numberFlag, targets[index], recorder)
 	}
 	var group sync.WaitGroup
-	switch options.Phase {
-	case PhaseLoad:
+	switch {
+	case options.Phase == PhaseLoad && options.Profile == ProfileGeneral:
 		group.Go(func() { newExtraClient(0, saverNumberFlag).runSaver(ctx) })
 		group.Go(func() { newExtraClient(0, attributeNumberFlag).runAttributeLoad(ctx) })
-	case PhaseFinal:
+	case options.Phase == PhaseFinal:
 		for index := range targets {
 			group.Go(newExtraClient(index, attributeNumberFlag).readFinalAttributes)
 		}
@@ -192,7 +199,7 @@ func (c *client) prepareAreas(ctx context.Context) error {
 				return err
 			}
 		}
-		for _, o := range a.objects {
+		for _, o := range a.listObjects() {
 			c.prepareObject(o)
 		}
 		for _, o := range a.attributes {
@@ -216,6 +223,9 @@ func (c *client) prepareObject(o *object) {
 		c.replaceFile(o, 1)
 	default:
 		if h := c.openHandle(o, os.O_WRONLY|os.O_CREATE|os.O_EXCL); h != nil {
+			if o.hasFixedSize {
+				c.truncateHandle(h, o.maxBlocks)
+			}
 			c.closeHandle(h)
 		}
 	}
@@ -224,7 +234,7 @@ func (c *client) prepareObject(o *object) {
 // readFinalState reads every object of the client's group, except the attributes.
 func (c *client) readFinalState(context.Context) error {
 	for _, a := range c.layout.all {
-		for _, o := range a.objects {
+		for _, o := range a.listObjects() {
 			switch o.Class {
 			case history.ClassName:
 				for position := range o.positions {
@@ -233,11 +243,17 @@ func (c *client) readFinalState(context.Context) error {
 				}
 			case history.ClassLock:
 				c.takeFinalLock(o)
+			case history.ClassSlots:
+				c.readSlots(o, history.MethodPlain)
+			case history.ClassCounter:
+				c.takeFinalLock(o)
+				c.loadFile(o)
 			default:
 				c.statPath(o)
 				c.loadFile(o)
 			}
 		}
 	}
+	c.closeHandles()
 	return nil
 }

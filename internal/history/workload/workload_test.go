@@ -34,8 +34,8 @@ func (l *localFileSystem) acquireLock() (release func()) {
 func (l *localFileSystem) MoveTree(context.Context, string, string) error { return nil }
 func (l *localFileSystem) HoldTree(context.Context, string, string) error { return nil }
 
-func (l *localFileSystem) OpenFile(path string, flags int) (File, error) {
-	file, err := l.Mount.OpenFile(path, flags)
+func (l *localFileSystem) OpenFile(path string, flags int, method history.Method) (File, error) {
+	file, err := l.Mount.OpenFile(path, flags, method)
 	return localFile{file, l}, err
 }
 
@@ -94,7 +94,7 @@ func checkLocalRun(t *testing.T, dropsWrites bool) *check.Verdict {
 	defer mount.Close()
 	target := Target{FileSystem: &localFileSystem{mount, new(sync.Mutex), dropsWrites}, Name: "local"}
 	options := Options{
-		Directory: DefaultDirectory, Sites: []string{"site"}, Site: "site", GroupCount: 1, Seed: 1,
+		Profile: ProfileGeneral, Directory: DefaultDirectory, Sites: []string{"site"}, Site: "site", GroupCount: 1, Seed: 1,
 		ThinkTime: time.Millisecond, MoveInterval: time.Second,
 	}
 	runPhase := func(phase string, targets ...Target) error {

@@ -1,0 +1,96 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/history"
+)
+
+// The profiles of the phase load. Each process runs one.
+const (
+	// ProfileGeneral uses files, names, attributes and locks with plain calls, and moves them.
+	ProfileGeneral = "general"
+	// ProfileMethods reads and writes with every system call, overwrites sibling files, and keeps
+	// replaced files open.
+	ProfileMethods = "methods"
+	// ProfileMappings is ProfileMethods through mappings. Its process has one client, because a
+	// page fault blocks the garbage collector and with it every other goroutine.
+	ProfileMappings = "mappings"
+	// ProfileLocks updates counters under locks that it holds long enough to lose them in a fault.
+	ProfileLocks = "locks"
+)
+
+var loadsByProfile = map[string]func(*client, context.Context){
+	ProfileGeneral: (*client).runGeneralLoad, ProfileMethods: (*client).runMethodLoad,
+	ProfileMappings: (*client).runMethodLoad, ProfileLocks: (*client).runLockLoad,
+}
+
+// ListProfileNames returns the names of all profiles.
+func ListProfileNames() []string { return slices.Sorted(maps.Keys(loadsByProfile)) }
+
+// CheckProfileNames returns an error for the first name that is not a profile.
+func CheckProfileNames(names []string) error {
+	for _, name := range names {
+		if loadsByProfile[name] == nil {
+			return fmt.Errorf("unknown profile %q; the profiles are %v", name, ListProfileNames())
+		}
+	}
+	return nil
+}
+
+func (c *client) runLoad(ctx context.Context) error {
+	loadsByProfile[c.options.Profile](c, ctx)
+	c.closeHandles()
+	return nil
+}
+
+// runMethodLoad runs random steps of ProfileMethods or ProfileMappings until ctx ends.
+func (c *client) runMethodLoad(ctx context.Context) {
+	for ctx.Err() == nil {
+		switch a, percentile := c.chooseArea(), c.random.IntN(100); {
+		case percentile < 45:
+			c.useSibling(a.siblings[c.random.IntN(len(a.siblings))])
+		case percentile < 60 && c.options.Profile == ProfileMethods:
+			c.useResizedFile(a.resized)
+		case percentile < 75:
+			c.useSlots(a.slots)
+		case percentile < 90:
+			c.useJournal(a.journal)
+		default:
+			c.usePublishedFile(a.published)
+		}
+		time.Sleep(c.drawPause(2 * c.options.ThinkTime))
+	}
+}
+
+// drawReadMethod returns a method that the client's profile and target support.
+func (c *client) drawReadMethod() history.Method {
+	if c.options.Profile == ProfileMappings {
+		return c.drawMethod(history.MethodSharedMapping, history.MethodPrivateMapping)
+	}
+	return c.drawMethod(history.MethodPlain, history.MethodSendfile, history.MethodSplice, history.MethodCopyFileRange, history.MethodAIO, history.MethodIOUring)
+}
+
+func (c *client) drawWriteMethod() history.Method {
+	if c.options.Profile == ProfileMappings {
+		return history.MethodPlain
+	}
+	return c.drawMethod(history.MethodPlain, history.MethodVectored, history.MethodAIO, history.MethodIOUring)
+}
+
+func (c *client) drawMethod(methods ...history.Method) history.Method {
+	method := methods[c.random.IntN(len(methods))]
+	if c.IsGoClient || method == history.MethodIOUring && !HasIOUring() {
+		return history.MethodPlain
+	}
+	return method
+}
+
+// drawMutation is drawChance, but false while the client backs off after a failed mutation of o.
+func (c *client) drawMutation(o *object, percent int) bool {
+	return c.drawChance(percent) && time.Now().After(c.retryTimes[o])
+}
