@@ -59,8 +59,8 @@ const (
 	ringResultOffset = 8
 )
 
-// HasIOUring reports whether this process may use io_uring, which container runtimes often deny.
-var HasIOUring = sync.OnceValue(func() bool {
+// hasIOUring reports whether this process may use io_uring, which container runtimes often deny.
+var hasIOUring = sync.OnceValue(func() bool {
 	ring, err := createRing(new(ringParameters))
 	return err == nil && unix.Close(ring) == nil
 })

@@ -42,6 +42,18 @@ func CheckProfileNames(names []string) error {
 	return nil
 }
 
+// ListMethodUses returns the keys of check.Verdict.MethodCounts that all profiles together produce on this machine.
+func ListMethodUses() []string {
+	uses := []string{
+		"read mmap", "read mmap_private", "read sendfile", "read splice", "read copy_file_range", "read aio",
+		"write mmap", "write pwritev2", "write aio", "append pwritev2", "append aio",
+	}
+	if hasIOUring() {
+		uses = append(uses, "read io_uring", "write io_uring", "append io_uring")
+	}
+	return uses
+}
+
 func (c *client) runLoad(ctx context.Context) error {
 	loadsByProfile[c.options.Profile](c, ctx)
 	c.closeHandles()
@@ -84,7 +96,7 @@ func (c *client) drawWriteMethod() history.Method {
 
 func (c *client) drawMethod(methods ...history.Method) history.Method {
 	method := methods[c.random.IntN(len(methods))]
-	if c.IsGoClient || method == history.MethodIOUring && !HasIOUring() {
+	if c.IsGoClient || method == history.MethodIOUring && !hasIOUring() {
 		return history.MethodPlain
 	}
 	return method

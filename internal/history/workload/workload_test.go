@@ -3,10 +3,14 @@ package workload
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/history"
 	"github.com/guhl-pictures/roamfs/internal/history/check"
@@ -59,6 +63,11 @@ func (f localFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.File.ReadAt(buffer, offset)
 }
 
+func (f localFile) CopyRange(output File, offset int64, count int) (int, error) {
+	defer f.localFileSystem.acquireLock()()
+	return f.File.(rangeCopier).CopyRange(output.(localFile).File, offset, count)
+}
+
 func (f localFile) WriteAt(data []byte, offset int64) error {
 	defer f.localFileSystem.acquireLock()()
 	if f.localFileSystem.dropsWrites && offset > 0 {
@@ -94,17 +103,23 @@ func checkLocalRun(t *testing.T, dropsWrites bool) *check.Verdict {
 	defer mount.Close()
 	target := Target{FileSystem: &localFileSystem{mount, new(sync.Mutex), dropsWrites}, Name: "local"}
 	options := Options{
-		Profile: ProfileGeneral, Directory: DefaultDirectory, Sites: []string{"site"}, Site: "site", GroupCount: 1, Seed: 1,
+		Directory: DefaultDirectory, Sites: []string{"site"}, Site: "site", GroupCount: 1, Seed: 1,
 		ThinkTime: time.Millisecond, MoveInterval: time.Second,
 	}
-	runPhase := func(phase string, targets ...Target) error {
+	runPhase := func(phase string, clientCountsByProfile map[string]int) error {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		options.Phase, options.FirstClient = phase, options.FirstClient+10
-		return Run(ctx, &options, targets, recorder)
+		var group errgroup.Group
+		for profile, clientCount := range clientCountsByProfile {
+			options.Phase, options.Profile, options.FirstClient = phase, profile, options.FirstClient+10
+			ownOptions := options
+			group.Go(func() error { return Run(ctx, &ownOptions, slices.Repeat([]Target{target}, clientCount), recorder) })
+		}
+		return group.Wait()
 	}
-	err = errors.Join(runPhase(PhasePrepare, target), runPhase(PhaseLoad, target, target, target, target),
-		runPhase(PhaseFinal, target, target), recorder.Close())
+	err = errors.Join(runPhase(PhasePrepare, map[string]int{ProfileGeneral: 1}),
+		runPhase(PhaseLoad, map[string]int{ProfileGeneral: 4, ProfileMethods: 3, ProfileMappings: 1, ProfileLocks: 3}),
+		runPhase(PhaseFinal, map[string]int{ProfileGeneral: 2}), recorder.Close())
 	merged, loadErr := history.LoadRecords([]string{recordPath}, 0)
 	if err := errors.Join(err, loadErr); err != nil {
 		t.Fatal(err)
@@ -113,13 +128,40 @@ func checkLocalRun(t *testing.T, dropsWrites bool) *check.Verdict {
 }
 
 func TestLocalFileSystemPasses(t *testing.T) {
-	if verdict := checkLocalRun(t, false); !verdict.IsValid || verdict.KindCounts[history.KindWrite] == 0 {
+	verdict := checkLocalRun(t, false)
+	if !verdict.IsValid || verdict.KindCounts[history.KindWrite] == 0 {
 		t.Fatalf("got %+v, expected a valid history with writes", verdict)
+	}
+	for _, name := range ListMethodUses() {
+		if verdict.MethodCounts[name] == 0 {
+			t.Errorf("no %s succeeded", name)
+		}
 	}
 }
 
 func TestFileSystemThatDropsWritesFails(t *testing.T) {
-	if verdict := checkLocalRun(t, true); verdict.ViolationCounts[check.RuleLinearizable] == 0 {
-		t.Fatalf("got %+v, expected a violation of the rule %s", verdict, check.RuleLinearizable)
+	verdict := checkLocalRun(t, true)
+	for _, rule := range []check.Rule{check.RuleLinearizable, check.RuleSlots} {
+		if verdict.ViolationCounts[rule] == 0 {
+			t.Errorf("got the violations %v, expected one of the rule %s", verdict.ViolationCounts, rule)
+		}
+	}
+}
+
+func TestAccessPastTheEndOfAMappedFileIsABusError(t *testing.T) {
+	mount, err := OpenMount(t.TempDir(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mount.Close()
+	file, err := mount.OpenFile("empty", os.O_RDWR|os.O_CREATE, history.MethodSharedMapping)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	slot := make([]byte, slotSize)
+	_, readErr := file.ReadAt(slot, 0)
+	if writeErr := file.WriteAt(slot, 0); !errors.Is(readErr, history.ErrnoBusError) || !errors.Is(writeErr, history.ErrnoBusError) {
+		t.Errorf("got the errors %v and %v, expected SIGBUS for the load and the store", readErr, writeErr)
 	}
 }
