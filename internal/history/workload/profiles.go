@@ -104,5 +104,8 @@ func (c *client) drawMethod(methods ...history.Method) history.Method {
 
 // drawMutation is drawChance, but false while the client backs off after a failed mutation of o.
 func (c *client) drawMutation(o *object, percent int) bool {
+	if c.options.Profile == ProfileMappings {
+		percent /= 4 // A mount has one such client, and a mutation takes as long as many reads.
+	}
 	return c.drawChance(percent) && time.Now().After(c.retryTimes[o])
 }
