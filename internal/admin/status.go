@@ -26,6 +26,10 @@ type SiteStatus struct {
 	Number      uint32 `json:"number"`
 	IsReachable bool   `json:"reachable"`
 	Error       string `json:"error,omitempty"`
+	// Suspension, if not empty, is why the site serves nothing although its nodes run.
+	Suspension string `json:"suspension,omitempty"`
+	// IsOutdated means that the site's disks lack a state that another site has seen.
+	IsOutdated bool `json:"outdated"`
 	// CapacityBytes and AvailableBytes count file data, with replication taken into account.
 	CapacityBytes  uint64   `json:"capacity_bytes"`
 	AvailableBytes uint64   `json:"available_bytes"`
@@ -112,6 +116,8 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	}
 	status.IsReachable, status.Map = true, response.Map
 	status.CapacityBytes, status.AvailableBytes = response.Capacity.GetTotalBytes(), response.Capacity.GetAvailableBytes()
+	status.Suspension = findSuspension(response.Nodes)
+	status.IsOutdated = slices.ContainsFunc(response.Nodes, (*pb.NodeStatus).GetIsOutdated)
 	leaders := findLeaders(response.Nodes)
 	status.summarizeShards(leaders, response.Nodes)
 	for _, node := range response.Nodes {
@@ -129,6 +135,19 @@ func (status SiteStatus) GetNode(number uint32) NodeStatus {
 		}
 	}
 	return NodeStatus{}
+}
+
+// findSuspension returns "" if any node serves, and otherwise the most detailed cause.
+func findSuspension(nodes []*pb.NodeStatus) (cause string) {
+	for _, node := range nodes {
+		if node.Error == "" && node.Suspension == "" {
+			return ""
+		}
+		if len(node.Suspension) > len(cause) {
+			cause = node.Suspension
+		}
+	}
+	return cause
 }
 
 // findLeaders keeps the highest term of each group.

@@ -11,11 +11,19 @@ import (
 // ReplaceContent gives path the content and mode 0600. The content is synced, the directory is not.
 // A crash can leave a temporary file there, whose name starts with a dot.
 func ReplaceContent(path string, content []byte) error {
+	return Replace(path, func(*os.File) ([]byte, error) { return content, nil })
+}
+
+// Replace is ReplaceContent for content that depends on the new file.
+func Replace(path string, buildContent func(*os.File) ([]byte, error)) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
 	if err != nil {
 		return fmt.Errorf("write %q: %w", path, err)
 	}
-	_, err = file.Write(content)
+	content, err := buildContent(file)
+	if err == nil {
+		_, err = file.Write(content)
+	}
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}

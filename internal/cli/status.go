@@ -63,6 +63,9 @@ func writeStatus(table io.Writer, status *admin.Status) {
 }
 
 func formatShardHealth(site admin.SiteStatus) string {
+	if site.Suspension != "" {
+		return "suspended: " + site.Suspension
+	}
 	health := "healthy"
 	if count := len(site.UnderReplicatedShards); count > 0 {
 		health = fmt.Sprintf("%d under-replicated", count)

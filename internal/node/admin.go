@@ -28,6 +28,9 @@ func (node *Node) handleAdminCall(ctx context.Context, caller pki.Identity, payl
 	if caller.Role == pki.RoleMount && request.GetChangeMembership() != nil {
 		return transport.Payload{}, errors.New("a membership change needs an admin certificate")
 	}
+	if caller.Role != pki.RoleNode && request.GetReportHistory() != nil {
+		return transport.Payload{}, errors.New("a history report needs a node certificate")
+	}
 	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); caller.RootSquash && !isQuery {
 		return transport.Payload{}, errors.New("a certificate with root squash may not read stored state")
 	}
@@ -60,7 +63,7 @@ func (node *Node) routeAdminRequest(ctx context.Context, request *pb.AdminReques
 // callRemoteSite repeats interrupted calls, which is safe because every admin request is idempotent.
 func (node *Node) callRemoteSite(ctx context.Context, request *pb.AdminRequest) ([]byte, error) {
 	class := pb.Class_CLASS_PREFETCH
-	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); isQuery {
+	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); isQuery || request.GetReportHistory() != nil {
 		class = pb.Class_CLASS_DEMAND
 	}
 	for {
@@ -80,6 +83,11 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 			return node.callLeader(ctx, sitemap.MapGroup, request)
 		}
 		return node.changeMembership(ctx, kind.ChangeMembership)
+	case *pb.AdminRequest_ReportHistory:
+		if request.Node == 0 {
+			return node.callLeader(ctx, sitemap.MapGroup, request)
+		}
+		return node.serveHistoryReport(ctx, kind.ReportHistory)
 	case *pb.AdminRequest_ReadShard:
 		if err := node.router.checkShard(kind.ReadShard.GetShard()); err != nil {
 			return nil, err

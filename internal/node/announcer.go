@@ -117,6 +117,7 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 		announcer.node.offerMap(update.Map)
 		update.Map = nil
 	}
+	announcer.node.admission.mergeState(update.Admission)
 	announcer.node.watcher.SetLeaderships(update)
 	announcer.node.space.recordCapacity(sender, update.Capacity)
 	announcer.mutex.Lock()
@@ -167,7 +168,9 @@ func (announcer *announcer) sendUpdates() {
 	node, siteMap := announcer.node, announcer.node.watcher.GetMap()
 	announcer.lastSequence++
 	update := &pb.SiteUpdate{Node: node.number, MapVersion: siteMap.Version, ProcessId: announcer.processID, Sequence: announcer.lastSequence}
+	update.ShardCount, update.Suspension = node.clusterFile.ShardCount, node.admission.describeSuspension()
 	nodeUpdate := update.CloneVT()
+	nodeUpdate.Admission, nodeUpdate.HasOriginalDirectory = node.admission.state.Load(), node.admission.hasOriginalDirectory
 	nodeUpdate.ReadyLearners, nodeUpdate.Capacity = node.learners.listReady(), node.getCapacity()
 	announcer.mutex.Lock()
 	for group, term := range announcer.terms {

@@ -22,7 +22,7 @@ const (
 // errMapChanged means that a membership change may be repeated at the map group's current leader.
 var errMapChanged = errors.New("the site map or its leader changed")
 
-// mapReplica is the multiraft.Application of the site map group. Its leader runs sitemap.Plan.
+// mapReplica is the multiraft.Application of the site map group. Its leader runs sitemap.Plan and runHistory.
 type mapReplica struct {
 	*mailbox
 	node  *Node
@@ -31,6 +31,8 @@ type mapReplica struct {
 	term        uint64
 	leaderSince clock.Instant
 	isProposing bool
+	// stopHistory is nil before the first leadership.
+	stopHistory context.CancelFunc
 }
 
 func (replica *mapReplica) runLoop() {
@@ -51,6 +53,9 @@ func (replica *mapReplica) runLoop() {
 
 // Apply implements multiraft.Application.
 func (replica *mapReplica) Apply(store kv.Store, _ uint64, command []byte) any {
+	if sitemap.IsHistoryCommand(command) {
+		return sitemap.ApplyHistoryCommand(store, command)
+	}
 	isAccepted := sitemap.ApplyCommand(store, command)
 	replica.publishMap(store)
 	return isAccepted
@@ -62,8 +67,13 @@ func (replica *mapReplica) Reload() { replica.publishMap(replica.group.GetReader
 // SetLeadership implements multiraft.Application.
 func (replica *mapReplica) SetLeadership(term uint64, isLeader bool) {
 	replica.term, replica.leaderSince = 0, clock.Now()
+	if replica.stopHistory != nil {
+		replica.stopHistory()
+	}
 	if isLeader {
-		replica.term = term
+		ctx, cancel := context.WithCancel(replica.node.applicationContext)
+		replica.term, replica.stopHistory = term, cancel
+		replica.node.applications.Go(func() { replica.runHistory(ctx, term) })
 	}
 	replica.node.announcer.setLeadership(sitemap.MapGroup, term, isLeader)
 }

@@ -9,6 +9,7 @@
 //   - A message crosses the site's LAN at most twice on its way to a leader.
 //   - Whatever a mount certificate sends passes authorizeMessage before a shard sees it.
 //   - A site map is on disk before the node acts on it.
+//   - No shard serves before the site is admitted, or talks to a site that has not confirmed its disks.
 package node
 
 import (
@@ -86,6 +87,7 @@ type Node struct {
 	host      *multiraft.Host
 	router    *router
 	announcer *announcer
+	admission *siteAdmission
 	auditor   *auditor
 	learners  *learners
 	metrics   *counters
@@ -156,6 +158,9 @@ func (node *Node) openDirectory(config *Config) (err error) {
 		siteMap = sitemap.BuildInitial(config.Cluster, node.site)
 	}
 	node.topology.Store(buildTopology(config.Cluster, siteMap))
+	if node.admission, err = newSiteAdmission(node); err != nil {
+		return err
+	}
 	node.router = newRouter(node)
 	node.watcher = sitemap.NewWatcher(siteMap, sitemap.Hooks{OnLeader: node.router.releaseHeld})
 	return checkMembership(node.getConfig(), node.number)
@@ -245,6 +250,7 @@ func (node *Node) startServices(config *Config) error {
 	node.announcer.updateAll()
 	node.services.Go(func() { node.announcer.runSender(ctx) })
 	node.services.Go(func() { node.runMaintenance(ctx) })
+	node.services.Go(func() { node.admission.runLoop(ctx) })
 	return nil
 }
 

@@ -42,7 +42,9 @@ type shardReplica struct {
 	lastBacklog atomic.Int64
 	// lastPrefetch is when the leader last got a message of priorityPrefetch.
 	lastPrefetch clock.Instant
+	// term is the latest term that the replica has led. isRaftLeader is true while it does, also if the site is suspended.
 	term         uint64
+	isRaftLeader bool
 	// proposals has the commands that leader has proposed in this round of runLoop.
 	proposals []multiraft.Proposal
 }
@@ -151,7 +153,30 @@ func (*shardReplica) Reload() {}
 
 // SetLeadership implements multiraft.Application.
 func (replica *shardReplica) SetLeadership(term uint64, isLeader bool) {
+	replica.term, replica.isRaftLeader = term, isLeader
+	replica.restartLeader()
+}
+
+// updateLeaders starts or stops the leaders after a change of the site's admission.
+func (node *Node) updateLeaders() {
+	for shard := range node.replicas {
+		if replica := node.replicas[shard].Load(); replica != nil {
+			replica.Post(func() {
+				if replica.shouldLead() != (replica.leader != nil) {
+					replica.restartLeader()
+				}
+			})
+		}
+	}
+}
+
+func (replica *shardReplica) shouldLead() bool {
+	return replica.isRaftLeader && replica.node.admission.isServing()
+}
+
+func (replica *shardReplica) restartLeader() {
 	replica.stopLeader()
+	term, isLeader := replica.term, replica.shouldLead()
 	if isLeader {
 		config := replica.node.getConfig()
 		environment := &leaderEnvironment{replica: replica}
@@ -161,7 +186,7 @@ func (replica *shardReplica) SetLeadership(term uint64, isLeader bool) {
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence,
 			CacheBudget: &replica.node.cacheBudget,
 		}, environment)
-		environment.leader, replica.term = replica.leader, term
+		environment.leader = replica.leader
 		replica.isLeader.Store(true)
 	}
 	replica.node.announcer.setLeadership(replica.number, term, isLeader)

@@ -79,6 +79,9 @@ func (router *router) receiveFromNode(payload []byte, hopCount int) error {
 
 // sendMessage routes a message of this node. It keeps no reference to message.
 func (router *router) sendMessage(message *pb.Message) {
+	if !router.node.mayExchangeMessages(message.To.GetSite()) {
+		return
+	}
 	encoded := newEnvelope(message, 0)
 	if encoded.to.site != router.node.site {
 		router.node.gateway.SendDeferred(encoded.to.site, message.Class, transport.ServiceShard, encoded.payload, encoded.getMaxDelay())
@@ -197,6 +200,9 @@ func (router *router) decodeEnvelope(message envelope) *pb.Message {
 }
 
 func (router *router) deliverMessage(replica *shardReplica, message *pb.Message, byteCount int) {
+	if !router.node.mayExchangeMessages(message.From.GetSite()) {
+		return
+	}
 	isShardRequest := message.From.GetSite() != 0 && message.From.Mount == 0 && message.From.Node == 0 && isRequest(message)
 	result := replica.addMessage(message, byteCount)
 	if result == admissionDropped {

@@ -76,6 +76,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 		Node: node.number, IsVerified: host.IsVerified, Capacity: node.getCapacity(), MountCount: uint32(node.router.mounts.getCount()),
 		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
 	}
+	status.Suspension, status.IsOutdated = node.admission.describeSuspension(), node.admission.isOutdated()
 	ledGroups := node.announcer.listLedGroups()
 	for _, group := range host.Groups {
 		status.Replicas = append(status.Replicas, &pb.ReplicaStatus{

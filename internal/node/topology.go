@@ -37,6 +37,10 @@ func (node *Node) listSiteNodes() []uint32 {
 	return slices.Sorted(maps.Keys(node.topology.Load().lanAddresses))
 }
 
+func (node *Node) listOtherSites() []uint32 {
+	return slices.DeleteFunc(node.getConfig().GetSiteNumbers(), func(site uint32) bool { return site == node.site })
+}
+
 // offerMap queues a committed site map for runMaintenance. It never blocks.
 func (node *Node) offerMap(siteMap *pb.SiteMap) {
 	if err := node.watcher.CheckMap(siteMap); err != nil {

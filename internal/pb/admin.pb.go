@@ -369,7 +369,9 @@ type NodeStatus struct {
 	// degradation is, for a node that did not answer, the last one that it announced.
 	Degradation *Degradation `protobuf:"bytes,12,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	// suspension is that of SiteUpdate.
-	Suspension    string `protobuf:"bytes,16,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	Suspension string `protobuf:"bytes,16,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// is_outdated means that another site has objected, so the suspension will not end.
+	IsOutdated    bool `protobuf:"varint,17,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +495,13 @@ func (x *NodeStatus) GetSuspension() string {
 		return x.Suspension
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
 }
 
 // ReplicaStatus is the membership that one replica has applied.
@@ -872,7 +881,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04page\x18\x05 \x01(\v2\x10.roamfs.FsckPageR\x04page\x12@\n" +
 	"\x0ereplica_counts\x18\x06 \x03(\v2\x19.roamfs.FsckReplicaCountsR\rreplicaCounts\x12*\n" +
 	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\x12A\n" +
-	"\x11recorded_position\x18\x10 \x01(\v2\x14.roamfs.SitePositionR\x10recordedPosition\"\xf3\x03\n" +
+	"\x11recorded_position\x18\x10 \x01(\v2\x14.roamfs.SitePositionR\x10recordedPosition\"\x94\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -893,7 +902,9 @@ const file_admin_proto_rawDesc = "" +
 	"\vdegradation\x18\f \x01(\v2\x13.roamfs.DegradationR\vdegradation\x12\x1e\n" +
 	"\n" +
 	"suspension\x18\x10 \x01(\tR\n" +
-	"suspension\"=\n" +
+	"suspension\x12\x1f\n" +
+	"\vis_outdated\x18\x11 \x01(\bR\n" +
+	"isOutdated\"=\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\"\xd5\x01\n" +

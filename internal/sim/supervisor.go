@@ -110,6 +110,13 @@ func (s *supervisor) startCluster(ctx context.Context) (err error) {
 	if err := s.startProcesses(ctx, s.getProcesses(KindNode), checkStarted); err != nil {
 		return err
 	}
+	hasOutdatedSite, err := s.waitForAdmission(ctx)
+	if err != nil {
+		return err
+	}
+	if hasOutdatedSite {
+		return s.startProcesses(ctx, s.getProcesses(KindMount), checkStarted)
+	}
 	return s.startProcesses(ctx, s.getProcesses(KindMount), checkReadable)
 }
 

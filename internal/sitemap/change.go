@@ -8,7 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
-// mapKey is the only row of the map group.
+// mapKey is the row of the pb.SiteMap.
 var mapKey = []byte("map")
 
 // Load returns the map that the map group has committed, or nil before the first commit.
@@ -17,25 +17,24 @@ func Load(reader kv.Reader) *pb.SiteMap {
 	if !found {
 		return nil
 	}
-	return decodeCommitted(value)
+	return decodeCommitted(value, new(pb.SiteMap))
 }
 
-// ApplyCommand applies a log entry of the map group, which is an encoded pb.SiteMap. It stores
+// ApplyCommand applies a log entry of the map group that is an encoded pb.SiteMap. It stores
 // that map, and returns true, if it is the successor of the stored one.
 func ApplyCommand(store kv.Store, command []byte) bool {
-	if decodeCommitted(command).Version != Load(store).GetVersion()+1 {
+	if decodeCommitted(command, new(pb.SiteMap)).Version != Load(store).GetVersion()+1 {
 		return false
 	}
 	store.Set(mapKey, slices.Clone(command))
 	return true
 }
 
-func decodeCommitted(encoded []byte) *pb.SiteMap {
-	siteMap := &pb.SiteMap{}
-	if err := siteMap.UnmarshalVT(encoded); err != nil {
-		panic(fmt.Errorf("decode committed site map: %w", err))
+func decodeCommitted[Message interface{ UnmarshalVT([]byte) error }](encoded []byte, message Message) Message {
+	if err := message.UnmarshalVT(encoded); err != nil {
+		panic(fmt.Errorf("decode committed %T: %w", message, err))
 	}
-	return siteMap
+	return message
 }
 
 // ApplyChange returns the next version of current with change made.

@@ -1,7 +1,8 @@
 // Package sitemap assigns the shards of one site to its nodes. It does no I/O.
 //
 // The map is the state of one more Raft group per site. It is off the data path: shards keep
-// serving, and elect leaders, while that group has no quorum.
+// serving, and elect leaders, while that group has no quorum. The group also stores the site's
+// history, and the latest position of each other site, by which a site with old or empty disks is detected.
 //
 // Invariants:
 //   - A pb.SiteMap is immutable once it is shared. A change makes a copy with the next version.
