@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxTransferSize is the size of the largest READ and WRITE, and the kernel's default limit.
+	// MaxTransferSize is the size of the largest READ and WRITE.
 	MaxTransferSize = 1 << 20
 	// maxBackgroundCount limits the read-ahead and RELEASE requests in flight.
 	maxBackgroundCount = 256
@@ -57,8 +57,11 @@ type Device struct {
 	major, minor int
 	// capabilities is the result of the INIT exchange.
 	capabilities uint64
+	// pageLimit is the number of pages and buffer segments that one request can have.
+	pageLimit int
 	// releaseStates has the *releaseState of each worker as a key.
-	releaseStates sync.Map
+	releaseStates     sync.Map
+	pageNotifications notificationCounter
 }
 
 // Mount mounts an empty FUSE file system whose permissions the kernel checks. Calls on it block until Serve.
@@ -70,12 +73,15 @@ func Mount(mountPoint string, options Options) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
+	restorePageLimit := raisePageLimit(pageLimitPath)
 	descriptor, err := attachMountPoint(mountPoint, options)
+	pageLimit := readPageLimit(pageLimitPath)
+	restorePageLimit()
 	if err != nil {
 		return nil, err
 	}
 	// descriptor is still blocking, so NewFile keeps it out of the runtime's epoll set.
-	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint}
+	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint, pageLimit: pageLimit}
 	if err := device.initializeConnection(options); err != nil {
 		return nil, errors.Join(err, device.Close(), DetachMountPoint(mountPoint))
 	}
@@ -100,7 +106,7 @@ func (device *Device) initializeConnection(options Options) error {
 	err = device.writeMessage(0, offer.Unique, getBytes(&fuse.InitOut{
 		Major: majorVersion, Minor: min(offer.Minor, ownMinorVersion),
 		Flags: uint32(device.capabilities), Flags2: uint32(device.capabilities >> 32),
-		MaxReadAhead: offer.MaxReadAhead, MaxWrite: MaxTransferSize, MaxPages: uint16(MaxTransferSize / os.Getpagesize()),
+		MaxReadAhead: offer.MaxReadAhead, MaxWrite: MaxTransferSize, MaxPages: uint16(device.pageLimit),
 		MaxBackground: maxBackgroundCount, CongestionThreshold: maxBackgroundCount, TimeGran: 1,
 	}))
 	if err != nil {

@@ -4,7 +4,7 @@
 // when a reply was written (journal/fuse-request-loop.md).
 //
 // Invariants:
-//   - A handler may block. While fewer than maxWorkerCount do, another goroutine reads the device.
+//   - A handler may block. However many do, another goroutine reads the device.
 //   - Receiving a request and writing its reply take no lock and allocate nothing.
 //   - Interrupts affect only requests that their handler has detached.
 package fusedev

@@ -20,12 +20,16 @@ func (device *Device) InvalidateAttributes(nodeID uint64) error {
 // InvalidatePages is InvalidateAttributes, and then writes back and drops the pages of length bytes
 // at offset, or of the rest of the file if length is 0. It blocks behind a READ of those pages.
 func (device *Device) InvalidatePages(nodeID uint64, offset, length int64) error {
+	if offset >= 0 {
+		defer device.pageNotifications.addNotification(nodeID)()
+	}
 	return device.sendNotification(fuse.NOTIFY_INVAL_INODE, getBytes(&fuse.NotifyInvalInodeOut{Ino: nodeID, Off: offset, Length: length}))
 }
 
 // StoreBytes copies data into the page cache and extends the kernel's file size to include it. It
 // blocks behind a READ of those pages.
 func (device *Device) StoreBytes(nodeID, offset uint64, data []byte) error {
+	defer device.pageNotifications.addNotification(nodeID)()
 	return device.sendNotification(fuse.NOTIFY_STORE_CACHE, getBytes(&fuse.NotifyStoreOut{Nodeid: nodeID, Offset: offset, Size: uint32(len(data))}), data)
 }
 

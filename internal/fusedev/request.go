@@ -29,12 +29,38 @@ type Request struct {
 	descriptor int
 	// input is the whole message, with its header.
 	input []byte
+	// inputBuffer is nil while input is a copy.
+	inputBuffer *inputBuffer
 	// output is the reply so far, with room for its header.
 	output []byte
 	// isAnswered states that the reply is written or left to Detach.
 	isAnswered bool
 	deadline   time.Time
 	onLate     func()
+}
+
+type inputBuffer [inputBufferSize]byte
+
+var inputBufferPool = sync.Pool{New: func() any { return new(inputBuffer) }}
+
+func (request *Request) setInput(input []byte) {
+	request.input, request.InHeader = input, (*fuse.InHeader)(unsafe.Pointer(&input[0]))
+}
+
+// getInputBuffer returns the memory that receives the next message.
+func (request *Request) getInputBuffer() []byte {
+	if request.inputBuffer == nil {
+		request.inputBuffer = inputBufferPool.Get().(*inputBuffer)
+		request.setInput(request.inputBuffer[:])
+	}
+	return request.inputBuffer[:]
+}
+
+// releaseInputBuffer replaces the input by a copy of its own length.
+func (request *Request) releaseInputBuffer() {
+	request.setInput(slices.Clone(request.input))
+	inputBufferPool.Put(request.inputBuffer)
+	request.inputBuffer = nil
 }
 
 // ParseInput returns the fixed part of the request, as a struct that starts with fuse.InHeader, and

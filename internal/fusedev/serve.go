@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -20,7 +19,9 @@ import (
 // parked. Waking a thread that sleeps on the device costs more than serving a cached request, so
 // under load a few readers poll and none sleeps. See journal/fuse-request-loop.md.
 const (
-	maxWorkerCount = 1024
+	// Beyond maxBufferCount workers, one keeps only a copy of its request while it is in a handler. Their
+	// number has no limit but the kernel's callers, because a handler may wait for a later request.
+	maxBufferCount = 256
 	// idleReaderCount readers sleep on the device when there is no load.
 	idleReaderCount = 2
 	// Under load there is at most one reader for each coresPerReader cores, up to maxReaderCount.
@@ -106,19 +107,13 @@ func (server *server) addReader() {
 		return
 	default:
 	}
-	if server.workerCount.Add(1) > maxWorkerCount {
-		server.workerCount.Add(-1)
-		server.readerCount.Add(-1)
-		return
-	}
+	server.workerCount.Add(1)
 	server.goroutines.Go(func() {
 		defer server.workerCount.Add(-1)
-		input := make([]byte, inputBufferSize)
 		started := &worker{server: server}
 		started.request = Request{
-			InHeader: (*fuse.InHeader)(unsafe.Pointer(&input[0])), worker: started,
 			descriptor: server.device.clones[uint32(server.startCount.Add(1))%cloneCount],
-			input:      input, output: make([]byte, outHeaderSize, smallReplySize),
+			worker:     started, output: make([]byte, outHeaderSize, smallReplySize),
 		}
 		started.serveRequests()
 	})
@@ -149,6 +144,9 @@ func (worker *worker) serveRequests() {
 
 func (worker *worker) serveRequest(request *Request) {
 	request.output, request.isAnswered, request.onLate = request.output[:outHeaderSize], false, nil
+	if worker.workerCount.Load() > maxBufferCount {
+		request.releaseInputBuffer()
+	}
 	worker.stopReading()
 	errno := worker.handle(request)
 	if request.Opcode == OpRelease {
@@ -235,7 +233,7 @@ func (worker *worker) tryRead() bool {
 	if worker.ctx.Err() != nil {
 		return false
 	}
-	buffer := worker.request.input[:inputBufferSize]
+	buffer := worker.request.getInputBuffer()
 	worker.release.phase.Add(1)
 	length, err := unix.Read(worker.request.descriptor, buffer)
 	if err == nil && worker.request.Opcode == OpRelease {

@@ -104,12 +104,6 @@ func (cache *Cache) Forget(nodeID, count uint64) {
 	cache.updateNode(nodeID, func(node *node) { node.lookupCount -= min(count, node.lookupCount) })
 }
 
-// GetMode returns the mode in the latest attributes of file that the kernel was sent.
-func (cache *Cache) GetMode(file uint64) (mode uint32) {
-	cache.updateNode(file, func(node *node) { mode = node.sent.permissions.mode })
-	return mode
-}
-
 // getStripe returns the same stripe for a fragment ID and for each of its node IDs.
 func (cache *Cache) getStripe(id uint64) *stripe {
 	const goldenRatio = 0x9e3779b97f4a7c15

@@ -3,11 +3,11 @@ package mount
 import (
 	"encoding/binary"
 	"math"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/kernelcache"
@@ -77,6 +77,12 @@ func (request request) replyAttributes(grant *kernelcache.Grant, attributes *vol
 
 func (fs *fileSystem) setAttributes(request request) error {
 	input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request)
+	if err := fs.truncations.checkRequest(request, input); err != nil {
+		return err
+	}
+	if err := fs.mappings.WaitForStores(request.id); err != nil {
+		return err
+	}
 	change := convertChange(input)
 	size := uint64(math.MaxUint64)
 	if change.Size != nil {
@@ -109,35 +115,19 @@ func convertChange(input *fuse.SetAttrIn) *pb.SetAttributes {
 	if size, isSet := input.GetSize(); isSet {
 		change.Size = &size
 	}
-	// For the *_NOW flags, the kernel has put the current time in the fields.
-	if input.Valid&fuse.FATTR_ATIME != 0 {
+	// For the *_NOW flags the fields have the kernel's coarse time, which can precede that of an earlier write.
+	nowNs := clock.GetWallTime().UnixNano()
+	if input.Valid&fuse.FATTR_ATIME_NOW != 0 {
+		change.AtimeNs = &nowNs
+	} else if input.Valid&fuse.FATTR_ATIME != 0 {
 		change.AtimeNs = new(joinTime(input.Atime, input.Atimensec))
 	}
-	if input.Valid&fuse.FATTR_MTIME != 0 {
+	if input.Valid&fuse.FATTR_MTIME_NOW != 0 {
+		change.MtimeNs = &nowNs
+	} else if input.Valid&fuse.FATTR_MTIME != 0 {
 		change.MtimeNs = new(joinTime(input.Mtime, input.Mtimensec))
 	}
 	return change
-}
-
-// clearPrivileges removes the set-user-ID and set-group-ID bits of a file that an unprivileged user
-// modifies. The kernel does so itself, except for direct writes and for O_TRUNC.
-func (fs *fileSystem) clearPrivileges(request request, file uint64) error {
-	const executableSetGID = syscall.S_ISGID | syscall.S_IXGRP
-	if fs.cache.GetMode(file)&(syscall.S_ISUID|syscall.S_ISGID) == 0 {
-		return nil
-	}
-	attributes, err := fs.backend.GetAttributes(uninterruptible, file)
-	if err != nil {
-		return err
-	}
-	mode := attributes.Mode &^ syscall.S_ISUID
-	if mode&executableSetGID == executableSetGID {
-		mode &^= syscall.S_ISGID
-	}
-	if mode != attributes.Mode {
-		_, err = fs.backend.SetAttributes(uninterruptible, request.getCaller(), file, &pb.SetAttributes{Mode: new(mode & permissionBits)})
-	}
-	return err
 }
 
 func (fs *fileSystem) getStatistics(request request) error {

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 
+	"github.com/guhl-pictures/roamfs/internal/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
@@ -36,6 +37,8 @@ type Handle interface {
 	ReadVector(ctx context.Context, buffer []byte, offset uint64, writer volume.VectorWriter) error
 	Write(ctx context.Context, data []byte, offset uint64) error
 	Append(ctx context.Context, data []byte) (uint64, error)
+	ApplyPatch(ctx context.Context, patch filebuffer.Patch) error
+	ReportLostStores(cause error)
 	Extend(ctx context.Context, size uint64) error
 	Seek(ctx context.Context, offset uint64, whence int) (uint64, error)
 	Sync(ctx context.Context) error

@@ -7,15 +7,25 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/volume"
+)
+
+// These are uninterruptible for a writer with and without CAP_FSETID.
+var (
+	privilegedWrite   = volume.WithSetIDRight(uninterruptible, true)
+	unprivilegedWrite = volume.WithSetIDRight(uninterruptible, false)
 )
 
 func (fs *fileSystem) readFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
 	handle, buffer := fs.getHandle(input.Fh), request.NewOutputBuffer(int(input.Size))
 	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only direct reads have an owner.
+		if err := fs.mappings.WaitForStores(request.id); err != nil {
+			return err
+		}
 		return handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
 	}
-	length, err := fs.cache.FillPages(uninterruptible, request.id, handle.Read, buffer, input.Offset)
+	length, err := fs.cache.FillPages(uninterruptible, request.id, fs.mappings.WrapRead(request.id, handle.Read), buffer, input.Offset)
 	request.TruncateOutput(length)
 	return err
 }
@@ -25,20 +35,23 @@ func (fs *fileSystem) writeFile(request request) error {
 	handle := fs.getHandle(input.Fh)
 	fusedev.NewOutput[fuse.WriteOut](request.Request).Size = uint32(len(data))
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 { // The kernel writes back pages of a shared mapping.
-		return handle.Write(uninterruptible, data, input.Offset)
+		fs.mappings.WritePages(request.id, handle, data, input.Offset)
+		return nil
 	}
-	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 || request.hasRootSquash {
-		if err := fs.clearPrivileges(request, request.id); err != nil {
-			return err
-		}
+	if err := fs.mappings.WaitForStores(request.id); err != nil {
+		return err
+	}
+	ctx := privilegedWrite
+	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		ctx = unprivilegedWrite
 	}
 	var err error
 	offset := input.Offset
 	fs.cache.BeginWrite(request.id)
 	if input.Flags&syscall.O_APPEND != 0 { // The kernel's offset is a size that may be outdated.
-		offset, err = handle.Append(uninterruptible, data)
+		offset, err = handle.Append(ctx, data)
 	} else {
-		err = handle.Write(uninterruptible, data, offset)
+		err = handle.Write(ctx, data, offset)
 	}
 	if err != nil {
 		data = nil
@@ -66,6 +79,9 @@ func (fs *fileSystem) allocateRange(request request) error {
 
 func (fs *fileSystem) seekFile(request request) (err error) {
 	input, _ := fusedev.ParseInput[fuse.LseekIn](request.Request)
+	if err := fs.mappings.WaitForStores(request.id); err != nil {
+		return err
+	}
 	output := fusedev.NewOutput[fuse.LseekOut](request.Request)
 	output.Offset, err = fs.getHandle(input.Fh).Seek(uninterruptible, input.Offset, int(input.Whence))
 	return err
@@ -73,5 +89,8 @@ func (fs *fileSystem) seekFile(request request) (err error) {
 
 func (fs *fileSystem) syncFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.FsyncIn](request.Request)
+	if err := fs.mappings.WaitForStores(request.id); err != nil {
+		return err
+	}
 	return fs.getHandle(input.Fh).Sync(uninterruptible)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/writeback"
 )
 
 // fileSystem has one method per FUSE operation.
@@ -23,6 +24,8 @@ type fileSystem struct {
 	directories handleTable[openDirectory]
 	locks       lockTracker
 	retries     retryTracker
+	truncations truncationFilter
+	mappings    *writeback.Tracker
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
 }
@@ -84,7 +87,8 @@ var operations = [fusedev.OpcodeCount]struct {
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	return &fileSystem{
 		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger,
-		retries:    retryTracker{retries: map[uint32]retry{}},
+		retries:     retryTracker{retries: map[uint32]retry{}},
+		truncations: newTruncationFilter(), mappings: writeback.New(mount.device, writeback.DefaultLimits),
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess,
 	}
 }
@@ -111,6 +115,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	}
 	if err == nil {
 		err = operation.serve(fs, request)
+	}
+	if message.Opcode == fusedev.OpWrite || message.Opcode == fusedev.OpFallocate {
+		fs.truncations.recordChange(request, err)
 	}
 	errno := volume.GetErrno(err)
 	if errno == syscall.ESTALE && !errors.Is(err, errLookUpAgain) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -175,6 +176,15 @@ func (file *memoryFile) Write(_ context.Context, data []byte, offset uint64) err
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()
 	file.writeLocked(data, int(offset), max(len(file.data), int(offset)+len(data)))
+	return nil
+}
+
+func (file *memoryFile) ApplyPatch(_ context.Context, patch filebuffer.Patch) error {
+	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
+	file.backend.mutex.Lock()
+	defer file.backend.mutex.Unlock()
+	patch.Apply(file.data, 0)
+	file.version++
 	return nil
 }
 

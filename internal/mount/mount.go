@@ -25,8 +25,9 @@ import (
 
 // capabilities are enabled where the kernel offers them. AUTO_INVAL_DATA makes each read(2)
 // revalidate expired attributes. HANDLE_KILLPRIV_V2 is left out, because direct writes send no
-// GETXATTR without it either.
-const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_ATOMIC_O_TRUNC |
+// GETXATTR without it either, and truncationFilter needs that of ftruncate(2). ASYNC_DIO is left out, because
+// the parts of one append would then be served in any order (journal/kernel-writes.md).
+const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_ATOMIC_O_TRUNC |
 	fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_CACHE_SYMLINKS |
 	fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
 	fuse.CAP_NO_EXPORT_SUPPORT
@@ -86,6 +87,10 @@ func (mount *Mount) chooseReadPolicy() kernelcache.CachePolicy {
 func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 	if !mount.HasCachedReads && !mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
 		mount.logger.Warn("mmap with MAP_SHARED fails with ENODEV before Linux 6.6; --cached-reads allows it on read-only descriptors")
+	}
+	if limit := mount.device.GetPageLimit(); limit < fusedev.WholeTransferPageCount {
+		mount.logger.Info("a call whose buffers touch more pages than the kernel's limit is not atomic; from Linux 6.13, raise fs.fuse.max_pages_limit",
+			"limit", limit, "required", fusedev.WholeTransferPageCount)
 	}
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	var group errgroup.Group

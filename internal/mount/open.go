@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
 
@@ -21,6 +22,8 @@ const maxCreateAttempts = 100
 type openFile struct {
 	handle   Handle
 	isCached bool
+	// mayStore states that the handle can back a writable shared mapping.
+	mayStore bool
 }
 
 func (fs *fileSystem) getHandle(number uint64) Handle { return fs.files.getState(number).handle }
@@ -47,8 +50,8 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 	if !isReadOnly(flags) {
 		caller = request.getCaller()
 	}
-	if flags&syscall.O_TRUNC != 0 && !request.isRoot() {
-		if err := fs.clearPrivileges(request, file); err != nil {
+	if flags&syscall.O_TRUNC != 0 {
+		if err := fs.mappings.WaitForStores(file); err != nil {
 			return nil, volume.Attributes{}, err
 		}
 	}
@@ -66,6 +69,9 @@ func (fs *fileSystem) registerHandle(request request, handle Handle, attributes 
 	}
 	number, file := fs.files.addHandle(request.Unique)
 	*file = openFile{handle: handle, isCached: fs.cache.Open(attributes, policy)}
+	if file.mayStore = flags&syscall.O_ACCMODE == syscall.O_RDWR; file.mayStore {
+		fs.mappings.AddHandle(attributes.ID)
+	}
 	output := fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE}
 	if !file.isCached {
 		output.OpenFlags |= fuse.FOPEN_DIRECT_IO
@@ -130,13 +136,21 @@ func checkOpenAccess(caller *pb.Credentials, attributes *volume.Attributes, flag
 
 func (fs *fileSystem) flushFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.FlushIn](request.Request)
-	return fs.getHandle(input.Fh).Flush(uninterruptible, input.LockOwner)
+	file := fs.files.getState(input.Fh)
+	var err error
+	if file.mayStore {
+		err = fs.mappings.WaitForStores(request.id)
+	}
+	return cmp.Or(file.handle.Flush(uninterruptible, input.LockOwner), err)
 }
 
 // releaseFile logs its error, because close(2) has already returned.
 func (fs *fileSystem) releaseFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ReleaseIn](request.Request)
 	file := fs.files.getState(input.Fh)
+	if file.mayStore {
+		fs.mappings.RemoveHandle(request.id, file.handle)
+	}
 	if err := file.handle.Release(uninterruptible); err != nil {
 		fs.logger.Warn("cannot release a closed file", "file", fragment.Format(request.id), "error", err)
 	}

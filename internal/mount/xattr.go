@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/state"
 )
 
 // checkXattrName refuses the system namespace, which holds access control lists. The kernel would
@@ -38,6 +39,9 @@ func (fs *fileSystem) getXattr(request request) error {
 	input, name, _ := parseName[fuse.GetXAttrIn](request)
 	if err := checkXattrName(name.Name); err != nil {
 		return err
+	}
+	if name.Name == state.CapabilityXattr {
+		fs.truncations.recordCapabilityRead(request)
 	}
 	value, err := fs.backend.GetXattr(uninterruptible, request.id, name.Name)
 	if err != nil {

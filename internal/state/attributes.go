@@ -50,6 +50,7 @@ func AssignAttributes(inode *pb.Inode, operation *pb.SetAttributes, timeNs int64
 	assignIfPresent(&inode.Gid, operation.Gid)
 	assignIfPresent(&inode.AtimeNs, operation.AtimeNs)
 	assignIfPresent(&inode.MtimeNs, operation.MtimeNs)
+	clearPrivileges(inode, operation.Cleared)
 	inode.CtimeNs = timeNs
 }
 

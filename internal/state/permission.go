@@ -114,7 +114,7 @@ func (caller squashedCaller) checkAttributeChange(inode *pb.Inode, change *pb.Se
 
 // checkXattrChange admits the user namespace, and the removal of file capabilities that a write causes.
 func (caller squashedCaller) checkXattrChange(inode *pb.Inode, change *pb.SetXattr) error {
-	if name := string(change.Name); !strings.HasPrefix(name, "user.") && (name != "security.capability" || !change.Remove) {
+	if name := string(change.Name); !strings.HasPrefix(name, "user.") && (name != CapabilityXattr || !change.Remove) {
 		return syscall.EPERM
 	}
 	return caller.checkOwnerOrWriter(inode)

@@ -46,6 +46,8 @@ type fileWriter struct {
 	unconfirmed *commitAttempt
 	// unsavedHandles have written since the last commit.
 	unsavedHandles map[*Handle]struct{}
+	// hasStores states that the buffer has stores of a memory mapping.
+	hasStores bool
 }
 
 func (volume *Volume) getFileWriter(state *inodeState) *fileWriter {
@@ -70,7 +72,11 @@ func (writer *fileWriter) adoptFirstLease() {
 
 // acquireFileLease is acquireLease for a file. The caller holds operation, and no lease.
 func (writer *fileWriter) acquireFileLease(ctx context.Context, caller *pb.Credentials, truncate bool, lockLossCount uint64) error {
-	granted, err := writer.acquireLease(ctx, caller, &pb.AcquireWrite{Truncate: truncate}, lockLossCount)
+	acquire := &pb.AcquireWrite{Truncate: truncate}
+	if truncate {
+		acquire.Cleared = writer.volume.getClearedPrivileges(ctx, caller)
+	}
+	granted, err := writer.acquireLease(ctx, caller, acquire, lockLossCount)
 	if granted != nil {
 		writer.setTimer(commitInterval)
 	}
@@ -214,6 +220,7 @@ func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Ino
 // resetBuffer replaces the buffer by an empty one.
 func (writer *fileWriter) resetBuffer() {
 	clear(writer.unsavedHandles)
+	writer.hasStores = false
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	writer.buffer, writer.uploads.failed, writer.uploads.err = new(filebuffer.Buffer), nil, nil
@@ -225,6 +232,9 @@ func (writer *fileWriter) resetBuffer() {
 func (writer *fileWriter) discardBuffer(cause error) {
 	for handle := range writer.unsavedHandles {
 		handle.failure.Store(&cause)
+	}
+	if writer.hasStores && cause != nil {
+		writer.recordStoreLoss(cause)
 	}
 	if len(writer.unsavedHandles) > 0 {
 		writer.volume.logger.Error("discarded unsaved writes", "path", writer.formatPath(), "error", cause)

@@ -25,6 +25,8 @@ type Handle struct {
 	// failure is set for good once bytes that were written through this handle are lost.
 	failure    atomic.Pointer[error]
 	isReleased atomic.Bool
+	// earlierStoreLoss is the file's storeLoss at the open.
+	earlierStoreLoss *error
 	// hasLostLock is set for good once a lock that the handle relies on is lost. lockLossCount is the
 	// number of the file's losses that preceded the open.
 	hasLostLock   atomic.Bool
@@ -38,7 +40,7 @@ func (volume *Volume) newHandle(ctx context.Context, caller *pb.Credentials, fil
 	if err != nil {
 		return nil, err
 	}
-	return &Handle{volume: volume, state: state, caller: caller, flags: flags}, nil
+	return &Handle{volume: volume, state: state, caller: caller, flags: flags, earlierStoreLoss: state.storeLoss.Load()}, nil
 }
 
 // Open opens a regular file with the open(2) flags, of which it uses the access mode, O_TRUNC and
@@ -91,11 +93,11 @@ func (handle *Handle) getFailure() error {
 	if failure := handle.failure.Load(); failure != nil {
 		return *failure
 	}
-	return handle.getLockFailure()
+	return cmp.Or(handle.getStoreFailure(), handle.getLockFailure())
 }
 
-// changeFile is fileWriter.changeBuffer with the locking and the O_DSYNC of the handle.
-func (handle *Handle) changeFile(ctx context.Context, change func(writer *fileWriter, base *pb.Inode) error) error {
+// changeLeasedFile is fileWriter.changeBuffer with the locking and the O_DSYNC of the handle.
+func (handle *Handle) changeLeasedFile(ctx context.Context, change func(writer *fileWriter, base *pb.Inode) error) error {
 	if !isWritable(handle.flags) {
 		return syscall.EBADF
 	}

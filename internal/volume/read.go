@@ -11,7 +11,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/blockcache"
 	"github.com/guhl-pictures/roamfs/internal/extent"
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
-	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
@@ -91,33 +90,25 @@ func (handle *Handle) readAndObserve(ctx context.Context, buffer []byte, offset 
 	return result, err
 }
 
-// Seek is lseek with unix.SEEK_DATA or unix.SEEK_HOLE.
+// Seek is lseek with unix.SEEK_DATA or unix.SEEK_HOLE. A hole consists of whole blocks.
 func (handle *Handle) Seek(ctx context.Context, offset uint64, whence int) (uint64, error) {
 	if whence != unix.SEEK_DATA && whence != unix.SEEK_HOLE {
 		return 0, syscall.EINVAL
 	}
-	var size, inlineEnd uint64
-	var following []*pb.Slice
+	var size uint64
+	var data filebuffer.Range
 	err := handle.volume.viewInode(ctx, handle.state.id, session.Query{}, func(view session.View, buffer *filebuffer.Buffer) {
-		size, inlineEnd = buffer.GetSize(view.Inode), uint64(view.Inode.InlineLength)
-		following = buffer.ListSlices(view.Inode, offset, size)
+		size, data = buffer.GetSize(view.Inode), buffer.FindData(view.Inode, offset)
 	})
 	switch {
 	case err != nil:
 		return 0, err
-	case offset >= size, whence == unix.SEEK_DATA && offset >= inlineEnd && len(following) == 0:
+	case offset >= size, whence == unix.SEEK_DATA && data.End == 0:
 		return 0, syscall.ENXIO
-	case whence == unix.SEEK_DATA && offset < inlineEnd:
-		return offset, nil
 	case whence == unix.SEEK_DATA:
-		return following[0].FileOffset, nil
+		return data.Start, nil
+	case data.Start == offset && data.End != 0:
+		return data.End, nil
 	}
-	hole := max(offset, inlineEnd)
-	for _, slice := range following {
-		if slice.FileOffset > hole {
-			break
-		}
-		hole = max(hole, fragment.GetSliceEnd(slice))
-	}
-	return hole, nil
+	return offset, nil
 }

@@ -27,6 +27,9 @@ type inodeState struct {
 	// removal is not nil during a mutation that told the owner that the file is not open.
 	removal chan struct{}
 
+	// storeLoss is the cause of the latest loss of stores into a mapping, or nil.
+	storeLoss atomic.Pointer[error]
+
 	// Each of these is set at most once.
 	fileWriter      atomic.Pointer[fileWriter]
 	directoryWriter atomic.Pointer[directoryWriter]

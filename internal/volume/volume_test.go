@@ -267,12 +267,12 @@ func TestFileLayout(t *testing.T) {
 		requireErrno(t, handle.Extend(ctx, 1), 0)
 		requireErrno(t, handle.Write(ctx, []byte("x"), fragment.MaxFileSize), syscall.EFBIG)
 		for _, reader := range []*Handle{handle, other.openFile(handle.GetFile(), syscall.O_RDONLY)} {
-			for _, test := range [][3]uint64{{unix.SEEK_DATA, 2, 2}, {unix.SEEK_HOLE, 2, 6}, {unix.SEEK_DATA, 6, terabyte}, {unix.SEEK_HOLE, terabyte, terabyte + 3}} {
+			for _, test := range [][3]uint64{{unix.SEEK_DATA, 2, 2}, {unix.SEEK_HOLE, 2, 4096}, {unix.SEEK_DATA, 4096, terabyte}, {unix.SEEK_HOLE, terabyte, terabyte + 4096}} {
 				if actual, err := reader.Seek(ctx, test[1], int(test[0])); err != nil || actual != test[2] {
 					t.Errorf("whence %d from %d gave %d and error %v, expected %d", test[0], test[1], actual, err, test[2])
 				}
 			}
-			_, err := reader.Seek(ctx, terabyte+3, unix.SEEK_DATA)
+			_, err := reader.Seek(ctx, terabyte+4096, unix.SEEK_DATA)
 			requireErrno(t, err, syscall.ENXIO)
 			requireErrno(t, reader.Release(ctx), 0)
 		}

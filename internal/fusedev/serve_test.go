@@ -1,0 +1,74 @@
+package fusedev
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Each handler waits for the last request, as one in a notification waits for a READ.
+func TestRequestsAreReadWhileAnyNumberOfHandlersBlock(t *testing.T) {
+	const callerCount = 1500
+	mountPoint := t.TempDir()
+	device, err := Mount(mountPoint, Options{Source: "test"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	arrivals, finishArrivals := context.WithTimeout(t.Context(), 20*time.Second)
+	defer finishArrivals()
+	var arrivalCount atomic.Int32
+	serving, stopServing := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() {
+		result <- device.Serve(serving, func(request *Request) syscall.Errno {
+			if request.Opcode != OpStatfs {
+				return unix.ENOSYS
+			}
+			if arrivalCount.Add(1) == callerCount {
+				finishArrivals()
+			}
+			<-arrivals.Done()
+			return unix.EDOM
+		})
+	}()
+	var callers sync.WaitGroup
+	for range callerCount {
+		callers.Go(func() {
+			if err := unix.Statfs(mountPoint, &unix.Statfs_t{}); !errors.Is(err, unix.EDOM) {
+				t.Errorf("statfs returned %v, expected the handler's EDOM", err)
+			}
+		})
+	}
+	callers.Wait()
+	if errors.Is(arrivals.Err(), context.DeadlineExceeded) {
+		t.Errorf("fewer than %d requests were in handlers at once", callerCount)
+	}
+	stopServing()
+	if err := errors.Join(<-result, device.Unmount(), device.Close()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOnlyTheDefaultPageLimitIsRaised(t *testing.T) {
+	for text, expected := range map[string]int{"256\n": WholeTransferPageCount, "128\n": 128, "65535\n": WholeTransferPageCount} {
+		path := filepath.Join(t.TempDir(), "max_pages_limit")
+		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		original := readPageLimit(path)
+		restoreLimit := raisePageLimit(path)
+		raised := readPageLimit(path)
+		restoreLimit()
+		if restored := readPageLimit(path); raised != expected || restored != original {
+			t.Errorf("limit %q became %d and then %d, expected %d and %d", text, raised, restored, expected, original)
+		}
+	}
+}
