@@ -1,0 +1,169 @@
+#!/usr/bin/env python3
+"""Measure the main job with OpenUSD, OpenImageIO and ffmpeg on a simulated cluster. See README.md."""
+
+from __future__ import annotations
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parent
+IMPORT_STATEMENT = "import pxr.Usd, numpy, OpenImageIO"
+FRAME_COUNT = 192
+TIMEOUT_SECONDS = 900
+Json = dict[str, Any]
+
+
+def run_command(*arguments: object) -> str:
+    command = [str(argument) for argument in arguments]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=TIMEOUT_SECONDS).stdout
+
+
+def copy_tree(source: Path, destination: Path) -> None:
+    """Copy source with 32 threads, keeping symbolic links and modification times."""
+    with ThreadPoolExecutor(32) as executor:
+        futures = []
+        for directory, directory_names, file_names in os.walk(source):
+            target = destination / os.path.relpath(directory, source)
+            target.mkdir(parents=True, exist_ok=True)
+            links = [name for name in directory_names if os.path.islink(f"{directory}/{name}")]
+            for name in file_names + links:
+                futures.append(executor.submit(shutil.copy2, f"{directory}/{name}", target / name, follow_symlinks=False))
+        for future in futures:
+            future.result()
+
+
+@dataclass
+class Benchmark:
+    program: Path
+    environment: Path
+    directory: Path
+    texture_worker_count: int
+    results: dict[str, Json] = field(default_factory=dict)
+
+    def run_sim(self, *arguments: object) -> str:
+        return run_command(self.program, "sim", *arguments, "--dir", self.directory / "sim")
+
+    def get_root(self, mount_name: str) -> Path:
+        """Return the show's root on a mount, or on the local disk for "local"."""
+        return self.directory / ("local" if mount_name == "local" else f"sim/mnt/{mount_name}/show")
+
+    def get_wan_bytes(self) -> int:
+        links = json.loads(self.run_sim("status", "--json"))["links"]
+        return sum(link["bytes_a_to_b"] + link["bytes_b_to_a"] for link in links)
+
+    def run_script(self, name: str, *arguments: object) -> Json:
+        output = run_command(self.environment / "image/bin/python", "-B", SOURCE_DIRECTORY / name, *arguments)
+        report: Json = json.loads(output)
+        return report
+
+    def measure_case(self, name: str, operation: Callable[[], Json | str]) -> Json:
+        """Record the report of operation, its seconds and its WAN traffic. A load reports its own seconds."""
+        initial_wan_bytes, start_time = self.get_wan_bytes(), time.perf_counter()
+        output = operation()
+        report = output if isinstance(output, dict) else {}
+        report["seconds"] = report.pop("total_seconds", round(time.perf_counter() - start_time, 3))
+        report["wan_mb"] = round((self.get_wan_bytes() - initial_wan_bytes) / 1e6, 1)
+        self.results[name] = report
+        print(f"{name}: {report['seconds']} s, {report['wan_mb']} MB of WAN traffic", file=sys.stderr)
+        return report
+
+    def measure_load(self, name: str, mount_name: str, shot_index: int) -> None:
+        def load_shot(root: Path) -> Json:
+            return self.run_script("usd_show.py", "load", root, "--shot", shot_index, "--texture-workers", self.texture_worker_count, "--json")
+
+        expected_checksum = load_shot(self.get_root("local"))["checksum"]
+        checksum = self.measure_case(name, lambda: load_shot(self.get_root(mount_name)))["checksum"]
+        if checksum != expected_checksum:
+            sys.exit(f"{name}: expected checksum={expected_checksum}, got {checksum}")
+
+    def create_show(self, seed: int, scale: float) -> None:
+        """Write the library at london and the shots at vancouver, with the programs' own write patterns."""
+        for mount_name, part in (("local", "all"), ("vancouver-2", "shots"), ("london-2", "library")):
+            flags = ("--part", part, "--seed", seed, "--scale", scale, "--json")
+            self.measure_case(f"generate_{part}", lambda: self.run_script("usd_show.py", "generate", self.get_root(mount_name), *flags))
+
+    def measure_scene(self) -> None:
+        self.measure_load("scene_local_disk", "local", 0)
+        self.measure_load("scene_unseen", "vancouver-1", 0)
+        # The artist's last saves replace the files whose opening began the load.
+        for name in ("shot.usda", "lighting/lighting.usda"):
+            path = self.get_root("vancouver-1") / "shots/sq010/sh010" / name
+            shutil.copyfile(path, f"{path}.tmp")
+            os.rename(f"{path}.tmp", path)
+        time.sleep(10)
+        self.measure_load("scene_handover", "tokyo-1", 0)
+        self.measure_load("scene_warm", "tokyo-1", 0)
+        self.measure_load("scene_second_mount", "tokyo-2", 0)
+        self.measure_load("scene_sibling", "tokyo-1", 1)
+
+    def measure_software(self) -> None:
+        def measure_import(name: str, environment: Path) -> None:
+            self.measure_case(name, lambda: run_command(environment / "image/bin/python", "-B", "-c", IMPORT_STATEMENT))
+
+        copy_tree(self.environment, self.get_root("london-2") / "software")
+        measure_import("import_local_disk", self.environment)
+        measure_import("import_unseen", self.get_root("vancouver-1") / "software")
+        time.sleep(10)
+        measure_import("import_handover", self.get_root("tokyo-1") / "software")
+        measure_import("import_warm", self.get_root("tokyo-1") / "software")
+
+    def measure_farm(self) -> None:
+        """Render into a directory that vancouver created, while it follows the job and london publishes."""
+        output_flags = ("--output-directory", "renders/v001", "--frames", FRAME_COUNT)
+        for name, supervisor, publisher, workers in (
+            ("local_disk", "local", "local", ["local"]),
+            ("remote", "vancouver-1", "london-1", ["tokyo-1", "tokyo-2"]),
+        ):
+            output_directory = self.get_root(supervisor) / "renders/v001"
+            output_directory.mkdir(parents=True)
+            with ThreadPoolExecutor() as executor:
+                futures = {
+                    "follow": executor.submit(self.run_script, "farm_frames.py", "follow", self.get_root(supervisor), *output_flags),
+                    "publish": executor.submit(self.run_script, "usd_show.py", "publish", self.get_root(publisher), "--json"),
+                    "save": executor.submit(self.run_script, "usd_show.py", "save", self.get_root(workers[0]), "--json"),
+                }
+                roots = [self.get_root(worker) for worker in workers]
+                self.measure_case(f"farm_{name}", lambda: self.run_script("farm_frames.py", "render", *roots, *output_flags))
+                self.results.update({f"{role}_{name}": future.result() for role, future in futures.items()})
+            self.measure_case(f"review_{name}", lambda: run_command(
+                self.environment / "image/bin/ffmpeg", "-nostdin", "-v", "error", "-start_number", 1001,
+                "-i", output_directory / "beauty.%d.exr", "-f", "null", "-",
+            ))
+            self.run_script("farm_frames.py", "verify", self.get_root(supervisor), *output_flags)
+
+
+def run_benchmark() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("groups", nargs="+", choices=("scene", "software", "farm"))
+    parser.add_argument("--program", type=Path, required=True, help="the roamfs binary")
+    parser.add_argument("--environment", type=Path, required=True, help="the directory given to setup.sh")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--scale", type=float, default=1.0, help="1.0 is a library of 1,000 assets")
+    parser.add_argument("--texture-workers", type=int, default=8, help="processes that read texture tiles in a scene load")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="scenebench-") as directory:
+        benchmark = Benchmark(arguments.program.resolve(), arguments.environment.resolve(), Path(directory), arguments.texture_workers)
+        benchmark.run_sim("up", "--detach", "--sites", 3, "--mounts-per-site", 2)
+        try:
+            benchmark.create_show(arguments.seed, arguments.scale)
+            measurements = {"scene": benchmark.measure_scene, "software": benchmark.measure_software, "farm": benchmark.measure_farm}
+            for group in arguments.groups:
+                measurements[group]()
+        finally:
+            benchmark.run_sim("down")
+    print(json.dumps(benchmark.results))
+
+
+if __name__ == "__main__":
+    run_benchmark()
