@@ -16,6 +16,9 @@ const (
 	maxCallBlocks = blocksPerMiB
 	// childName is the file within a directory that is renamed.
 	childName = "child"
+	// siblingDirectory has only the siblingCount files of ProfileSiblings.
+	siblingDirectory = "siblings"
+	siblingCount     = 4
 )
 
 // subdirectories are the directories of an area, each a fragment that migrates by itself.
@@ -45,11 +48,9 @@ type area struct {
 	objects []*object
 	// attributes are the objects of ClassAttribute, which have their own clients.
 	attributes []*object
-	// siblings are files of one directory that all mounts overwrite.
-	siblings []*object
-	// These are used only by the profiles other than ProfileGeneral, like siblings.
+	// These are used only by the other profiles than ProfileGeneral.
+	siblings, overwritten, counters    []*object
 	resized, journal, slots, published *object
-	counters                           []*object
 }
 
 // layout is the areas of one group of clients.
@@ -130,8 +131,11 @@ func buildArea(directory, heldAt string) *area {
 	add("b/directory-mode", history.ClassAttribute, object{isDirectory: true})
 	add("b/c/file-xattr", history.ClassAttribute, object{isXattr: true})
 	add("a/directory-xattr", history.ClassAttribute, object{isXattr: true, isDirectory: true})
-	for index, sizeKiB := range []int64{4, 4, 14, 96} {
-		a.siblings = append(a.siblings, build(fmt.Sprintf("a/sibling.%d", index), history.ClassFile, object{maxBlocks: sizeKiB * blocksPerKiB, hasFixedSize: true}))
+	for index := range siblingCount {
+		a.siblings = append(a.siblings, build(fmt.Sprintf("%s/%d", siblingDirectory, index), history.ClassFile, object{maxBlocks: blocksPerPage, hasFixedSize: true}))
+	}
+	for _, sizeKiB := range []int64{4, 14, 96} {
+		a.overwritten = append(a.overwritten, build(fmt.Sprintf("a/overwritten-%dk", sizeKiB), history.ClassFile, object{maxBlocks: sizeKiB * blocksPerKiB, hasFixedSize: true}))
 	}
 	a.resized = build("b/resized", history.ClassFile, object{maxBlocks: 64 * blocksPerKiB})
 	a.journal = build("b/c/journal", history.ClassLog, object{})
@@ -143,7 +147,7 @@ func buildArea(directory, heldAt string) *area {
 
 // listObjects returns the objects of all profiles, except the attributes.
 func (a *area) listObjects() []*object {
-	return slices.Concat(a.objects, a.siblings, a.counters, []*object{a.resized, a.journal, a.slots, a.published})
+	return slices.Concat(a.objects, a.siblings, a.overwritten, a.counters, []*object{a.resized, a.journal, a.slots, a.published})
 }
 
 // findObject returns the most popular object of class.

@@ -8,29 +8,18 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/history"
 )
 
-// useSibling overwrites or reads a part of a file of fixed size. Half of the plain calls have their
-// own descriptor, so that opens, which fetch the file's siblings, coincide with writes of those.
-func (c *client) useSibling(o *object) {
+// useOverwrittenFile writes or reads a part of a file of fixed size.
+func (c *client) useOverwrittenFile(o *object) {
 	offset := c.random.Int64N(o.maxBlocks)
 	count := c.drawLength(o.maxBlocks - offset)
-	key := handleKey{o, os.O_RDONLY, c.drawReadMethod()}
-	isMutation, isBrief := c.drawMutation(o, 30), c.options.Profile == ProfileMethods && c.drawChance(50)
-	if isMutation {
-		key.flags, key.method = os.O_WRONLY, c.drawWriteMethod()
+	if c.drawMutation(o, 30) {
+		c.writeBlocks(o, os.O_WRONLY, &history.Operation{Kind: history.KindWrite, Method: c.drawWriteMethod(), Offset: offset, Count: count})
+		return
 	}
-	if isBrief {
-		key.method = history.MethodPlain
+	if c.drawChance(50) {
+		offset, count = 0, o.maxBlocks
 	}
-	if isMutation {
-		c.writeBlocks(o, key.flags, &history.Operation{Kind: history.KindWrite, Method: key.method, Offset: offset, Count: count})
-	} else if c.drawChance(50) {
-		c.readByMethod(key, offset, count)
-	} else {
-		c.readByMethod(key, 0, o.maxBlocks)
-	}
-	if h := c.handles[key]; h != nil && isBrief {
-		c.closeHandle(h)
-	}
+	c.readByMethod(handleKey{o, os.O_RDONLY, c.drawReadMethod()}, offset, count)
 }
 
 // useResizedFile writes, appends, truncates or reads. It changes whole pages, because on every Linux

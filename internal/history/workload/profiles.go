@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -14,19 +15,20 @@ import (
 const (
 	// ProfileGeneral uses files, names, attributes and locks with plain calls, and moves them.
 	ProfileGeneral = "general"
-	// ProfileMethods reads and writes with every system call, overwrites sibling files, and keeps
-	// replaced files open.
+	// ProfileMethods reads and writes with every system call, and keeps replaced files open.
 	ProfileMethods = "methods"
 	// ProfileMappings is ProfileMethods through mappings. Its process has one client, because a
 	// page fault blocks the garbage collector and with it every other goroutine.
 	ProfileMappings = "mappings"
 	// ProfileLocks updates counters under locks that it holds long enough to lose them in a fault.
 	ProfileLocks = "locks"
+	// ProfileSiblings overwrites and reads the few small files of one directory from all mounts.
+	ProfileSiblings = "siblings"
 )
 
 var loadsByProfile = map[string]func(*client, context.Context){
 	ProfileGeneral: (*client).runGeneralLoad, ProfileMethods: (*client).runMethodLoad,
-	ProfileMappings: (*client).runMethodLoad, ProfileLocks: (*client).runLockLoad,
+	ProfileMappings: (*client).runMethodLoad, ProfileLocks: (*client).runLockLoad, ProfileSiblings: (*client).runSiblingLoad,
 }
 
 // ListProfileNames returns the names of all profiles.
@@ -64,11 +66,11 @@ func (c *client) runLoad(ctx context.Context) error {
 func (c *client) runMethodLoad(ctx context.Context) {
 	for ctx.Err() == nil {
 		switch a, percentile := c.chooseArea(), c.random.IntN(100); {
-		case percentile < 45:
-			c.useSibling(a.siblings[c.random.IntN(len(a.siblings))])
-		case percentile < 60 && c.options.Profile == ProfileMethods:
+		case percentile < 35:
+			c.useOverwrittenFile(a.overwritten[c.random.IntN(len(a.overwritten))])
+		case percentile < 55 && c.options.Profile == ProfileMethods:
 			c.useResizedFile(a.resized)
-		case percentile < 75:
+		case percentile < 70:
 			c.useSlots(a.slots)
 		case percentile < 90:
 			c.useJournal(a.journal)
@@ -76,6 +78,21 @@ func (c *client) runMethodLoad(ctx context.Context) {
 			c.usePublishedFile(a.published)
 		}
 		time.Sleep(c.drawPause(2 * c.options.ThinkTime))
+	}
+}
+
+// runSiblingLoad opens a file for each read or write until ctx ends. An open fetches the file's
+// siblings too, while other mounts of the same site hold their write leases.
+func (c *client) runSiblingLoad(ctx context.Context) {
+	for ctx.Err() == nil {
+		o := c.layout.shared.siblings[c.random.IntN(siblingCount)]
+		if c.drawMutation(o, 25) {
+			c.writeBlocks(o, os.O_WRONLY, &history.Operation{Kind: history.KindWrite, Count: c.drawLength(o.maxBlocks)})
+		} else {
+			c.readBlocks(o, os.O_RDONLY, 0, o.maxBlocks)
+		}
+		c.closeHandles()
+		time.Sleep(c.drawPause(c.options.ThinkTime))
 	}
 }
 

@@ -194,7 +194,7 @@ func (c *client) prepareAreas(ctx context.Context) error {
 		return err
 	}
 	for _, a := range c.layout.all {
-		for _, subdirectory := range slices.Concat([]string{""}, subdirectories) {
+		for _, subdirectory := range slices.Concat([]string{"", siblingDirectory}, subdirectories) {
 			if err := c.MakeDirectory(path.Join(a.path, subdirectory)); err != nil {
 				return err
 			}
