@@ -52,7 +52,7 @@ func (client *Client) GetConfig() *cluster.Config { return client.config.Load() 
 func (client *Client) Call(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
 	response, err := client.call(ctx, request)
 	if siteMap := response.GetMap(); len(siteMap.GetAddedNodes())+len(siteMap.GetRemovedNodes()) > 0 {
-		client.mergeMap(siteMap)
+		client.MergeMap(siteMap)
 	}
 	return response, err
 }
@@ -72,7 +72,8 @@ func (client *Client) sendQuery(ctx context.Context, site uint32, query pb.Admin
 	return client.Call(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_Query{Query: query}})
 }
 
-func (client *Client) mergeMap(siteMap *pb.SiteMap) {
+// MergeMap applies the added and removed nodes of siteMap to the result of GetConfig.
+func (client *Client) MergeMap(siteMap *pb.SiteMap) {
 	for {
 		config := client.GetConfig()
 		if client.config.CompareAndSwap(config, sitemap.MergeConfig(config, siteMap)) {

@@ -91,6 +91,9 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 		return err
 	}
 	defer connection.Close()
+	if err := connection.CheckCluster(ctx); err != nil {
+		return err
+	}
 	if o.fuse.Source, err = filepath.Abs(o.clusterPath); err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +49,9 @@ type Connection struct {
 	// configMutex serialises the updates of config, which is the cluster file merged with the site map.
 	configMutex sync.Mutex
 	config      atomic.Pointer[cluster.Config]
+
+	// nodeReports maps a node number to its nodeReport.
+	nodeReports sync.Map
 
 	sessionMutex sync.RWMutex
 	sessions     map[uint64]*Session
@@ -96,15 +98,6 @@ func (connection *Connection) GetConfig() *cluster.Config { return connection.co
 // GetRefusalCount returns the number of requests that have failed with EHOSTUNREACH.
 func (connection *Connection) GetRefusalCount() uint64 { return connection.refusalCount.Load() }
 
-// formatVoters names the nodes of the mount's site that store a shard.
-func (connection *Connection) formatVoters(shard uint32) string {
-	var names []string
-	for _, node := range sitemap.GetReplicaSet(connection.watcher.GetMap(), shard).GetVoters() {
-		names = append(names, connection.admin.GetNodeName(node))
-	}
-	return strings.Join(names, ", ")
-}
-
 // GetLogger returns the logger that was passed to Connect.
 func (connection *Connection) GetLogger() *slog.Logger { return connection.logger }
 
@@ -129,6 +122,7 @@ func (connection *Connection) dialNodes() {
 	defer connection.configMutex.Unlock()
 	config := sitemap.MergeConfig(connection.GetConfig(), connection.watcher.GetMap())
 	connection.config.Store(config)
+	connection.admin.MergeMap(connection.watcher.GetMap())
 	connection.pool.RetainNodes(func(number uint32) bool {
 		node, _ := config.GetNode(number)
 		return node != nil
@@ -146,6 +140,9 @@ func (connection *Connection) broadcastFrame(service transport.Service, payload 
 
 // sendMessage may drop message, like the network.
 func (connection *Connection) sendMessage(node uint32, message *pb.Message) {
+	if report, _ := connection.getNodeReport(node); report.mismatch != nil {
+		return
+	}
 	lane, maxDelay := transport.LaneControl, time.Duration(0)
 	if message.IsPeriodic {
 		lane, maxDelay = laneHeartbeat, heartbeatDelay
@@ -205,7 +202,11 @@ func (connection *Connection) handleLeaderChange(group, node uint32) {
 }
 
 func (connection *Connection) receiveSiteUpdate(conn *transport.Conn, payload []byte) {
-	if err := connection.watcher.Receive(payload); err != nil {
+	err := connection.checkSiteUpdate(conn.GetPeerIdentity().Node, payload)
+	if err == nil {
+		err = connection.watcher.Receive(payload)
+	}
+	if err != nil {
 		connection.logger.Warn("ignored a site update", "node", conn.GetPeerIdentity().Name, "error", err)
 	}
 }

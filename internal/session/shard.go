@@ -2,12 +2,10 @@ package session
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
-	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -151,11 +149,7 @@ func (shard *shard) removeRequestLocked(pending *request, reply *pb.Reply) {
 
 func (shard *shard) refuseRequestLocked(pending *request) {
 	shard.removeRequestLocked(pending, nil)
-	pending.reply <- &pb.Reply{
-		Code: pb.Code_CODE_UNREACHABLE,
-		Detail: fmt.Sprintf("no leader of shard %d on the nodes %s has answered for %v",
-			shard.number, shard.session.connection.formatVoters(shard.number), fragment.RefusalTimeout),
-	}
+	pending.reply <- &pb.Reply{Code: pb.Code_CODE_UNREACHABLE, Detail: shard.session.connection.describeSilentShard(shard.number)}
 }
 
 func (shard *shard) receiveReply(node uint32, message *pb.Message) {

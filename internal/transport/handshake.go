@@ -69,6 +69,14 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	return conn, nil
 }
 
+// IsHandshakeRefusal reports whether err means that one end refused the other's version or certificate.
+func IsHandshakeRefusal(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	networkError, isNetworkError := errors.AsType[*net.OpError](err)
+	isAlert := isNetworkError && networkError.Op == "remote error"
+	return isUntrusted || isAlert || errors.Is(err, ErrVersionMismatch) || errors.Is(err, pki.ErrRevoked)
+}
+
 // explainHandshakeError adds ErrVersionMismatch to a failure of ALPN, for which crypto/tls has no error value.
 func explainHandshakeError(err error) error {
 	if strings.Contains(err.Error(), "application protocol") {

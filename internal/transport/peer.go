@@ -73,10 +73,13 @@ func (peer *Peer) GetConn() *Conn {
 }
 
 // IsDown reports whether messages and calls currently fail at once.
-func (peer *Peer) IsDown() bool {
+func (peer *Peer) IsDown() bool { return peer.GetError() != nil }
+
+// GetError returns why the peer is down, or nil.
+func (peer *Peer) GetError() error {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	return peer.err != nil
+	return peer.err
 }
 
 // Connect returns the open connection. It waits while the peer is connecting and fails while it is down.
