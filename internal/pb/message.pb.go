@@ -1102,7 +1102,10 @@ type Read struct {
 	SiteExtraBytes uint32 `protobuf:"varint,12,opt,name=site_extra_bytes,json=siteExtraBytes,proto3" json:"site_extra_bytes,omitempty"`
 	// max_listing raises the number of entries up to which a leased grant brings the whole directory.
 	// From a peer shard, a value other than 0 lowers that number.
-	MaxListing    uint32 `protobuf:"varint,13,opt,name=max_listing,json=maxListing,proto3" json:"max_listing,omitempty"`
+	MaxListing uint32 `protobuf:"varint,13,opt,name=max_listing,json=maxListing,proto3" json:"max_listing,omitempty"`
+	// needs_lease, for a file, waits for the mutation in progress and takes a turn among the writers, so
+	// that the grant has a lease although mutations stream in. No recall may wait for such a read.
+	NeedsLease    bool `protobuf:"varint,14,opt,name=needs_lease,json=needsLease,proto3" json:"needs_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1229,13 @@ func (x *Read) GetMaxListing() uint32 {
 		return x.MaxListing
 	}
 	return 0
+}
+
+func (x *Read) GetNeedsLease() bool {
+	if x != nil {
+		return x.NeedsLease
+	}
+	return false
 }
 
 // Push asks a shard of the sender's site to grant leases on a directory and its smallest files to its
@@ -3866,7 +3876,7 @@ const file_message_proto_rawDesc = "" +
 	"\x05space\x18\x1f \x01(\v2\x11.roamfs.SiteSpaceR\x05space\"T\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xa7\x03\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xc8\x03\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -3884,7 +3894,9 @@ const file_message_proto_rawDesc = "" +
 	"\x13is_content_optional\x18\v \x01(\bR\x11isContentOptional\x12(\n" +
 	"\x10site_extra_bytes\x18\f \x01(\rR\x0esiteExtraBytes\x12\x1f\n" +
 	"\vmax_listing\x18\r \x01(\rR\n" +
-	"maxListing\"Y\n" +
+	"maxListing\x12\x1f\n" +
+	"\vneeds_lease\x18\x0e \x01(\bR\n" +
+	"needsLease\"Y\n" +
 	"\x04Push\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1f\n" +

@@ -61,7 +61,7 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 	minVersion := mount.returnedVersions[id]
 	read := &pb.Read{
 		Name: []byte(asked.name), List: asked.list, Content: !fragment.IsDirectory(id), Uncached: asked.isUncached,
-		KnownDataVersion: cache.GetKnownDataVersion(id),
+		KnownDataVersion: cache.GetKnownDataVersion(id), NeedsLease: asked.needsLease,
 	}
 	if !asked.isUncached && sim.drawChance(0.3) {
 		mount.addExtras(id, read)

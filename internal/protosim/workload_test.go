@@ -104,6 +104,7 @@ func (load *workload) readRandomly(mount *mount) {
 	} else {
 		asked.list = fragment.IsDirectory(id) && sim.drawChance(0.6)
 	}
+	asked.needsLease = !fragment.IsDirectory(id) && !asked.isPrefetch && mount.sim.takeTick()%4 == 0
 	mount.readFragment(id, asked)
 }
 

@@ -95,7 +95,7 @@ func (streak *lookupStreak) recordMiss(directory *pb.Inode) (isListingDue bool) 
 func (shard *shard) buildReadLocked(id uint64, query Query, now clock.Instant) *pb.Read {
 	read := &pb.Read{
 		Name: []byte(query.Name), List: query.List, Content: query.Content, Uncached: query.Uncached,
-		KnownDataVersion: shard.cache.GetKnownDataVersion(id),
+		KnownDataVersion: shard.cache.GetKnownDataVersion(id), NeedsLease: query.NeedsLease,
 	}
 	if query.IsExact || query.Uncached {
 		return read

@@ -16,6 +16,8 @@ type Query struct {
 	List, Content bool
 	// Uncached asks the owner, even if the session or its site has a lease.
 	Uncached bool
+	// NeedsLease, with Uncached, waits for a lease on a file that other mounts keep changing. Peek then finds it.
+	NeedsLease bool
 	// IsExact keeps a miss from bringing other fragments, and inline content that was not asked for.
 	IsExact bool
 	// Link is the name that led to a file, if the caller knows it. It selects the siblings that a miss brings.

@@ -101,7 +101,7 @@ func (leader *Leader) trimExtras(read *pb.Read, budget int) {
 func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, class pb.Class) *fetch {
 	read := &pb.Read{
 		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, MaxExtraContent: original.MaxExtraContent,
-		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original.Extras),
+		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original.Extras), NeedsLease: original.NeedsLease,
 	}
 	extraBytes := max(original.ExtraBytes, original.SiteExtraBytes)
 	leader.trimExtras(read, int(extraBytes))

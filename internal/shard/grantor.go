@@ -40,6 +40,8 @@ type grantor struct {
 	// frozen has the fragments on which no lease is granted.
 	frozen     counterMap
 	contention *simplelru.LRU[uint64, *contention]
+	// leaseDemands counts, by file, the reads in progress that have needs_lease.
+	leaseDemands counterMap
 }
 
 type contention struct {
@@ -52,7 +54,7 @@ type contention struct {
 func newGrantor(term uint64) grantor {
 	return grantor{
 		table: lease.NewTable(term, maxLeaseCount), roster: map[lease.Holder]bool{}, unreset: map[lease.Holder]bool{},
-		frozen: counterMap{}, contention: newLRU[uint64, *contention](maxRecentCount),
+		frozen: counterMap{}, leaseDemands: counterMap{}, contention: newLRU[uint64, *contention](maxRecentCount),
 	}
 }
 
@@ -262,7 +264,7 @@ func (leader *Leader) isGrantable(inode *pb.Inode, mount uint64) bool {
 	}
 	now := leader.env.Now()
 	recent, found := leader.contention.Peek(inode.Id)
-	return !found || now >= recent.withheldUntil || now.Sub(recent.lastMutation) >= mutationGap
+	return !found || leader.leaseDemands[inode.Id] > 0 || now >= recent.withheldUntil || now.Sub(recent.lastMutation) >= mutationGap
 }
 
 // freeze is a set of fragments whose leases are being recalled for one command.

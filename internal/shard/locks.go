@@ -18,6 +18,7 @@ const (
 	lockMutation     // mount, sequence
 	lockRefusalCheck // mount, request
 	lockAcquire      // fragment
+	lockLeaseDemand  // file
 	lockTargetName   // directory, hash of the name
 	lockGatherFile   // file
 	lockPin          // directory

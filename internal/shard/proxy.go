@@ -113,6 +113,10 @@ func (leader *Leader) propagateRecalls(site uint32, session uint64, invalidation
 func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 	id, read := request.Fragment, request.GetRead()
 	leader.enrollReader(getHolder(request.From))
+	if read.NeedsLease {
+		defer leader.demandLease(id)()
+		leader.waitUntilThawed(id)
+	}
 	// joined may bring a lease. own began after this read, so it answers it without one too.
 	var joined, own *fetch
 	lastEarlierNumber, mount := leader.fetchCount, getReader(request)
@@ -219,6 +223,9 @@ func (leader *Leader) readCached(request *pb.Message) *pb.Reply {
 // first, so the site can keep its own and the owner need not spend a round trip on a recall.
 func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
 	original := request.GetMutation()
+	if original.GetUpdate().GetAcquireWrite() != nil {
+		leader.waitForLeaseDemands(request.Fragment)
+	}
 	affected := leader.listRemoteAffected(original)
 	frozen := leader.freezeFragments(affected, func(id uint64) *lease.Session { return leader.getKeptSession(request, id) })
 	frozen.waitForHolders(leader.waitForMountRecovery) // No peer has a lease from this site on a remote fragment.

@@ -28,6 +28,9 @@ func getReader(request *pb.Message) uint64 {
 func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	id, read, mount, holder := request.Fragment, request.GetRead(), getReader(request), getHolder(request.From)
 	leader.enrollReader(holder)
+	if read.NeedsLease {
+		defer leader.demandLease(id)()
+	}
 	inode, intents, failure := leader.waitUntilReadable(request)
 	if failure != nil {
 		return failure
@@ -108,7 +111,7 @@ func (leader *Leader) waitUntilReadable(request *pb.Message) (inode *pb.Inode, i
 			}
 		case inode == nil:
 			return nil, nil, makeCode(pb.Code_CODE_NOT_OWNER)
-		case leader.orphans.purging[id] > 0:
+		case leader.orphans.purging[id] > 0, read.NeedsLease && leader.frozen[id] > 0:
 			leader.waitForChange(id, livenessPollInterval)
 		case inode.Writer == nil || inode.Writer.Mount == getReader(request):
 			return inode, intents, nil

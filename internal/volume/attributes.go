@@ -46,7 +46,7 @@ func buildAttributes(view session.View, buffer *filebuffer.Buffer) Attributes {
 		attributes.AllocatedBytes = min(storedBytes, inode.Size)
 	}
 	if buffer != &emptyBuffer {
-		attributes.IsBuffered, attributes.Horizon = true, 0
+		attributes.IsBuffered, attributes.Horizon, attributes.BufferHorizon = true, 0, view.Horizon
 	}
 	return attributes
 }

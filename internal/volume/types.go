@@ -23,6 +23,8 @@ type Attributes struct {
 	// Horizon is the end of the lease on the attributes and on the bytes of DataVersion. If it
 	// is 0, they must not be cached.
 	Horizon clock.Instant
+	// BufferHorizon is, with IsBuffered, the end of the lease until which only this mount can change the file, or 0.
+	BufferHorizon clock.Instant
 }
 
 // Entry is the result of a lookup or of the creation of a name.

@@ -1,0 +1,32 @@
+package volume
+
+import (
+	"context"
+
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/session"
+)
+
+// AcquireReadLease asks for a lease on a file that was read without one, because mutations stream in.
+// It waits for the mutation in progress, so no Invalidator method may wait for it. The lease can be
+// recalled again before it returns.
+func (volume *Volume) AcquireReadLease(ctx context.Context, file uint64) error {
+	if err := volume.commitCreates(file); err != nil {
+		return err
+	}
+	_, err := volume.session.Read(ctx, file, session.Query{Content: true, Uncached: true, NeedsLease: true})
+	return err
+}
+
+// GetLeaseHorizon returns the time until which another mount's change of file is preceded by a call of
+// the Invalidator, or 0. It never waits for a request, and it keeps the lease renewed.
+func (volume *Volume) GetLeaseHorizon(file uint64) clock.Instant {
+	authority := file
+	if writer := volume.states.findState(file).fileWriter.Load(); writer != nil {
+		writer.mutex.Lock()
+		defer writer.mutex.Unlock()
+		authority, _ = writer.getAuthority()
+	}
+	view, _ := volume.session.PeekKept(authority, false)
+	return view.Horizon
+}
