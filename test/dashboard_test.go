@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -61,15 +65,45 @@ func expectTexts(t *testing.T, text string, expectedTexts ...string) {
 
 // renderPage returns the DOM of a page after its scripts have run in Chromium.
 func renderPage(t *testing.T, address string) string {
+	return runBrowser(t, address, "--virtual-time-budget=1500")
+}
+
+func runBrowser(t *testing.T, address, waitFlag string) string {
 	browser := exec.CommandContext(t.Context(), "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
 		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--user-data-dir="+t.TempDir(), "--virtual-time-budget=1500", "--dump-dom", address)
+		"--user-data-dir="+t.TempDir(), waitFlag, "--dump-dom", address)
 	if os.Geteuid() == 0 {
 		browser.Args = append(browser.Args, "--no-sandbox") // Chromium does not start as root otherwise.
 	}
 	page, err := browser.Output()
 	harness.RequireNoError(t, err)
 	return string(page)
+}
+
+// renderWithHungServer is renderPage through a proxy that answers only the first request for the status.
+func renderWithHungServer(t *testing.T, address string) string {
+	target, err := url.Parse(address)
+	harness.RequireNoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: target.Scheme, Host: target.Host})
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.Request.URL.Path == target.Path { // A pending image makes the browser wait for its timeout.
+			page, err := io.ReadAll(response.Body)
+			response.Body = io.NopCloser(strings.NewReader(string(page) + `<img src="pending">`))
+			response.Header.Del("Content-Length")
+			return err
+		}
+		return nil
+	}
+	var statusCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if name := strings.TrimPrefix(request.URL.Path, target.Path); name == "pending" || name == "status.json" && statusCount.Add(1) > 1 {
+			<-request.Context().Done()
+			return
+		}
+		proxy.ServeHTTP(response, request)
+	}))
+	defer server.Close()
+	return runBrowser(t, server.URL+target.Path, "--timeout=12000")
 }
 
 func TestDashboard(t *testing.T) {
@@ -80,6 +114,14 @@ func TestDashboard(t *testing.T) {
 	for index := range 300 {
 		harness.RequireNoError(t, os.WriteFile(fmt.Sprint(root, "/large/", index), nil, 0o644))
 	}
+	// Most fragments of the split tree are in one directory at tokyo, and most bytes in the other.
+	for name, fileSizes := range map[string][]int{"many": slices.Repeat([]int{10}, 16), "few": {1440}} {
+		harness.RequireNoError(t, os.MkdirAll(root+"/split/"+name, 0o755))
+		for index, size := range fileSizes {
+			harness.RequireNoError(t, os.WriteFile(fmt.Sprint(root, "/split/", name, "/", index), make([]byte, size), 0o644))
+		}
+	}
+	cluster.RunCommand("hold", root+"/split/many", "--at", "tokyo")
 	cluster.RunCommand("hold", root+"/"+markupName, "--at", "tokyo")
 	for path, expected := range map[string]string{root + "/missing": "no such file", root + "/large/0": "not a directory"} {
 		expectOutput(t, exec.Command(string(harness.Program), "dashboard", path), false, expected)
@@ -94,7 +136,7 @@ func TestDashboard(t *testing.T) {
 		}
 		expectResponse(t, "POST", address+"status.json", http.StatusMethodNotAllowed)
 		expectResponse(t, "GET", address+"survey.json?offset=0&path=large/../..", http.StatusUnprocessableEntity, "is outside")
-		expectResponse(t, "GET", address+"survey.json?offset=9", http.StatusOK, `"subdirectories":[],"count":2`)
+		expectResponse(t, "GET", address+"survey.json?offset=9", http.StatusOK, `"subdirectories":[],"count":3`)
 	})
 	t.Run("browser", func(t *testing.T) {
 		if _, err := exec.LookPath("chromium"); err != nil {
@@ -103,11 +145,16 @@ func TestDashboard(t *testing.T) {
 		cluster.RunSimCommand("node", "kill", "tokyo-3")
 		harness.WaitUntil(t, "status shows the killed node", func() error { return checkOutput(cluster, "down: ", "status", root) })
 		page := renderPage(t, address)
-		expectTexts(t, page, "5 of 6</strong>nodes up", "tokyo-3 is down", "vancouver → tokyo", " ms</td>", "held at tokyo", "≥ 257",
+		expectTexts(t, page, "5 of 6</strong>nodes up", "tokyo-3 is down", "vancouver → tokyo", " ms</td>", "held at tokyo", ">301</td>", "tokyo 85%", "vancouver 15%", "vancouver 90%", "tokyo 10%",
 			">&lt;img src=x onerror=alert(1)&gt; \uFFFD#?%41</a>")
 		_, link, _ := strings.Cut(page, `href="#%3c`)
 		link, _, _ = strings.Cut(link, `"`)
 		expectTexts(t, renderPage(t, address+"#%3c"+link), ">inner</a>")
+		expectTexts(t, renderWithHungServer(t, address), `<main class="stale">`, "5 of 6</strong>nodes up", `No answer from "roamfs dashboard" since`)
+
+		cluster.RunSimCommand("node", "kill", "tokyo-1")
+		cluster.RunSimCommand("node", "kill", "tokyo-2")
+		expectTexts(t, renderPage(t, address), "3 of 6</strong>nodes up, 3 unreachable")
 	})
 }
 

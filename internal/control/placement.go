@@ -79,7 +79,7 @@ type placement struct {
 	background errgroup.Group
 }
 
-// RegisterPlacement adds Locate, LocateTree, Survey, Move, Hold and Prefetch to server. The result
+// RegisterPlacement adds Locate, LocateTree, Survey, Count, Move, Hold and Prefetch to server. The result
 // waits for the background work, which stops when ctx ends.
 func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volume) (wait func()) {
 	methods := &placement{server: server, volume: mounted, names: mounted.GetConnection().GetAdminClient(), lifetime: ctx}
@@ -87,6 +87,7 @@ func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volu
 	Register(server, Locate, methods.locateInode)
 	Register(server, LocateTree, methods.locateTree)
 	Register(server, Survey, methods.surveyDirectory)
+	Register(server, Count, methods.countTree)
 	Register(server, Move, methods.moveTree)
 	Register(server, Hold, methods.holdTree)
 	Register(server, Prefetch, methods.prefetchTree)

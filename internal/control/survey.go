@@ -4,19 +4,21 @@ import (
 	"context"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/guhl-pictures/roamfs/internal/permission"
 )
 
 const (
-	surveyPageSize    = 40
-	surveyConcurrency = 20
+	surveyPageSize = 40
+	// maxCountedFragments bounds the work of one Count. It is well above the size of a shot.
+	maxCountedFragments = 250_000
 )
 
-// Survey samples where the subdirectories of a directory are owned. Its work has a fixed bound, and
-// does not count as use.
-const Survey Method[SurveyParameters, SurveyPage] = "survey"
+// Survey lists the subdirectories of a directory, and Count reports where a subtree is owned. Their work
+// has a fixed bound, and does not count as use.
+const (
+	Survey Method[SurveyParameters, SurveyPage] = "survey"
+	Count  Method[struct{}, TreeCount]          = "count"
+)
 
 // SurveyParameters are those of Survey.
 type SurveyParameters struct {
@@ -24,28 +26,23 @@ type SurveyParameters struct {
 	Offset uint32 `json:"offset"`
 }
 
-// SurveyPage has up to PageSize of the Count subdirectories.
+// SurveyPage has the names, which may not be UTF-8, of up to PageSize of the Count subdirectories.
 type SurveyPage struct {
-	Subdirectories []SurveyedTree `json:"subdirectories"`
-	Count          int            `json:"count"`
-	PageSize       int            `json:"page_size"`
+	Subdirectories [][]byte `json:"subdirectories"`
+	Count          int      `json:"count"`
+	PageSize       int      `json:"page_size"`
 }
 
-// SurveyedTree is the sample of one subdirectory.
-type SurveyedTree struct {
-	// Name may not be UTF-8.
-	Name []byte `json:"name"`
+// TreeCount is the result of Count.
+type TreeCount struct {
 	Distribution
 	HeldAt string `json:"held_at,omitempty"`
-	// IsPartial reports that fragments were left out, for the bound or for lack of permission.
+	// IsPartial reports that fragments were left out, so the values are only lower bounds.
 	IsPartial bool   `json:"partial"`
 	Error     string `json:"error,omitempty"`
 }
 
 func (methods *placement) surveyDirectory(ctx context.Context, call *Call, parameters SurveyParameters) (SurveyPage, error) {
-	mayList := func(mode, uid, gid uint32) bool {
-		return permission.IsGranted(call.Caller, permission.Read|permission.Search, mode, uid, gid)
-	}
 	directory, err := call.ResolvePath(ctx)
 	if err == nil && directory.Mode&syscall.S_IFMT != syscall.S_IFDIR {
 		err = syscall.ENOTDIR
@@ -56,27 +53,28 @@ func (methods *placement) surveyDirectory(ctx context.Context, call *Call, param
 		return SurveyPage{}, err
 	}
 	entries, err := methods.volume.ListSubdirectories(ctx, directory.ID)
-	if err != nil {
-		return SurveyPage{}, err
-	}
-	page := SurveyPage{Count: len(entries), PageSize: surveyPageSize}
+	page := SurveyPage{Subdirectories: [][]byte{}, Count: len(entries), PageSize: surveyPageSize}
 	entries = entries[min(int(parameters.Offset), len(entries)):]
-	page.Subdirectories = make([]SurveyedTree, min(len(entries), surveyPageSize))
-	var group errgroup.Group
-	group.SetLimit(surveyConcurrency)
-	for index := range page.Subdirectories {
-		group.Go(func() error {
-			sample, err := methods.volume.SampleTree(ctx, entries[index].Child, mayList)
-			tree := &page.Subdirectories[index]
-			*tree = SurveyedTree{Name: entries[index].Name, Distribution: methods.nameDistribution(sample.Distribution), IsPartial: sample.IsPartial}
-			if sample.HoldSite != 0 {
-				tree.HeldAt = methods.names.GetSiteName(sample.HoldSite)
-			}
-			if err != nil {
-				tree.Error = err.Error()
-			}
-			return ctx.Err()
-		})
+	for _, entry := range entries[:min(len(entries), surveyPageSize)] {
+		page.Subdirectories = append(page.Subdirectories, entry.Name)
 	}
-	return page, group.Wait()
+	return page, err
+}
+
+func (methods *placement) countTree(ctx context.Context, call *Call, _ struct{}) (TreeCount, error) {
+	root, err := call.ResolvePath(ctx)
+	if err != nil {
+		return TreeCount{}, err
+	}
+	count, err := methods.volume.CountTree(ctx, root.ID, maxCountedFragments, func(mode, uid, gid uint32) bool {
+		return permission.IsGranted(call.Caller, permission.Read|permission.Search, mode, uid, gid)
+	})
+	result := TreeCount{Distribution: methods.nameDistribution(count.Distribution), IsPartial: count.IsPartial}
+	if count.HoldSite != 0 {
+		result.HeldAt = methods.names.GetSiteName(count.HoldSite)
+	}
+	if err != nil {
+		result.Error = err.Error()
+	}
+	return result, ctx.Err()
 }

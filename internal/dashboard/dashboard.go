@@ -5,7 +5,7 @@
 //   - Every URL starts with a random token. Neither another user of the machine nor a page of another
 //     origin knows it, also if that origin's name resolves to this server (DNS rebinding).
 //   - The page loads nothing from elsewhere, and inserts names only as text.
-//   - One status query and one survey run at a time, and none without a request.
+//   - One status query, one survey and maxCountConcurrency counts run at a time, and none without a request.
 package dashboard
 
 import (
@@ -28,6 +28,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/admin"
 	"github.com/guhl-pictures/roamfs/internal/control"
 )
+
+// maxCountConcurrency is also the number of counts that a page requests at a time.
+const maxCountConcurrency = 4
 
 //go:embed assets
 var assets embed.FS
@@ -52,8 +55,9 @@ func New(ctx context.Context, root string) (*Dashboard, error) {
 	}
 	dashboard := &Dashboard{root: root, token: rand.Text(), client: client}
 	mux := http.NewServeMux()
-	mux.Handle("GET /status.json", newJSONHandler(dashboard.getStatus))
-	mux.Handle("GET /survey.json", newJSONHandler(dashboard.surveyDirectory))
+	mux.Handle("GET /status.json", newJSONHandler(1, dashboard.getStatus))
+	mux.Handle("GET /survey.json", newJSONHandler(1, dashboard.surveyDirectory))
+	mux.Handle("GET /count.json", newJSONHandler(maxCountConcurrency, dashboard.countTree))
 	mux.HandleFunc("GET /", func(response http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(response, request, assets, filepath.Join("assets", request.URL.Path))
 	})
@@ -79,9 +83,9 @@ func (dashboard *Dashboard) ServeHTTP(response http.ResponseWriter, request *htt
 	dashboard.routes.ServeHTTP(response, request)
 }
 
-// newJSONHandler runs query for one request at a time.
-func newJSONHandler(query func(*http.Request) (any, error)) http.HandlerFunc {
-	slot := semaphore.NewWeighted(1)
+// newJSONHandler runs query for up to concurrency requests at a time.
+func newJSONHandler(concurrency int64, query func(*http.Request) (any, error)) http.HandlerFunc {
+	slot := semaphore.NewWeighted(concurrency)
 	return func(response http.ResponseWriter, request *http.Request) {
 		if slot.Acquire(request.Context(), 1) != nil {
 			return
@@ -98,20 +102,43 @@ func newJSONHandler(query func(*http.Request) (any, error)) http.HandlerFunc {
 }
 
 func (dashboard *Dashboard) getStatus(request *http.Request) (any, error) {
+	status, nodeCounts := dashboard.client.GetStatus(request.Context()), map[string]int{}
+	for _, site := range dashboard.client.GetConfig().Sites {
+		nodeCounts[site.Name] = len(site.Nodes)
+	}
 	return struct {
 		*admin.Status
 		Root string `json:"root"`
-	}{dashboard.client.GetStatus(request.Context()), dashboard.root}, nil
+		// NodeCounts covers the unreachable sites too, which list no nodes.
+		NodeCounts map[string]int `json:"node_counts"`
+	}{status, dashboard.root, nodeCounts}, nil
+}
+
+// getPath returns the absolute form of the request's parameter "path".
+func (dashboard *Dashboard) getPath(request *http.Request) (string, error) {
+	path := "./" + request.FormValue("path")
+	if !filepath.IsLocal(path) {
+		return "", fmt.Errorf("path %q is outside %q", path, dashboard.root)
+	}
+	return dashboard.root + "/" + filepath.Clean(path), nil
 }
 
 func (dashboard *Dashboard) surveyDirectory(request *http.Request) (any, error) {
-	path := "./" + request.FormValue("path")
-	if !filepath.IsLocal(path) {
-		return nil, fmt.Errorf("path %q is outside %q", path, dashboard.root)
+	path, err := dashboard.getPath(request)
+	if err != nil {
+		return nil, err
 	}
 	offset, err := strconv.ParseUint(request.FormValue("offset"), 10, 32)
 	if err != nil {
 		return nil, fmt.Errorf("offset: %w", err)
 	}
-	return control.Survey.Invoke(request.Context(), dashboard.root+"/"+filepath.Clean(path), control.SurveyParameters{Offset: uint32(offset)}, nil)
+	return control.Survey.Invoke(request.Context(), path, control.SurveyParameters{Offset: uint32(offset)}, nil)
+}
+
+func (dashboard *Dashboard) countTree(request *http.Request) (any, error) {
+	path, err := dashboard.getPath(request)
+	if err != nil {
+		return nil, err
+	}
+	return control.Count.Invoke(request.Context(), path, struct{}{}, nil)
 }

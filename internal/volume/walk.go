@@ -45,9 +45,8 @@ type walk struct {
 	listingQuery session.Query
 	// prepareDirectory, if not nil, is called before a directory is listed.
 	prepareDirectory func(ctx context.Context, grant *pb.Grant) error
-	// isListed, if not nil, selects the directories to list, and selectEntries their children to visit.
-	isListed      func(directory *pb.Inode) bool
-	selectEntries func(entries []*pb.Entry) []*pb.Entry
+	// isListed, if not nil, selects the directories to list.
+	isListed func(directory *pb.Inode) bool
 	// visit gets batches of fragments of one shard and one owner. It must call markDone for each fragment.
 	visit func(ctx context.Context, grants []*pb.Grant) error
 
@@ -126,9 +125,6 @@ func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) err
 	listing, err := walk.volume.readListing(ctx, directory.Inode.Id, walk.listingQuery)
 	if err != nil {
 		return err
-	}
-	if walk.selectEntries != nil {
-		listing.Entries = walk.selectEntries(listing.Entries)
 	}
 	byShard := map[uint32][]uint64{}
 	for _, entry := range listing.Entries {

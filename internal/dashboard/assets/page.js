@@ -1,39 +1,70 @@
 // Polls the server while the page is visible.
 
 import { replaceContent } from "./elements.js";
-import { getSelection, renderBreadcrumbs, renderPlacement, renderPlacementMessage } from "./placement.js";
+import { encodeName, getSelection, renderBreadcrumbs, renderCount, renderPlacement, renderPlacementMessage } from "./placement.js";
 import { renderStatus } from "./status.js";
 
 const statusPauseMs = 1000;
+// maxStatusAgeMs leaves time for a status query that waits for an unreachable site.
+const maxStatusAgeMs = 8000;
+const statusTimeoutMs = 20_000;
+const surveyTimeoutMs = 120_000;
 const minSurveyPauseMs = 3000;
 // surveyPauseFactor keeps slow surveys from running for more than a fifth of the time.
 const surveyPauseFactor = 4;
+const countConcurrency = 4;
 
 let root = "";
+let staleTimer;
 let surveyController = new AbortController();
 
 const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 
-async function fetchJSON(url, signal) {
+async function fetchJSON(url, timeoutMs, ...signals) {
   while (document.hidden) await sleep(statusPauseMs);
-  const response = await fetch(url, { signal });
+  const response = await fetch(url, { signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), ...signals]) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
 
+function renderUpdate(text, isStale) {
+  replaceContent("updated", text);
+  document.getElementById("updated").classList.toggle("bad", isStale);
+  document.querySelector("main").classList.toggle("stale", isStale);
+}
+
+// startStaleTimer marks the page as outdated unless another status arrives in time.
+function startStaleTimer() {
+  const time = new Date().toLocaleTimeString();
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(() => renderUpdate(`No answer from "roamfs dashboard" since ${time}`, true), maxStatusAgeMs);
+  return time;
+}
+
 async function updateStatus() {
-  let failure;
   try {
-    const status = await fetchJSON("status.json");
+    const status = await fetchJSON("status.json", statusTimeoutMs);
     root = status.root;
     renderStatus(status);
+    renderUpdate(`Updated ${startStaleTimer()}`, false);
   } catch (error) {
-    failure = `No answer from "roamfs dashboard": ${error.message}`;
+    if (!document.querySelector("main.stale")) renderUpdate(`No answer from "roamfs dashboard": ${error.message}`, true);
   }
-  replaceContent("updated", failure ?? `Updated ${new Date().toLocaleTimeString()}`);
-  document.getElementById("updated").classList.toggle("bad", Boolean(failure));
-  document.querySelector("main").classList.toggle("stale", Boolean(failure));
   setTimeout(updateStatus, statusPauseMs);
+}
+
+async function updatePlacement(selection, signal) {
+  const page = await fetchJSON(`survey.json?offset=${selection.offset}&path=${selection.names.join("/")}`, surveyTimeoutMs, signal);
+  renderPlacement(page, selection);
+  const uncounted = page.subdirectories.map(encodeName).values();
+  await Promise.all(Array.from({ length: countConcurrency }, async () => {
+    for (const name of uncounted) {
+      const names = [...selection.names, name];
+      const count = await fetchJSON(`count.json?path=${names.join("/")}`, surveyTimeoutMs, signal).catch((error) => ({ error: error.message }));
+      signal.throwIfAborted();
+      renderCount(names, count);
+    }
+  }));
 }
 
 async function pollSurvey() {
@@ -45,7 +76,7 @@ async function pollSurvey() {
   while (!signal.aborted) {
     const startTime = performance.now();
     try {
-      renderPlacement(await fetchJSON(`survey.json?offset=${selection.offset}&path=${selection.names.join("/")}`, signal), selection);
+      await updatePlacement(selection, signal);
     } catch (error) {
       if (!signal.aborted) renderPlacementMessage("bad", error.message);
     }
@@ -53,6 +84,7 @@ async function pollSurvey() {
   }
 }
 
+startStaleTimer();
 await updateStatus(); // The first status assigns the sites' colours.
 addEventListener("hashchange", pollSurvey);
 pollSurvey();

@@ -16,6 +16,7 @@ export function renderStatus(status) {
   renderMap(status.sites, links);
 }
 
+const isServing = (site) => site.reachable && !site.suspension;
 const findDirection = (links, from, to) => links.find((link) => link.from === from && link.to === to);
 
 // getRate returns NaN without two samples, and after a node's restart has reset its counter.
@@ -45,27 +46,31 @@ function listLinks(status) {
 
 function renderSummary(status, links) {
   const createTile = (value, label, className = "") => createElement("li", {}, createElement("strong", { class: className }, value), label);
-  const createRatio = (items, isHealthy, label) =>
-    createTile(`${items.filter(isHealthy).length} of ${items.length}`, label, items.every(isHealthy) ? "" : "bad");
+  const createRatio = (healthyCount, count, label) => createTile(`${healthyCount} of ${count}`, label, healthyCount === count ? "" : "bad");
+  const unreachable = status.sites.filter((site) => !site.reachable);
+  const nodes = status.sites.flatMap((site) => site.nodes);
+  const unknownCount = sumValues(unreachable.map((site) => status.node_counts[site.name]));
+  const scope = unreachable.length ? " at reachable sites" : "";
   replaceContent("summary",
-    createRatio(status.sites, (site) => site.reachable, "sites reachable"),
-    createRatio(status.sites.flatMap((site) => site.nodes), (node) => node.state === "up", "nodes up"),
-    createRatio(links, (link) => link.isUp, "links up"),
-    createTile(formatCount(status.under_replicated_shards), "shards under-replicated", status.under_replicated_shards ? "warning" : ""),
-    createTile(formatCount(status.moves_in_flight), "moves in flight"));
+    createRatio(status.sites.filter(isServing).length, status.sites.length, "sites serving"),
+    createRatio(nodes.filter((node) => node.state === "up").length, nodes.length + unknownCount, unknownCount ? `nodes up, ${unknownCount} unreachable` : "nodes up"),
+    createRatio(links.filter((link) => link.isUp).length, links.length, "links up"),
+    createTile(formatCount(status.under_replicated_shards), `shards under-replicated${scope}`, status.under_replicated_shards ? "warning" : ""),
+    createTile(formatCount(status.moves_in_flight), `moves in flight${scope}`));
 }
 
 function createHealthCell(site) {
   const faults = site.nodes.filter((node) => node.state !== "up").map((node) => `; ${node.id} is ${node.state}`).join("");
+  if (site.suspension) return createCell("bad", `not serving: ${site.suspension}${faults}`);
   if (site.leaderless_shards.length) return createCell("bad", `${site.leaderless_shards.length} shards without a leader${faults}`);
   if (site.under_replicated_shards.length) return createCell("warning", `${site.under_replicated_shards.length} shards under-replicated${faults}`);
   if (site.rebalancing_shards) return createCell("warning", `${site.rebalancing_shards} shards rebalancing${faults}`);
-  return createCell("good", `healthy${faults}`);
+  return faults ? createCell("warning", `all shards replicated${faults}`) : createCell("good", "healthy");
 }
 
 function createSiteRow(site) {
   const name = createCell("", createSiteLabel(site.name));
-  if (!site.reachable) return createRow(name, createElement("td", { class: "bad", colspan: 4 }, `unreachable: ${site.error}`));
+  if (!site.reachable) return createRow(name, createElement("td", { class: "bad", colspan: 4 }, site.error));
   const nodes = site.nodes.map((node) => createElement("span", {
     class: `node ${{ up: "good", down: "bad" }[node.state] ?? "warning"}`,
     title: `${node.id}: ${node.state}, ${node.membership}, ${node.replicas} replicas, ${node.leaders} leaders`,
@@ -98,7 +103,7 @@ function renderMap(sites, links) {
   }
   replaceContent("map", ...lines, ...labels, ...sites.flatMap((site) => {
     const { x, y } = getPoint(site.name);
-    const circle = createElement("circle", { cx: x, cy: y, r: 14, class: site.reachable ? "" : "bad" });
+    const circle = createElement("circle", { cx: x, cy: y, r: 14, class: isServing(site) ? "" : "bad" });
     return [setSiteColor(circle, site.name), createElement("text", { ...getPoint(site.name, 28), class: "name" }, site.name)];
   }));
 }
