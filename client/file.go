@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
@@ -29,7 +30,8 @@ type File struct {
 	flags  int
 	id     uint64
 	// handle is nil for a directory.
-	handle *volume.Handle
+	handle   *volume.Handle
+	openedAt clock.Instant
 
 	// lifetime is held shared by every call and exclusively by Close. It guards isClosed.
 	lifetime sync.RWMutex
@@ -214,7 +216,7 @@ func (file *File) Truncate(size int64) error {
 func (file *File) Sync() error {
 	return file.useOpen("sync", func(ctx context.Context) error {
 		if file.handle == nil {
-			return file.client.volume.SyncDirectory(file.id)
+			return file.client.volume.SyncDirectory(file.id, file.openedAt)
 		}
 		return file.handle.Sync(ctx)
 	})

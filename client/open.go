@@ -8,6 +8,7 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/permission"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
@@ -27,7 +28,7 @@ func (client *Client) Create(ctx context.Context, path string) (*File, error) {
 
 // OpenFile is os.OpenFile, except that no umask applies to mode. ctx covers only the open.
 func (client *Client) OpenFile(ctx context.Context, path string, flags int, mode fs.FileMode) (*File, error) {
-	file := &File{client: client, path: path, flags: flags}
+	file := &File{client: client, path: path, flags: flags, openedAt: clock.Now()}
 	isExclusive := flags&(os.O_CREATE|os.O_EXCL) == os.O_CREATE|os.O_EXCL
 	err := client.useLocation(ctx, "open", path, !isExclusive && flags&syscall.O_NOFOLLOW == 0, func(found location) error {
 		if flags&os.O_CREATE == 0 || found.inode.ID != 0 && !isExclusive {

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -24,7 +25,7 @@ type Backend interface {
 	RemoveDirectory(ctx context.Context, caller *pb.Credentials, directory uint64, name string) error
 	Rename(ctx context.Context, caller *pb.Credentials, source, target volume.Name, flags uint32) error
 	ListDirectory(ctx context.Context, directory uint64) (volume.Listing, error)
-	SyncDirectory(directory uint64) error
+	SyncDirectory(directory uint64, openedAt clock.Instant) error
 	GetXattr(ctx context.Context, id uint64, name string) ([]byte, error)
 	ListXattrs(ctx context.Context, id uint64) ([]string, error)
 	SetXattr(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetXattr) error

@@ -16,6 +16,7 @@ const dotEntryCount = 2
 
 // openDirectory has no lock, because the kernel serialises the reads of one handle.
 type openDirectory struct {
+	openedAt clock.Instant
 	// listing is the snapshot taken at the latest read from offset 0, or at the first read.
 	listing    volume.Listing
 	hasListing bool
@@ -24,7 +25,8 @@ type openDirectory struct {
 }
 
 func (fs *fileSystem) openDirectory(request request) error {
-	fusedev.NewOutput[fuse.OpenOut](request.Request).Fh, _ = fs.directories.addHandle(request.Unique)
+	handle, directory := fs.directories.addHandle(request.Unique)
+	fusedev.NewOutput[fuse.OpenOut](request.Request).Fh, directory.openedAt = handle, clock.Now()
 	return nil
 }
 
@@ -35,7 +37,8 @@ func (fs *fileSystem) releaseDirectory(request request) error {
 }
 
 func (fs *fileSystem) syncDirectory(request request) error {
-	return fs.backend.SyncDirectory(request.id)
+	input, _ := fusedev.ParseInput[fuse.FsyncIn](request.Request)
+	return fs.backend.SyncDirectory(request.id, fs.directories.getState(input.Fh).openedAt)
 }
 
 // readDirectory serves READDIR and READDIRPLUS.
@@ -48,7 +51,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 		if err != nil {
 			return err
 		}
-		*directory = openDirectory{listing: listing, hasListing: true, grant: grant}
+		directory.listing, directory.hasListing, directory.grant = listing, true, grant
 	}
 	grant, listing := directory.grant, &directory.listing
 	output := fuse.NewDirEntryList(request.NewOutputBuffer(int(input.Size)), input.Offset)

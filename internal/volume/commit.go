@@ -175,8 +175,9 @@ func (writer *fileWriter) abandonLease(cause error) error {
 	}
 	writer.discardBuffer(cause)
 	if pending := writer.pending; pending != nil {
-		writer.clearPending()
 		directory := pending.create.Directory
+		writer.volume.lostCreates.recordLoss(directory)
+		writer.clearPending()
 		writer.volume.config.Invalidator.PrepareMutation([]uint64{directory}, []Name{{directory, string(pending.create.Name)}})
 	}
 	writer.endLease()

@@ -102,7 +102,7 @@ func TestSavedCreateDoesNotConfirmUnsentBytes(t *testing.T) {
 	directory := near.makeDirectory("directory")
 	_, written := far.createPending(cluster, directory, []byte("lost!"))
 
-	runRefusedCalls(t, cluster, true, func(context.Context) error { return far.SyncDirectory(directory) })
+	runRefusedCalls(t, cluster, true, func(context.Context) error { return far.SyncDirectory(directory, 0) })
 	near.requireContent(written.GetFile(), nil)
 	cluster.GetLink(1, 2).SetDown(false)
 
@@ -114,7 +114,7 @@ func TestFenceDoesNotFailTheCreatorOfAnEmptyFile(t *testing.T) {
 	cluster, near, far := startTwoSites(t)
 	directory := near.makeDirectory("directory")
 	_, empty := far.createPending(cluster, directory, nil)
-	requireErrno(t, far.SyncDirectory(directory), 0)
+	requireErrno(t, far.SyncDirectory(directory, 0), 0)
 
 	cluster.SetSiteDown(2, true)
 	near.replaceContent(empty.GetFile(), "near")

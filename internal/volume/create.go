@@ -85,9 +85,6 @@ func (volume *Volume) createClosed(ctx context.Context, caller *pb.Credentials, 
 	return entry, err
 }
 
-// SyncDirectory is fsync of a directory: it makes the names that this mount created in it durable.
-func (volume *Volume) SyncDirectory(directory uint64) error { return volume.commitCreates(directory) }
-
 // MakeNode is mknod, and mkdir if mode has S_IFDIR.
 func (volume *Volume) MakeNode(ctx context.Context, caller *pb.Credentials, directory uint64, name string, mode, rdev uint32) (Entry, error) {
 	if mode&syscall.S_IFMT == 0 {

@@ -64,13 +64,14 @@ type Volume struct {
 	background     context.Context
 	stopBackground context.CancelFunc
 
-	states   stateTable
-	names    nameLocks
-	usage    usageCounter
-	ahead    directoryAhead
-	creates  createHistory
-	removals removalStreak
-	purges   purgeGate
+	states      stateTable
+	names       nameLocks
+	usage       usageCounter
+	ahead       directoryAhead
+	creates     createHistory
+	removals    removalStreak
+	purges      purgeGate
+	lostCreates lostCreates
 	// releases has the key of each write lease that is being released on request.
 	releases sync.Map
 
