@@ -7,7 +7,7 @@ old descriptors too. Without the kernel's caches, opening a file at depth 6 cost
 no leases: only timeouts, and notifications that can block behind the very requests a recall delays.
 
 The figures are from Linux 7.3 on a shared 32-core virtual machine, often at load averages above 40.
-Trust the request counts over the times. Kernels without `NOTIFY_INC_EPOCH` (before 6.16) were only
+Trust the request counts over the times. Kernels without `EXPIRE_ONLY` (before 6.2) were only
 imitated, by not using it.
 
 ## What each cache gains
@@ -53,15 +53,23 @@ The window between a late reply and its revocation cannot be closed. The kernel 
 
 The first plan was `NOTIFY_INC_EPOCH` for every recall, since it never blocks. But the kernel then drops
 each dentry it meets, and with it the inode and its pages: after one increment, rereading the warm shot
-took 0.55 s with 5,378 READs and 10,082 LOOKUPs, against 0.14 s with none. So it is only the fallback.
+took 0.55 s with 5,378 READs and 10,082 LOOKUPs, against 0.14 s with none. So it became only the fallback.
+That was still wrong: a dropped dentry loses its mount points, and `/proc` shows its programs as deleted. One
+`create` in an unrelated directory unmounted a tmpfs. Dropping a single recently answered name did the same. Neither is used now.
 
-- A recall expires each recorded name with `EXPIRE_ONLY`, and falls back after 20 ms. A revalidation
-  reply can undo that, so a name answered in the last 250 ms is dropped instead. For a subdirectory
-  that would break `getcwd`, so the recall uses the epoch, or waits the 250 ms.
+- A recall expires each recorded name with `EXPIRE_ONLY`. A revalidation reply can undo that, so the recall first waits until the
+  revalidating thread has sent another request or exited, for at most 250 ms. A first LOOKUP holds the directory's lock, so it needs no wait.
+- The notification needs that lock too. GETATTR requests of the directory are delayed meanwhile, so that new path walks do not starve it.
+- After 400 ms the recall *blocks* the directory and is acknowledged. With `default_permissions`, a walk checks the directory's
+  attributes before it reads a dentry below it (`fuse_permission`). Those are invalidated, which never blocks, and are withheld until the names are expired.
+  Blocking at once was rejected: `may_create` sends the same GETATTR under the lock, and that thread then waits for the timeouts, up to 3 s.
+- Two mounts that change one directory at once each hold its lock while the other's recall needs it. A mutation that is answered
+  with ESTALE (below) therefore expires up to 256 names before its repetition.
+- Before Linux 6.2 there is no `EXPIRE_ONLY`. Existing names then get 500 ms, and a recall waits for that.
 - A mount's own mutation holds the directory's lock, so no name can be notified. If the name has a
   timeout, the request is answered with ESTALE. The kernel then looks the name up again, gets no
-  timeout, and repeats the call. This costs a few requests, where the epoch costs the page cache and an
-  older kernel would wait 2.5 s. The kernel repeats only once, so threads in a retry are tracked.
+  timeout, and repeats the call. This costs a few requests, where the alternative blocks the directory
+  for the whole mutation. The kernel repeats only once, so threads in a retry are tracked.
 - For 2 s after a recall or a mutation, a directory's names get no timeout.
 - A directory that another mount moved to a new parent gave ESTALE, because the kernel only tries the
   rename locks to move its old dentry. It now gets another node ID under each parent, with the same `st_ino`.
