@@ -81,6 +81,11 @@ func (admission *siteAdmission) mergeState(learnt *pb.SiteAdmission) {
 	}
 }
 
+// recordObjection suspends the site, because site has seen a state that its disks lack.
+func (admission *siteAdmission) recordObjection(site uint32) {
+	admission.mergeState(&pb.SiteAdmission{ObjectingSites: 1 << site})
+}
+
 func (admission *siteAdmission) runLoop(ctx context.Context) {
 	admission.waitForDecision(ctx)
 	for ctx.Err() == nil && admission.isServing() {

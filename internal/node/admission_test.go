@@ -124,3 +124,12 @@ func TestCurrentDisksServeAfterARestartInACutAndAfterACopy(t *testing.T) {
 	newTestMount(c, 1).verifyFiles(t, files)
 	newTestMount(c, 2).verifyFiles(t, files)
 }
+
+func TestObjectionOfAShardOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{SiteCount: 2})
+	c.GetNode(1).RecordObjection(2)
+	requireSuspension(t, c, outdatedCause, 4*time.Second)
+	restartSite(t, c, keepDisk)
+	requireSuspension(t, c, outdatedCause, time.Second)
+}

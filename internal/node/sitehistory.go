@@ -30,7 +30,7 @@ type historyRun struct {
 	recordingSites sync.Map
 }
 
-// runHistory returns when ctx, which must end with term, has ended.
+// runHistory returns when the site is outdated or ctx, which must end with term, has ended.
 func (replica *mapReplica) runHistory(ctx context.Context, term uint64) {
 	run := &historyRun{replica: replica, term: term, id: rand.Uint64()}
 	var reports sync.WaitGroup
@@ -42,6 +42,11 @@ func (replica *mapReplica) runHistory(ctx context.Context, term uint64) {
 		}
 		history, err := run.advanceHistory(ctx)
 		if err != nil {
+			return
+		}
+		replica.node.admission.mergeState(&pb.SiteAdmission{ObjectingSites: history.ObjectingSites})
+		if replica.node.admission.isOutdated() {
+			run.storeObjections(ctx)
 			return
 		}
 		for _, site := range sites {
@@ -59,6 +64,12 @@ func (run *historyRun) advanceHistory(ctx context.Context) (*pb.SiteHistory, err
 	result, err := run.replica.commitHistoryCommand(ctx, run.term, &pb.HistoryCommand{Kind: &pb.HistoryCommand_AdvanceRun{AdvanceRun: run.id}})
 	history, _ := result.(*pb.SiteHistory)
 	return history, err
+}
+
+// storeObjections makes the suspension outlast a restart, also if only a shard has detected the rollback.
+func (run *historyRun) storeObjections(ctx context.Context) {
+	objections := &pb.HistoryCommand_RecordObjections{RecordObjections: run.replica.node.admission.state.Load().ObjectingSites}
+	_, _ = run.replica.commitHistoryCommand(ctx, run.term, &pb.HistoryCommand{Kind: objections}) // After a failure, the next leader repeats it.
 }
 
 func (run *historyRun) reportUntilAnswered(ctx context.Context, site uint32, history *pb.SiteHistory) {
@@ -98,7 +109,7 @@ func (run *historyRun) reportHistory(ctx context.Context, site uint32, history *
 	}
 	// A deposed leader would mistake its successor's position for a lost one. It cannot commit.
 	if history, err = run.advanceHistory(ctx); err == nil && !sitemap.ContainsPosition(history, recorded) {
-		node.admission.mergeState(&pb.SiteAdmission{ObjectingSites: 1 << site})
+		node.admission.recordObjection(site)
 	}
 	return err
 }

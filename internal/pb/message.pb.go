@@ -831,9 +831,11 @@ type Reply struct {
 	// placement answers Inspect: why Message.fragment is staying or moving, as text for people.
 	Placement string `protobuf:"bytes,30,opt,name=placement,proto3" json:"placement,omitempty"`
 	// space answers the Heartbeat of a peer.
-	Space         *SiteSpace `protobuf:"bytes,31,opt,name=space,proto3" json:"space,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Space *SiteSpace `protobuf:"bytes,31,opt,name=space,proto3" json:"space,omitempty"`
+	// handoff_cursors answers the Heartbeat of a peer.
+	HandoffCursors *HandoffCursors `protobuf:"bytes,40,opt,name=handoff_cursors,json=handoffCursors,proto3" json:"handoff_cursors,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1013,6 +1015,68 @@ func (x *Reply) GetSpace() *SiteSpace {
 	return nil
 }
 
+func (x *Reply) GetHandoffCursors() *HandoffCursors {
+	if x != nil {
+		return x.HandoffCursors
+	}
+	return nil
+}
+
+// HandoffCursors are the sender's durable positions in its handoffs with the receiver.
+type HandoffCursors struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// received is the last element of the receiver's outbox that the sender has installed.
+	Received uint64 `protobuf:"varint,1,opt,name=received,proto3" json:"received,omitempty"`
+	// trimmed is the last element of the sender's outbox that the receiver has acknowledged.
+	Trimmed       uint64 `protobuf:"varint,2,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoffCursors) Reset() {
+	*x = HandoffCursors{}
+	mi := &file_message_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoffCursors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoffCursors) ProtoMessage() {}
+
+func (x *HandoffCursors) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoffCursors.ProtoReflect.Descriptor instead.
+func (*HandoffCursors) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HandoffCursors) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+func (x *HandoffCursors) GetTrimmed() uint64 {
+	if x != nil {
+		return x.Trimmed
+	}
+	return 0
+}
+
 // SiteSpace is what a site can receive by handoffs.
 type SiteSpace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1026,7 +1090,7 @@ type SiteSpace struct {
 
 func (x *SiteSpace) Reset() {
 	*x = SiteSpace{}
-	mi := &file_message_proto_msgTypes[3]
+	mi := &file_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1102,7 @@ func (x *SiteSpace) String() string {
 func (*SiteSpace) ProtoMessage() {}
 
 func (x *SiteSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[3]
+	mi := &file_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1115,7 @@ func (x *SiteSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSpace.ProtoReflect.Descriptor instead.
 func (*SiteSpace) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{3}
+	return file_message_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SiteSpace) GetMoveCapacityBytes() uint64 {
@@ -1112,7 +1176,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_message_proto_msgTypes[4]
+	mi := &file_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1188,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[4]
+	mi := &file_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1201,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{4}
+	return file_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Read) GetName() []byte {
@@ -1251,7 +1315,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_message_proto_msgTypes[5]
+	mi := &file_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1327,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[5]
+	mi := &file_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1340,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{5}
+	return file_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Push) GetDirectory() uint64 {
@@ -1318,7 +1382,7 @@ type Warm struct {
 
 func (x *Warm) Reset() {
 	*x = Warm{}
-	mi := &file_message_proto_msgTypes[6]
+	mi := &file_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1394,7 @@ func (x *Warm) String() string {
 func (*Warm) ProtoMessage() {}
 
 func (x *Warm) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[6]
+	mi := &file_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1407,7 @@ func (x *Warm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warm.ProtoReflect.Descriptor instead.
 func (*Warm) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{6}
+	return file_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Warm) GetFiles() []uint64 {
@@ -1394,7 +1458,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_message_proto_msgTypes[7]
+	mi := &file_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1470,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[7]
+	mi := &file_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1483,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{7}
+	return file_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grant) GetInode() *Inode {
@@ -1519,7 +1583,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1595,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1608,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{8}
+	return file_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mutation) GetMount() uint64 {
@@ -1705,7 +1769,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1781,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1794,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{9}
+	return file_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Abandoned) GetThroughSequence() uint64 {
@@ -1770,7 +1834,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1846,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1859,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{10}
+	return file_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Credentials) GetUid() uint32 {
@@ -1859,7 +1923,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1935,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1948,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{11}
+	return file_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -1975,7 +2039,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2051,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2064,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{12}
+	return file_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -2031,7 +2095,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2107,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2120,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{13}
+	return file_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Remove) GetDirectory() uint64 {
@@ -2104,7 +2168,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2180,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2193,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{14}
+	return file_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rename) GetSourceDirectory() uint64 {
@@ -2207,7 +2271,7 @@ type LeaseStamp struct {
 
 func (x *LeaseStamp) Reset() {
 	*x = LeaseStamp{}
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2283,7 @@ func (x *LeaseStamp) String() string {
 func (*LeaseStamp) ProtoMessage() {}
 
 func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2296,7 @@ func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStamp.ProtoReflect.Descriptor instead.
 func (*LeaseStamp) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{15}
+	return file_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaseStamp) GetFragment() uint64 {
@@ -2268,7 +2332,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2344,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2357,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{16}
+	return file_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Heartbeat) GetUsage() []*Usage {
@@ -2328,7 +2392,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2404,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2417,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{17}
+	return file_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Usage) GetDirectory() uint64 {
@@ -2406,7 +2470,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2482,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2495,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{18}
+	return file_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Renewal) GetSentAtNs() int64 {
@@ -2465,7 +2529,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2541,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2554,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{19}
+	return file_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Horizon) GetOwnerSite() uint32 {
@@ -2519,7 +2583,7 @@ type Recalls struct {
 
 func (x *Recalls) Reset() {
 	*x = Recalls{}
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2595,7 @@ func (x *Recalls) String() string {
 func (*Recalls) ProtoMessage() {}
 
 func (x *Recalls) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2608,7 @@ func (x *Recalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalls.ProtoReflect.Descriptor instead.
 func (*Recalls) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{20}
+	return file_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recalls) GetSession() uint64 {
@@ -2571,7 +2635,7 @@ type RecallAck struct {
 
 func (x *RecallAck) Reset() {
 	*x = RecallAck{}
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2647,7 @@ func (x *RecallAck) String() string {
 func (*RecallAck) ProtoMessage() {}
 
 func (x *RecallAck) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2660,7 @@ func (x *RecallAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallAck.ProtoReflect.Descriptor instead.
 func (*RecallAck) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{21}
+	return file_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecallAck) GetSession() uint64 {
@@ -2631,7 +2695,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2707,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2720,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{22}
+	return file_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Probe) GetMount() uint64 {
@@ -2707,7 +2771,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2783,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2796,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{23}
+	return file_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -2783,7 +2847,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2859,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2872,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -2843,7 +2907,7 @@ type ExpectRemoval struct {
 
 func (x *ExpectRemoval) Reset() {
 	*x = ExpectRemoval{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2919,7 @@ func (x *ExpectRemoval) String() string {
 func (*ExpectRemoval) ProtoMessage() {}
 
 func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2932,7 @@ func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRemoval.ProtoReflect.Descriptor instead.
 func (*ExpectRemoval) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 // AuditExtents asks what the sender's site must do with its replicas of extents. The reply has one
@@ -2883,7 +2947,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2959,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +2972,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -2937,7 +3001,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3013,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3026,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -2999,7 +3063,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3075,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3088,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -3070,7 +3134,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3146,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3159,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -3155,7 +3219,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3231,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3244,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -3232,7 +3296,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3308,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3321,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -3292,7 +3356,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3368,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3381,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -3344,7 +3408,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3420,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3433,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -3393,7 +3457,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3469,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3482,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -3453,7 +3517,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3529,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3542,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -3498,7 +3562,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3574,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3587,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3549,7 +3613,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3625,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3638,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -3595,7 +3659,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3671,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3684,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -3649,7 +3713,7 @@ type EnsureAnchor struct {
 
 func (x *EnsureAnchor) Reset() {
 	*x = EnsureAnchor{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3725,7 @@ func (x *EnsureAnchor) String() string {
 func (*EnsureAnchor) ProtoMessage() {}
 
 func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3738,7 @@ func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsureAnchor.ProtoReflect.Descriptor instead.
 func (*EnsureAnchor) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EnsureAnchor) GetDirectory() uint64 {
@@ -3704,7 +3768,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3780,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3793,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -3756,7 +3820,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3832,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3845,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -3848,7 +3912,7 @@ const file_message_proto_rawDesc = "" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04pushB\x06\n" +
-	"\x04body\"\xda\x05\n" +
+	"\x04body\"\x9b\x06\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -3873,7 +3937,11 @@ const file_message_proto_rawDesc = "" +
 	"\x0eunpinned_count\x18\x12 \x01(\rR\runpinnedCount\x12*\n" +
 	"\x11revoked_pin_sites\x18\x18 \x01(\rR\x0frevokedPinSites\x12\x1c\n" +
 	"\tplacement\x18\x1e \x01(\tR\tplacement\x12'\n" +
-	"\x05space\x18\x1f \x01(\v2\x11.roamfs.SiteSpaceR\x05space\"T\n" +
+	"\x05space\x18\x1f \x01(\v2\x11.roamfs.SiteSpaceR\x05space\x12?\n" +
+	"\x0fhandoff_cursors\x18( \x01(\v2\x16.roamfs.HandoffCursorsR\x0ehandoffCursors\"F\n" +
+	"\x0eHandoffCursors\x12\x1a\n" +
+	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
+	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
 	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xc8\x03\n" +
@@ -4128,144 +4196,146 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_message_proto_goTypes = []any{
-	(Class)(0),            // 0: roamfs.Class
-	(Code)(0),             // 1: roamfs.Code
-	(ExtentVerdict)(0),    // 2: roamfs.ExtentVerdict
-	(*Address)(nil),       // 3: roamfs.Address
-	(*Message)(nil),       // 4: roamfs.Message
-	(*Reply)(nil),         // 5: roamfs.Reply
-	(*SiteSpace)(nil),     // 6: roamfs.SiteSpace
-	(*Read)(nil),          // 7: roamfs.Read
-	(*Push)(nil),          // 8: roamfs.Push
-	(*Warm)(nil),          // 9: roamfs.Warm
-	(*Grant)(nil),         // 10: roamfs.Grant
-	(*Mutation)(nil),      // 11: roamfs.Mutation
-	(*Abandoned)(nil),     // 12: roamfs.Abandoned
-	(*Credentials)(nil),   // 13: roamfs.Credentials
-	(*Create)(nil),        // 14: roamfs.Create
-	(*Link)(nil),          // 15: roamfs.Link
-	(*Remove)(nil),        // 16: roamfs.Remove
-	(*Rename)(nil),        // 17: roamfs.Rename
-	(*LeaseStamp)(nil),    // 18: roamfs.LeaseStamp
-	(*Heartbeat)(nil),     // 19: roamfs.Heartbeat
-	(*Usage)(nil),         // 20: roamfs.Usage
-	(*Renewal)(nil),       // 21: roamfs.Renewal
-	(*Horizon)(nil),       // 22: roamfs.Horizon
-	(*Recalls)(nil),       // 23: roamfs.Recalls
-	(*RecallAck)(nil),     // 24: roamfs.RecallAck
-	(*Probe)(nil),         // 25: roamfs.Probe
-	(*Inspect)(nil),       // 26: roamfs.Inspect
-	(*Move)(nil),          // 27: roamfs.Move
-	(*ExpectRemoval)(nil), // 28: roamfs.ExpectRemoval
-	(*AuditExtents)(nil),  // 29: roamfs.AuditExtents
-	(*ExtentClaim)(nil),   // 30: roamfs.ExtentClaim
-	(*TransactionID)(nil), // 31: roamfs.TransactionID
-	(*Origin)(nil),        // 32: roamfs.Origin
-	(*Prepare)(nil),       // 33: roamfs.Prepare
-	(*Resolve)(nil),       // 34: roamfs.Resolve
-	(*QueryDecision)(nil), // 35: roamfs.QueryDecision
-	(*Stage)(nil),         // 36: roamfs.Stage
-	(*Deliver)(nil),       // 37: roamfs.Deliver
-	(*Transfer)(nil),      // 38: roamfs.Transfer
-	(*Row)(nil),           // 39: roamfs.Row
-	(*PullMoves)(nil),     // 40: roamfs.PullMoves
-	(*RevokePin)(nil),     // 41: roamfs.RevokePin
-	(*EnsureAnchor)(nil),  // 42: roamfs.EnsureAnchor
-	(*FindChildren)(nil),  // 43: roamfs.FindChildren
-	(*ChildLink)(nil),     // 44: roamfs.ChildLink
-	(*Pointer)(nil),       // 45: roamfs.Pointer
-	(*SetPin)(nil),        // 46: roamfs.SetPin
-	(*Inode)(nil),         // 47: roamfs.Inode
-	(*Entry)(nil),         // 48: roamfs.Entry
-	(*Operation)(nil),     // 49: roamfs.Operation
-	(*CommitWrite)(nil),   // 50: roamfs.CommitWrite
-	(*SetAttributes)(nil), // 51: roamfs.SetAttributes
-	(*Lock)(nil),          // 52: roamfs.Lock
-	(*Extent)(nil),        // 53: roamfs.Extent
-	(*ParentLink)(nil),    // 54: roamfs.ParentLink
+	(Class)(0),             // 0: roamfs.Class
+	(Code)(0),              // 1: roamfs.Code
+	(ExtentVerdict)(0),     // 2: roamfs.ExtentVerdict
+	(*Address)(nil),        // 3: roamfs.Address
+	(*Message)(nil),        // 4: roamfs.Message
+	(*Reply)(nil),          // 5: roamfs.Reply
+	(*HandoffCursors)(nil), // 6: roamfs.HandoffCursors
+	(*SiteSpace)(nil),      // 7: roamfs.SiteSpace
+	(*Read)(nil),           // 8: roamfs.Read
+	(*Push)(nil),           // 9: roamfs.Push
+	(*Warm)(nil),           // 10: roamfs.Warm
+	(*Grant)(nil),          // 11: roamfs.Grant
+	(*Mutation)(nil),       // 12: roamfs.Mutation
+	(*Abandoned)(nil),      // 13: roamfs.Abandoned
+	(*Credentials)(nil),    // 14: roamfs.Credentials
+	(*Create)(nil),         // 15: roamfs.Create
+	(*Link)(nil),           // 16: roamfs.Link
+	(*Remove)(nil),         // 17: roamfs.Remove
+	(*Rename)(nil),         // 18: roamfs.Rename
+	(*LeaseStamp)(nil),     // 19: roamfs.LeaseStamp
+	(*Heartbeat)(nil),      // 20: roamfs.Heartbeat
+	(*Usage)(nil),          // 21: roamfs.Usage
+	(*Renewal)(nil),        // 22: roamfs.Renewal
+	(*Horizon)(nil),        // 23: roamfs.Horizon
+	(*Recalls)(nil),        // 24: roamfs.Recalls
+	(*RecallAck)(nil),      // 25: roamfs.RecallAck
+	(*Probe)(nil),          // 26: roamfs.Probe
+	(*Inspect)(nil),        // 27: roamfs.Inspect
+	(*Move)(nil),           // 28: roamfs.Move
+	(*ExpectRemoval)(nil),  // 29: roamfs.ExpectRemoval
+	(*AuditExtents)(nil),   // 30: roamfs.AuditExtents
+	(*ExtentClaim)(nil),    // 31: roamfs.ExtentClaim
+	(*TransactionID)(nil),  // 32: roamfs.TransactionID
+	(*Origin)(nil),         // 33: roamfs.Origin
+	(*Prepare)(nil),        // 34: roamfs.Prepare
+	(*Resolve)(nil),        // 35: roamfs.Resolve
+	(*QueryDecision)(nil),  // 36: roamfs.QueryDecision
+	(*Stage)(nil),          // 37: roamfs.Stage
+	(*Deliver)(nil),        // 38: roamfs.Deliver
+	(*Transfer)(nil),       // 39: roamfs.Transfer
+	(*Row)(nil),            // 40: roamfs.Row
+	(*PullMoves)(nil),      // 41: roamfs.PullMoves
+	(*RevokePin)(nil),      // 42: roamfs.RevokePin
+	(*EnsureAnchor)(nil),   // 43: roamfs.EnsureAnchor
+	(*FindChildren)(nil),   // 44: roamfs.FindChildren
+	(*ChildLink)(nil),      // 45: roamfs.ChildLink
+	(*Pointer)(nil),        // 46: roamfs.Pointer
+	(*SetPin)(nil),         // 47: roamfs.SetPin
+	(*Inode)(nil),          // 48: roamfs.Inode
+	(*Entry)(nil),          // 49: roamfs.Entry
+	(*Operation)(nil),      // 50: roamfs.Operation
+	(*CommitWrite)(nil),    // 51: roamfs.CommitWrite
+	(*SetAttributes)(nil),  // 52: roamfs.SetAttributes
+	(*Lock)(nil),           // 53: roamfs.Lock
+	(*Extent)(nil),         // 54: roamfs.Extent
+	(*ParentLink)(nil),     // 55: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	45, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	46, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
-	7,  // 5: roamfs.Message.read:type_name -> roamfs.Read
-	11, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
-	19, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	24, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	26, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	27, // 10: roamfs.Message.move:type_name -> roamfs.Move
-	9,  // 11: roamfs.Message.warm:type_name -> roamfs.Warm
-	28, // 12: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
-	23, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	25, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
-	29, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	33, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	34, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	35, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	36, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
-	37, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	40, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	41, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	42, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
-	43, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	46, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	8,  // 26: roamfs.Message.push:type_name -> roamfs.Push
+	8,  // 5: roamfs.Message.read:type_name -> roamfs.Read
+	12, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
+	20, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
+	25, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	27, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	28, // 10: roamfs.Message.move:type_name -> roamfs.Move
+	10, // 11: roamfs.Message.warm:type_name -> roamfs.Warm
+	29, // 12: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
+	24, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	26, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
+	30, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	34, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	35, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	36, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	37, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
+	38, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	41, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	42, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	43, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
+	44, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	47, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	9,  // 26: roamfs.Message.push:type_name -> roamfs.Push
 	1,  // 27: roamfs.Reply.code:type_name -> roamfs.Code
-	45, // 28: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	10, // 29: roamfs.Reply.grants:type_name -> roamfs.Grant
-	21, // 30: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	46, // 28: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	11, // 29: roamfs.Reply.grants:type_name -> roamfs.Grant
+	22, // 30: roamfs.Reply.renewal:type_name -> roamfs.Renewal
 	2,  // 31: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	45, // 32: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	44, // 33: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	6,  // 34: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	47, // 35: roamfs.Grant.inode:type_name -> roamfs.Inode
-	48, // 36: roamfs.Grant.entries:type_name -> roamfs.Entry
-	13, // 37: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	18, // 38: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	12, // 39: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	18, // 40: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	14, // 41: roamfs.Mutation.create:type_name -> roamfs.Create
-	15, // 42: roamfs.Mutation.link:type_name -> roamfs.Link
-	16, // 43: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	17, // 44: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	49, // 45: roamfs.Mutation.update:type_name -> roamfs.Operation
-	50, // 46: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	51, // 47: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	48, // 48: roamfs.Link.entry:type_name -> roamfs.Entry
-	48, // 49: roamfs.Remove.entry:type_name -> roamfs.Entry
-	48, // 50: roamfs.Rename.source:type_name -> roamfs.Entry
-	48, // 51: roamfs.Rename.target:type_name -> roamfs.Entry
-	20, // 52: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	22, // 53: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	18, // 54: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	18, // 55: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	18, // 56: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	52, // 57: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	49, // 58: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	52, // 59: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	30, // 60: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	53, // 61: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	13, // 62: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	12, // 63: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	31, // 64: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	32, // 65: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	49, // 66: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	18, // 67: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	31, // 68: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	31, // 69: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	30, // 70: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	39, // 71: roamfs.Transfer.rows:type_name -> roamfs.Row
-	54, // 72: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	48, // 73: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	46, // 32: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	45, // 33: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	7,  // 34: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	6,  // 35: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	48, // 36: roamfs.Grant.inode:type_name -> roamfs.Inode
+	49, // 37: roamfs.Grant.entries:type_name -> roamfs.Entry
+	14, // 38: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	19, // 39: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	13, // 40: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	19, // 41: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
+	15, // 42: roamfs.Mutation.create:type_name -> roamfs.Create
+	16, // 43: roamfs.Mutation.link:type_name -> roamfs.Link
+	17, // 44: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	18, // 45: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	50, // 46: roamfs.Mutation.update:type_name -> roamfs.Operation
+	51, // 47: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	52, // 48: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	49, // 49: roamfs.Link.entry:type_name -> roamfs.Entry
+	49, // 50: roamfs.Remove.entry:type_name -> roamfs.Entry
+	49, // 51: roamfs.Rename.source:type_name -> roamfs.Entry
+	49, // 52: roamfs.Rename.target:type_name -> roamfs.Entry
+	21, // 53: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	23, // 54: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	19, // 55: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	19, // 56: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	19, // 57: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	53, // 58: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	50, // 59: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	53, // 60: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	31, // 61: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	54, // 62: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14, // 63: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13, // 64: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	32, // 65: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	33, // 66: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	50, // 67: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	19, // 68: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	32, // 69: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	32, // 70: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	31, // 71: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	40, // 72: roamfs.Transfer.rows:type_name -> roamfs.Row
+	55, // 73: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	49, // 74: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -4299,8 +4369,8 @@ func file_message_proto_init() {
 		(*Message_SetPin)(nil),
 		(*Message_Push)(nil),
 	}
-	file_message_proto_msgTypes[7].OneofWrappers = []any{}
-	file_message_proto_msgTypes[8].OneofWrappers = []any{
+	file_message_proto_msgTypes[8].OneofWrappers = []any{}
+	file_message_proto_msgTypes[9].OneofWrappers = []any{
 		(*Mutation_Create)(nil),
 		(*Mutation_Link)(nil),
 		(*Mutation_Remove)(nil),
@@ -4313,7 +4383,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -675,9 +675,11 @@ type SiteHistory struct {
 	// runs has the latest leaderships of the site map group, oldest first.
 	Runs []*SiteRun `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// tick counts the advances in all runs.
-	Tick          uint64 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tick uint64 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	// objecting_sites is that of SiteAdmission. Once it is stored, these disks never serve again.
+	ObjectingSites uint32 `protobuf:"fixed32,3,opt,name=objecting_sites,json=objectingSites,proto3" json:"objecting_sites,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SiteHistory) Reset() {
@@ -720,6 +722,13 @@ func (x *SiteHistory) GetRuns() []*SiteRun {
 func (x *SiteHistory) GetTick() uint64 {
 	if x != nil {
 		return x.Tick
+	}
+	return 0
+}
+
+func (x *SiteHistory) GetObjectingSites() uint32 {
+	if x != nil {
+		return x.ObjectingSites
 	}
 	return 0
 }
@@ -898,6 +907,7 @@ type HistoryCommand struct {
 	//
 	//	*HistoryCommand_AdvanceRun
 	//	*HistoryCommand_RecordReport
+	//	*HistoryCommand_RecordObjections
 	Kind          isHistoryCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -958,6 +968,15 @@ func (x *HistoryCommand) GetRecordReport() *SiteReport {
 	return nil
 }
 
+func (x *HistoryCommand) GetRecordObjections() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*HistoryCommand_RecordObjections); ok {
+			return x.RecordObjections
+		}
+	}
+	return 0
+}
+
 type isHistoryCommand_Kind interface {
 	isHistoryCommand_Kind()
 }
@@ -971,9 +990,16 @@ type HistoryCommand_RecordReport struct {
 	RecordReport *SiteReport `protobuf:"bytes,2,opt,name=record_report,json=recordReport,proto3,oneof"`
 }
 
+type HistoryCommand_RecordObjections struct {
+	// record_objections adds to SiteHistory.objecting_sites.
+	RecordObjections uint32 `protobuf:"fixed32,3,opt,name=record_objections,json=recordObjections,proto3,oneof"`
+}
+
 func (*HistoryCommand_AdvanceRun) isHistoryCommand_Kind() {}
 
 func (*HistoryCommand_RecordReport) isHistoryCommand_Kind() {}
+
+func (*HistoryCommand_RecordObjections) isHistoryCommand_Kind() {}
 
 // ReadyLearner states that the sender holds the state and extents of a group.
 type ReadyLearner struct {
@@ -1194,10 +1220,11 @@ const file_sitemap_proto_rawDesc = "" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
 	"isAdmitted\x12'\n" +
 	"\x0fconfirmed_sites\x18\x02 \x01(\aR\x0econfirmedSites\x12'\n" +
-	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\"F\n" +
+	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\"o\n" +
 	"\vSiteHistory\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.roamfs.SiteRunR\x04runs\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\x04R\x04tick\"8\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12'\n" +
+	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\"8\n" +
 	"\aSiteRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1210,11 +1237,12 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12-\n" +
-	"\ahistory\x18\x03 \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\"v\n" +
+	"\ahistory\x18\x03 \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\"\xa5\x01\n" +
 	"\x0eHistoryCommand\x12!\n" +
 	"\vadvance_run\x18\x01 \x01(\x06H\x00R\n" +
 	"advanceRun\x129\n" +
-	"\rrecord_report\x18\x02 \x01(\v2\x12.roamfs.SiteReportH\x00R\frecordReportB\x06\n" +
+	"\rrecord_report\x18\x02 \x01(\v2\x12.roamfs.SiteReportH\x00R\frecordReport\x12-\n" +
+	"\x11record_objections\x18\x03 \x01(\aH\x00R\x10recordObjectionsB\x06\n" +
 	"\x04kind\"M\n" +
 	"\fReadyLearner\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12'\n" +
@@ -1297,6 +1325,7 @@ func file_sitemap_proto_init() {
 	file_sitemap_proto_msgTypes[11].OneofWrappers = []any{
 		(*HistoryCommand_AdvanceRun)(nil),
 		(*HistoryCommand_RecordReport)(nil),
+		(*HistoryCommand_RecordObjections)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

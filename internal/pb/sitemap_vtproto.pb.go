@@ -222,6 +222,7 @@ func (m *SiteHistory) CloneVT() *SiteHistory {
 	}
 	r := new(SiteHistory)
 	r.Tick = m.Tick
+	r.ObjectingSites = m.ObjectingSites
 	if rhs := m.Runs; rhs != nil {
 		tmpContainer := make([]*SiteRun, len(rhs))
 		for k, v := range rhs {
@@ -329,6 +330,15 @@ func (m *HistoryCommand_RecordReport) CloneVT() isHistoryCommand_Kind {
 	}
 	r := new(HistoryCommand_RecordReport)
 	r.RecordReport = m.RecordReport.CloneVT()
+	return r
+}
+
+func (m *HistoryCommand_RecordObjections) CloneVT() isHistoryCommand_Kind {
+	if m == nil {
+		return (*HistoryCommand_RecordObjections)(nil)
+	}
+	r := new(HistoryCommand_RecordObjections)
+	r.RecordObjections = m.RecordObjections
 	return r
 }
 
@@ -962,6 +972,12 @@ func (m *SiteHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ObjectingSites != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ObjectingSites))
+		i--
+		dAtA[i] = 0x1d
+	}
 	if m.Tick != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tick))
 		i--
@@ -1199,6 +1215,19 @@ func (m *HistoryCommand_RecordReport) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		i--
 		dAtA[i] = 0x12
 	}
+	return len(dAtA) - i, nil
+}
+func (m *HistoryCommand_RecordObjections) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *HistoryCommand_RecordObjections) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 4
+	binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RecordObjections))
+	i--
+	dAtA[i] = 0x1d
 	return len(dAtA) - i, nil
 }
 func (m *ReadyLearner) MarshalVT() (dAtA []byte, err error) {
@@ -1568,6 +1597,9 @@ func (m *SiteHistory) SizeVT() (n int) {
 	if m.Tick != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tick))
 	}
+	if m.ObjectingSites != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1658,6 +1690,15 @@ func (m *HistoryCommand_RecordReport) SizeVT() (n int) {
 	} else {
 		n += 2
 	}
+	return n
+}
+func (m *HistoryCommand_RecordObjections) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 5
 	return n
 }
 func (m *ReadyLearner) SizeVT() (n int) {
@@ -3217,6 +3258,16 @@ func (m *SiteHistory) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectingSites", wireType)
+			}
+			m.ObjectingSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ObjectingSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3605,6 +3656,17 @@ func (m *HistoryCommand) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &HistoryCommand_RecordReport{RecordReport: v}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordObjections", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Kind = &HistoryCommand_RecordObjections{RecordObjections: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5423,6 +5485,16 @@ func (m *SiteHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectingSites", wireType)
+			}
+			m.ObjectingSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ObjectingSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5811,6 +5883,17 @@ func (m *HistoryCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &HistoryCommand_RecordReport{RecordReport: v}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordObjections", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Kind = &HistoryCommand_RecordObjections{RecordObjections: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

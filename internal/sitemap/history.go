@@ -30,27 +30,33 @@ func EncodeHistoryCommand(command *pb.HistoryCommand) []byte {
 // IsHistoryCommand reports whether a log entry of the map group is for ApplyHistoryCommand.
 func IsHistoryCommand(encoded []byte) bool { return encoded[0] == historyCommandPrefix }
 
-// ApplyHistoryCommand returns the site's *pb.SiteHistory after an advance, and the stored
+// ApplyHistoryCommand returns the site's *pb.SiteHistory after an advance or an objection, and the stored
 // *pb.SitePosition of the reporting site after a report.
 func ApplyHistoryCommand(store kv.Store, encoded []byte) any {
 	switch kind := decodeCommitted(encoded[1:], new(pb.HistoryCommand)).Kind.(type) {
 	case *pb.HistoryCommand_AdvanceRun:
-		return advanceHistory(store, kind.AdvanceRun)
+		return changeHistory(store, func(history *pb.SiteHistory) { advanceHistory(history, kind.AdvanceRun) })
+	case *pb.HistoryCommand_RecordObjections:
+		return changeHistory(store, func(history *pb.SiteHistory) { history.ObjectingSites |= kind.RecordObjections })
 	case *pb.HistoryCommand_RecordReport:
 		return recordReport(store, kind.RecordReport)
 	}
 	panic("a history command of the site map group has an unknown kind: a newer version wrote it")
 }
 
-func advanceHistory(store kv.Store, run uint64) *pb.SiteHistory {
+func changeHistory(store kv.Store, change func(*pb.SiteHistory)) *pb.SiteHistory {
 	value, _ := store.Get(historyKey)
 	history := decodeCommitted(value, new(pb.SiteHistory))
+	change(history)
+	store.Set(historyKey, state.Encode(history))
+	return history
+}
+
+func advanceHistory(history *pb.SiteHistory, run uint64) {
 	history.Tick++
 	if len(history.Runs) == 0 || GetPosition(history).Run != run {
 		history.Runs = append(history.Runs[max(0, len(history.Runs)+1-maxRunCount):], &pb.SiteRun{Id: run, FirstTick: history.Tick})
 	}
-	store.Set(historyKey, state.Encode(history))
-	return history
 }
 
 // recordReport replaces a position only by a descendant, so an outdated site stays outdated however long it runs.
