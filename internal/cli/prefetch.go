@@ -12,8 +12,8 @@ func newPrefetchCommand() *cobra.Command {
 		Use:   "prefetch PATH",
 		Short: "Copy a subtree to this mount's site without moving its ownership",
 		Long: `Copy PATH and everything below it into the caches of this mount's site, behind other traffic.
-You must be able to read each file and directory. Without --wait, the mount process does the work
-and logs any failure.`,
+You must be able to read each file and directory. The copy fails if the data does not fit in the
+caches. Without --wait, the mount process does the work and logs any failure.`,
 		Example: "  roamfs prefetch /studio/shots/s010 --wait",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

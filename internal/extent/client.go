@@ -74,11 +74,13 @@ func (client *Client) Put(ctx context.Context, claim *pb.ExtentClaim, data []byt
 	if len(data) != int(claim.Extent.Length) {
 		return nil, fmt.Errorf("%w: extent %v has length %d, but data has %d bytes", ErrInvalid, id, claim.Extent.Length, len(data))
 	}
-	return client.putRun(ctx, claim, block.NewRun(id, data), pb.Class_CLASS_DEMAND)
+	return client.putRun(ctx, &pb.ExtentPut{Claim: claim, Class: pb.Class_CLASS_DEMAND}, block.NewRun(id, data))
 }
 
-func (client *Client) putRun(ctx context.Context, claim *pb.ExtentClaim, run block.Run, class pb.Class) (waitForTransfers func(), err error) {
-	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Put{Put: &pb.ExtentPut{Claim: claim, Checksums: run.Checksums, Class: class}}}
+// putRun sets put.Checksums and sends put with the bytes of run.
+func (client *Client) putRun(ctx context.Context, put *pb.ExtentPut, run block.Run) (waitForTransfers func(), err error) {
+	put.Checksums = run.Checksums
+	claim, request := put.Claim, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Put{Put: put}}
 	call, err := client.callQuorum(ctx, GetShard(claim.Extent, client.config.ShardCount), request, run.Data)
 	if err != nil {
 		call.transfers.Wait() // They have been cancelled.
@@ -126,16 +128,21 @@ func (client *Client) readBlocks(ctx context.Context, extent *pb.Extent, blocks 
 // Warm copies a range into the site cache and returns the number of bytes that crossed the WAN
 // because of this call. It does nothing for an extent of the client's own site.
 func (client *Client) Warm(ctx context.Context, claim *pb.ExtentClaim, offset, length uint32, class pb.Class) (wanBytes int64, err error) {
-	extent := claim.GetExtent()
+	reply, err := client.sendWarm(ctx, claim.GetExtent(), offset, length, class)
+	return reply.GetWanBytes(), err
+}
+
+// sendWarm returns no response if it fails or the range needs no cache.
+func (client *Client) sendWarm(ctx context.Context, extent *pb.Extent, offset, length uint32, class pb.Class) (*pb.ExtentResponse, error) {
 	if err := validateByteRange(extent, offset, int64(length)); err != nil || length == 0 || extent.Site == client.config.Site {
-		return 0, err
+		return nil, err
 	}
 	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Warm{Warm: newRead(extent, block.GetCoveringRange(offset, length), class)}}
 	received, err := client.callCacheNode(ctx, request, request.GetWarm())
 	if err != nil {
-		return 0, fmt.Errorf("warm extent %v of site %d: %w", block.GetID(extent), extent.Site, err)
+		return nil, fmt.Errorf("warm extent %v of site %d: %w", block.GetID(extent), extent.Site, err)
 	}
-	return received.WanBytes, nil
+	return received.ExtentResponse, nil
 }
 
 // callNode sends the encoded parts of request once.

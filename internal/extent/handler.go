@@ -64,7 +64,7 @@ func (service *Service) handleMountRequest(ctx context.Context, request *pb.Exte
 		return respondWithBlocks(kind.Read, func(run block.Run) error { return service.readAnyCopy(ctx, kind.Read, run) })
 	case *pb.ExtentRequest_Warm:
 		wanBytes, err := service.handleWarm(ctx, kind.Warm)
-		return response{ExtentResponse: &pb.ExtentResponse{WanBytes: wanBytes}}, err
+		return response{ExtentResponse: &pb.ExtentResponse{WanBytes: wanBytes, CacheNode: service.config.Node, CacheLimitBytes: service.space.getCacheLimit()}}, err
 	default:
 		return response{}, fmt.Errorf("%w: a mount may not send %T", ErrInvalid, kind)
 	}
@@ -100,13 +100,14 @@ func (service *Service) handlePut(put *pb.ExtentPut, request *pb.ExtentRequest) 
 		return err
 	}
 	return service.runForReplicaSet(service.getShard(extent), request.ReplicaSet, func() error {
-		return service.storeReplica(put.Claim, run, isBackground(put.Class))
+		return service.storeReplica(put, run)
 	})
 }
 
 // storeReplica makes a verified whole extent durable on this node.
-func (service *Service) storeReplica(claim *pb.ExtentClaim, run block.Run, isBackground bool) error {
-	release, err := service.space.reserveReplica(int64(len(run.Data)))
+func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
+	claim := put.Claim
+	release, err := service.space.reserveReplica(int64(len(run.Data)), put.HeadroomPercent)
 	if err != nil {
 		return err
 	}
@@ -114,7 +115,7 @@ func (service *Service) storeReplica(claim *pb.ExtentClaim, run block.Run, isBac
 	// Unknown fields would make the record header unbounded.
 	extent := &pb.Extent{Mount: claim.Extent.Mount, Sequence: claim.Extent.Sequence, Length: claim.Extent.Length, Site: claim.Extent.Site, Epoch: claim.Extent.Epoch}
 	voters := orderVoters(service.config.Shards.GetReplicas(service.getShard(extent)), block.GetID(extent))
-	options := store.PutOptions{IsBackground: isBackground, IsSecondary: slices.Index(voters, service.config.Node) != 0}
+	options := store.PutOptions{IsBackground: isBackground(put.Class), IsSecondary: slices.Index(voters, service.config.Node) != 0}
 	if err := service.store.Put(&pb.ExtentClaim{Extent: extent, File: claim.File, Fence: claim.Fence}, run, options); err != nil {
 		return err
 	}

@@ -79,7 +79,7 @@ func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Ru
 		if err := fill(run); err != nil {
 			return nil, err
 		}
-		if err := service.storeReplica(claim, run, true); err != nil {
+		if err := service.storeReplica(&pb.ExtentPut{Claim: claim, Class: pb.Class_CLASS_MIGRATION}, run); err != nil {
 			return nil, err
 		}
 		service.counters.repairedCount.Add(1)

@@ -63,6 +63,11 @@ func (space *spaceManager) getEvictableBytes() int64 {
 	return space.cache.GetByteCount() + space.store.GetState().DemotedBytes
 }
 
+// getCacheLimit returns the most evictable bytes that the replicas leave space for.
+func (space *spaceManager) getCacheLimit() int64 {
+	return min(space.cacheLimitBytes, space.availableBytes.Load())
+}
+
 // getUnusedBytes returns the space that is left without eviction. It is negative above a limit.
 func (space *spaceManager) getUnusedBytes() (int64, error) {
 	_, freeBytes, err := getFileSystemBytes(space.directory)
@@ -70,8 +75,10 @@ func (space *spaceManager) getUnusedBytes() (int64, error) {
 	return min(belowCapacity, freeBytes-space.reserveBytes) - space.pendingBytes.Load(), err
 }
 
-// reserveReplica admits a write of byteCount bytes. The caller must call release after it.
-func (space *spaceManager) reserveReplica(byteCount int64) (release func(), err error) {
+// reserveReplica admits a write of byteCount bytes that leaves headroomPercent of the capacity unused
+// or evictable. The caller must call release after it.
+func (space *spaceManager) reserveReplica(byteCount int64, headroomPercent uint32) (release func(), err error) {
+	headroomBytes := space.capacityBytes / 100 * int64(min(headroomPercent, 100))
 	release = func() {
 		space.pendingBytes.Add(-byteCount)
 		space.writeMutex.RUnlock()
@@ -80,13 +87,33 @@ func (space *spaceManager) reserveReplica(byteCount int64) (release func(), err 
 		space.writeMutex.RLock()
 		space.pendingBytes.Add(byteCount)
 		unusedBytes, statErr := space.getUnusedBytes()
-		if statErr == nil && unusedBytes >= 0 {
+		if statErr == nil && unusedBytes >= 0 && unusedBytes+space.getEvictableBytes() >= headroomBytes {
 			return release, nil
 		}
 		release()
-		err = cmp.Or(statErr, space.makeSpace(byteCount))
+		if err = cmp.Or(statErr, space.checkHeadroom(byteCount, headroomBytes)); err == nil {
+			err = space.makeSpace(byteCount)
+		}
 	}
 	return nil, err
+}
+
+// checkHeadroom returns ErrNoSpace if byteCount more bytes would leave less than headroomBytes unused or
+// evictable. Like makeSpace, it decides that only while no write is in progress.
+func (space *spaceManager) checkHeadroom(byteCount, headroomBytes int64) error {
+	checkOnce := func() error {
+		unusedBytes, err := space.getUnusedBytes()
+		if availableBytes := unusedBytes + space.getEvictableBytes(); err == nil && availableBytes-byteCount < headroomBytes {
+			return fmt.Errorf("%w: %q has %d bytes available and keeps %d for saves", ErrNoSpace, space.directory, availableBytes, headroomBytes)
+		}
+		return err
+	}
+	if headroomBytes == 0 || checkOnce() == nil {
+		return nil
+	}
+	space.writeMutex.Lock()
+	defer space.writeMutex.Unlock()
+	return checkOnce()
 }
 
 // makeSpace evicts until byteCount bytes are unused. A write in progress may be counted both as
@@ -109,7 +136,7 @@ func (space *spaceManager) reserveCache(byteCount int64) (release func(), err er
 	if err := space.evictWhile(func() (int64, error) { return space.getEvictableBytes() + byteCount - space.cacheLimitBytes, nil }); err != nil {
 		return nil, err
 	}
-	return space.reserveReplica(byteCount)
+	return space.reserveReplica(byteCount, 0)
 }
 
 // evictWhile evicts until getExcessBytes is not positive, or returns ErrNoSpace.

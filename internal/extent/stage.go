@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -24,7 +25,8 @@ const (
 
 // Stage makes extents durable on a majority of their replicas at this site, and exempts those
 // replicas from earlier audits. It transfers only the bytes that the site has neither as replicas
-// nor in its cache, from Extent.site. It is idempotent.
+// nor in its cache, from Extent.site. It is idempotent. In a background class, which no save
+// waits for, it leaves each node fragment.MoveHeadroomPercent of its capacity.
 func (service *Service) Stage(ctx context.Context, claims []*pb.ExtentClaim, class pb.Class) error {
 	if err := validateClaims(claims); err != nil {
 		return err
@@ -39,7 +41,11 @@ func (service *Service) Stage(ctx context.Context, claims []*pb.ExtentClaim, cla
 			if err := service.client.readBlocks(ctx, claim.Extent, run.GetRange(), class, run.CopyFrom); err != nil {
 				return err
 			}
-			if _, err := service.client.putRun(ctx, claim, run, class); err != nil {
+			put := &pb.ExtentPut{Claim: claim, Class: class}
+			if isBackground(class) {
+				put.HeadroomPercent = fragment.MoveHeadroomPercent
+			}
+			if _, err := service.client.putRun(ctx, put, run); err != nil {
 				return err
 			}
 			service.counters.stagedBytes.Add(int64(len(run.Data)))

@@ -24,6 +24,9 @@ const (
 
 	// AttachedLength is the prefix of a file whose extents are always owned by the file's owner.
 	AttachedLength = 256 << 20
+
+	// MoveHeadroomPercent is the share of each node's capacity that moves leave to the site's own saves.
+	MoveHeadroomPercent = 10
 )
 
 // A listing that is fetched or pushed on a guess brings up to ListedFileBytes of its files, with the

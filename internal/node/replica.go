@@ -241,6 +241,10 @@ func (environment *leaderEnvironment) HasFreeSpace() bool {
 	return environment.replica.node.hasFreeSpace(environment.replica.number)
 }
 
+func (environment *leaderEnvironment) GetMoveCapacity() uint64 {
+	return environment.replica.node.getMoveCapacity()
+}
+
 func (environment *leaderEnvironment) Send(message *pb.Message) {
 	environment.replica.node.router.sendMessage(message)
 }
@@ -256,8 +260,18 @@ func (environment *leaderEnvironment) Propose(command []byte, done func(result a
 
 func (environment *leaderEnvironment) StageExtents(claims []*pb.ExtentClaim, class pb.Class, done func(error)) {
 	node := environment.replica.node
-	node.applications.Go(func() {
-		err := node.extents.Stage(node.applicationContext, claims, class)
+	environment.startExtentTask(func() error { return node.extents.Stage(node.applicationContext, claims, class) }, done)
+}
+
+func (environment *leaderEnvironment) CopySlices(sources []*pb.Slice, claim *pb.ExtentClaim, headroomPercent uint32, done func(error)) {
+	node := environment.replica.node
+	environment.startExtentTask(func() error { return node.extents.CopySlices(node.applicationContext, sources, claim, headroomPercent) }, done)
+}
+
+// startExtentTask runs task on its own goroutine, and then done on that of the replica.
+func (environment *leaderEnvironment) startExtentTask(task func() error, done func(error)) {
+	environment.replica.node.applications.Go(func() {
+		err := task()
 		if errors.Is(err, extent.ErrNoSpace) {
 			err = fmt.Errorf("%w: %w", err, syscall.ENOSPC)
 		}

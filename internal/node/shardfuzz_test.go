@@ -105,6 +105,12 @@ func (env *fuzzShard) Propose(command []byte, done func(any, error)) {
 	})
 }
 
+func (env *fuzzShard) GetMoveCapacity() uint64 { return 1 << 40 }
+
+func (env *fuzzShard) CopySlices(_ []*pb.Slice, _ *pb.ExtentClaim, _ uint32, done func(error)) {
+	env.events = append(env.events, func() { done(nil) })
+}
+
 func (env *fuzzShard) StageExtents(_ []*pb.ExtentClaim, _ pb.Class, done func(error)) {
 	env.events = append(env.events, func() { done(nil) })
 }

@@ -7,12 +7,13 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 const (
-	// fullReportDuration ends the effect of a full node that has fallen silent.
-	fullReportDuration = 3 * broadcastInterval
+	// capacityReportDuration ends the effect of a full node that has fallen silent.
+	capacityReportDuration = 3 * broadcastInterval
 	// The database frees deleted rows only after a flush, which few writes would never cause.
 	flushInterval     = 30 * time.Second
 	fullFlushInterval = 2 * time.Second
@@ -21,8 +22,8 @@ const (
 // spaceMonitor keeps shards from growing while any of their replicas is on a full disk. A replica
 // cannot refuse a log entry, so only the leader can protect it. See journal/full-disks.md.
 type spaceMonitor struct {
-	// fullUntil maps the number of a node that has reported a full disk to a clock.Instant.
-	fullUntil sync.Map
+	// reports maps the number of another node to its last capacityReport.
+	reports sync.Map
 
 	// Only the maintenance goroutine uses these.
 	wasFull   bool
@@ -31,17 +32,54 @@ type spaceMonitor struct {
 	fastFlushEnd clock.Instant
 }
 
+type capacityReport struct {
+	capacity  *pb.Capacity
+	expiresAt clock.Instant
+}
+
 func (monitor *spaceMonitor) recordCapacity(node uint32, capacity *pb.Capacity) {
-	if capacity.GetAvailableBytes() < extent.MinFreeBytes {
-		monitor.fullUntil.Store(node, clock.Now().Add(fullReportDuration))
-	} else {
-		monitor.fullUntil.Delete(node)
+	monitor.reports.Store(node, capacityReport{capacity, clock.Now().Add(capacityReportDuration)})
+}
+
+// getCapacity returns the last report of another node, or nil if it has expired.
+func (monitor *spaceMonitor) getCapacity(node uint32) *pb.Capacity {
+	if stored, isReported := monitor.reports.Load(node); isReported && clock.Now() < stored.(capacityReport).expiresAt {
+		return stored.(capacityReport).capacity
 	}
+	return nil
 }
 
 func (monitor *spaceMonitor) isFull(node uint32) bool {
-	deadline, isReported := monitor.fullUntil.Load(node)
-	return isReported && clock.Now() < deadline.(clock.Instant)
+	capacity := monitor.getCapacity(node)
+	return capacity != nil && capacity.AvailableBytes < extent.MinFreeBytes
+}
+
+// getMoveCapacity implements shard.Environment.GetMoveCapacity.
+func (node *Node) getMoveCapacity() uint64 {
+	return computeMoveCapacity(node.watcher.GetMap(), func(number uint32) *pb.Capacity {
+		if number == node.number {
+			return node.getCapacity()
+		}
+		return node.space.getCapacity(number)
+	})
+}
+
+// computeMoveCapacity returns the file data that the site of siteMap takes until one node has only its
+// headroom left. Extents spread evenly over the active nodes. getCapacity returns nil for a silent node.
+func computeMoveCapacity(siteMap *pb.SiteMap, getCapacity func(node uint32) *pb.Capacity) uint64 {
+	// No node is larger than the initial value, and no product with it overflows.
+	leastBytes, nodeCount := uint64(fragment.MaxFileSize), uint64(0)
+	for _, member := range siteMap.Nodes {
+		if member.State != pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
+			continue
+		}
+		nodeCount++
+		if capacity := getCapacity(member.Number); capacity != nil {
+			headroomBytes := capacity.TotalBytes / 100 * fragment.MoveHeadroomPercent
+			leastBytes = min(leastBytes, max(capacity.AvailableBytes, headroomBytes)-headroomBytes)
+		}
+	}
+	return leastBytes * nodeCount / uint64(max(1, len(siteMap.MapGroup.GetVoters())))
 }
 
 // hasFreeSpace reports whether this node and all voters of shard have space.

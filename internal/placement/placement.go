@@ -5,6 +5,8 @@
 // the decaying score. A fragment moves once the dominant site's writes and repeated reads span the
 // fragment's dwell time, which each automatic move multiplies. First reads defend a site's share
 // but move nothing, so a scan leaves ownership alone.
+//
+// The package also decides whether a move fits, and which bytes of a file move into new extents.
 package placement
 
 import (

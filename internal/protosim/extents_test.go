@@ -19,7 +19,7 @@ const sweepInterval = 400 * time.Millisecond
 type extentModel struct {
 	sim *simulation
 	// tokens has the content of every extent that was ever stored.
-	tokens   map[fragment.ExtentID]uint64
+	tokens   map[fragment.ExtentID][]uint64
 	replicas map[replicaKey]*extentReplica
 	audits   map[uint64]*audit
 }
@@ -41,7 +41,7 @@ type audit struct {
 }
 
 func newExtentModel(sim *simulation) extentModel {
-	return extentModel{sim, map[fragment.ExtentID]uint64{}, map[replicaKey]*extentReplica{}, map[uint64]*audit{}}
+	return extentModel{sim, map[fragment.ExtentID][]uint64{}, map[replicaKey]*extentReplica{}, map[uint64]*audit{}}
 }
 
 func (model *extentModel) getReplica(site uint32, extent *pb.Extent) *extentReplica {
@@ -70,6 +70,9 @@ func (model *extentModel) stageExtents(site *site, claims []*pb.ExtentClaim, don
 			switch source := claim.Extent.Site; {
 			case model.getReplica(site.number, claim.Extent) != nil:
 				model.storeReplica(site.number, claim)
+			case site.stageError != nil:
+				sim.counts["failed staging"]++
+				err = site.stageError
 			case site.isFull:
 				err = syscall.ENOSPC
 			case sim.network.isCut(site.number, source) || sim.network.isCut(source, site.number) || !sim.getSite(source).hasQuorum():
@@ -90,6 +93,36 @@ func (model *extentModel) stageExtents(site *site, claims []*pb.ExtentClaim, don
 		sim.loop.Schedule(sim.drawDuration(100*time.Millisecond), func() { done(err) })
 	}
 	sim.loop.Schedule(sim.drawDuration(100*time.Millisecond), copyMissing)
+}
+
+func (model *extentModel) getTokens(slice *pb.Slice) []uint64 {
+	return model.tokens[fragment.GetExtentID(slice.Extent)][slice.ExtentOffset/tokenLength:][:slice.Length/tokenLength]
+}
+
+// copySlices stores the concatenation of sources as the extent of claim.
+func (model *extentModel) copySlices(site *site, sources []*pb.Slice, claim *pb.ExtentClaim, done func(error)) {
+	sim := model.sim
+	copyTokens := func() error {
+		var tokens []uint64
+		for _, source := range sources {
+			if model.getReplica(site.number, source.Extent) == nil {
+				return errors.New("extent not found")
+			}
+			tokens = append(tokens, model.getTokens(source)...)
+		}
+		if site.isFull {
+			return syscall.ENOSPC
+		}
+		sim.counts["compaction"]++
+		model.tokens[fragment.GetExtentID(claim.Extent)] = tokens
+		model.storeReplica(site.number, claim)
+		return nil
+	}
+	sim.loop.Schedule(sim.drawDuration(100*time.Millisecond), func() {
+		sim.noteStep()
+		err := copyTokens()
+		sim.loop.Schedule(sim.drawDuration(300*time.Millisecond), func() { done(err) })
+	})
 }
 
 func (model *extentModel) listKeys() []replicaKey {

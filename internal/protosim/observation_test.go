@@ -80,7 +80,9 @@ func (model *model) listRecords(inode *pb.Inode, content []byte) []record {
 		records = append(records, record{uint64(offset), binary.BigEndian.Uint64(content[offset:])})
 	}
 	for _, slice := range inode.Slices {
-		records = append(records, record{slice.FileOffset, model.sim.extents.tokens[fragment.GetExtentID(slice.Extent)]})
+		for index, token := range model.sim.extents.getTokens(slice) {
+			records = append(records, record{slice.FileOffset + uint64(index)*tokenLength, token})
+		}
 	}
 	return records
 }

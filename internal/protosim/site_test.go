@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/kv"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/raftsim"
@@ -23,6 +24,8 @@ type site struct {
 	nodes  []*node
 	groups []*group
 	isFull bool
+	// stageError, if not nil, fails each copy of an extent to the site.
+	stageError error
 }
 
 type node struct {
@@ -208,6 +211,20 @@ func (env *environment) Propose(command []byte, done func(any, error)) {
 func (env *environment) StageExtents(claims []*pb.ExtentClaim, _ pb.Class, done func(error)) {
 	site := env.getSite()
 	site.sim.extents.stageExtents(site, claims, func(err error) {
+		env.replica.Post(func() { env.runCallback(func() { done(err) }) })
+	})
+}
+
+func (env *environment) GetMoveCapacity() uint64 {
+	if env.getSite().isFull {
+		return 0
+	}
+	return fragment.MaxFileSize
+}
+
+func (env *environment) CopySlices(sources []*pb.Slice, claim *pb.ExtentClaim, _ uint32, done func(error)) {
+	site := env.getSite()
+	site.sim.extents.copySlices(site, sources, claim, func(err error) {
 		env.replica.Post(func() { env.runCallback(func() { done(err) }) })
 	})
 }

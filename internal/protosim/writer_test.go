@@ -116,7 +116,10 @@ func (mount *mount) addWrite(pending *buffer, next write, prefersInline bool) {
 		change.InlineContent = pending.content
 	} else {
 		extent := &pb.Extent{Mount: mount.id, Sequence: next.token, Length: tokenLength, Site: mount.site.number}
-		mount.sim.extents.tokens[fragment.GetExtentID(extent)] = next.token
+		if next.token%3 == 0 {
+			extent.Length = 1 << 20 // The rest is dead, so the owner compacts the file.
+		}
+		mount.sim.extents.tokens[fragment.GetExtentID(extent)] = []uint64{next.token}
 		mount.sim.extents.storeReplica(extent.Site, &pb.ExtentClaim{Extent: extent, File: pending.file, Fence: pending.fence})
 		change.Slices = append(change.Slices, &pb.Slice{FileOffset: offset, Length: tokenLength, Extent: extent})
 	}

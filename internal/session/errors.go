@@ -44,6 +44,9 @@ func convertReplyCode(reply *pb.Reply) error {
 	case pb.Code_CODE_OK:
 		return nil
 	case pb.Code_CODE_ERRNO:
+		if reply.Detail != "" {
+			return fmt.Errorf("%s: %w", reply.Detail, syscall.Errno(reply.Errno))
+		}
 		return syscall.Errno(reply.Errno)
 	case pb.Code_CODE_GONE:
 		return syscall.ESTALE

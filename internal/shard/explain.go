@@ -39,7 +39,7 @@ func (leader *Leader) explainPlacement(inode *pb.Inode) string {
 	case state.IsOrphan(inode):
 		return "staying: it has no name"
 	}
-	return "staying: " + leader.explainDemand(inode) + leader.explainObstacles(inode)
+	return "staying: " + leader.explainDemand(inode) + leader.explainObstacles(inode) + leader.explainMoveFailure(inode.Id)
 }
 
 func (leader *Leader) explainDemand(inode *pb.Inode) string {

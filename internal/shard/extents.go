@@ -13,24 +13,45 @@ import (
 // maxGatherExtents is the number of extents that one AdoptExtents operation covers, at most 1 GiB.
 const maxGatherExtents = 64
 
+// extentCounts counts the tasks that have marked an extent.
+type extentCounts map[fragment.ExtentID]int
+
+// markExtents increments the counts of extents and returns the function that decrements them.
+func (counts extentCounts) markExtents(extents ...*pb.Extent) (unmark func()) {
+	for _, extent := range extents {
+		counts[fragment.GetExtentID(extent)]++
+	}
+	return func() {
+		for _, extent := range extents {
+			id := fragment.GetExtentID(extent)
+			if counts[id]--; counts[id] == 0 {
+				delete(counts, id)
+			}
+		}
+	}
+}
+
 // stageExtents makes extents durable at this site.
 func (leader *Leader) stageExtents(claims []*pb.ExtentClaim, class pb.Class) (failure *pb.Reply) {
 	leader.awaitCallback(func(finish func()) {
 		leader.env.StageExtents(claims, class, func(err error) {
 			if errors.Is(err, syscall.ENOSPC) {
-				failure = makeErrno(syscall.ENOSPC)
+				failure = leader.makeNoSpace(leader.config.Site, err.Error())
 			} else if err != nil {
 				failure = makeRefusal("copy extents to %s: %v", leader.formatSites(leader.config.Site), err)
 			}
 			finish()
 		})
 	})
+	if failure != nil {
+		leader.env.SuggestAudit(leader.config.Site, claims) // Those that were copied must not keep their space.
+	}
 	return failure
 }
 
 func (leader *Leader) serveStage(stage *pb.Stage) *pb.Reply {
-	if !leader.env.HasFreeSpace() {
-		return makeErrno(syscall.ENOSPC)
+	if failure := leader.checkSpace(leader.config.Site, 0); failure != nil {
+		return failure
 	}
 	return replyOrSuccess(leader.stageExtents(stage.Claims, pb.Class_CLASS_MIGRATION))
 }
@@ -44,11 +65,11 @@ func (leader *Leader) attachExtents(run *execution) (unmark func(), failure *pb.
 	if len(commit.GetChange().GetSlices()) == 0 {
 		return func() {}, nil
 	}
-	unmark = leader.stagingCounts.markFragment(file)
+	detached := state.ListDetachedExtents(commit.Change.Slices, leader.config.Site)
+	unmark = leader.stagingCounts.markExtents(detached...)
 	if inode := leader.view.GetInode(file); inode != nil && inode.Writer.GetFence() != commit.Fence {
 		return unmark, nil // The commit fails, and its extents may be gone.
 	}
-	detached := state.ListDetachedExtents(commit.Change.Slices, leader.config.Site)
 	if len(detached) == 0 {
 		return unmark, nil
 	}
@@ -70,6 +91,9 @@ func (leader *Leader) attachExtents(run *execution) (unmark func(), failure *pb.
 func (leader *Leader) gatherExtents() {
 	scanBatches(leader.view.ListGatherRequests, func(files []uint64) {
 		for _, file := range files {
+			if leader.isBackingOff(file) {
+				continue
+			}
 			if epoch := leader.view.GetInode(file).GetEpoch(); leader.gatherFile(file) == nil {
 				leader.adoptExtents(file, &pb.AdoptExtents{Epoch: epoch})
 			}
@@ -80,9 +104,16 @@ func (leader *Leader) gatherExtents() {
 // gatherFile makes this site the owner of all extents of an owned file.
 func (leader *Leader) gatherFile(file uint64) (failure *pb.Reply) {
 	defer leader.acquireLock(lockKey{lockGatherFile, file, 0})()
-	defer leader.stagingCounts.markFragment(file)()
 	inode := leader.view.GetInode(file)
 	foreign := state.ListForeignExtents(inode.GetSlices(), leader.config.Site)
+	if len(foreign) == 0 {
+		return nil
+	}
+	if failure := leader.checkSpace(leader.config.Site, countForeignBytes(inode.Slices, leader.config.Site)); failure != nil {
+		leader.recordLackOfSpace(file, failure)
+		return failure
+	}
+	defer leader.stagingCounts.markExtents(foreign...)()
 	for extents := range slices.Chunk(foreign, maxGatherExtents) {
 		if site := extents[0].Site; leader.isUnreachable(site) {
 			return makeRefusal("%s has extents of %s: %s", leader.formatSites(site), fragment.Format(file), leader.describeSilence(site))
@@ -91,12 +122,14 @@ func (leader *Leader) gatherFile(file uint64) (failure *pb.Reply) {
 			if leader.view.GetInode(file).GetEpoch() != inode.Epoch {
 				return nil // The file has left, and its next owner may have freed the extents.
 			}
+			leader.recordMoveFailure(file, failure)
 			return failure
 		}
 		if failure := leader.adoptExtents(file, &pb.AdoptExtents{Extents: extents, Epoch: inode.Epoch}); failure != nil {
 			return failure
 		}
 	}
+	leader.moveFailures.Remove(file)
 	return nil
 }
 
@@ -119,6 +152,7 @@ func (leader *Leader) serveAudit(request *pb.Message) *pb.Reply {
 	for index, claim := range audit.Claims {
 		if inodes[claim.File] == nil {
 			inodes[claim.File] = leader.view.GetInode(claim.File)
+			leader.noticeAudit(inodes[claim.File])
 		}
 		reply.Verdicts[index] = leader.decideVerdict(inodes[claim.File], claim, audit.Site)
 	}
@@ -128,7 +162,7 @@ func (leader *Leader) serveAudit(request *pb.Message) *pb.Reply {
 // decideVerdict decides what site does with an extent of inode, which is nil if it is not owned here.
 // An extent is kept if a command may still make site its owner.
 func (leader *Leader) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site uint32) pb.ExtentVerdict {
-	file := claim.File
+	file, id := claim.File, fragment.GetExtentID(claim.Extent)
 	switch {
 	case inode == nil && leader.mayBeCreated(file):
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
@@ -136,13 +170,13 @@ func (leader *Leader) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site
 		return pb.ExtentVerdict_EXTENT_VERDICT_FREE
 	case inode == nil:
 		return pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN
-	case leader.moves[file] != nil || leader.stagingCounts[file] > 0:
+	case leader.moves[file] != nil || leader.stagingCounts[id] > 0:
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 	case inode.Writer != nil && inode.Writer.Fence == claim.Fence:
 		leader.watchIdleHolders(inode)
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 	}
-	verdict, id := pb.ExtentVerdict_EXTENT_VERDICT_FREE, fragment.GetExtentID(claim.Extent)
+	verdict := pb.ExtentVerdict_EXTENT_VERDICT_FREE
 	for _, slice := range inode.Slices {
 		if fragment.GetExtentID(slice.Extent) != id {
 			continue

@@ -192,7 +192,7 @@ func (leader *Leader) serveHeartbeat(request *pb.Message, heartbeat *pb.Heartbea
 	leader.receiveUsage(holder, heartbeat.GetUsage())
 	reply := &pb.Reply{Term: leader.config.Term}
 	if peer := leader.getPeer(holder.Site); peer != nil {
-		reply.Sequence = leader.view.GetMoveLogEnd()
+		reply.Sequence, reply.Space = leader.view.GetMoveLogEnd(), leader.getSpace(leader.config.Site)
 		leader.noticePeer(peer)
 		// A pushed lease is usable only if the peer's session already has a horizon.
 		if !leader.roster[holder] && !leader.isLocked(getRosterLock(holder)) {

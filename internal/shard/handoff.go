@@ -31,6 +31,8 @@ type move struct {
 	isDone    bool
 	// hasRecalled states that the attempt has ended one write lease of its directory.
 	hasRecalled bool
+	// hasCompacted states that the attempt has tried to drop the dead bytes of its file.
+	hasCompacted bool
 	// failure is set if the attempt was cancelled because of the destination.
 	failure *pb.Reply
 	done    task.Signal
@@ -79,6 +81,16 @@ func (leader *Leader) recallBeforeStaging(attempt *move, directory *pb.Inode) {
 	})
 }
 
+// compactBeforeStaging drops the dead bytes of a file, so that they do not cross the WAN, and queues
+// its move again. The move goes on if that fails, because it may be the way to free space here.
+func (leader *Leader) compactBeforeStaging(attempt *move) {
+	attempt.hasCompacted = true
+	leader.scheduler.Go(func() {
+		leader.compactFile(attempt.candidate.Fragment, compactionForMove)
+		leader.queueStaging(attempt.peer, attempt)
+	})
+}
+
 func (leader *Leader) waitForMoves(moves []*move) (failure *pb.Reply) {
 	for _, attempt := range moves {
 		if !attempt.isDone {
@@ -95,6 +107,9 @@ func (leader *Leader) finishMove(attempt *move, failure *pb.Reply) {
 	id := attempt.candidate.Fragment
 	if leader.view.IsOwned(id) && len(attempt.candidate.Staged) > 0 {
 		leader.env.SuggestAudit(attempt.peer.site, makeClaims(id, 0, attempt.candidate.Staged))
+	}
+	if !leader.view.IsOwned(id) {
+		leader.moveFailures.Remove(id)
 	}
 	delete(leader.moves, id)
 	attempt.peer.moveCount--
@@ -127,6 +142,16 @@ func (leader *Leader) stageBatch(peer *peer) {
 			leader.finishMove(attempt, nil)
 			continue
 		}
+		if failure := leader.checkSpace(peer.site, countMovedBytes(inode, peer.site)); failure != nil {
+			leader.status.MovesStaging--
+			leader.recordLackOfSpace(inode.Id, failure)
+			leader.finishMove(attempt, failure)
+			continue
+		}
+		if !attempt.hasCompacted && len(leader.selectSlices(inode, compactionForMove)) > 0 {
+			leader.compactBeforeStaging(attempt)
+			continue
+		}
 		attempt.candidate.Epoch, attempt.candidate.Staged = inode.Epoch, state.ListDetachedExtents(inode.Slices, peer.site)
 		for _, extent := range attempt.candidate.Staged {
 			byteCount += int(extent.Length)
@@ -139,6 +164,7 @@ func (leader *Leader) stageBatch(peer *peer) {
 			Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Stage{Stage: &pb.Stage{Claims: claims}},
 		})); failure != nil {
 			for _, attempt := range batch {
+				leader.recordMoveFailure(attempt.candidate.Fragment, failure)
 				leader.finishMove(attempt, failure)
 			}
 			return
@@ -166,9 +192,10 @@ func (leader *Leader) serveMove(request *pb.Message) *pb.Reply {
 	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
-	reply := new(pb.Reply)
+	reply := &pb.Reply{Space: leader.getSpace(command.DestinationSite)}
 	var candidates []*pb.ReleaseCandidate
 	var parents []uint64
+	var byteCount uint64
 	for _, id := range command.Fragments {
 		inode := leader.view.GetInode(id)
 		if inode == nil || command.Wait && (peer != nil || len(state.ListForeignExtents(inode.Slices, leader.config.Site)) > 0) {
@@ -178,6 +205,9 @@ func (leader *Leader) serveMove(request *pb.Message) *pb.Reply {
 			continue
 		}
 		candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, Reason: "requested by a move command"})
+		if leader.moves[id] == nil {
+			byteCount += countMovedBytes(inode, command.DestinationSite)
+		}
 		for _, link := range inode.Links {
 			parents = append(parents, link.Directory)
 		}
@@ -185,6 +215,8 @@ func (leader *Leader) serveMove(request *pb.Message) *pb.Reply {
 	var failure *pb.Reply
 	if peer == nil {
 		failure = leader.settleArrivals(command, candidates, parents)
+	} else if failure = leader.checkSpace(peer.site, byteCount); failure != nil {
+		return failure
 	} else if moves := leader.startMoves(peer, candidates); command.Wait {
 		// The caller asks again, and the destination then confirms its pins and extents.
 		if failure = leader.waitForMoves(moves); leader.view.IsOwned(request.Fragment) {

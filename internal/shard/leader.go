@@ -40,6 +40,8 @@ type Environment interface {
 	GetReader() kv.Reader
 	HasLeaderLease() bool
 	HasFreeSpace() bool
+	// GetMoveCapacity returns the bytes of file data that this site can take without its fragment.MoveHeadroomPercent.
+	GetMoveCapacity() uint64
 	// Send routes message by its To field. It may lose, delay and reorder messages.
 	Send(message *pb.Message)
 	// Propose appends command to the log in this term. done gets the result of state.Apply, or an
@@ -47,6 +49,9 @@ type Environment interface {
 	Propose(command []byte, done func(result any, err error))
 	// StageExtents makes extents durable at this site. The error wraps syscall.ENOSPC if they do not fit.
 	StageExtents(claims []*pb.ExtentClaim, class pb.Class, done func(error))
+	// CopySlices makes the concatenated bytes of sources durable at this site as the extent of claim,
+	// unless that leaves a node less than headroomPercent of its capacity.
+	CopySlices(sources []*pb.Slice, claim *pb.ExtentClaim, headroomPercent uint32, done func(error))
 	// SuggestAudit hints that site probably no longer needs its replicas of extents.
 	SuggestAudit(site uint32, claims []*pb.ExtentClaim)
 }
@@ -129,8 +134,12 @@ type Leader struct {
 	orphans orphanTracker
 	// moves has the handoffs that this leader has started and not finished.
 	moves map[uint64]*move
-	// stagingCounts has the files whose extents are being staged for a command that will name them.
-	stagingCounts counterMap
+	// moveFailures has the fragments whose last handoff or gathering of extents has failed.
+	moveFailures *simplelru.LRU[uint64, moveFailure]
+	// compactionQueue is ordered by dueAt.
+	compactionQueue *simplelru.LRU[uint64, *compactionRequest]
+	// stagingCounts has the extents that are being stored for a command that will name them.
+	stagingCounts extentCounts
 	// watches has the mounts that are being probed.
 	watches map[watchKey]bool
 	// lockTickets has, by file, the waiters for advisory locks in their order of arrival.
@@ -154,7 +163,8 @@ func NewLeader(config Config, env Environment) *Leader {
 		hints:   newLRU[uint64, *hint](maxHintCount),
 		grantor: newGrantor(config.Term), proxy: newProxy(config.CacheBudget.MaxBytes), transactions: newTransactions(), anchors: newAnchors(),
 		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(),
-		moves: map[uint64]*move{}, stagingCounts: counterMap{}, watches: map[watchKey]bool{},
+		moves: map[uint64]*move{}, stagingCounts: extentCounts{}, watches: map[watchKey]bool{},
+		moveFailures: newLRU[uint64, moveFailure](maxRecentCount), compactionQueue: newLRU[uint64, *compactionRequest](maxHintCount),
 		mutators: newLRU[uint64, mutatorRecord](maxRecentCount), lockTickets: newLRU[uint64, []*lockTicket](maxRecentCount),
 	}
 	leader.view.ScanRoster(func(site uint32, mount uint64) {
@@ -188,6 +198,7 @@ func (leader *Leader) runMaintenance() {
 		leader.startOnce(lockCollectPins, leader.collectPins)
 		leader.startOnce(lockCollectOrphans, leader.collectOrphans)
 		leader.startOnce(lockGatherExtents, leader.gatherExtents)
+		leader.startOnce(lockCompactFiles, leader.compactDueFiles)
 		leader.sleepUntilTick(lease.RenewalInterval)
 	}
 }

@@ -14,12 +14,14 @@ const (
 	lockCollectOrphans
 	lockUpdatePointers
 	lockGatherExtents
+	lockCompactFiles
 	// Locks on one subject.
 	lockMutation     // mount, sequence
 	lockRefusalCheck // mount, request
 	lockAcquire      // fragment
 	lockLeaseDemand  // file
 	lockTargetName   // directory, hash of the name
+	lockCompactFile  // file
 	lockGatherFile   // file
 	lockPin          // directory
 	lockPinLeases    // directory

@@ -84,6 +84,7 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	} else if lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
 		leader.removeLockTickets(request.Fragment, lock)
 	}
+	leader.noticeContentChange(run.operations, result)
 	leader.waitForLeaderLease()
 	return leader.makeMutationReply(request, run, result)
 }

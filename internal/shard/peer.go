@@ -39,6 +39,8 @@ type peer struct {
 	wasCutOff bool
 	// pulledMoves is how much of the peer's move log the hints reflect.
 	pulledMoves uint64
+	// space is from the last reply to a heartbeat, or nil.
+	space *pb.SiteSpace
 	channel
 }
 
@@ -144,7 +146,7 @@ func (leader *Leader) receiveHeartbeatReply(message *pb.Message) {
 	if wasSuspect || reply.Term > peer.term {
 		leader.retryCalls()
 	}
-	peer.lastContact, peer.term = now, max(peer.term, reply.Term)
+	peer.lastContact, peer.term, peer.space = now, max(peer.term, reply.Term), reply.Space
 	// A reply that waited for a heal says nothing about the link.
 	if sample := now.Sub(clock.Instant(message.SentAtNs)); sample < suspicionTimeout {
 		peer.roundTripTime = sample

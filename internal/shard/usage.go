@@ -104,7 +104,7 @@ func (leader *Leader) observeUsage(site uint32, report []*pb.Usage) {
 }
 
 // followDemand moves a directory and its files, as far as this shard owns them and their dwell
-// times have passed. The root stays, because every site depends on it.
+// times have passed, and only if all of those fit. The root stays, because every site depends on it.
 func (leader *Leader) followDemand(demand placement.Demand) {
 	var members []uint64
 	if demand.Directory != fragment.RootID {
@@ -117,10 +117,11 @@ func (leader *Leader) followDemand(demand placement.Demand) {
 		return true
 	})
 	var candidates []*pb.ReleaseCandidate
+	var byteCount uint64
 	wallTime, nextCheck := leader.env.GetWallTime(), 2*demand.Duration
 	reason := fmt.Sprintf("the site dominated the use of its directory for %s", demand.Duration.Round(time.Second))
 	for _, id := range members {
-		if leader.moves[id] != nil {
+		if leader.moves[id] != nil || leader.isBackingOff(id) {
 			nextCheck = min(nextCheck, demand.Duration+demandRecheckInterval)
 			continue
 		}
@@ -132,10 +133,17 @@ func (leader *Leader) followDemand(demand placement.Demand) {
 		remaining := demand.ExtendDwell(dwell) - getCountedDemand(demand, inode, wallTime)
 		if remaining <= 0 {
 			candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, ReversalCount: reversalCount, Reason: reason})
+			byteCount += countMovedBytes(inode, demand.Site)
 		}
 		nextCheck = min(nextCheck, demand.Duration+max(remaining, demandRecheckInterval))
 	}
 	leader.demand.Postpone(demand.Directory, nextCheck)
+	if failure := leader.checkSpace(demand.Site, byteCount); failure != nil {
+		for _, candidate := range candidates {
+			leader.recordLackOfSpace(candidate.Fragment, failure)
+		}
+		return
+	}
 	leader.startMoves(leader.getPeer(demand.Site), candidates)
 }
 

@@ -136,6 +136,8 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 		return setPin(inode.Inode, kind.SetPin)
 	case *pb.Operation_AdoptExtents:
 		return edit.adoptExtents(inode.Inode, kind.AdoptExtents)
+	case *pb.Operation_ReplaceSlices:
+		return edit.replaceSlices(inode.Inode, kind.ReplaceSlices)
 	case *pb.Operation_Purge:
 		edit.purgeOrphan(inode)
 	default:

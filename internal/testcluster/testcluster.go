@@ -44,6 +44,8 @@ type Options struct {
 	Shape wan.Shape
 	// Configure, if not nil, may change the cluster file before the nodes start.
 	Configure func(*cluster.Config)
+	// ConfigureNode, if not nil, may change the limits of a node of site before each start.
+	ConfigureNode func(site uint32, config *node.Config)
 }
 
 // Cluster is a running cluster. Its methods must be called from one goroutine at a time.
@@ -52,6 +54,8 @@ type Cluster struct {
 	Logger *slog.Logger
 	// Admin has an admin certificate and reaches every site directly.
 	Admin *admin.Client
+
+	configureNode func(site uint32, config *node.Config)
 
 	test      testing.TB
 	config    *cluster.Config
@@ -79,7 +83,7 @@ func Start(test testing.TB, options Options) *Cluster {
 		Logger: slog.New(slog.NewTextHandler(log, nil)), test: test, directory: test.TempDir(), host: chooseHost(), shape: options.Shape,
 		config: &cluster.Config{Name: "test", ShardCount: cmp.Or(options.ShardCount, 4)},
 		links:  map[[2]uint32]*wan.Link{}, routes: map[[2]uint32]string{}, listeners: map[uint32]net.Listener{}, nodes: map[uint32]*node.Node{},
-		serials: map[uint32]string{},
+		serials: map[uint32]string{}, configureNode: options.ConfigureNode,
 	}
 	var err error
 	c.authority, err = pki.NewAuthority(c.config.Name)
@@ -231,10 +235,14 @@ func (c *Cluster) StartNode(number uint32) {
 	c.test.Helper()
 	member, site := c.config.GetNode(number)
 	credentials := c.Issue(pki.Identity{Role: pki.RoleNode, Site: site.Number, Name: member.Name, Node: number})
-	started, err := node.Start(node.Config{
+	config := node.Config{
 		Cluster: c.GetConfig(site.Number), Name: member.Name, DataDirectory: c.GetDataDirectory(number), Listener: c.listeners[number],
 		Credentials: credentials, Logger: c.Logger.With("node", member.Name),
-	})
+	}
+	if c.configureNode != nil {
+		c.configureNode(site.Number, &config)
+	}
+	started, err := node.Start(config)
 	c.checkError(err)
 	delete(c.listeners, number)
 	c.nodes[number], c.serials[number] = started, credentials.GetSerial()

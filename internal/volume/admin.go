@@ -3,19 +3,12 @@ package volume
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/session"
-)
-
-// A Warm of warmBatchSize files has room for all their inline content.
-const (
-	maxWarmBytes  = 8 << 20
-	warmBatchSize = maxWarmBytes / (2 * fragment.MaxInlineLength)
 )
 
 // Location is where one fragment is owned.
@@ -88,49 +81,5 @@ func (volume *Volume) validateSite(site uint32) error {
 	if volume.config.Connection.GetConfig().GetSite(site) == nil {
 		return fmt.Errorf("the cluster has no site %d: %w", site, syscall.EINVAL)
 	}
-	return nil
-}
-
-// PrefetchTree copies subtree into the caches of the mount's site. It skips files that are being written.
-func (volume *Volume) PrefetchTree(ctx context.Context, subtree Subtree) error {
-	walk := &walk{volume: volume, subtree: subtree}
-	walk.visit = func(ctx context.Context, grants []*pb.Grant) error {
-		var remoteFiles []uint64
-		for _, grant := range grants {
-			if !fragment.IsDirectory(grant.Inode.Id) && grant.OwnerSite != volume.GetSite() && grant.Inode.Writer == nil {
-				remoteFiles = append(remoteFiles, grant.Inode.Id)
-			}
-			if err := walk.prefetchExtents(ctx, grant.Inode); err != nil {
-				return err
-			}
-		}
-		for files := range slices.Chunk(remoteFiles, warmBatchSize) {
-			err := walk.startTask(func() error {
-				_, err := prefetchSource{volume}.WarmMetadata(ctx, files[0], &pb.Warm{Files: files[1:], MaxBytes: maxWarmBytes})
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	return walk.visitAll(ctx)
-}
-
-func (walk *walk) prefetchExtents(ctx context.Context, inode *pb.Inode) error {
-	unslicedBytes := inode.Size
-	for _, slice := range inode.Slices {
-		unslicedBytes -= uint64(slice.Length)
-		err := walk.startTask(func() error {
-			defer walk.markDone(0, uint64(slice.Length))
-			_, err := prefetchSource{walk.volume}.WarmRange(ctx, inode, slice.FileOffset, fragment.GetSliceEnd(slice), pb.Class_CLASS_PREFETCH)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	walk.markDone(1, unslicedBytes)
 	return nil
 }

@@ -33,6 +33,7 @@ const (
 
 // MoveTree hands subtree to site. With wait, it returns once site owns it and has pinned its paths.
 // It moves nothing unless subtree.Permit accepts all of it.
+// It fails with ENOSPC if site lacks the space.
 func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {
 	if err := volume.validateSite(site); err != nil {
 		return err
@@ -50,7 +51,13 @@ func (volume *Volume) movePermittedTree(ctx context.Context, subtree Subtree, si
 		group: group, capacity: semaphore.NewWeighted(maxQueuedMoves), open: map[batchKey]*[]*pb.Grant{},
 		move: func(grants []*pb.Grant) error { return walk.moveBatch(ctx, grants, site, wait) },
 	}
-	walk.visit = queue.addGrants
+	space := volume.startSpaceCheck(ctx, subtree, site)
+	walk.visit = func(ctx context.Context, grants []*pb.Grant) error {
+		if err := space.admitGrants(grants); err != nil {
+			return err
+		}
+		return queue.addGrants(ctx, grants)
+	}
 	group.Go(func() error { return walk.visitAll(ctx) })
 	return group.Wait()
 }
@@ -70,7 +77,7 @@ type moveQueue struct {
 
 type batchKey struct{ shard, ownerSite uint32 }
 
-// addGrants implements walk.visit.
+// addGrants takes the grants of one call of walk.visit.
 func (queue *moveQueue) addGrants(ctx context.Context, grants []*pb.Grant) error {
 	if len(grants) == 0 {
 		return nil
