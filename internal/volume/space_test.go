@@ -157,6 +157,8 @@ func TestOverwrittenAndTruncatedBytesAreReclaimed(t *testing.T) {
 func TestContinuousWriterDoesNotKeepDeadExtents(t *testing.T) {
 	cluster, own, _ := startSmallSite(t, nil)
 	handle := own.createFile(fragment.RootID, "file", nil)
+	requireErrno(t, errors.Join(handle.Write(t.Context(), []byte{1}, 0), handle.Sync(t.Context()), handle.Write(t.Context(), []byte{2}, 0)), 0)
+	stopTimer(handle) // It releases the lease only if it finds the buffer empty.
 	var content []byte
 	var peakBytes uint64
 	cluster.WaitUntil("an extent is freed", func() bool {
