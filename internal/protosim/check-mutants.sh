@@ -74,6 +74,9 @@ check_mutant pin-lease-recall PinLeaseEnds 'stale or wrong read' \
 check_mutant extent-claim-of-handoff RandomRuns 'missing or detached extent' \
   shard/extents.go 'leader.moves[file] != nil || ' ''
 
+check_mutant extent-claim-of-compaction RandomRuns 'missing or detached extent' \
+  shard/compaction.go 'defer leader.stagingCounts.markExtents(target)()' ''
+
 check_mutant recall-outside-stager CommitDoesNotWait 'timeout of' \
   shard/handoff.go 'leader.recallBeforeStaging(attempt, inode)' \
   'leader.recallWriter(inode.Id, inode.Writer); leader.queueStaging(peer, attempt)'
