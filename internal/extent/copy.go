@@ -10,12 +10,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
-const (
-	// maxCopyBytes bounds the extents that all CopySlices calls of a node hold in memory.
-	maxCopyBytes = 32 << 20
-	// maxConcurrentCopyReads bounds the reads of one call.
-	maxConcurrentCopyReads = 8
-)
+// maxConcurrentCopyReads bounds the reads of one CopySlices call.
+const maxConcurrentCopyReads = 8
 
 // CopySlices makes the concatenated bytes of sources durable at this site as the extent of claim. It
 // fails with ErrNoSpace if that would leave the replicas less than headroomPercent of their capacity.
@@ -31,7 +27,7 @@ func (service *Service) CopySlices(ctx context.Context, sources []*pb.Slice, cla
 		return fmt.Errorf("%w: extent %v has length %d, but sources have %d bytes", ErrInvalid, block.GetID(claim.Extent), claim.Extent.Length, length)
 	}
 	return service.runUnlessClosed(ctx, func(ctx context.Context) error {
-		return visitClaimsWithBudget(ctx, service.copyBytes, []*pb.ExtentClaim{claim}, func(ctx context.Context, claim *pb.ExtentClaim) error {
+		return visitClaimsWithBudget(ctx, service.stageBytes, []*pb.ExtentClaim{claim}, func(ctx context.Context, claim *pb.ExtentClaim) error {
 			data := make([]byte, length)
 			if err := service.readSlices(ctx, sources, data); err != nil {
 				return err

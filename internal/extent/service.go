@@ -88,9 +88,9 @@ type Service struct {
 	hints    hintQueues
 	counters counters
 
-	// stageBytes, repairBytes and copyBytes bound the whole extents in memory.
-	stageBytes, repairBytes, copyBytes *semaphore.Weighted
-	restores                           singleflight.Group
+	// stageBytes and repairBytes bound the whole extents in memory.
+	stageBytes, repairBytes *semaphore.Weighted
+	restores                singleflight.Group
 	// cursorMutex is held for reading from a log cursor's load to its update, and for writing while
 	// replicas that cursors have passed are dropped.
 	cursorMutex sync.RWMutex
@@ -111,7 +111,6 @@ func OpenService(config ServiceConfig) (*Service, error) {
 		config:      config,
 		stageBytes:  semaphore.NewWeighted(maxStageBytes),
 		repairBytes: semaphore.NewWeighted(maxRepairBytes),
-		copyBytes:   semaphore.NewWeighted(maxCopyBytes),
 	}
 	if err := service.openStorage(); err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxStageBytes bounds the extents that all Stage calls of a node hold in memory. An extent is
+	// maxStageBytes bounds the extents that all Stage and CopySlices calls of a node hold in memory. An extent is
 	// held during its WAN read and its fsyncs.
 	maxStageBytes = 64 << 20
 	// maxConcurrentTouchCount bounds the batches of one Stage call that are in progress.

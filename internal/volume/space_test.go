@@ -48,13 +48,6 @@ func (volume testVolume) getBytesAt(root uint64, site uint32) uint64 {
 	return distribution.BytesBySite[site]
 }
 
-func (volume testVolume) getStoredBytes(file uint64) (byteCount int) {
-	for _, stored := range fragment.ListExtents(volume.inspectInode(file).Slices) {
-		byteCount += int(stored.Length)
-	}
-	return byteCount
-}
-
 func getExtentBytes(t *testing.T, cluster *testcluster.Cluster, site uint32) uint64 {
 	t.Helper()
 	status := cluster.Admin.GetSiteStatus(t.Context(), site)
