@@ -10,12 +10,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
-const (
-	// directorySize is the size that every directory reports.
-	directorySize = 4096
-	// maxSummedSlices bounds the cost of AllocatedBytes. A file with more slices counts as dense.
-	maxSummedSlices = 256
-)
+// directorySize is the size that every directory reports.
+const directorySize = 4096
 
 // emptyBuffer is the overlay of every file whose write lease this mount does not hold. It is never modified.
 var emptyBuffer filebuffer.Buffer
@@ -28,7 +24,7 @@ func buildAttributes(view session.View, buffer *filebuffer.Buffer) Attributes {
 		Size: buffer.GetSize(inode), AtimeNs: inode.AtimeNs, MtimeNs: inode.MtimeNs, CtimeNs: inode.CtimeNs,
 		DataVersion: inode.DataVersion, Horizon: view.Horizon,
 	}
-	attributes.AllocatedBytes = attributes.Size
+	attributes.AllocatedBytes = buffer.GetAllocatedBytes(inode)
 	switch {
 	case fragment.IsDirectory(inode.Id):
 		attributes.Size, attributes.AllocatedBytes = directorySize, directorySize
@@ -38,12 +34,6 @@ func buildAttributes(view session.View, buffer *filebuffer.Buffer) Attributes {
 	case buffer.IsDirty():
 		attributes.MtimeNs = buffer.GetModificationTime()
 		attributes.CtimeNs = max(attributes.CtimeNs, attributes.MtimeNs)
-	case len(inode.Slices) <= maxSummedSlices:
-		storedBytes := uint64(inode.InlineLength)
-		for _, slice := range inode.Slices {
-			storedBytes += uint64(slice.Length)
-		}
-		attributes.AllocatedBytes = min(storedBytes, inode.Size)
 	}
 	if buffer != &emptyBuffer {
 		attributes.IsBuffered, attributes.Horizon, attributes.BufferHorizon = true, 0, view.Horizon
@@ -111,6 +101,10 @@ func (volume *Volume) getResultAttributes(ctx context.Context, reply *pb.Reply, 
 
 // SetAttributes is chmod, chown, truncate and utimens.
 func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetAttributes) (Attributes, error) {
+	if change.Size != nil {
+		change = change.CloneVT()
+		change.Cleared = volume.getClearedPrivileges(ctx, caller)
+	}
 	if volume.bufferAttributes(caller, id, change) {
 		return volume.GetAttributes(ctx, id)
 	}
