@@ -200,3 +200,19 @@ func TestRefusedPeerBacksOff(t *testing.T) {
 		t.Fatalf("%d handshakes in %s", count, elapsed)
 	}
 }
+
+// The receiver can decrypt nothing of the message for 3 s.
+func TestSlowRecordKeepsTheConnection(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	link, address := p.startLink(wan.Shape{})
+	conn := p.dialAddress(address)
+	_, err := conn.Call(t.Context(), serviceEcho)
+	p.requireNoError(err)
+	link.SetShape(wan.Shape{Mbit: 0.04})
+	p.server.HandleCalls(serviceCustom, pki.AllRoles, func(context.Context, *transport.Conn, []byte) (transport.Payload, error) {
+		return transport.Payload{}, nil
+	})
+	_, err = conn.Call(t.Context(), serviceCustom, make([]byte, 15<<10))
+	p.requireNoError(err)
+}

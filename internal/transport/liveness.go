@@ -24,11 +24,15 @@ const (
 )
 
 // liveness detects a silent peer. Every frame but an ack must be followed by some bytes in the
-// opposite direction.
+// opposite direction, and so must the bytes of a TLS record that a slow link delivers over several ticks.
 type liveness struct {
 	isAnswerExpected atomic.Bool
 	isAnswerOwed     atomic.Bool
 	isReadSuspended  atomic.Bool
+	// hasDecrypted is set by each received part of a frame, and cleared by each tick.
+	hasDecrypted atomic.Bool
+	// minTimeoutTicks is from SetMinSilenceTimeout.
+	minTimeoutTicks atomic.Int32
 	// owedTicks counts the ticks for which an answer has been owed. Every sent frame resets it.
 	owedTicks atomic.Int32
 
@@ -47,6 +51,9 @@ func (l *liveness) noteSent(kind frameKind) {
 }
 
 func (l *liveness) noteReceived(kind frameKind) {
+	if !l.hasDecrypted.Load() {
+		l.hasDecrypted.Store(true)
+	}
 	if l.isAnswerExpected.Load() {
 		l.isAnswerExpected.Store(false)
 	}
@@ -64,11 +71,21 @@ func (conn *Conn) HasUnreadBytes() bool {
 	return err == nil && byteCount > 0
 }
 
+// SetMinSilenceTimeout lets the peer leave traffic unanswered for at least timeout. It suits a connection
+// whose user detects the peer's failure by other means.
+func (conn *Conn) SetMinSilenceTimeout(timeout time.Duration) {
+	conn.liveness.minTimeoutTicks.Store(int32(timeout / tickInterval))
+}
+
 // checkLiveness runs once per tick.
 func (conn *Conn) checkLiveness() {
 	l := &conn.liveness
 	isReadSuspended := l.isReadSuspended.Load()
-	if conn.socket.hasReceived.Swap(false) || isReadSuspended || l.unansweredTicks == l.timeoutTicks-1 && conn.HasUnreadBytes() {
+	hasReceived, timeoutTicks := conn.socket.hasReceived.Swap(false), max(l.timeoutTicks, int(l.minTimeoutTicks.Load()))
+	if !l.hasDecrypted.Swap(false) && hasReceived {
+		l.isAnswerOwed.Store(true)
+	}
+	if hasReceived || isReadSuspended || l.unansweredTicks == timeoutTicks-1 && conn.HasUnreadBytes() {
 		l.quietTicks, l.unansweredTicks = 0, 0
 	} else {
 		l.quietTicks++
@@ -79,7 +96,7 @@ func (conn *Conn) checkLiveness() {
 	switch {
 	case conn.endpoint.credentials.IsRevoked(conn.serial):
 		conn.closeWithCause(pki.ErrRevoked)
-	case l.unansweredTicks >= l.timeoutTicks:
+	case l.unansweredTicks >= timeoutTicks:
 		conn.closeWithCause(ErrPeerSilent)
 	case (isReadSuspended || l.isAnswerOwed.Load()) && l.owedTicks.Add(1) == ackDelayTicks:
 		conn.sendSignal(kindAck, 0)
