@@ -53,7 +53,8 @@ func (c *checker) checkAvailability() {
 			continue
 		}
 		handle := operation.Handle
-		if !operation.IsPending() && !operation.HasResult() && !c.canReportLoss(operation, cmp.Or(lockTimes[handle], writeTimes[handle])) {
+		if !operation.IsPending() && !operation.HasResult() &&
+			!c.canReportLoss(operation, cmp.Or(lockTimes[handle], writeTimes[handle])) && !c.canReportLostStore(operation) {
 			c.checkError(operation)
 		}
 		c.checkDuration(operation)

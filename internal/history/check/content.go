@@ -28,12 +28,16 @@ func (c *checker) checkContent(operations []*history.Operation) {
 		},
 	}.buildPorcupineModel()
 	entries := splitCachedReads(c.buildEntries(operations, history.KindRead, history.KindSize))
-	if operations[0].Class == history.ClassSave {
-		// Each failed replacement doubles the search, and a cut refuses dozens.
-		if c.isLinearizable(specification, dropUnreadReplacements(entries, func(porcupine.Operation) bool { return false })) {
+	// Each failed mutation doubles the search, and a cut refuses dozens. Few of them take effect.
+	unpruned := entries
+	entries = dropUnreadFailures(unpruned, func(porcupine.Operation) bool { return false })
+	if len(entries) < len(unpruned) && !hasFixedSize(unpruned) {
+		if c.isLinearizable(specification, entries) {
 			return
 		}
-		entries = dropUnreadReplacements(entries, func(replacement porcupine.Operation) bool { return mayBeObservedBySize(replacement, entries) })
+		entries = dropUnreadFailures(unpruned, func(failure porcupine.Operation) bool {
+			return operations[0].Class != history.ClassSave || mayBeObservedBySize(failure, unpruned)
+		})
 	}
 	c.checkLinearizable(RuleLinearizable, specification, entries)
 }

@@ -93,6 +93,33 @@ func TestReportsOfLostWrites(t *testing.T) {
 	})
 }
 
+// Without pruning, the search tries each subset of the refused writes and times out.
+func TestHistoriesWithManyRefusedWrites(t *testing.T) {
+	const refusedCount = 60
+	afterRefusals := func(size int64, finish func(b *builder, refused history.Run)) func(*builder) {
+		return func(b *builder) {
+			b.addWrite("b", history.Operation{Kind: history.KindTruncate, Size: size}, 0)
+			b.addFault(history.FaultPartition, "a", refusedCount*time.Second)
+			var refused history.Run
+			for offset := range min(refusedCount, size+1) {
+				write := b.addOperation("a", history.Operation{Kind: history.KindWrite, Offset: offset, Count: 1, Errno: syscall.EHOSTUNREACH})
+				refused = history.Run{Stamp: write.ID, Count: 1}
+			}
+			finish(b, refused)
+		}
+	}
+	runCases(t, history.ClassFile, map[string]historyCase{
+		"none takes effect": {"", afterRefusals(refusedCount, func(b *builder, _ history.Run) { b.addRead("b", buildHole(refusedCount)) })},
+		"one is read and undone": {RuleLinearizable, afterRefusals(refusedCount, func(b *builder, refused history.Run) {
+			b.addRead("b", buildHole(refusedCount-1), refused)
+			b.addRead("b", buildHole(refusedCount))
+		})},
+		"only the size shows one": {"", afterRefusals(2, func(b *builder, _ history.Run) {
+			b.addOperation("b", history.Operation{Kind: history.KindSize, Size: 3})
+		})},
+	})
+}
+
 func TestSlotHistories(t *testing.T) {
 	// "a" writes twice, saves the first and then calls fsync with errnos. choose selects what "b" reads.
 	readAfterWrites := func(method history.Method, choose func(first, second history.ID) []history.ID, errnos ...syscall.Errno) func(*builder) {
@@ -125,6 +152,29 @@ func TestSlotHistories(t *testing.T) {
 		"pwrite is hidden before close": {RuleSlots, readAfterWrites(history.MethodPlain, chooseFirst)},
 		"slot is reverted to zero":      {RuleSlots, readAfterWrites(mapping, func(_, _ history.ID) []history.ID { return nil })},
 		"corrupt slot":                  {RuleSlots, readAfterWrites(mapping, func(_, second history.ID) []history.ID { return []history.ID{second, history.StampCorrupt} })},
+	})
+}
+
+func TestReportsOfLostStores(t *testing.T) {
+	// A mapping on "a" is closed in a cut with storeErrno. A minute later, a call on another descriptor fails with EIO.
+	failOther := func(storeErrno syscall.Errno, mount string, kind history.Kind, isOpenedBefore bool) func(*builder) {
+		return func(b *builder) {
+			other := b.addOpen(mount)
+			b.addFault(history.FaultPartition, "a", time.Second)
+			store := b.addWrite("a", history.Operation{Kind: history.KindWrite, Method: history.MethodSharedMapping}, storeErrno)
+			if b.nowNs += int64(time.Minute); !isOpenedBefore {
+				other = b.addOpen(mount)
+			}
+			b.addCall(mount, other, kind, syscall.EIO)
+			b.addRead("b").Slots = []history.ID{store.Stamp}
+		}
+	}
+	runCases(t, history.ClassSlots, map[string]historyCase{
+		"writer of the same mount": {"", failOther(syscall.EIO, "a", history.KindClose, true)},
+		"no store is lost":         {RuleAvailable, failOther(0, "a", history.KindClose, true)},
+		"another mount":            {RuleAvailable, failOther(syscall.EIO, "b", history.KindClose, true)},
+		"a read":                   {RuleAvailable, failOther(syscall.EIO, "a", history.KindRead, true)},
+		"a later descriptor":       {RuleAvailable, failOther(syscall.EIO, "a", history.KindClose, false)},
 	})
 }
 

@@ -8,13 +8,14 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/history"
 )
 
-// dropUnreadReplacements returns entries without the failed replacements whose blocks no read
+// dropUnreadFailures returns entries without the failed mutations whose blocks no read
 // returned, except those that isKept accepts.
 //
 // A failed mutation may have had no effect, so a linearization of the result is one of entries too.
 // The converse holds for a file that is only replaced if isKept is mayBeObservedBySize: a dropped
-// replacement is then overwritten whole before anything observes the file.
-func dropUnreadReplacements(entries []porcupine.Operation, isKept func(replacement porcupine.Operation) bool) []porcupine.Operation {
+// replacement is then overwritten whole before anything observes the file. It also holds if
+// hasFixedSize is true, because only the blocks of a write can then show it.
+func dropUnreadFailures(entries []porcupine.Operation, isKept func(failure porcupine.Operation) bool) []porcupine.Operation {
 	isRead := map[history.ID]bool{}
 	for _, entry := range entries {
 		for _, run := range entry.Input.(*history.Operation).Runs {
@@ -23,7 +24,17 @@ func dropUnreadReplacements(entries []porcupine.Operation, isKept func(replaceme
 	}
 	return slices.DeleteFunc(slices.Clone(entries), func(entry porcupine.Operation) bool {
 		operation := entry.Input.(*history.Operation)
-		return operation.Kind == history.KindReplace && !operation.IsSuccessful() && !isRead[operation.ID] && !isKept(entry)
+		return operation.Kind.IsMutation() && !operation.IsSuccessful() && !isRead[operation.ID] && !isKept(entry)
+	})
+}
+
+// hasFixedSize reports whether entries begin with a truncation that precedes all other mutations, and
+// those are writes within its size.
+func hasFixedSize(entries []porcupine.Operation) bool {
+	first := entries[0].Input.(*history.Operation)
+	return first.Kind == history.KindTruncate && first.IsSuccessful() && !slices.ContainsFunc(entries[1:], func(entry porcupine.Operation) bool {
+		operation := entry.Input.(*history.Operation)
+		return operation.Kind.IsMutation() && (operation.Kind != history.KindWrite || operation.Offset+operation.Count > first.Size || !first.Precedes(operation))
 	})
 }
 

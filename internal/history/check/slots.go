@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/history"
 )
@@ -41,6 +42,27 @@ func (c *checker) checkSlotRead(read *history.Operation, savedByClient map[uint3
 			}
 		}
 	}
+}
+
+// canReportLostStore reports whether operation is a write, fsync or close that failed with EIO, and its
+// descriptor was open when a store through another descriptor of the same mount can have been lost.
+// The kernel does not tell a mount which descriptor a dirty page belongs to, so all writers are told.
+func (c *checker) canReportLostStore(operation *history.Operation) bool {
+	if operation.Class != history.ClassSlots || operation.Errno != syscall.EIO || operation.Kind != history.KindWrite && !operation.Kind.IsSave() {
+		return false
+	}
+	// The kernel releases a descriptor after its close, and the last write-back may then still be refused.
+	lostHandles := map[history.ID]bool{}
+	for _, other := range c.Operations {
+		switch {
+		case other.Path != operation.Path || other.Mount != operation.Mount:
+		case other.Method.IsMapping() && c.isRevocable(other) && !operation.Precedes(other) && c.canReportLoss(operation, other.CallNs):
+			lostHandles[other.Handle] = true
+		case other.Kind == history.KindClose && !other.IsPending() && other.ReturnNs+int64(RefusalLimit) < c.getOpenTime(operation):
+			delete(lostHandles, other.Handle)
+		}
+	}
+	return len(lostHandles) > 0
 }
 
 // getPublication returns the operation at whose return a saved write is visible to all mounts.
