@@ -208,7 +208,12 @@ func (file *File) ReadDir(maxCount int) (entries []fs.DirEntry, err error) {
 
 // Truncate sets the size of the file.
 func (file *File) Truncate(size int64) error {
-	return file.useHandle("truncate", file.isWritable(), func(ctx context.Context) error { return file.client.setSize(ctx, file.id, size) })
+	return file.useHandle("truncate", file.isWritable(), func(ctx context.Context) error {
+		if err := file.handle.CheckLockOwner(0); err != nil {
+			return err
+		}
+		return file.client.setSize(ctx, file.id, size)
+	})
 }
 
 // Sync saves the file's writes, or the names created in a directory. After syscall.EHOSTUNREACH they

@@ -45,9 +45,11 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	defer leader.acquireLock(lockKey{lockMutation, mutation.Mount, mutation.Sequence})()
 	leader.recordMutator(request.Fragment, mutation.Mount)
 	defer leader.recordMutator(request.Fragment, mutation.Mount)
-	// Writers take turns. The current one, which may be repeating its request, must not queue behind
-	// a request that waits for its release.
-	if mutation.GetUpdate().GetAcquireWrite() != nil && leader.view.GetInode(request.Fragment).GetWriter().GetMount() != mutation.Mount {
+	// Writers take turns, and so does a change of attributes, which a stream of writers would starve. The
+	// current writer, which may be repeating its request, must not queue behind a request that waits for its release.
+	update := mutation.GetUpdate()
+	if (update.GetAcquireWrite() != nil || update.GetSetAttributes() != nil && !fragment.IsDirectory(request.Fragment)) &&
+		leader.view.GetInode(request.Fragment).GetWriter().GetMount() != mutation.Mount {
 		defer leader.acquireLock(lockKey{lockAcquire, request.Fragment, 0})()
 	}
 	// So do renames to one name. A remote one would otherwise lose to each local one during its prepare.
