@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/simhook"
 )
 
 // Run executes the command line, given without the program name, and returns the exit status.
@@ -23,7 +23,7 @@ func Run(arguments []string) int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	if err := clock.FollowOffsetFile(); err != nil {
+	if err := simhook.FollowFiles(); err != nil {
 		fmt.Fprintf(os.Stderr, "roamfs: %v\n", err)
 		return 1
 	}

@@ -12,7 +12,28 @@ import (
 
 func newSimNodeCommand() *cobra.Command {
 	command := newSimProcessCommand(sim.KindNode)
-	command.AddCommand(newSimActionCommand(sim.KindNode, sim.ActionWipe, "Empty the disk of a %s that is down"))
+	command.AddCommand(newSimActionCommand(sim.KindNode, sim.ActionWipe, "Empty the disk of a %s that is down"), newSimSlowCommand())
+	return command
+}
+
+func newSimSlowCommand() *cobra.Command {
+	var slowdown sim.Slowdown
+	command := &cobra.Command{
+		Use:   "slow NODE",
+		Short: "Slow the disk, network or CPU of a node; without flags, end that",
+		Example: `  roamfs sim node slow tokyo-1 --disk-delay 400ms
+  roamfs sim node slow tokyo-1 --stop 1400ms --run 100ms
+  roamfs sim node slow tokyo-1`,
+		Args: cobra.ExactArgs(1),
+		RunE: runWithSimulation(func(_ *cobra.Command, simulation *sim.Simulation, arguments []string) error {
+			return simulation.SetSlowdown(arguments[0], slowdown)
+		}),
+	}
+	flags := command.Flags()
+	flags.DurationVar(&slowdown.DiskDelay, "disk-delay", 0, "time added to each sync")
+	flags.DurationVar(&slowdown.NetworkDelay, "network-delay", 0, `time added to all that the node sends (needs "sim up --lan-faults")`)
+	flags.DurationVar(&slowdown.StopDuration, "stop", 0, "time for which the process is stopped, in turns with --run")
+	flags.DurationVar(&slowdown.RunDuration, "run", 100*time.Millisecond, "time for which the process runs between two stops")
 	return command
 }
 

@@ -90,7 +90,7 @@ func (grant *Grant) extendValidity(stripe *stripe, current *validity, horizon cl
 		grant.now = getNow()
 		grant.leaseNow = clock.Now()
 	}
-	remaining := min(horizon.Sub(grant.leaseNow), maxValidity)
+	remaining := min(clock.GetTimerDuration(horizon.Sub(grant.leaseNow)), maxValidity)
 	if remaining <= ReplyMargin {
 		return 0
 	}

@@ -29,19 +29,16 @@ func (cache *Cache) WatchSuspend(ctx context.Context) error {
 		return fmt.Errorf("timerfd_settime: %w", err)
 	}
 	defer context.AfterFunc(ctx, func() { _ = timer.SetReadDeadline(time.Now()) })()
-	for previous := getSuspendedTime(); ; {
+	for previous := clock.GetSuspendedTime(); ; {
 		if _, err := timer.Read(make([]byte, 8)); ctx.Err() != nil {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		current := getSuspendedTime()
+		current := clock.GetSuspendedTime()
 		if current-previous > ReplyMargin/2 {
 			cache.invalidateAll()
 		}
 		previous = current
 	}
 }
-
-// getSuspendedTime returns the total duration of suspends, plus a constant.
-func getSuspendedTime() time.Duration { return time.Duration(clock.Now()) - time.Duration(getNow()) }

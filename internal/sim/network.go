@@ -100,10 +100,12 @@ func (l siteLink) getDirections(fromSite string) (outbound, inbound *wan.Directi
 func (n *network) addRoute(source, target *process) (string, error) {
 	outbound, inbound := n.getLink(source.site, target.site).getDirections(source.site)
 	return n.emulator.AddRoute(wan.Route{
-		Target:   target.address,
-		Outbound: outbound,
-		Inbound:  inbound,
-		Gates:    []*wan.Gate{&source.isolation, &target.isolation},
+		Target:          target.address,
+		Outbound:        outbound,
+		Inbound:         inbound,
+		Gates:           []*wan.Gate{&source.isolation, &target.isolation},
+		OutboundDelayNs: &source.sendDelayNs,
+		InboundDelayNs:  &target.sendDelayNs,
 	})
 }
 

@@ -47,6 +47,10 @@ type process struct {
 	isolation wan.Gate
 	// clockOffsetNs is the content of the file that the process adds to the wall clock.
 	clockOffsetNs *atomic.Int64
+	// syncDelayNs, sendDelayNs and endStarvation implement the Slowdown. actionMutex guards endStarvation.
+	syncDelayNs   *atomic.Int64
+	sendDelayNs   atomic.Int64
+	endStarvation func()
 
 	// actionMutex serializes the actions on this process.
 	actionMutex sync.Mutex
@@ -78,6 +82,10 @@ func (p *process) getCertificatePath() string {
 
 func (p *process) getClockPath() string {
 	return p.directory.getPrivatePath(p.getFileStem() + ".clock")
+}
+
+func (p *process) getSyncDelayPath() string {
+	return p.directory.getPrivatePath(p.getFileStem() + ".disk")
 }
 
 // getPath returns a node's data directory or a mount's mount point.

@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/simhook"
 )
 
 const (
@@ -57,7 +57,10 @@ func (s *supervisor) writeProcessFiles() error {
 		if err != nil {
 			return err
 		}
-		if p.clockOffsetNs, err = clock.CreateOffsetFile(p.getClockPath()); err != nil {
+		if p.syncDelayNs, err = simhook.CreateFile(p.getSyncDelayPath()); err != nil {
+			return err
+		}
+		if p.clockOffsetNs, err = simhook.CreateFile(p.getClockPath()); err != nil {
 			return err
 		}
 		// Every start writes these files again, so they need no fsync.

@@ -2,8 +2,8 @@
 //
 // A supervisor process starts every node and mount with the same commands as production, and hosts
 // the WAN emulator. It routes traffic through the emulator only by the addresses in the cluster
-// files that it writes, so the only simulation code in nodes and mounts is the offset of their wall
-// clock. Simulation controls the supervisor through a Unix socket.
+// files that it writes, so the only simulation code in nodes and mounts is package simhook.
+// Simulation controls the supervisor through a Unix socket.
 //
 // Invariants:
 //   - All state is under one directory (see Directory), and all traffic is on loopback.

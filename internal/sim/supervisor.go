@@ -19,7 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/simhook"
 )
 
 const (
@@ -156,7 +156,7 @@ func (s *supervisor) startProcesses(ctx context.Context, processes []*process, p
 func (s *supervisor) buildCommand(p *process) *exec.Cmd {
 	command := exec.Command(s.executable, p.getArguments(s.topology)...)
 	command.ExtraFiles = []*os.File{s.lock}
-	command.Env = append(os.Environ(), clock.OffsetFileVariable+"="+p.getClockPath())
+	command.Env = append(os.Environ(), simhook.WallOffset.Variable+"="+p.getClockPath(), simhook.SyncDelay.Variable+"="+p.getSyncDelayPath())
 	if p.kind == KindNode {
 		// Hundreds of Go runtimes that each assume the whole machine waste memory and spin. A
 		// GOMAXPROCS in the user's environment comes later and so takes precedence.

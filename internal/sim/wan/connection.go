@@ -38,8 +38,8 @@ func forwardConnection(ctx context.Context, source *net.TCPConn, route Route) {
 	})
 	var readers, writers sync.WaitGroup
 	for _, s := range []*stream{
-		newStream(source, target, route.Outbound, route.Gates),
-		newStream(target, source, route.Inbound, route.Gates),
+		newStream(source, target, route.Outbound, route.Gates, route.OutboundDelayNs),
+		newStream(target, source, route.Inbound, route.Gates, route.InboundDelayNs),
 	} {
 		readers.Go(func() { s.readSegments(ctx) })
 		writers.Go(func() {

@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -42,6 +43,8 @@ type Route struct {
 	// Outbound carries the bytes to Target and Inbound those from it. They are the two directions
 	// of one Link.
 	Outbound, Inbound *Direction
+	// OutboundDelayNs and InboundDelayNs, if not nil, add to the delay of this route alone.
+	OutboundDelayNs, InboundDelayNs *atomic.Int64
 	// Gates each stop both directions of this route while closed.
 	Gates []*Gate
 }

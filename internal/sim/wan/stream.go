@@ -1,12 +1,14 @@
 package wan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +18,7 @@ type stream struct {
 	source, target *net.TCPConn
 	direction      *Direction
 	gates          gateSet
+	extraDelayNs   *atomic.Int64
 	// segmentAdded and windowReleased each wake the other goroutine, and hold at most one signal.
 	segmentAdded, windowReleased chan struct{}
 
@@ -26,12 +29,13 @@ type stream struct {
 	heldBytes int
 }
 
-func newStream(source, target *net.TCPConn, direction *Direction, routeGates gateSet) *stream {
+func newStream(source, target *net.TCPConn, direction *Direction, routeGates gateSet, extraDelayNs *atomic.Int64) *stream {
 	return &stream{
 		source:         source,
 		target:         target,
 		direction:      direction,
 		gates:          slices.Concat(gateSet{&direction.gate}, routeGates),
+		extraDelayNs:   cmp.Or(extraDelayNs, new(atomic.Int64)),
 		segmentAdded:   make(chan struct{}, 1),
 		windowReleased: make(chan struct{}, 1),
 	}
@@ -104,6 +108,7 @@ func (s *stream) addSegment(next segment) (departureTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	departureTime, next.arrivalTime = s.direction.scheduleSegment(len(next.data))
+	next.arrivalTime = next.arrivalTime.Add(time.Duration(s.extraDelayNs.Load()))
 	s.queue = append(s.queue, next)
 	s.heldBytes += len(next.data)
 	sendSignal(s.segmentAdded)
