@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/health"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/sitemap"
 )
@@ -50,9 +51,12 @@ type SiteStatus struct {
 type NodeStatus struct {
 	Name   string `json:"id"`
 	Number uint32 `json:"number"`
-	// State is "up", "down", or "starting" until the node's peers have confirmed its disk.
+	// State is "up", "degraded", "down", or "starting" until the node's peers have confirmed its disk.
 	State string `json:"state"`
 	Error string `json:"error,omitempty"`
+	// Degradation is set while the node is too slow for its roles or cannot write its state. For a node
+	// that is down, it is the last one that the node announced.
+	Degradation *Degradation `json:"degraded,omitempty"`
 	// Membership is "active", "draining", or "dead" once the node's replicas are being replaced.
 	Membership string `json:"membership"`
 	// ReplicaCount counts the groups that the site map assigns to the node, or that still include it.
@@ -65,6 +69,13 @@ type NodeStatus struct {
 	CacheBytes     uint64 `json:"cache_bytes"`
 	// RequestCount counts the requests of mounts since the node started, without heartbeats.
 	RequestCount uint64 `json:"requests"`
+}
+
+// Degradation is why a node holds no role.
+type Degradation struct {
+	// Cause is "write_failure", "cpu", "disk", "apply" or "network".
+	Cause  string `json:"cause"`
+	Detail string `json:"detail"`
 }
 
 // LinkStatus is one direction of a WAN link, as its source site sees it.
@@ -204,10 +215,15 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, siteMap *pb.SiteMap, le
 		MountCount: node.MountCount, ExtentBytes: node.ExtentBytes, CacheBytes: node.CacheBytes, RequestCount: node.RequestCount,
 		CapacityBytes: node.Capacity.GetTotalBytes(), AvailableBytes: node.Capacity.GetAvailableBytes(),
 	}
+	if degradation := node.Degradation; degradation != nil {
+		status.Degradation = &Degradation{Cause: health.FormatCause(degradation.Cause), Detail: health.FormatDegradation(degradation)}
+	}
 	if node.Error != "" {
 		status.State = "down"
 	} else if !node.IsVerified {
 		status.State = "starting"
+	} else if node.Degradation != nil {
+		status.State = "degraded"
 	}
 	for _, group := range sitemap.ListGroups(siteMap) {
 		if sitemap.HasReplica(sitemap.GetReplicaSet(siteMap, group), node.Node) || slices.Contains(leaders[group].GetMembers(), node.Node) {

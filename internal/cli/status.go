@@ -70,6 +70,11 @@ func formatShardHealth(site admin.SiteStatus) string {
 	if count := len(site.UnderReplicatedShards); count > 0 {
 		health = fmt.Sprintf("%d under-replicated", count)
 	}
+	for _, node := range site.Nodes {
+		if node.Degradation != nil {
+			health += ", " + node.Name + " is degraded"
+		}
+	}
 	if len(site.LeaderlessShards) > 0 {
 		health += fmt.Sprintf(", no leader for %v", site.LeaderlessShards)
 	}
@@ -86,6 +91,9 @@ func formatNodeState(node admin.NodeStatus) string {
 	}
 	if node.Error != "" {
 		state += ": " + node.Error
+	}
+	if node.Degradation != nil {
+		state += " (" + node.Degradation.Detail + ")"
 	}
 	return state
 }

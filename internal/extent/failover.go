@@ -18,10 +18,7 @@ const (
 	// node wrongly transfers its cached bytes over the WAN again, so that needs more evidence.
 	replicaPingTimeout   = 150 * time.Millisecond
 	cacheNodePingTimeout = 600 * time.Millisecond
-	// slowDiskTickCount is the number of probe intervals that a demand read of stored bytes waits
-	// for a node that answers pings, before it also asks a second one.
-	slowDiskTickCount = 10
-	// maxSlowDiskHedgeCount limits those second requests, which add load when all nodes are slow.
+	// maxSlowDiskHedgeCount limits the second requests after healthTable.getHedgeDelay, which add load when all nodes are slow.
 	maxSlowDiskHedgeCount = 8
 )
 
@@ -91,7 +88,7 @@ func (client *Client) callHolder(ctx context.Context, request *pb.ExtentRequest,
 func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (response, error) {
 	id, pingTimeout := block.GetID(call.read.Extent), call.getPingTimeout()
 	set := client.config.Shards.GetReplicas(id.GetShard(client.config.ShardCount))
-	nodes := client.moveSuspectsLast(orderVoters(set, id), pingTimeout)
+	nodes := client.moveSuspectsLast(moveLast(orderVoters(set, id), client.config.Shards.IsDegraded), pingTimeout)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ticker := time.NewTicker(probeInterval)
@@ -112,6 +109,9 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 		}
 		select {
 		case result := <-results:
+			if result.err == nil && !call.mayCrossWAN && !isBackground(call.read.Class) {
+				client.health.recordRead(time.Since(startTime))
+			}
 			isLatest := result.node == nodes[startedCount-1]
 			if result.err == nil || call.isFinal(result.err) || isLatest && isConfirmedRefusal(result.err, failures, time.Since(startTime)) {
 				return result.received, result.err
@@ -121,7 +121,8 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 			client.probeNode(nodes[startedCount-1])
 			shouldStart = client.health.isSuspect(nodes[startedCount-1], pingTimeout)
 			tickCount++
-			if tickCount >= slowDiskTickCount && startedCount == 1 && len(nodes) > 1 && !call.mayCrossWAN && client.slowDiskHedges.TryAcquire(1) {
+			isSlow := time.Duration(tickCount)*probeInterval >= client.health.getHedgeDelay()
+			if isSlow && startedCount == 1 && len(nodes) > 1 && !call.mayCrossWAN && client.slowDiskHedges.TryAcquire(1) {
 				defer client.slowDiskHedges.Release(1)
 				shouldStart = true
 			}
@@ -147,16 +148,13 @@ func isConfirmedRefusal(err error, failures map[uint32]error, duration time.Dura
 
 // moveSuspectsLast also pings the suspects, so that they regain their position when they answer.
 func (client *Client) moveSuspectsLast(nodes []uint32, pingTimeout time.Duration) []uint32 {
-	var suspects []uint32
-	nodes = slices.DeleteFunc(nodes, func(node uint32) bool {
+	return moveLast(nodes, func(node uint32) bool {
 		isSuspect := client.health.isSuspect(node, pingTimeout)
 		if isSuspect {
-			suspects = append(suspects, node)
 			client.probeNode(node)
 		}
 		return isSuspect
 	})
-	return append(nodes, suspects...)
 }
 
 // combineReadFailures returns the error of a request that failed at every voter of set.

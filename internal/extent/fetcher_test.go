@@ -130,7 +130,7 @@ func TestHedgeDoesNotRepeatWANTransfer(t *testing.T) {
 	cluster := startCluster(t, 2, nil)
 	extent := cluster.sites[1].putExtent(100).withSite(2)
 	cluster.setWANHook(func(ctx context.Context, _ uint32, _ *gateway.Priority) error {
-		_ = clock.SleepFor(ctx, 2*slowDiskTickCount*probeInterval)
+		_ = clock.SleepFor(ctx, 2*maxHedgeDelay)
 		return nil
 	})
 	requireError(t, cluster.sites[2].readExtents(extent), nil)

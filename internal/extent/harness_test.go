@@ -75,11 +75,13 @@ type testNode struct {
 }
 
 type testShardMap struct {
-	set atomic.Pointer[pb.ExtentReplicaSet]
+	set          atomic.Pointer[pb.ExtentReplicaSet]
+	degradedNode atomic.Uint32
 }
 
 func (shards *testShardMap) GetReplicas(uint32) *pb.ExtentReplicaSet { return shards.set.Load() }
 func (shards *testShardMap) RequestRefresh()                         {}
+func (shards *testShardMap) IsDegraded(node uint32) bool             { return shards.degradedNode.Load() == node }
 
 // startCluster disables anti-entropy, sweep and scrub, unless configure enables them.
 func startCluster(test testing.TB, siteCount uint32, configure func(*ServiceConfig)) *testCluster {

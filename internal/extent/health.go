@@ -2,6 +2,7 @@ package extent
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
@@ -16,12 +17,30 @@ const (
 	// maxDetectionDelay is the longest silence that a failed call is taken to prove. The transport
 	// closes a silent connection after about this long.
 	maxDetectionDelay = 1500 * time.Millisecond
+	// A demand read of stored bytes also asks a second node after hedgeFactor times the average duration
+	// of such reads, within these limits.
+	hedgeFactor   = 4
+	minHedgeDelay = 2 * probeInterval
+	maxHedgeDelay = 10 * probeInterval
+	// averagedReadCount is the number of recent reads that dominate that average.
+	averagedReadCount = 16
 )
 
 // healthTable tracks the round trips with each node of a site.
 type healthTable struct {
 	mutex sync.Mutex
 	peers map[uint32]*peerHealth
+	// averageReadNs may miss one of two concurrent updates.
+	averageReadNs atomic.Int64
+}
+
+func (table *healthTable) recordRead(duration time.Duration) {
+	average := table.averageReadNs.Load()
+	table.averageReadNs.Store(average + (int64(min(duration, maxHedgeDelay))-average)/averagedReadCount)
+}
+
+func (table *healthTable) getHedgeDelay() time.Duration {
+	return min(max(hedgeFactor*time.Duration(table.averageReadNs.Load()), minHedgeDelay), maxHedgeDelay)
 }
 
 type peerHealth struct {

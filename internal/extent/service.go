@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/diskio"
 	"github.com/guhl-pictures/roamfs/internal/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/extent/store"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -50,7 +51,8 @@ type ServiceConfig struct {
 	Intervals    Intervals
 	Logger       *slog.Logger
 	// OnFatalError is called when an fsync fails. The node must stop. It must not call Close itself.
-	OnFatalError func(error)
+	OnFatalError   func(error)
+	OnWriteFailure diskio.FailureHandler
 }
 
 // Intervals paces the background work of a Service. A zero field selects its default.
@@ -132,7 +134,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 func (service *Service) openStorage() (err error) {
 	config := service.config
 	service.store, err = store.Open(store.Config{
-		FileSystem: store.LocalFileSystem, Directory: config.Directory, ShardCount: config.ShardCount,
+		FileSystem: store.NewLocalFileSystem(config.OnWriteFailure), Directory: config.Directory, ShardCount: config.ShardCount,
 		Logger: config.Logger, OnFatalError: config.OnFatalError,
 	})
 	if err != nil {

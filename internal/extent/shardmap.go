@@ -15,6 +15,8 @@ type ShardMap interface {
 	GetReplicas(shard uint32) *pb.ExtentReplicaSet
 	// RequestRefresh reports that a newer site map may exist. It must not block.
 	RequestRefresh()
+	// IsDegraded reports whether node has announced that other nodes should be preferred. It must be cheap.
+	IsDegraded(node uint32) bool
 }
 
 // NewShardMap returns the ShardMap of watcher.
@@ -38,6 +40,8 @@ func (shards watchedShardMap) GetReplicas(shard uint32) *pb.ExtentReplicaSet {
 }
 
 func (shards watchedShardMap) RequestRefresh() { shards.requestRefresh() }
+
+func (shards watchedShardMap) IsDegraded(node uint32) bool { return shards.watcher.IsDegraded(node) }
 
 // GetShard returns the shard whose replicas store extent.
 func GetShard(extent *pb.Extent, shardCount uint32) uint32 {
@@ -91,4 +95,17 @@ func orderVoters(set *pb.ExtentReplicaSet, id block.ID) []uint32 {
 	return slices.SortedFunc(slices.Values(set.Voters), func(a, b uint32) int {
 		return cmp.Compare(id.ComputeHash(uint64(a)), id.ComputeHash(uint64(b)))
 	})
+}
+
+// moveLast moves the nodes for which isAvoided is true to the end, and keeps their order.
+func moveLast(nodes []uint32, isAvoided func(node uint32) bool) []uint32 {
+	var avoided []uint32
+	nodes = slices.DeleteFunc(nodes, func(node uint32) bool {
+		if !isAvoided(node) {
+			return false
+		}
+		avoided = append(avoided, node)
+		return true
+	})
+	return append(nodes, avoided...)
 }

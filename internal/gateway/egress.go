@@ -25,7 +25,8 @@ const (
 // mutex protects it.
 type egress struct {
 	nodeAddress
-	peer *transport.Peer // Nil for this node.
+	gateway *Gateway
+	peer    *transport.Peer // Nil for this node.
 	// unansweredTicks is 0 unless a poll is outstanding.
 	unansweredTicks int
 	lastPollTick    int
@@ -36,12 +37,14 @@ type egress struct {
 
 func (e *egress) getAddress() nodeAddress { return e.nodeAddress }
 
-func (e *egress) isHealthy() bool {
+func (e *egress) isHealthy() bool { return e.isAlive() && !e.gateway.isDegraded(e.node) }
+
+func (e *egress) isAlive() bool {
 	return e.peer == nil || (e.unansweredTicks <= pollTimeoutTicks && (e.peer.GetConn() != nil || !e.peer.IsDown()))
 }
 
 func (l *link) newEgress(address nodeAddress) *egress {
-	e := &egress{nodeAddress: address}
+	e := &egress{nodeAddress: address, gateway: l.gateway}
 	if address.node != l.gateway.node {
 		e.peer = l.gateway.getLANPeer(address, transport.LaneControl)
 	}
@@ -54,18 +57,15 @@ func (l *link) getEgress() nodeAddress {
 	return l.selectEgress().nodeAddress
 }
 
-// selectEgress returns the first healthy candidate that has a session, else the first healthy one,
-// else this node.
+// selectEgress returns the first healthy candidate that has a session, else a degraded one that has,
+// else the first live one, else this node.
 func (l *link) selectEgress() *egress {
 	var fallback *egress
 	for _, e := range l.egresses.members {
-		if !e.isHealthy() {
-			continue
-		}
-		if e.direct.isUp {
+		if e.direct.isUp && e.isHealthy() {
 			return e
 		}
-		if fallback == nil {
+		if e.isAlive() && (fallback == nil || e.direct.isUp && !fallback.direct.isUp) {
 			fallback = e
 		}
 	}

@@ -8,6 +8,7 @@
 //
 // Invariants:
 //   - A gateway has no durable state, and correctness never depends on nodes agreeing on the egress.
+//   - A degraded node is egress or ingress only while no other candidate has a session.
 //   - A message is delivered at most once, in any order. It crosses at most two links.
 //   - Small control and demand messages have connections of their own and never wait for bulk data.
 //   - A call holds state on every hop, so the loss of any hop fails it instead of losing it.
@@ -65,6 +66,8 @@ type Gateway struct {
 	names      atomic.Pointer[cluster.Config]
 	site, node uint32
 	startTime  time.Time
+	// healthSource is the argument of SetHealthSource, or nil.
+	healthSource atomic.Pointer[func(node uint32) bool]
 
 	messageHandlers [256]atomic.Pointer[MessageHandler]
 	callHandlers    [256]atomic.Pointer[CallHandler]

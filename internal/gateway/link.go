@@ -66,7 +66,12 @@ type ingress struct {
 }
 
 func (i *ingress) getAddress() nodeAddress { return i.nodeAddress }
-func (i *ingress) isHealthy() bool         { return i.session.Load().isUp() }
+func (i *ingress) isAlive() bool           { return i.session.Load().isUp() }
+
+func (i *ingress) isHealthy() bool {
+	s := i.session.Load()
+	return s.isUp() && !s.isRemoteDegraded.Load()
+}
 
 func newLink(g *Gateway, site uint32) *link {
 	l := &link{gateway: g, site: site, sessions: map[uint64]*session{}, refusalOrigin: g.getTime()}
@@ -207,6 +212,9 @@ func (l *link) getSession() *session {
 // number. Both ends then use the same one, so each direction has one scheduler and one pacer.
 func (l *link) selectSession() *session {
 	index := slices.IndexFunc(l.ingresses.members, (*ingress).isHealthy)
+	if index < 0 {
+		index = slices.IndexFunc(l.ingresses.members, (*ingress).isAlive)
+	}
 	if index < 0 {
 		return nil
 	}

@@ -68,6 +68,8 @@ type session struct {
 	handlerSlots [classCount]chan struct{}
 
 	hasRequestedBulk atomic.Bool
+	// isRemoteDegraded is from the latest probe or echo.
+	isRemoteDegraded atomic.Bool
 	// These belong to runTick. deliveredBytes is the sum of both directions at lastTickTime.
 	hasAddedLanes  bool
 	deliveredBytes int64
@@ -238,7 +240,13 @@ func (s *session) runTick(contacts []*pb.GatewayContact) {
 	}
 	if s.silentTicks.Add(1) >= closeTicks {
 		s.close(fmt.Errorf("node %d of site %d: %w", s.remote.node, s.link.site, transport.ErrPeerSilent))
-	} else if contacts != nil && s.lanes[laneProbe].conn.Load() != nil {
+	} else if contacts != nil {
+		s.sendProbeIfAttached(contacts)
+	}
+}
+
+func (s *session) sendProbeIfAttached(contacts []*pb.GatewayContact) {
+	if s.lanes[laneProbe].conn.Load() != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.sendProbe(contacts)
@@ -254,19 +262,22 @@ func (s *session) sendControlSignal(signal *pb.GatewaySignal) {
 // sendProbe needs the mutex, which keeps the probes in the order in which the pacer recorded them.
 func (s *session) sendProbe(contacts []*pb.GatewayContact) {
 	s.pacer.noteProbe(s.gateway.getTime())
-	sendSignal(s.getConn(laneProbe), &pb.GatewaySignal{Body: &pb.GatewaySignal_Probe{Probe: &pb.GatewayProbe{Contacts: contacts}}})
+	probe := &pb.GatewayProbe{Contacts: contacts, IsDegraded: s.gateway.isDegraded(s.gateway.node)}
+	sendSignal(s.getConn(laneProbe), &pb.GatewaySignal{Body: &pb.GatewaySignal_Probe{Probe: probe}})
 }
 
 func (s *session) receiveSignal(signal *pb.GatewaySignal) error {
 	now := s.gateway.getTime()
 	switch body := signal.Body.(type) {
 	case *pb.GatewaySignal_Probe:
-		echo := &pb.GatewayEcho{ArrivalNs: int64(now), ReceivedBytes: s.receivedBytes.Load()}
+		s.isRemoteDegraded.Store(body.Probe.GetIsDegraded())
+		echo := &pb.GatewayEcho{ArrivalNs: int64(now), ReceivedBytes: s.receivedBytes.Load(), IsDegraded: s.gateway.isDegraded(s.gateway.node)}
 		sendSignal(s.getConn(laneProbe), &pb.GatewaySignal{Body: &pb.GatewaySignal_Echo{Echo: echo}})
 		if contacts := body.Probe.GetContacts(); len(contacts) > 0 {
 			s.link.setOnward(decodeContacts(contacts, now))
 		}
 	case *pb.GatewaySignal_Echo:
+		s.isRemoteDegraded.Store(body.Echo.GetIsDegraded())
 		return s.receiveEcho(body.Echo)
 	case *pb.GatewaySignal_CancelCall:
 		s.cancelIncomingCall(body.CancelCall)

@@ -21,6 +21,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/diskio"
+	"github.com/guhl-pictures/roamfs/internal/health"
 	"github.com/guhl-pictures/roamfs/internal/kv"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/pebblestore"
@@ -73,6 +75,9 @@ type Config struct {
 	IsReadyToVote  func(group uint32) bool
 	GetLogLimit    func() int64
 	MayRebalance   func() bool
+	GetConditions  func() health.Conditions
+	OnHealthChange func(*pb.Degradation)
+	OnWriteFailure diskio.FailureHandler
 	Logger         *slog.Logger
 }
 
@@ -102,7 +107,7 @@ func Open(config Config) (*Host, error) {
 		transfers: make(map[uint64]*snapshotTransfer),
 	}
 	var err error
-	if host.store, err = pebblestore.Open(filepath.Join(config.Directory, "state"), config.Logger); err != nil {
+	if host.store, err = pebblestore.Open(filepath.Join(config.Directory, "state"), config.Logger, config.OnWriteFailure); err != nil {
 		return nil, err
 	}
 	if err := host.recoverNode(config); err != nil {
@@ -119,12 +124,12 @@ func (host *Host) recoverNode(config Config) error {
 		return err
 	}
 	recovery := core.NewRecovery(states)
-	if host.log, err = wal.Open(filepath.Join(config.Directory, "log"), config.Logger, recovery.AddBatch); err != nil {
+	if host.log, err = wal.Open(filepath.Join(config.Directory, "log"), config.Logger, config.OnWriteFailure, recovery.AddBatch); err != nil {
 		return err
 	}
 	host.node, err = core.NewNode(core.Config{
 		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
-		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance,
+		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: config.GetConditions, OnHealthChange: config.OnHealthChange,
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {

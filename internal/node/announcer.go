@@ -169,6 +169,7 @@ func (announcer *announcer) sendUpdates() {
 	announcer.lastSequence++
 	update := &pb.SiteUpdate{Node: node.number, MapVersion: siteMap.Version, ProcessId: announcer.processID, Sequence: announcer.lastSequence}
 	update.ShardCount, update.Suspension = node.clusterFile.ShardCount, node.admission.describeSuspension()
+	update.Degradation = node.health.degradation.Load()
 	nodeUpdate := update.CloneVT()
 	nodeUpdate.Admission, nodeUpdate.HasOriginalDirectory = node.admission.state.Load(), node.admission.hasOriginalDirectory
 	nodeUpdate.ReadyLearners, nodeUpdate.Capacity = node.learners.listReady(), node.getCapacity()

@@ -57,6 +57,7 @@ func (node *Node) collectReplicas(sink metrics.Sink) {
 	sink.AddGauge("raft_leaders", "Groups that this node leads.", leaderCount)
 	sink.AddGauge("raft_degraded_groups", "Led groups with a member that is silent or behind.", degradedCount)
 	sink.AddGauge("raft_unapplied_entries", "Committed log entries that are not yet applied.", applyLag)
+	sink.AddGauge("node_degraded", "Whether the node is too slow for its roles, or cannot write its state.", convertBool(node.health.degradation.Load() != nil))
 	sink.AddGauge("site_map_version", "Version of the site map that the node acts on.", float64(node.watcher.GetMap().Version))
 	sink.AddGauge("mounts", "Connected mounts.", float64(node.router.mounts.getCount()))
 	sink.AddGauge("connections", "Open connections.", float64(node.endpoint.GetConnectionCount()))

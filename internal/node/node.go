@@ -92,6 +92,7 @@ type Node struct {
 	learners  *learners
 	metrics   *counters
 	space     spaceMonitor
+	health    healthMonitor
 
 	// replicas is indexed by shard. An element is set when the node first holds that replica.
 	replicas   []atomic.Pointer[shardReplica]
@@ -187,6 +188,7 @@ func (node *Node) openNetwork(config *Config) (err error) {
 		}
 	})}
 	node.gateway = gateway.New(node.endpoint, node.getConfig(), node.logger)
+	node.gateway.SetHealthSource(node.isDegraded)
 	node.addCloser(node.gateway.Close)
 	return nil
 }
@@ -200,6 +202,7 @@ func (node *Node) openExtents(config *Config) (err error) {
 		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, IsCaughtUp: node.learners.isCaughtUp,
 		Intervals:     extent.Intervals{Scrub: config.Cluster.GetScrubPause()},
 		CapacityBytes: config.CapacityBytes, CacheBytes: config.CacheBytes, Logger: node.logger, OnFatalError: node.reportFailure,
+		OnWriteFailure: node.health.handleWriteFailure,
 	})
 	if err == nil {
 		node.closers = append(node.closers, node.extents.Close)
@@ -218,6 +221,7 @@ func (node *Node) openHost(config *Config) (err error) {
 		Node: node.number, Directory: filepath.Join(config.DataDirectory, raftDirectoryName),
 		Peers: node.listSiteNodes(), InitialGroups: initialGroups, Network: node.lan, GetLogLimit: node.getLogLimit,
 		NewApplication: node.startApplication, IsReadyToVote: node.learners.isReadyToVote, MayRebalance: node.mayRebalance, Logger: node.logger,
+		GetConditions: node.health.getConditions, OnHealthChange: node.announceHealth, OnWriteFailure: node.health.handleWriteFailure,
 	})
 	if err == nil {
 		node.closers = append(node.closers, node.host.Close)

@@ -60,7 +60,7 @@ func TestHeartbeatsAndReadsWaitForTheLeaderLease(t *testing.T) {
 func TestShardLearnsThatItsRequestIsQueued(t *testing.T) {
 	node := &Node{site: 1, number: 1, replicas: make([]atomic.Pointer[shardReplica], 2), watcher: sitemap.NewWatcher(new(pb.SiteMap), sitemap.Hooks{})}
 	for index := range node.replicas {
-		node.replicas[index].Store(&shardReplica{mailbox: newMailbox()})
+		node.replicas[index].Store(&shardReplica{mailbox: newMailbox(), group: new(multiraft.Group)})
 		node.replicas[index].Load().isLeader.Store(true)
 	}
 	sender, receiver := node.replicas[0].Load(), node.replicas[1].Load()

@@ -215,7 +215,7 @@ func (router *router) deliverMessage(replica *shardReplica, message *pb.Message,
 }
 
 func (router *router) getLeadingReplica(shard uint32) *shardReplica {
-	if replica := router.node.replicas[shard].Load(); replica != nil && replica.isLeader.Load() {
+	if replica := router.node.replicas[shard].Load(); replica != nil && replica.isLeader.Load() && !replica.hasSuccessor() {
 		return replica
 	}
 	return nil

@@ -62,7 +62,7 @@ func (node *Node) getSiteStatus(ctx context.Context) *pb.AdminResponse {
 			if len(response.GetNodes()) == 1 {
 				statuses[index] = response.Nodes[0]
 			} else {
-				statuses[index] = &pb.NodeStatus{Node: member.Number, Error: fmt.Sprint(err)}
+				statuses[index] = &pb.NodeStatus{Node: member.Number, Error: fmt.Sprint(err), Degradation: node.watcher.GetDegradation(member.Number)}
 			}
 		})
 	}
@@ -75,6 +75,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 	status := &pb.NodeStatus{
 		Node: node.number, IsVerified: host.IsVerified, Capacity: node.getCapacity(), MountCount: uint32(node.router.mounts.getCount()),
 		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
+		Degradation: host.Degradation,
 	}
 	status.Suspension, status.IsOutdated = node.admission.describeSuspension(), node.admission.isOutdated()
 	ledGroups := node.announcer.listLedGroups()

@@ -80,6 +80,7 @@ func (node *Node) runMaintenance(ctx context.Context) {
 // outdated replica set, and must go on refusing them after a restart.
 func (node *Node) adoptMap(siteMap *pb.SiteMap) error {
 	if err := storeSiteMap(node.directory, siteMap); err != nil {
+		node.health.handleWriteFailure(err)
 		return err
 	}
 	previous := node.topology.Swap(buildTopology(node.clusterFile, siteMap))

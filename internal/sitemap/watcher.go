@@ -28,6 +28,8 @@ type Watcher struct {
 	current atomic.Pointer[pb.SiteMap]
 	// leaders is indexed by getGroupIndex. An element is 0 while the leader is unknown.
 	leaders []atomic.Uint32
+	// degradations maps the number of each degraded node to its *pb.Degradation.
+	degradations sync.Map
 
 	mutex sync.Mutex
 	// terms holds the highest announced term of each group, so that a deposed leader that has not
@@ -65,6 +67,16 @@ func (watcher *Watcher) GetLeader(group uint32) uint32 {
 	return watcher.leaders[index].Load()
 }
 
+// GetDegradation returns the state that node last announced, which is nil for a healthy node.
+func (watcher *Watcher) GetDegradation(node uint32) *pb.Degradation {
+	stored, _ := watcher.degradations.Load(node)
+	degradation, _ := stored.(*pb.Degradation)
+	return degradation
+}
+
+// IsDegraded reports whether node has announced that other nodes should be preferred.
+func (watcher *Watcher) IsDegraded(node uint32) bool { return watcher.GetDegradation(node) != nil }
+
 // Receive applies an encoded pb.SiteUpdate.
 func (watcher *Watcher) Receive(payload []byte) error {
 	update := &pb.SiteUpdate{}
@@ -80,7 +92,7 @@ func (watcher *Watcher) Receive(payload []byte) error {
 	return nil
 }
 
-// SetLeaderships records that the sender of update leads exactly the groups that it lists, unless a
+// SetLeaderships records that the sender of update leads exactly the groups that it lists, and its health, unless a
 // later update of the same process has overtaken it.
 func (watcher *Watcher) SetLeaderships(update *pb.SiteUpdate) {
 	for _, group := range watcher.recordLeaderships(update) {
@@ -127,6 +139,11 @@ func (watcher *Watcher) recordLeaderships(update *pb.SiteUpdate) (changedGroups 
 		return nil
 	}
 	watcher.positions[node] = updatePosition{update.ProcessId, update.Sequence}
+	if update.Degradation != nil {
+		watcher.degradations.Store(node, update.Degradation)
+	} else {
+		watcher.degradations.Delete(node)
+	}
 	isAnnounced := make([]bool, len(watcher.leaders))
 	for _, leadership := range update.Leaderships {
 		index, isValid := watcher.getGroupIndex(leadership.Group)

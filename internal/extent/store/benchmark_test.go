@@ -62,7 +62,7 @@ func runWriteCases(b *testing.B, run func(b *testing.B, data []byte, writerCount
 
 func BenchmarkPut(b *testing.B) {
 	runWriteCases(b, func(b *testing.B, data []byte, writerCount int) {
-		store := openStore(b, newConfig(LocalFileSystem, b.TempDir()))
+		store := openStore(b, newConfig(NewLocalFileSystem(nil), b.TempDir()))
 		defer store.Close()
 		b.ResetTimer()
 		fillStore(b, store, b.N, writerCount, data)
@@ -91,7 +91,7 @@ func BenchmarkAppendAndSync(b *testing.B) {
 
 // BenchmarkFree frees and reclaims every second extent of 128 KiB.
 func BenchmarkFree(b *testing.B) {
-	store := openStore(b, newConfig(LocalFileSystem, b.TempDir()))
+	store := openStore(b, newConfig(NewLocalFileSystem(nil), b.TempDir()))
 	defer store.Close()
 	fillStore(b, store, 2*b.N, 64, newRandomData(128<<10))
 	var claims []*pb.ExtentClaim
@@ -109,7 +109,7 @@ func BenchmarkFree(b *testing.B) {
 func BenchmarkOpen(b *testing.B) {
 	for _, count := range []int{1000, 1_000_000} {
 		b.Run(fmt.Sprintf("extents=%d", count), func(b *testing.B) {
-			config := newConfig(LocalFileSystem, b.TempDir())
+			config := newConfig(NewLocalFileSystem(nil), b.TempDir())
 			store := openStore(b, config)
 			fillStore(b, store, count, 1024, []byte("data"))
 			for b.Loop() {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/diskio"
 )
 
 // ByteRange is the bytes [Offset, Offset+Length) of a file.
@@ -25,9 +27,11 @@ type FileSystem interface {
 	DropCachedPages(file vfs.File, clean ByteRange)
 }
 
-// LocalFileSystem is the operating system's FileSystem. It needs FALLOC_FL_PUNCH_HOLE, which ext4,
+// NewLocalFileSystem returns the operating system's FileSystem. It needs FALLOC_FL_PUNCH_HOLE, which ext4,
 // XFS, Btrfs, ZFS and tmpfs support.
-var LocalFileSystem FileSystem = localFileSystem{vfs.Default}
+func NewLocalFileSystem(onFailure diskio.FailureHandler) FileSystem {
+	return localFileSystem{onFailure.WrapFileSystem(vfs.Default)}
+}
 
 type localFileSystem struct{ vfs.FS }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/guhl-pictures/roamfs/internal/diskio"
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -166,8 +167,12 @@ func (store *Store) replaySegment(segment uint64, offset int64) (int64, error) {
 		return 0, err
 	}
 	defer file.Close()
-	// After a crash of only the process, complete records may exist only in the page cache.
-	if err := file.SyncData(); err != nil {
+	// After a crash of only the process, or a failed sync, complete records may exist only in the page cache.
+	info, err := file.Stat()
+	if err == nil {
+		err = diskio.RewriteRange(file, offset, max(0, info.Size()-offset))
+	}
+	if err := errors.Join(err, file.SyncData()); err != nil {
 		return 0, err
 	}
 	for {

@@ -26,9 +26,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"github.com/guhl-pictures/roamfs/internal/compaction"
+	"github.com/guhl-pictures/roamfs/internal/diskio"
 	"github.com/guhl-pictures/roamfs/internal/pb"
-	"github.com/guhl-pictures/roamfs/internal/pebblelog"
 )
 
 const (
@@ -91,12 +90,10 @@ func Open(config Config) (*Store, error) {
 		FS:                 config.FileSystem,
 		CacheSize:          indexCacheBytes,
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		Logger:             pebblelog.Adapter{Logger: config.Logger, Database: "extent index"},
 	}
-	options.Experimental.CompactionScheduler = compaction.NewScheduler()
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	var err error
-	if store.index, err = pebble.Open(config.FileSystem.PathJoin(config.Directory, "index"), options); err != nil {
+	if store.index, err = diskio.OpenDatabase(config.FileSystem.PathJoin(config.Directory, "index"), options, "extent index", config.Logger); err != nil {
 		return nil, fmt.Errorf("open index of extent store %q: %w", config.Directory, err)
 	}
 	if err := store.recoverState(); err != nil {

@@ -373,7 +373,7 @@ func getAllocatedBytes(test testing.TB, directory string) (allocatedBytes int64)
 }
 
 func TestReclaimPunchesHoles(t *testing.T) {
-	store := openStore(t, newConfig(LocalFileSystem, t.TempDir()))
+	store := openStore(t, newConfig(NewLocalFileSystem(nil), t.TempDir()))
 	defer store.Close()
 	for sequence := range uint64(40) {
 		requireError(t, putExtent(store, sequence), nil)

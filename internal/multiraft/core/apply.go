@@ -18,6 +18,7 @@ func (local *replica) postEntries(message *raftpb.Message) {
 		}
 	}
 	state := local.advanceState(entries)
+	local.postTimes = append(local.postTimes, local.node.now)
 	group.application.Post(func() {
 		for index, entry := range entries {
 			if !isCommand(entry) {
@@ -61,6 +62,7 @@ func (local *replica) finishApply(message *raftpb.Message, state *pb.RaftReplica
 	if !local.isRunning() {
 		return
 	}
+	local.postTimes = slices.Delete(local.postTimes, 0, 1)
 	oldMembership := local.group.state.Membership
 	local.group.state = state
 	if hasRemovedReplica(state.Membership, local.id) {

@@ -15,6 +15,7 @@
 //   - A replica ID is used by one incarnation of one node. A node takes no part in any group until
 //     its peers have compared its disk generation with the ones they saw. If its disk is empty or
 //     outdated, it takes a new incarnation, and leaders replace its replicas with learners.
+//   - A degraded node (package health) leads a group only while no other voter is fit to.
 //   - Entries that are not applied are in memory. Entries leave the log only after the store has
 //     made their effects durable.
 package core

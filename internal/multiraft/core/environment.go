@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/health"
 	"github.com/guhl-pictures/roamfs/internal/kv"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -47,7 +48,11 @@ type Config struct {
 	// MayRebalance delays the return of a leadership to its preferred node. The rules of IsReadyToVote
 	// apply. nil means true.
 	MayRebalance func() bool
-	Logger       *slog.Logger
+	// GetConditions and OnHealthChange connect the node's health.Detector. The rules of IsReadyToVote
+	// apply. Each may be nil.
+	GetConditions  func() health.Conditions
+	OnHealthChange func(*pb.Degradation)
+	Logger         *slog.Logger
 }
 
 // Environment is the I/O of a Node. The Node calls it while holding its lock, so no method may block

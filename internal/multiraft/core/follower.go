@@ -17,6 +17,9 @@ const transferContext = "CampaignTransfer"
 func (local *replica) drawElectionTime(delay time.Duration) clock.Instant {
 	const preferredJitter = electionJitter / 4
 	node := local.node
+	if node.isDegraded() {
+		delay += degradedElectionDelay
+	}
 	if placement := node.placements[local.group.number]; len(placement) > 0 && placement[0] == node.config.Node {
 		return node.now.Add(delay + time.Duration(node.random.Int64N(int64(preferredJitter))))
 	}

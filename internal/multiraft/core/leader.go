@@ -153,9 +153,12 @@ func (current *leader) runTimer() {
 	}
 	if current.node.isLogStalled() {
 		current.leaveStalledLog()
-	} else {
-		current.reconcileMembers()
+		return
 	}
+	if current.node.isDegraded() {
+		current.leaveDegradedNode()
+	}
+	current.reconcileMembers()
 }
 
 func (current *leader) sendHeartbeats() {

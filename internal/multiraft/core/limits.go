@@ -18,6 +18,10 @@ const (
 	quorumTimeout = 700 * time.Millisecond
 	// transferTimeout is how long proposals wait for the target of a leadership transfer.
 	transferTimeout = 300 * time.Millisecond
+	// degradedTransferTimeout replaces it on a degraded node, whose round trips may be slow.
+	degradedTransferTimeout = 1500 * time.Millisecond
+	// degradedElectionDelay lets the other voters campaign before a degraded one.
+	degradedElectionDelay = 300 * time.Millisecond
 	// rebalanceDelay is how long the preferred leader must be healthy before it gets the leadership.
 	rebalanceDelay = 5 * time.Second
 	// logStallTimeout is how long a log write may take before the node avoids leadership.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/health"
 )
 
 // Node holds the replicas of one node.
@@ -22,6 +23,7 @@ type Node struct {
 	isClosed bool
 
 	identity identity
+	health   *health.Detector
 	peers    []*peer  // sorted by node
 	groups   []*Group // sorted by number; never shrinks
 	// placements holds the nodes that should hold each group.
@@ -36,7 +38,8 @@ type Node struct {
 	timerTime     clock.Instant // the last result of RunTimers
 	heartbeatTime clock.Instant
 	statusTime    clock.Instant
-	isOddRound    bool // changes with each round of heartbeats
+	healthTime    clock.Instant // of the last runHealthTick
+	isOddRound    bool          // changes with each round of heartbeats
 }
 
 // NewNode returns a node with the state in recovery. The caller must then call RunTimers.
@@ -48,7 +51,8 @@ func NewNode(config Config, environment Environment, recovery *Recovery) (*Node,
 		random:      rand.New(rand.NewPCG(environment.Seed, uint64(config.Node))),
 		placements:  make(map[uint32][]uint32),
 	}
-	node.timerTime = node.now
+	node.timerTime, node.heartbeatTime = node.now, node.now
+	node.health = health.NewDetector(node.now, config.Node, node.handleHealthChange)
 	node.setPeers(config.Peers)
 	if err := recovery.restoreNode(node); err != nil {
 		return nil, err
@@ -105,6 +109,7 @@ func (node *Node) runTimers() clock.Instant {
 		node.postponeTimeouts(delay)
 	}
 	if node.now >= node.heartbeatTime {
+		node.runHealthTick(node.now.Sub(node.heartbeatTime))
 		node.heartbeatTime = node.now.GetNextTick(node.environment.TickOrigin, heartbeatInterval)
 		node.runHeartbeatTimer()
 	}

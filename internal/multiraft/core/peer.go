@@ -21,6 +21,7 @@ type peer struct {
 
 	hasConfirmed bool // found the disk of this node's current run up to date
 	lastSend     clock.Instant
+	needsEcho    bool // applies to the next health report
 
 	envelopes    [laneCount]*pb.RaftEnvelope // being filled
 	envelopeSize int                         // entry bytes in envelopes[LaneLog]
@@ -84,23 +85,31 @@ func (node *Node) sendEnvelope(remote *peer, lane Lane) {
 	remote.envelopes[lane] = nil
 	if lane == LaneLog {
 		remote.envelopeSize = 0
+	} else {
+		node.addHealthReport(remote, envelope)
 	}
 	remote.lastSend = node.now
 	node.identity.stampEnvelope(envelope)
 	node.environment.Network.Send(remote.node, lane, envelope)
 }
 
+// iterateGroupPeers yields the nodes that share a group with this one, once for each such group.
+func (node *Node) iterateGroupPeers(yield func(*peer) bool) {
+	for local := range node.iterateReplicas {
+		for _, member := range local.group.state.Membership.Members {
+			if member.ReplicaId != local.id && !yield(node.getPeer(getNode(member.ReplicaId))) {
+				return
+			}
+		}
+	}
+}
+
 // sendStatus reports the disk generation to the nodes that share a group with this one, which are
 // the witnesses that matter. Other peers are contacted only if there is something to ask.
 func (node *Node) sendStatus() {
-	for local := range node.iterateReplicas {
-		for _, member := range local.group.state.Membership.Members {
-			if member.ReplicaId == local.id {
-				continue
-			}
-			if remote := node.getPeer(getNode(member.ReplicaId)); node.now.Sub(remote.lastSend) >= statusInterval/2 {
-				node.getEnvelope(remote, LaneControl)
-			}
+	for remote := range node.iterateGroupPeers {
+		if node.now.Sub(remote.lastSend) >= statusInterval/2 {
+			node.getEnvelope(remote, LaneControl)
 		}
 	}
 	queries := node.buildMembershipQueries()
@@ -128,6 +137,9 @@ func (node *Node) Receive(sender uint32, envelope *pb.RaftEnvelope) error {
 }
 
 func (node *Node) dispatchEnvelope(remote *peer, envelope *pb.RaftEnvelope) {
+	if envelope.Health != nil {
+		node.receiveHealthReport(remote, envelope.Health)
+	}
 	for _, heartbeat := range envelope.Heartbeats {
 		node.receiveHeartbeat(remote, heartbeat)
 	}

@@ -103,7 +103,7 @@ func (current *leader) moveLeadership(placement []uint32) {
 	isLeaving := !slices.Contains(placement, current.node.config.Node) && current.hasPlacedVoters(placement)
 	for index, number := range placement {
 		remote := current.findFollower(number)
-		if remote == nil || remote.readySince == 0 {
+		if remote == nil || remote.readySince == 0 || !isLeaving && !current.isFitToLead(remote) {
 			continue
 		}
 		mayRebalance := current.node.config.MayRebalance

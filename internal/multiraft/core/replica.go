@@ -45,6 +45,8 @@ type replica struct {
 
 	// postedState is the state after the entries that are posted to the application.
 	postedState *pb.RaftReplicaState
+	// postTimes has the time of each posted batch of entries that is not applied, oldest first.
+	postTimes []clock.Instant
 
 	write replicaWrite
 }

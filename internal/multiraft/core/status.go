@@ -13,6 +13,8 @@ type Status struct {
 	IsVerified bool
 	// Incarnation rises whenever the node returns with an empty or outdated disk.
 	Incarnation uint64
+	// Degradation is nil while the node is healthy.
+	Degradation *pb.Degradation
 	Groups      []GroupStatus // the groups with a running local replica
 }
 
@@ -42,6 +44,7 @@ func (node *Node) GetStatus() Status {
 	var status Status
 	node.runStep(func() {
 		status.IsVerified, status.Incarnation = node.identity.phase == phaseVerified, node.identity.incarnation
+		status.Degradation = node.health.GetDegradation()
 		for local := range node.iterateReplicas {
 			status.Groups = append(status.Groups, local.getStatus())
 		}

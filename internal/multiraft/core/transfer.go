@@ -7,14 +7,20 @@ func (current *leader) startTransfer(target *follower) {
 	if target == nil || target.member.IsLearner || !current.isActive(target) || current.transferTarget != nil {
 		return
 	}
-	current.transferTarget, current.transferDeadline = target, current.node.now.Add(transferTimeout)
+	timeout := transferTimeout
+	if current.node.isDegraded() {
+		timeout = degradedTransferTimeout
+	}
+	current.transferTarget, current.transferDeadline = target, current.node.now.Add(timeout)
 	current.replica.markChanged()
 }
 
 // continueTransfer also waits for the local applies, so no appended proposal has an unknown outcome.
+// Those of a degraded node may never finish.
 func (current *leader) continueTransfer() {
 	local := current.replica
-	if local.group.state.AppliedIndex == local.lastIndex && current.getProgress(current.transferTarget).Match == local.lastIndex {
+	isApplied := local.group.state.AppliedIndex == local.lastIndex
+	if (isApplied || current.node.isDegraded()) && current.getProgress(current.transferTarget).Match == local.lastIndex {
 		current.handOverLeadership(current.transferTarget)
 	}
 }

@@ -129,6 +129,7 @@ func (local *replica) takeRecord() recordWrite {
 
 func (node *Node) finishWrite(record *pb.RaftNodeRecord, writes []recordWrite, placement Placement) {
 	node.writer.isWriting = false
+	node.recordWriteDelay()
 	node.advanceIdentity(record)
 	for index, write := range writes {
 		if write.replica.isRunning() {

@@ -5,7 +5,8 @@
 //
 // Invariants:
 //   - A group's pb.RaftReplicaState changes atomically with its rows.
-//   - A failed read or write stops the process, because a replica must never skip a command.
+//   - A failed read or write stops the process, because a replica must never skip a command. Only a
+//     failed flush or compaction is repeated; commits block once the memtables are full.
 package pebblestore
 
 import (
@@ -22,11 +23,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/guhl-pictures/roamfs/internal/compaction"
+	"github.com/guhl-pictures/roamfs/internal/diskio"
 	"github.com/guhl-pictures/roamfs/internal/kv"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
 	"github.com/guhl-pictures/roamfs/internal/pb"
-	"github.com/guhl-pictures/roamfs/internal/pebblelog"
 )
 
 // A key is the big-endian group number, one of these kinds, and for a row the application's key.
@@ -66,14 +66,14 @@ type Store struct {
 }
 
 // Open opens or creates the database in directory, and locks it against other processes.
-func Open(directory string, logger *slog.Logger) (*Store, error) {
-	return openDatabase(directory, buildOptions(vfs.Default, logger))
+func Open(directory string, logger *slog.Logger, onFailure diskio.FailureHandler) (*Store, error) {
+	return openDatabase(directory, buildOptions(onFailure.WrapFileSystem(vfs.Default)), logger)
 }
 
-func openDatabase(directory string, options *pebble.Options) (*Store, error) {
+func openDatabase(directory string, options *pebble.Options, logger *slog.Logger) (*Store, error) {
 	store := &Store{options: options, incomingDirectory: filepath.Join(directory, "incoming")}
 	var err error
-	if store.database, err = pebble.Open(directory, store.options); err != nil {
+	if store.database, err = diskio.OpenDatabase(directory, store.options, "state database", logger); err != nil {
 		return nil, fmt.Errorf("open state database %q: %w", directory, err)
 	}
 	if err := errors.Join(options.FS.RemoveAll(store.incomingDirectory), options.FS.MkdirAll(store.incomingDirectory, 0o700)); err != nil {
@@ -82,7 +82,7 @@ func openDatabase(directory string, options *pebble.Options) (*Store, error) {
 	return store, nil
 }
 
-func buildOptions(files vfs.FS, logger *slog.Logger) *pebble.Options {
+func buildOptions(files vfs.FS) *pebble.Options {
 	options := &pebble.Options{
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		FS:                          files,
@@ -94,9 +94,7 @@ func buildOptions(files vfs.FS, logger *slog.Logger) *pebble.Options {
 		L0StopWritesThreshold:       24,
 		LBaseMaxBytes:               4 * memtableSize,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		Logger:                      pebblelog.Adapter{Logger: logger, Database: "state database"},
 	}
-	options.Experimental.CompactionScheduler = compaction.NewScheduler()
 	// Without the write-ahead log, an ingestion that is queued as a memtable would not be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Compactions move references to large values, not the values. See journal/raft-log.md.

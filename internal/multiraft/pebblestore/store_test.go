@@ -38,7 +38,7 @@ func getRows(reader kv.Reader, keys [][]byte) (rows []string) {
 }
 
 func TestGroupsBehaveLikeSeparateMemoryStores(t *testing.T) {
-	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler))
+	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil)
 	requireNoError(t, err)
 	defer store.Close()
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 3)
@@ -75,7 +75,7 @@ func TestGroupsBehaveLikeSeparateMemoryStores(t *testing.T) {
 
 // The rows exceed both generations of the cache, and some are too long for it.
 func TestGetReturnsTheLatestWriteOfManyRows(t *testing.T) {
-	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler))
+	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil)
 	requireNoError(t, err)
 	defer store.Close()
 	actual, expected, random := store.OpenGroup(1), kv.NewMemory(), rand.New(rand.NewPCG(1, 1))
@@ -119,13 +119,13 @@ type crashModel struct {
 }
 
 func (model *crashModel) openStore() {
-	options := buildOptions(model.files, slog.New(slog.DiscardHandler))
+	options := buildOptions(model.files)
 	options.MemTableSize, options.LBaseMaxBytes, options.L0CompactionThreshold = 256<<10, 1<<20, 2
 	policy := options.Experimental.ValueSeparationPolicy()
 	policy.RewriteMinimumAge = 0
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
 	var err error
-	model.store, err = openDatabase("state", options)
+	model.store, err = openDatabase("state", options, slog.New(slog.DiscardHandler))
 	requireNoError(model.test, err)
 }
 

@@ -82,6 +82,9 @@ type Latency struct {
 
 // DrawDelay returns a sample of latency.
 func (loop *Loop) DrawDelay(latency Latency) time.Duration {
+	if latency == (Latency{}) {
+		return 0
+	}
 	limit := latency.Usual
 	if loop.Random.Float64() < latency.TailRate {
 		limit = latency.Tail

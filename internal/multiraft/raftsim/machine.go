@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/health"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
+	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 // maxClockDrift is the largest relative error of a machine's clock rate.
@@ -19,6 +21,11 @@ type Machine struct {
 
 	DiskLatency     Latency
 	ExecutorLatency Latency // before each posted function
+	// ApplyLatency and SendLatency, if set, are added for the applications and for each message of this machine.
+	ApplyLatency, SendLatency Latency
+	Conditions                health.Conditions
+	// Degradation is the state that the running process has announced.
+	Degradation *pb.Degradation
 
 	site        *Site
 	clockOffset time.Duration
@@ -50,6 +57,8 @@ func (machine *Machine) Start() error {
 		Node: machine.Node, Peers: site.config.Nodes, InitialGroups: site.config.InitialGroups, Logger: site.config.Logger.With("node", machine.Node),
 		NewApplication: func(group *core.Group) core.Application { return site.config.NewApplication(process, group) },
 		MayRebalance:   site.config.MayRebalance,
+		GetConditions:  func() health.Conditions { return machine.Conditions },
+		OnHealthChange: func(degradation *pb.Degradation) { machine.Degradation = degradation },
 	}
 	if isReadyToVote := site.config.IsReadyToVote; isReadyToVote != nil {
 		config.IsReadyToVote = func(group uint32) bool { return isReadyToVote(machine.Node, group) }
@@ -68,7 +77,7 @@ func (machine *Machine) Start() error {
 }
 
 // Crash cuts the power.
-func (machine *Machine) Crash() { machine.Process = nil }
+func (machine *Machine) Crash() { machine.Process, machine.Degradation = nil, nil }
 
 // Process is one run of a node.
 type Process struct {
@@ -129,14 +138,19 @@ func (process *Process) NewExecutor() *Executor { return &Executor{process: proc
 func (executor *Executor) Post(function func()) {
 	executor.functions = append(executor.functions, function)
 	if len(executor.functions) == 1 {
-		executor.process.scheduleAfter(executor.process.Machine.ExecutorLatency, executor.runFirst)
+		executor.scheduleFirst()
 	}
+}
+
+func (executor *Executor) scheduleFirst() {
+	machine := executor.process.Machine
+	executor.process.Schedule(machine.site.loop.DrawDelay(machine.ExecutorLatency)+machine.site.loop.DrawDelay(machine.ApplyLatency), executor.runFirst)
 }
 
 func (executor *Executor) runFirst() {
 	executor.functions[0]()
 	executor.functions[0] = nil
 	if executor.functions = executor.functions[1:]; len(executor.functions) > 0 {
-		executor.process.scheduleAfter(executor.process.Machine.ExecutorLatency, executor.runFirst)
+		executor.scheduleFirst()
 	}
 }

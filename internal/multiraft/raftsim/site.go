@@ -84,7 +84,7 @@ func (site *Site) Transmit(from, to uint32, receive func(*Process)) {
 		if site.downLinks[[2]uint32{from, to}] || site.loop.Random.Float64() < site.LossRate {
 			continue
 		}
-		site.loop.Schedule(site.loop.DrawDelay(site.NetworkLatency), func() {
+		site.loop.Schedule(site.loop.DrawDelay(site.NetworkLatency)+site.loop.DrawDelay(site.GetMachine(from).SendLatency), func() {
 			if process := site.GetMachine(to).Process; process != nil {
 				process.runEvent(func() { receive(process) })
 			}

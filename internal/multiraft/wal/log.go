@@ -7,7 +7,7 @@
 //   - A frame is written only after the previous one is durable, and generations are consecutive. So
 //     only the last frame can be torn, and a valid frame after an invalid one proves corruption.
 //   - A failed write or sync stops the process: the kernel may have dropped the dirty pages, so a
-//     later successful sync would prove nothing.
+//     later successful sync would prove nothing. Recovery therefore writes the last frame again.
 //
 // journal/raft-log.md has the measurements behind the layout.
 package wal
@@ -19,6 +19,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/guhl-pictures/roamfs/internal/diskio"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -30,6 +31,7 @@ const maxKeptBufferSize = 4 << 20
 type Log struct {
 	directory *os.File
 	logger    *slog.Logger
+	onFailure diskio.FailureHandler
 	requests  chan appendRequest
 	tasks     sync.WaitGroup
 
@@ -62,8 +64,8 @@ type appendRequest struct {
 // Open opens or creates the log in directory, whose parent must exist. It passes each stored batch
 // to replay, oldest first; the entries' data is valid only during the call. The caller must keep
 // other processes out of directory.
-func Open(directory string, logger *slog.Logger, replay func(core.Batch, core.Placement)) (*Log, error) {
-	log := &Log{logger: logger, requests: make(chan appendRequest, 1)}
+func Open(directory string, logger *slog.Logger, onFailure diskio.FailureHandler, replay func(core.Batch, core.Placement)) (*Log, error) {
+	log := &Log{logger: logger, onFailure: onFailure, requests: make(chan appendRequest, 1)}
 	if err := log.recoverDirectory(directory, replay); err != nil {
 		_ = log.closeFiles() // err is the cause
 		return nil, fmt.Errorf("open Raft log %q: %w", directory, err)
@@ -92,7 +94,7 @@ func (log *Log) runWriter() {
 	for request := range log.requests {
 		placement, err := log.writeBatch(request.batch)
 		if err != nil {
-			panic(fmt.Errorf("write the Raft log: %w", err))
+			diskio.ExitProcess(log.logger, log.onFailure.CheckWrite(fmt.Errorf("write the Raft log: %w", err)))
 		}
 		request.done(placement)
 	}

@@ -48,7 +48,7 @@ func createLog(test testing.TB) *testLog {
 // openLog checks that each replayed batch has the data and the position that it was written with.
 func (log *testLog) openLog() (err error) {
 	log.generation = 0
-	log.Log, err = Open(log.path, slog.Default(), func(batch core.Batch, placement core.Placement) {
+	log.Log, err = Open(log.path, slog.Default(), nil, func(batch core.Batch, placement core.Placement) {
 		log.generation = batch.Node.Generation
 		data := batch.Records[1].Entries[0].Data
 		if bytes.Count(data, []byte{byte(log.generation)}) != len(data) || !slices.Equal(placement.Records, log.placements[log.generation].Records) {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/guhl-pictures/roamfs/internal/diskio"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
 )
 
@@ -44,7 +45,10 @@ func (log *Log) recoverDirectory(path string, replay func(core.Batch, core.Place
 	if err := log.activateSegment(log.segments[len(log.segments)-1], reader.endOffset); err != nil {
 		return err
 	}
-	// After a crash of the process alone, the last frame may be only in the page cache.
+	// After a crash of the process alone, or a failed sync, the last frame may be only in the page cache.
+	if err := diskio.RewriteRange(log.active.file, reader.startOffset, reader.endOffset-reader.startOffset); err != nil {
+		return err
+	}
 	return errors.Join(syncData(log.active.file), log.directory.Sync())
 }
 
@@ -87,12 +91,13 @@ type frameReader struct {
 	replay     func(core.Batch, core.Placement)
 	generation uint64 // of the last valid frame; 0 if none
 	hasSkipped bool   // a block without a valid frame has been seen
-	endOffset  int64  // of the last valid frame in the last segment read; 0 if none
+	// startOffset and endOffset are those of the last valid frame in the last segment read; 0 if none.
+	startOffset, endOffset int64
 }
 
 // readSegment looks for a frame in every block, so that damage cannot hide the frames after it.
 func (reader *frameReader) readSegment(source *segment, data []byte) error {
-	reader.endOffset = 0
+	reader.startOffset, reader.endOffset = 0, 0
 	for offset := int64(0); offset < int64(len(data)); {
 		size, err := reader.readFrame(source, data, offset)
 		if err != nil {
@@ -101,7 +106,7 @@ func (reader *frameReader) readSegment(source *segment, data []byte) error {
 		if size == 0 {
 			reader.hasSkipped, size = true, blockSize
 		} else {
-			reader.endOffset = offset + size
+			reader.startOffset, reader.endOffset = offset, offset+size
 		}
 		offset += size
 	}

@@ -7,10 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/diskio"
 	"github.com/guhl-pictures/roamfs/internal/multiraft/core"
+	"github.com/guhl-pictures/roamfs/internal/simhook"
 )
 
 const (
@@ -71,7 +74,7 @@ func (log *Log) activateSegment(target *segment, offset int64) error {
 			return err
 		}
 	}
-	file, err := os.OpenFile(log.getPath(target.getName()), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(log.getPath(target.getName()), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -139,6 +142,7 @@ func writeZeros(path string, size int64) error {
 }
 
 func syncData(file *os.File) error {
+	time.Sleep(simhook.SyncDelay.GetValue())
 	for {
 		if err := unix.Fdatasync(int(file.Fd())); !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError(fmt.Sprintf("fdatasync %q", file.Name()), err)
@@ -153,7 +157,7 @@ func (log *Log) Release(number uint64) {
 		defer log.releaseMutex.Unlock()
 		for oldest := log.takeSegmentBelow(number); oldest != nil; oldest = log.takeSegmentBelow(number) {
 			if err := log.recycleSegment(oldest); err != nil {
-				panic(fmt.Errorf("release a segment of the Raft log: %w", err))
+				diskio.ExitProcess(log.logger, log.onFailure.CheckWrite(fmt.Errorf("release a segment of the Raft log: %w", err)))
 			}
 		}
 	})
