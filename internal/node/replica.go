@@ -184,7 +184,7 @@ func (replica *shardReplica) restartLeader() {
 			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(),
 			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence,
-			CacheBudget: &replica.node.cacheBudget,
+			CacheBudget: &replica.node.cacheBudget, ReportRollback: replica.node.admission.recordObjection,
 		}, environment)
 		environment.leader = replica.leader
 		replica.isLeader.Store(true)

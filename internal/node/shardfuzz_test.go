@@ -71,6 +71,8 @@ type fuzzShard struct {
 	leader       *shard.Leader
 	rows         *kv.Memory
 	logIndex     uint64
+	// objectingSites has bit N set if the leader has reported a rollback that site N revealed.
+	objectingSites uint32
 }
 
 func newFuzzWorld(t *testing.T, seed uint64) *fuzzWorld {
@@ -81,7 +83,8 @@ func newFuzzWorld(t *testing.T, seed uint64) *fuzzWorld {
 		added.leader = shard.NewLeader(shard.Config{
 			Site: added.site, Shard: added.number, ShardCount: fuzzShardCount, Sites: []uint32{1, 2}, Term: 1, Seed: seed,
 			Logger: slog.New(slog.DiscardHandler), CacheBudget: &shard.CacheBudget{MaxBytes: 1 << 20},
-			GetSiteName: func(site uint32) string { return fmt.Sprint(site) }, GetSiteSilence: func(uint32) time.Duration { return 0 },
+			ReportRollback: func(site uint32) { added.objectingSites |= 1 << site },
+			GetSiteName:    func(site uint32) string { return fmt.Sprint(site) }, GetSiteSilence: func(uint32) time.Duration { return 0 },
 		}, added)
 		world.shards = append(world.shards, added)
 		t.Cleanup(added.leader.Stop)

@@ -146,6 +146,9 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 		return
 	}
 	config := shard.Config{
+		ReportRollback: func(site uint32) {
+			panic(fmt.Errorf("site %d reports a rollback of site %d, and none happened", site, group.site.number))
+		},
 		GetSiteName:    func(site uint32) string { return fmt.Sprint("site ", site) },
 		GetSiteSilence: func(site uint32) time.Duration { return sim.network.getSilence(group.site.number, site) },
 		Site:           group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(),

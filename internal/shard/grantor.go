@@ -193,6 +193,7 @@ func (leader *Leader) serveHeartbeat(request *pb.Message, heartbeat *pb.Heartbea
 	reply := &pb.Reply{Term: leader.config.Term}
 	if peer := leader.getPeer(holder.Site); peer != nil {
 		reply.Sequence, reply.Space = leader.view.GetMoveLogEnd(), leader.getSpace(leader.config.Site)
+		reply.HandoffCursors = leader.getHandoffCursors(peer.site)
 		leader.noticePeer(peer)
 		// A pushed lease is usable only if the peer's session already has a horizon.
 		if !leader.roster[holder] && !leader.isLocked(getRosterLock(holder)) {

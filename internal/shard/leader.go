@@ -69,6 +69,8 @@ type Config struct {
 	// GetSiteSilence returns for how long the node has had no round trip with a site. A new leader
 	// continues from there, so that a change of leader during a cut delays no refusal.
 	GetSiteSilence func(site uint32) time.Duration
+	// ReportRollback reports that site has seen a state that this shard has lost. The site must stop serving.
+	ReportRollback func(site uint32)
 	// CacheBudget bounds the metadata and inline content that is cached from other sites.
 	CacheBudget *CacheBudget
 	// MovesOnAccess hands a fragment to any site that reads or writes it. It exists to measure what

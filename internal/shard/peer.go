@@ -133,7 +133,7 @@ func (leader *Leader) noticePeer(peer *peer) {
 
 func (leader *Leader) receiveHeartbeatReply(message *pb.Message) {
 	peer, reply, now := leader.getPeer(message.From.Site), message.GetReply(), leader.env.Now()
-	if peer == nil || reply.GetCode() != pb.Code_CODE_OK {
+	if peer == nil || reply.GetCode() != pb.Code_CODE_OK || leader.detectRollback(peer.site, reply.HandoffCursors) {
 		return
 	}
 	wasSuspect := leader.isSuspect(peer.site)
