@@ -106,6 +106,49 @@ Each change was compiled in with `go build -overlay`, and run once with `--rtt 2
 A node's own `fsync` cannot be tested this way, because SIGKILL keeps the page cache. That takes the
 simulated disks, or a power cut with `bench promises run` on separate machines.
 
+## What the first workload missed
+
+b8319d9 passed this check, and still lost a SQLite commit, served stale mappings and deadlocked. Its clients used only `pread` and
+`pwrite`, held a lock for 100 ms and did nothing under it, and no directory had two files that were overwritten in place.
+
+| Promise | Rules | Profiles | Not checked here |
+|---|---|---|---|
+| P1: a write or store is saved at `fsync`, `msync` or `close`, also by a second `fsync` after a refusal | `linearizable`, `append_once`, `slots` | all | A node's own `fsync`, full disks, a site that returns old or empty |
+| P1: a loss is reported | the same, `available`, `refusal` | all | `fsync` of a directory |
+| P2: no stale read or size, by any system call or mapping | the same | `general`, `methods`, `mappings` | Calls above 1 MiB, times, link counts, the page cache of a paused or dead mount |
+| P2: appends never overlap | `append_once` | `general`, `methods` | |
+| P3: refusal within 5 s, and none without a cause | `available`, `refusal`, `progress`, `fsck` | all | Paths of a third site |
+| P4, P5 | `false_enoent`, `atomic_name` | `general` | |
+| Locks exclude, and a lost one is reported for good | `lock`, `lost_lock`, `lost_update` | `general`, `locks` | Byte ranges, process locks, waiting for a lock |
+| A file stays open after its last name is gone | `open_file`, `available` | `methods`, `mappings` | Thousands of files, pauses above 7 s, `O_PATH` |
+| No deadlock | `hang`, `progress` | all | Unbounded growth |
+
+- **Mappings have their own process.** A goroutine in a page fault cannot be preempted, so the next garbage collection would stop
+  every client and falsify their times. Copying with a system call avoids that, but gives `EFAULT` without a real `SIGBUS`.
+  For the same reason the parent finds hangs, by following the records.
+- **Stores are 8-byte slots, not blocks.** A write-back may tear a 512-byte copy on any file system. With one writer per slot, the check
+  needs no search, and all slots share a page, which shows a write-back that reverts other bytes.
+- **A counter's write names the value that it replaced.** The final value then gives the chain of updates, and no search is needed.
+  A lock counts as lost only once another descriptor has it, so that rule does not depend on the recorded faults.
+- **The file that is resized and spliced changes in whole pages.** A truncation zeroes the rest of its page in place, also in a pipe.
+  The append-only file covers ends within a page.
+- **The first attempt at the deadlock failed.** Four files in a directory with others, used in 45% of the steps, never hung b8319d9 in one
+  run. Clients that use nothing but one directory of four files hung it after 20 s, and in the next run after 9 s, until a cut ended it.
+- **Unread refused writes are pruned** like refused replacements. Before, one check had not ended after 3 minutes and 3.5 GB. It takes 2.6 s.
+- **`EIO` needs a lease that a fault can have ended.** It was accepted from any write on a descriptor that had been open during any fault.
+  Now the descriptor must have had unsaved writes or a lock then, or the write itself must overlap the fault.
+
+Two allowances follow from the kernel. A cached page is served with no request and no timeout, so a mount whose process is paused or dead
+cannot drop it; such reads are counted and not checked. And FUSE does not report `mmap`, nor through which descriptor a page was
+dirtied, so a lost store may fail every writer of that file on that mount.
+
+| Build and flags | Violations |
+|---|---|
+| b8319d9, default | 1,049 `slots`, 25 `lost_lock`, 15 `append_once`, 10 `linearizable`, 4 `available`, and from the deadlock 36 `progress` and 26 `refusal`, in 125,404 operations |
+| b8319d9, `--profiles siblings --faults clock-jump` | 53 `hang`; the run ended itself after 67 s |
+| Without `CAP_ASYNC_DIO`, a fix for reordered appends | A short io_uring read returned the file repeated until the buffer was full: the kernel's synchronous path does not advance the position for the retry |
+| The first fix of lost locks | The Go client's `Truncate` still succeeded |
+
 ## Runs with overlapping faults and clock jumps
 
 All with `--overlap` and the default faults, on a shared machine. None showed a wrong answer.
