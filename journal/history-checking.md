@@ -119,7 +119,7 @@ b8319d9 passed this check, and still lost a SQLite commit, served stale mappings
 | P2: appends never overlap | `append_once` | `general`, `methods` | |
 | P3: refusal within 5 s, and none without a cause | `available`, `refusal`, `progress`, `fsck` | all | Paths of a third site |
 | P4, P5 | `false_enoent`, `atomic_name` | `general` | |
-| Locks exclude, and a lost one is reported for good | `lock`, `lost_lock`, `lost_update` | `general`, `locks` | Byte ranges, process locks, waiting for a lock |
+| Locks exclude, and a lost one is reported for good | `lock`, `lost_lock`, `lost_update` | `general`, `locks` | Byte ranges, waiting for a lock |
 | A file stays open after its last name is gone | `open_file`, `available` | `methods`, `mappings` | Thousands of files, pauses above 7 s, `O_PATH` |
 | No deadlock | `hang`, `progress` | all | Unbounded growth |
 

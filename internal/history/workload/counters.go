@@ -23,7 +23,7 @@ func (c *client) runLockLoad(ctx context.Context) {
 	for ctx.Err() == nil {
 		counters := c.chooseArea().counters
 		o := counters[c.random.IntN(len(counters))]
-		if c.IsGoClient && !o.isFlock {
+		if !c.canLock(o) {
 			continue
 		}
 		// The descriptor stays open, so that the lock can be requested while its directory is cut off.
@@ -43,7 +43,7 @@ func (c *client) pauseUnderLock() { time.Sleep(c.drawPause(lockPauseFactor * c.o
 
 func (c *client) lockHandle(h *handle) *history.Operation {
 	lock := &history.Operation{Kind: history.KindLock}
-	c.runOnHandle(h, lock, func() error { return h.TryLock(h.object.isFlock, true) })
+	c.runOnHandle(h, lock, func() error { return h.TryLock(h.object.lockKind, true) })
 	return lock
 }
 

@@ -275,9 +275,14 @@ func (c *client) createFile(runCall callRunner, path string, stamp history.ID, c
 	return runCall(file.Close)
 }
 
+// canLock reports whether the client's lock on o exists, and excludes all other clients.
+func (c *client) canLock(o *object) bool {
+	return o.lockKind == LockFlock || !c.IsGoClient && (o.lockKind != LockProcess || c.isAloneInGroup)
+}
+
 // holdLock tries to hold a lock on a new descriptor for a while. It returns false if that failed.
 func (c *client) holdLock(o *object, isExclusive bool) bool {
-	if c.IsGoClient && !o.isFlock {
+	if !c.canLock(o) {
 		return true
 	}
 	h := c.openHandle(o, os.O_RDWR)
@@ -289,7 +294,7 @@ func (c *client) holdLock(o *object, isExclusive bool) bool {
 	if isExclusive {
 		operation.Kind = history.KindLock
 	}
-	isLocked := c.runOperation(o, operation, func() error { return h.TryLock(o.isFlock, isExclusive) })
+	isLocked := c.runOperation(o, operation, func() error { return h.TryLock(o.lockKind, isExclusive) })
 	if isLocked && c.options.Phase == PhaseLoad {
 		time.Sleep(c.drawPause(100 * time.Millisecond))
 	}

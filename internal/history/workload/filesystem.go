@@ -30,6 +30,17 @@ type FileSystem interface {
 	HoldTree(ctx context.Context, path, site string) error
 }
 
+// LockKind selects the system call of a lock.
+type LockKind int
+
+// The kinds of lock. The Go client has only LockFlock.
+const (
+	LockOpenFileDescription LockKind = iota
+	LockFlock
+	// LockProcess is F_SETLK, which does not exclude the other clients of the same process.
+	LockProcess
+)
+
 // File is an open file.
 type File interface {
 	// ReadAt is pread(2): the end of the file is no error.
@@ -41,8 +52,7 @@ type File interface {
 	Truncate(size int64) error
 	GetSize() (int64, error)
 	Sync() error
-	// TryLock locks the whole file until Close, or fails with EAGAIN. Unless isFlock is set, it
-	// takes an open file description lock.
-	TryLock(isFlock, isExclusive bool) error
+	// TryLock locks the whole file until Close, or fails with EAGAIN.
+	TryLock(kind LockKind, isExclusive bool) error
 	Close() error
 }

@@ -131,7 +131,7 @@ func (f goFile) GetSize() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f goFile) TryLock(_, isExclusive bool) error {
+func (f goFile) TryLock(_ LockKind, isExclusive bool) error {
 	if isExclusive {
 		return f.File.TryLock(roamfs.LockExclusive)
 	}

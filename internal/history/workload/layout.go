@@ -36,8 +36,8 @@ type object struct {
 	isDirectory bool
 	// hasFixedSize states that a ClassFile always has maxBlocks blocks, so that it can be mapped.
 	hasFixedSize bool
-	// isFlock selects the kind of lock of a ClassLock or a ClassCounter.
-	isFlock bool
+	// lockKind is that of a ClassLock or a ClassCounter.
+	lockKind LockKind
 	// isXattr selects an extended attribute instead of the mode for a ClassAttribute.
 	isXattr bool
 }
@@ -124,7 +124,7 @@ func buildArea(directory, heldAt string) *area {
 	add("b/c/large", history.ClassFile, object{maxBlocks: 20 * blocksPerMiB})
 	add("renamed-directory", history.ClassName, object{positions: listPositions("directory", "a", "b", "b", "b/c"), isDirectory: true})
 	add("created-file", history.ClassName, object{positions: listPositions("marker", "a")})
-	add("b/flock", history.ClassLock, object{isFlock: true})
+	add("b/flock", history.ClassLock, object{lockKind: LockFlock})
 	add("b/c/cache", history.ClassSave, object{maxBlocks: 20 * blocksPerMiB})
 	add("a/fcntl", history.ClassLock, object{})
 	add("a/file-mode", history.ClassAttribute, object{})
@@ -141,7 +141,11 @@ func buildArea(directory, heldAt string) *area {
 	a.journal = build("b/c/journal", history.ClassLog, object{})
 	a.slots = build("b/slots", history.ClassSlots, object{maxBlocks: blocksPerPage, hasFixedSize: true})
 	a.published = build("b/published", history.ClassSave, object{maxBlocks: 256 * blocksPerKiB})
-	a.counters = []*object{build("b/flock-counter", history.ClassCounter, object{isFlock: true}), build("a/fcntl-counter", history.ClassCounter, object{})}
+	a.counters = []*object{
+		build("b/flock-counter", history.ClassCounter, object{lockKind: LockFlock}),
+		build("a/fcntl-counter", history.ClassCounter, object{}),
+		build("b/c/process-counter", history.ClassCounter, object{lockKind: LockProcess}),
+	}
 	return a
 }
 

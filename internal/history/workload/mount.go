@@ -196,13 +196,17 @@ func (f mountFile) GetSize() (int64, error) {
 func (f mountFile) Sync() error  { return os.NewSyscallError("fsync", unix.Fsync(int(f))) }
 func (f mountFile) Close() error { return os.NewSyscallError("close", unix.Close(int(f))) }
 
-func (f mountFile) TryLock(isFlock, isExclusive bool) error {
+func (f mountFile) TryLock(kind LockKind, isExclusive bool) error {
 	mode, lock := unix.LOCK_SH, unix.Flock_t{Type: unix.F_RDLCK}
 	if isExclusive {
 		mode, lock.Type = unix.LOCK_EX, unix.F_WRLCK
 	}
-	if isFlock {
+	if kind == LockFlock {
 		return os.NewSyscallError("flock", unix.Flock(int(f), mode|unix.LOCK_NB))
 	}
-	return os.NewSyscallError("fcntl", unix.FcntlFlock(uintptr(f), unix.F_OFD_SETLK, &lock))
+	command := unix.F_OFD_SETLK
+	if kind == LockProcess {
+		command = unix.F_SETLK
+	}
+	return os.NewSyscallError("fcntl", unix.FcntlFlock(uintptr(f), command, &lock))
 }

@@ -93,7 +93,9 @@ func Run(ctx context.Context, options *Options, targets []Target, recorder *hist
 	var group errgroup.Group
 	for index, target := range targets {
 		group.Go(func() error {
-			return runPhase(newClient(options, options.FirstClient+uint32(index), target, recorder), ctx)
+			c := newClient(options, options.FirstClient+uint32(index), target, recorder)
+			c.isAloneInGroup = len(targets) <= options.GroupCount
+			return runPhase(c, ctx)
 		})
 	}
 	runExtraClients(ctx, options, targets, recorder)
@@ -127,6 +129,8 @@ type client struct {
 	random   *rand.Rand
 
 	number, sequence uint32
+	// isAloneInGroup states that no other client of this process uses the same files.
+	isAloneInGroup bool
 	// handles are the descriptors that stay open between steps.
 	handles map[handleKey]*handle
 	// retryTimes has, for each object whose mutation failed, when to try the next. A failed mutation
