@@ -205,6 +205,9 @@ func (host *Host) SetPlacement(group uint32, nodes []uint32) { host.node.SetPlac
 // GetStatus returns the state of the node and of its replicas.
 func (host *Host) GetStatus() Status { return host.node.GetStatus() }
 
+// GetDiskVersion returns the result of core.Node.GetDiskVersion.
+func (host *Host) GetDiskVersion() *pb.DiskVersion { return host.node.GetDiskVersion() }
+
 // ViewState calls view with a consistent snapshot of the rows of group, on the caller's goroutine.
 // The snapshot may lack the commands that are being applied. A closed host passes no rows.
 func (host *Host) ViewState(group uint32, view func(kv.Reader)) {

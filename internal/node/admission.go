@@ -61,6 +61,14 @@ func (admission *siteAdmission) isConfirmedBy(site uint32) bool {
 	return state.ConfirmedSites&(1<<site) != 0 && state.ObjectingSites == 0
 }
 
+// getDiskVersion is pb.SiteUpdate.disk_version.
+func (node *Node) getDiskVersion() *pb.DiskVersion {
+	if !node.admission.isServing() {
+		return nil
+	}
+	return node.host.GetDiskVersion()
+}
+
 // mergeState adds what this or another node of the site has learnt. It never blocks.
 func (admission *siteAdmission) mergeState(learnt *pb.SiteAdmission) {
 	for {

@@ -36,6 +36,7 @@ type announcer struct {
 	wake chan struct{}
 	// processID and lastSequence number the updates. Only the sender uses them.
 	processID, lastSequence uint64
+	hasSentDiskVersion      bool
 
 	mutex sync.Mutex
 	// terms has the groups that this node leads.
@@ -170,10 +171,15 @@ func (announcer *announcer) sendUpdates() {
 	update := &pb.SiteUpdate{Node: node.number, MapVersion: siteMap.Version, ProcessId: announcer.processID, Sequence: announcer.lastSequence}
 	update.ShardCount, update.Suspension = node.clusterFile.ShardCount, node.admission.describeSuspension()
 	update.Degradation = node.health.degradation.Load()
+	update.DiskVersion = node.getDiskVersion()
 	nodeUpdate := update.CloneVT()
 	nodeUpdate.Admission, nodeUpdate.HasOriginalDirectory = node.admission.state.Load(), node.admission.hasOriginalDirectory
 	nodeUpdate.ReadyLearners, nodeUpdate.Capacity = node.learners.listReady(), node.getCapacity()
 	announcer.mutex.Lock()
+	// A mount sends no request to a restarted node before it has its disk version.
+	if hasDiskVersion := update.DiskVersion != nil; hasDiskVersion != announcer.hasSentDiskVersion {
+		announcer.hasSentDiskVersion, announcer.hasChanged = hasDiskVersion, true
+	}
 	for group, term := range announcer.terms {
 		update.Leaderships = append(update.Leaderships, &pb.Leadership{Group: group, Term: term})
 	}

@@ -472,6 +472,8 @@ type SiteUpdate struct {
 	ShardCount uint32 `protobuf:"varint,13,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// suspension, if not empty, is why the sender serves no request.
 	Suspension string `protobuf:"bytes,10,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// disk_version is absent unless the sender has a replica and its site serves.
+	DiskVersion *DiskVersion `protobuf:"bytes,14,opt,name=disk_version,json=diskVersion,proto3" json:"disk_version,omitempty"`
 	// The remaining fields are sent only to nodes.
 	ReadyLearners []*ReadyLearner `protobuf:"bytes,5,rep,name=ready_learners,json=readyLearners,proto3" json:"ready_learners,omitempty"`
 	Capacity      *Capacity       `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
@@ -570,6 +572,13 @@ func (x *SiteUpdate) GetSuspension() string {
 	return ""
 }
 
+func (x *SiteUpdate) GetDiskVersion() *DiskVersion {
+	if x != nil {
+		return x.DiskVersion
+	}
+	return nil
+}
+
 func (x *SiteUpdate) GetReadyLearners() []*ReadyLearner {
 	if x != nil {
 		return x.ReadyLearners
@@ -605,6 +614,59 @@ func (x *SiteUpdate) GetHasOriginalDirectory() bool {
 	return false
 }
 
+// DiskVersion rises, in the order of its fields, with each start of a node, unless its site has lost data.
+type DiskVersion struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation     uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	StartGeneration uint64                 `protobuf:"varint,2,opt,name=start_generation,json=startGeneration,proto3" json:"start_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DiskVersion) Reset() {
+	*x = DiskVersion{}
+	mi := &file_sitemap_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskVersion) ProtoMessage() {}
+
+func (x *DiskVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_sitemap_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskVersion.ProtoReflect.Descriptor instead.
+func (*DiskVersion) Descriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DiskVersion) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *DiskVersion) GetStartGeneration() uint64 {
+	if x != nil {
+		return x.StartGeneration
+	}
+	return 0
+}
+
 // SiteAdmission is what the running nodes of a site know about the age of its disks. It is never
 // stored, so it lasts exactly while some node of the site runs.
 type SiteAdmission struct {
@@ -620,7 +682,7 @@ type SiteAdmission struct {
 
 func (x *SiteAdmission) Reset() {
 	*x = SiteAdmission{}
-	mi := &file_sitemap_proto_msgTypes[6]
+	mi := &file_sitemap_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +694,7 @@ func (x *SiteAdmission) String() string {
 func (*SiteAdmission) ProtoMessage() {}
 
 func (x *SiteAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[6]
+	mi := &file_sitemap_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +707,7 @@ func (x *SiteAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteAdmission.ProtoReflect.Descriptor instead.
 func (*SiteAdmission) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{6}
+	return file_sitemap_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteAdmission) GetIsAdmitted() bool {
@@ -684,7 +746,7 @@ type SiteHistory struct {
 
 func (x *SiteHistory) Reset() {
 	*x = SiteHistory{}
-	mi := &file_sitemap_proto_msgTypes[7]
+	mi := &file_sitemap_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +758,7 @@ func (x *SiteHistory) String() string {
 func (*SiteHistory) ProtoMessage() {}
 
 func (x *SiteHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[7]
+	mi := &file_sitemap_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +771,7 @@ func (x *SiteHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteHistory.ProtoReflect.Descriptor instead.
 func (*SiteHistory) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{7}
+	return file_sitemap_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteHistory) GetRuns() []*SiteRun {
@@ -744,7 +806,7 @@ type SiteRun struct {
 
 func (x *SiteRun) Reset() {
 	*x = SiteRun{}
-	mi := &file_sitemap_proto_msgTypes[8]
+	mi := &file_sitemap_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +818,7 @@ func (x *SiteRun) String() string {
 func (*SiteRun) ProtoMessage() {}
 
 func (x *SiteRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[8]
+	mi := &file_sitemap_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +831,7 @@ func (x *SiteRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRun.ProtoReflect.Descriptor instead.
 func (*SiteRun) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{8}
+	return file_sitemap_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SiteRun) GetId() uint64 {
@@ -797,7 +859,7 @@ type SitePosition struct {
 
 func (x *SitePosition) Reset() {
 	*x = SitePosition{}
-	mi := &file_sitemap_proto_msgTypes[9]
+	mi := &file_sitemap_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +871,7 @@ func (x *SitePosition) String() string {
 func (*SitePosition) ProtoMessage() {}
 
 func (x *SitePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[9]
+	mi := &file_sitemap_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +884,7 @@ func (x *SitePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SitePosition.ProtoReflect.Descriptor instead.
 func (*SitePosition) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{9}
+	return file_sitemap_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SitePosition) GetRun() uint64 {
@@ -851,7 +913,7 @@ type SiteReport struct {
 
 func (x *SiteReport) Reset() {
 	*x = SiteReport{}
-	mi := &file_sitemap_proto_msgTypes[10]
+	mi := &file_sitemap_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +925,7 @@ func (x *SiteReport) String() string {
 func (*SiteReport) ProtoMessage() {}
 
 func (x *SiteReport) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[10]
+	mi := &file_sitemap_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +938,7 @@ func (x *SiteReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteReport.ProtoReflect.Descriptor instead.
 func (*SiteReport) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{10}
+	return file_sitemap_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteReport) GetSite() uint32 {
@@ -915,7 +977,7 @@ type HistoryCommand struct {
 
 func (x *HistoryCommand) Reset() {
 	*x = HistoryCommand{}
-	mi := &file_sitemap_proto_msgTypes[11]
+	mi := &file_sitemap_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +989,7 @@ func (x *HistoryCommand) String() string {
 func (*HistoryCommand) ProtoMessage() {}
 
 func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[11]
+	mi := &file_sitemap_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1002,7 @@ func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCommand.ProtoReflect.Descriptor instead.
 func (*HistoryCommand) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{11}
+	return file_sitemap_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HistoryCommand) GetKind() isHistoryCommand_Kind {
@@ -1012,7 +1074,7 @@ type ReadyLearner struct {
 
 func (x *ReadyLearner) Reset() {
 	*x = ReadyLearner{}
-	mi := &file_sitemap_proto_msgTypes[12]
+	mi := &file_sitemap_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1086,7 @@ func (x *ReadyLearner) String() string {
 func (*ReadyLearner) ProtoMessage() {}
 
 func (x *ReadyLearner) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[12]
+	mi := &file_sitemap_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1099,7 @@ func (x *ReadyLearner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyLearner.ProtoReflect.Descriptor instead.
 func (*ReadyLearner) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{12}
+	return file_sitemap_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadyLearner) GetGroup() uint32 {
@@ -1064,7 +1126,7 @@ type Capacity struct {
 
 func (x *Capacity) Reset() {
 	*x = Capacity{}
-	mi := &file_sitemap_proto_msgTypes[13]
+	mi := &file_sitemap_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1138,7 @@ func (x *Capacity) String() string {
 func (*Capacity) ProtoMessage() {}
 
 func (x *Capacity) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[13]
+	mi := &file_sitemap_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1151,7 @@ func (x *Capacity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
 func (*Capacity) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{13}
+	return file_sitemap_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Capacity) GetTotalBytes() uint64 {
@@ -1116,7 +1178,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_sitemap_proto_msgTypes[14]
+	mi := &file_sitemap_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1190,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[14]
+	mi := &file_sitemap_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1203,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{14}
+	return file_sitemap_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Leadership) GetGroup() uint32 {
@@ -1194,7 +1256,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"addedNodes\x12!\n" +
 	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
-	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\"\xa3\x04\n" +
+	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\"\xdb\x04\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
@@ -1210,12 +1272,16 @@ const file_sitemap_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18\n" +
 	" \x01(\tR\n" +
-	"suspension\x12;\n" +
+	"suspension\x126\n" +
+	"\fdisk_version\x18\x0e \x01(\v2\x13.roamfs.DiskVersionR\vdiskVersion\x12;\n" +
 	"\x0eready_learners\x18\x05 \x03(\v2\x14.roamfs.ReadyLearnerR\rreadyLearners\x12,\n" +
 	"\bcapacity\x18\x06 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x125\n" +
 	"\vdegradation\x18\t \x01(\v2\x13.roamfs.DegradationR\vdegradation\x123\n" +
 	"\tadmission\x18\v \x01(\v2\x15.roamfs.SiteAdmissionR\tadmission\x124\n" +
-	"\x16has_original_directory\x18\f \x01(\bR\x14hasOriginalDirectory\"\x82\x01\n" +
+	"\x16has_original_directory\x18\f \x01(\bR\x14hasOriginalDirectory\"Z\n" +
+	"\vDiskVersion\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
+	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\"\x82\x01\n" +
 	"\rSiteAdmission\x12\x1f\n" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
 	"isAdmitted\x12'\n" +
@@ -1273,7 +1339,7 @@ func file_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_sitemap_proto_goTypes = []any{
 	(SiteNodeState)(0),       // 0: roamfs.SiteNodeState
 	(*SiteMap)(nil),          // 1: roamfs.SiteMap
@@ -1282,16 +1348,17 @@ var file_sitemap_proto_goTypes = []any{
 	(*ReplicaSet)(nil),       // 4: roamfs.ReplicaSet
 	(*MembershipChange)(nil), // 5: roamfs.MembershipChange
 	(*SiteUpdate)(nil),       // 6: roamfs.SiteUpdate
-	(*SiteAdmission)(nil),    // 7: roamfs.SiteAdmission
-	(*SiteHistory)(nil),      // 8: roamfs.SiteHistory
-	(*SiteRun)(nil),          // 9: roamfs.SiteRun
-	(*SitePosition)(nil),     // 10: roamfs.SitePosition
-	(*SiteReport)(nil),       // 11: roamfs.SiteReport
-	(*HistoryCommand)(nil),   // 12: roamfs.HistoryCommand
-	(*ReadyLearner)(nil),     // 13: roamfs.ReadyLearner
-	(*Capacity)(nil),         // 14: roamfs.Capacity
-	(*Leadership)(nil),       // 15: roamfs.Leadership
-	(*Degradation)(nil),      // 16: roamfs.Degradation
+	(*DiskVersion)(nil),      // 7: roamfs.DiskVersion
+	(*SiteAdmission)(nil),    // 8: roamfs.SiteAdmission
+	(*SiteHistory)(nil),      // 9: roamfs.SiteHistory
+	(*SiteRun)(nil),          // 10: roamfs.SiteRun
+	(*SitePosition)(nil),     // 11: roamfs.SitePosition
+	(*SiteReport)(nil),       // 12: roamfs.SiteReport
+	(*HistoryCommand)(nil),   // 13: roamfs.HistoryCommand
+	(*ReadyLearner)(nil),     // 14: roamfs.ReadyLearner
+	(*Capacity)(nil),         // 15: roamfs.Capacity
+	(*Leadership)(nil),       // 16: roamfs.Leadership
+	(*Degradation)(nil),      // 17: roamfs.Degradation
 }
 var file_sitemap_proto_depIdxs = []int32{
 	2,  // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
@@ -1301,19 +1368,20 @@ var file_sitemap_proto_depIdxs = []int32{
 	0,  // 4: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
 	3,  // 5: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
 	1,  // 6: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
-	15, // 7: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
-	13, // 8: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
-	14, // 9: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
-	16, // 10: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
-	7,  // 11: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
-	9,  // 12: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
-	8,  // 13: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
-	11, // 14: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 7: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
+	7,  // 8: roamfs.SiteUpdate.disk_version:type_name -> roamfs.DiskVersion
+	14, // 9: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
+	15, // 10: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
+	17, // 11: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
+	8,  // 12: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
+	10, // 13: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
+	9,  // 14: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
+	12, // 15: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_sitemap_proto_init() }
@@ -1322,7 +1390,7 @@ func file_sitemap_proto_init() {
 		return
 	}
 	file_health_proto_init()
-	file_sitemap_proto_msgTypes[11].OneofWrappers = []any{
+	file_sitemap_proto_msgTypes[12].OneofWrappers = []any{
 		(*HistoryCommand_AdvanceRun)(nil),
 		(*HistoryCommand_RecordReport)(nil),
 		(*HistoryCommand_RecordObjections)(nil),
@@ -1333,7 +1401,7 @@ func file_sitemap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sitemap_proto_rawDesc), len(file_sitemap_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,8 +50,10 @@ type Connection struct {
 	configMutex sync.Mutex
 	config      atomic.Pointer[cluster.Config]
 
-	// nodeReports maps a node number to its nodeReport.
+	// nodeReports maps a node number to its nodeReport. reportMutex serialises its updates.
 	nodeReports sync.Map
+	reportMutex sync.Mutex
+	hasLostData atomic.Bool
 
 	sessionMutex sync.RWMutex
 	sessions     map[uint64]*Session
@@ -140,7 +142,7 @@ func (connection *Connection) broadcastFrame(service transport.Service, payload 
 
 // sendMessage may drop message, like the network.
 func (connection *Connection) sendMessage(node uint32, message *pb.Message) {
-	if report, _ := connection.getNodeReport(node); report.mismatch != nil {
+	if !connection.maySend(node, message) {
 		return
 	}
 	lane, maxDelay := transport.LaneControl, time.Duration(0)
@@ -184,8 +186,14 @@ func (connection *Connection) handleConnect(conn *transport.Conn, lane transport
 	conn.Send(transport.ServiceSiteMap, nil)
 	for _, session := range connection.listSessions() {
 		conn.Send(transport.ServiceShard, session.encodeHello())
+	}
+	connection.scheduleResends(conn.GetPeerIdentity().Node)
+}
+
+func (connection *Connection) scheduleResends(node uint32) {
+	for _, session := range connection.listSessions() {
 		for shard := range session.iterateShards {
-			shard.scheduleResend(conn.GetPeerIdentity().Node)
+			shard.scheduleResend(node)
 		}
 	}
 }
@@ -202,7 +210,7 @@ func (connection *Connection) handleLeaderChange(group, node uint32) {
 }
 
 func (connection *Connection) receiveSiteUpdate(conn *transport.Conn, payload []byte) {
-	err := connection.checkSiteUpdate(conn.GetPeerIdentity().Node, payload)
+	err := connection.checkSiteUpdate(conn, payload)
 	if err == nil {
 		err = connection.watcher.Receive(payload)
 	}

@@ -1,7 +1,9 @@
 package session
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -24,7 +26,14 @@ type nodeReport struct {
 	mismatch error
 	// suspension is pb.SiteUpdate.suspension.
 	suspension string
+	// disk is the last pb.DiskVersion of the node, or nil. processID sent it on diskConn.
+	disk      *pb.DiskVersion
+	processID uint64
+	diskConn  *transport.Conn
 }
+
+// errDataLost is final: the inode numbers that the process has handed out may name other files now.
+var errDataLost = errors.New("the site was emptied or restored from a backup while this mount was running: mount again")
 
 func (connection *Connection) getNodeReport(node uint32) (report nodeReport, hasReported bool) {
 	value, hasReported := connection.nodeReports.Load(node)
@@ -32,22 +41,54 @@ func (connection *Connection) getNodeReport(node uint32) (report nodeReport, has
 	return report, hasReported
 }
 
-// checkSiteUpdate records the report in an encoded pb.SiteUpdate of node, and returns its mismatch.
-func (connection *Connection) checkSiteUpdate(node uint32, payload []byte) error {
-	update := &pb.SiteUpdate{}
+// checkSiteUpdate records the report in an encoded pb.SiteUpdate, and returns why its sender cannot be used.
+func (connection *Connection) checkSiteUpdate(conn *transport.Conn, payload []byte) error {
+	update, node := &pb.SiteUpdate{}, conn.GetPeerIdentity().Node
 	if err := update.UnmarshalVTUnsafe(payload); err != nil {
 		return fmt.Errorf("decode site update: %w", err)
 	}
-	report := nodeReport{suspension: update.Suspension}
+	connection.reportMutex.Lock()
+	defer connection.reportMutex.Unlock()
+	// A closed connection can deliver an update after its successor.
+	if conn.Err() != nil {
+		return nil
+	}
+	report, _ := connection.getNodeReport(node)
+	report.mismatch, report.suspension = nil, update.Suspension
 	if update.ShardCount != connection.shardCount {
 		report.mismatch = fmt.Errorf("shard_count is %d in the cluster file and %d at the node", connection.shardCount, update.ShardCount)
+	} else if disk := update.DiskVersion; disk != nil {
+		if report.disk != nil && update.ProcessId != report.processID && compareDiskVersions(disk, report.disk) <= 0 {
+			connection.hasLostData.Store(true)
+		}
+		if report.diskConn != nil && report.diskConn != conn {
+			defer connection.scheduleResends(node)
+		}
+		report.disk, report.processID, report.diskConn = disk, update.ProcessId, conn
 	}
 	connection.nodeReports.Store(node, report)
+	if connection.hasLostData.Load() {
+		return errDataLost
+	}
 	return report.mismatch
+}
+
+func compareDiskVersions(left, right *pb.DiskVersion) int {
+	return cmp.Or(cmp.Compare(left.Incarnation, right.Incarnation), cmp.Compare(left.StartGeneration, right.StartGeneration))
+}
+
+// maySend holds back the requests to a node that may have restarted, until it has reported its disk again.
+func (connection *Connection) maySend(node uint32, message *pb.Message) bool {
+	report, _ := connection.getNodeReport(node)
+	isDiskUnknown := report.diskConn != nil && report.diskConn.Err() != nil
+	return report.mismatch == nil && !connection.hasLostData.Load() && (!isDiskUnknown || message.Fragment == 0)
 }
 
 // findIncompatibility returns why this process cannot use node although it reaches it, or nil.
 func (connection *Connection) findIncompatibility(node uint32) error {
+	if connection.hasLostData.Load() {
+		return errDataLost
+	}
 	report, _ := connection.getNodeReport(node)
 	err := report.mismatch
 	if dialError := connection.getPeer(node, transport.LaneControl).GetError(); transport.IsHandshakeRefusal(dialError) {

@@ -54,6 +54,17 @@ func (own *identity) stampEnvelope(envelope *pb.RaftEnvelope) {
 	envelope.SiteFingerprint = own.siteFingerprint
 }
 
+// GetDiskVersion returns nil unless the node has a running replica and has written since it started.
+func (node *Node) GetDiskVersion() (version *pb.DiskVersion) {
+	node.runStep(func() {
+		hasReplica := slices.ContainsFunc(node.groups, func(group *Group) bool { return group.replica != nil })
+		if own := &node.identity; hasReplica && own.generation > own.startGeneration {
+			version = &pb.DiskVersion{Incarnation: own.incarnation, StartGeneration: own.startGeneration}
+		}
+	})
+	return version
+}
+
 func computeSiteFingerprint(groups []InitialGroup) uint64 {
 	var encoded []byte
 	for _, group := range groups {
