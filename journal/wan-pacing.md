@@ -149,3 +149,18 @@ process, used 0.63 cores; the shares of nodes and emulator were not separated.
 With 18 nodes on 2 cores, `bench split-ownership --handoffs 64 --rounds destinations` logs hundreds of route changes. A session that is silent for 1.5 s closes, and
 its successor needs 19 TLS handshakes, which probably starve the next one. The command failed in 3 of 4 runs at b1f9a58, and in 2 of 4 at 101d2a8, with refusals after
 6.1 and 6.6 s. Closing after 3 s shortened the recovery from 7 to 54 s down to 6 to 8 s, but 3 of 4 runs still had a late refusal, so it was not kept.
+
+## Sessions closed on slow links
+A steady link of 2 Mbit/s closed nothing. A drop from 1,000 to 2 Mbit/s under 32 reads of 1 MiB did, and the cause was never the session's own
+timeout: each of the 67 connections had the transport's timeout of 1.2 s, and the loss of one closes all. My first guess, that a receiver
+acknowledges only whole frames, was wrong. It acknowledged whole TLS records, and a lane with a 64th of the link needs 4 s for one.
+
+| Variant, at round trips of 40, 150 and 400 ms, load average 30 to 110 | Runs with an interrupted call |
+|---|---|
+| Before | 1 of 6 |
+| Bytes of an incomplete record are acknowledged | 7 of 12 |
+| That, with timeouts of 10 s for bulk lanes and 2 s for the others (chosen) | 0 of 12 |
+
+The first two rows differ by noise, as far as I can tell. A variant with one node per site still had 3 s of silence in 1 of 8 runs, which was not examined.
+At 1 Mbit/s and 400 ms the session always closes. It sends 12 MB before the first feedback, and the emulator, which has no congestion window, then gives
+the probe lane one turn in 0.8 s.

@@ -33,6 +33,10 @@ const (
 	// After suspectTicks without an echo new traffic avoids the session. After closeTicks it is closed.
 	suspectTicks = 7
 	closeTicks   = 15
+	// Probes detect the failure of the link or the peer, so these timeouts only detect that of one connection.
+	// On a slow link, a bulk lane can wait seconds for its share.
+	smallLaneTimeout = 2 * time.Second
+	bulkLaneTimeout  = 10 * time.Second
 	// The sender uses one bulk lane per laneRate bytes per second, and at least the initial ones. On a
 	// slow link, the backlogs of more lanes would add up to a long queue that probes do not see.
 	laneRate = 12e6 / 8
@@ -197,6 +201,8 @@ func (s *session) attachLane(index uint32, conn *transport.Conn) error {
 	})
 	if index >= firstBulkLane {
 		s.tuneBulkLane(conn)
+	} else {
+		conn.SetMinSilenceTimeout(smallLaneTimeout)
 	}
 	// The mutex keeps the sender from using the lane before the hello.
 	s.mutex.Lock()
@@ -215,6 +221,7 @@ func (s *session) attachLane(index uint32, conn *transport.Conn) error {
 }
 
 func (s *session) tuneBulkLane(conn *transport.Conn) {
+	conn.SetMinSilenceTimeout(bulkLaneTimeout)
 	err := errors.Join(conn.SetUnsentLimit(maxUnsentBytes), conn.SetCongestionControl(congestionControl))
 	if err != nil && !errors.Is(err, net.ErrClosed) {
 		s.gateway.congestionWarning.Do(func() {

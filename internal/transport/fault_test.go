@@ -216,3 +216,18 @@ func TestSlowRecordKeepsTheConnection(t *testing.T) {
 	_, err = conn.Call(t.Context(), serviceCustom, make([]byte, 15<<10))
 	p.requireNoError(err)
 }
+
+func TestMinSilenceTimeoutOutlastsAStall(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	link, address := p.startLink(wan.Shape{})
+	conn := p.dialAddress(address)
+	_, err := conn.Call(t.Context(), serviceEcho)
+	p.requireNoError(err)
+	time.Sleep(time.Second) // The response is acknowledged by now.
+	conn.SetMinSilenceTimeout(testTimeout)
+	link.AToB.SetDown(true) // The server keeps its default timeout, and expects no answer.
+	time.AfterFunc(3*time.Second, func() { link.AToB.SetDown(false) })
+	_, err = conn.Call(t.Context(), serviceEcho)
+	p.requireNoError(err)
+}
