@@ -44,8 +44,9 @@ const (
 	// CutTimeout replaces RefusalTimeout when no route reaches the peer's site, which no election there
 	// can cause. It leaves a system call 2 of its 5 s for the requests that follow a wait for that site.
 	CutTimeout = 3 * time.Second
-	// OrphanTimeout is how long an unlinked fragment outlives the last read that reached its owner.
+	// OrphanTimeout is how long an unlinked fragment that several mounts have used outlives the last read
+	// that reached its owner, even without a reference.
 	OrphanTimeout = 20 * time.Second
-	// OrphanRefreshInterval is how often a mount reads each open fragment that may be an orphan.
-	OrphanRefreshInterval = 4 * time.Second
+	// MountTimeout is how long a silent mount keeps unlinked fragments from being deleted.
+	MountTimeout = 90 * time.Second
 )

@@ -332,6 +332,7 @@ type Message struct {
 	//	*Message_FindChildren
 	//	*Message_SetPin
 	//	*Message_Push
+	//	*Message_FindReferences
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -644,6 +645,15 @@ func (x *Message) GetPush() *Push {
 	return nil
 }
 
+func (x *Message) GetFindReferences() *FindReferences {
+	if x != nil {
+		if x, ok := x.Body.(*Message_FindReferences); ok {
+			return x.FindReferences
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -744,6 +754,10 @@ type Message_Push struct {
 	Push *Push `protobuf:"bytes,42,opt,name=push,proto3,oneof"`
 }
 
+type Message_FindReferences struct {
+	FindReferences *FindReferences `protobuf:"bytes,48,opt,name=find_references,json=findReferences,proto3,oneof"`
+}
+
 func (*Message_Reply) isMessage_Body() {}
 
 func (*Message_Read) isMessage_Body() {}
@@ -789,6 +803,8 @@ func (*Message_FindChildren) isMessage_Body() {}
 func (*Message_SetPin) isMessage_Body() {}
 
 func (*Message_Push) isMessage_Body() {}
+
+func (*Message_FindReferences) isMessage_Body() {}
 
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2086,9 +2102,7 @@ type Remove struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// entry is the expected current entry.
-	Entry *Entry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
-	// is_closed states that the sender has no open handle on the child.
-	IsClosed      bool `protobuf:"varint,3,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	Entry         *Entry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2137,13 +2151,6 @@ func (x *Remove) GetEntry() *Entry {
 	return nil
 }
 
-func (x *Remove) GetIsClosed() bool {
-	if x != nil {
-		return x.IsClosed
-	}
-	return false
-}
-
 type Rename struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SourceDirectory uint64                 `protobuf:"fixed64,1,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
@@ -2156,8 +2163,6 @@ type Rename struct {
 	// followed by its ancestors up to and including the lowest common one.
 	SourceAncestors []uint64 `protobuf:"fixed64,6,rep,packed,name=source_ancestors,json=sourceAncestors,proto3" json:"source_ancestors,omitempty"`
 	TargetAncestors []uint64 `protobuf:"fixed64,7,rep,packed,name=target_ancestors,json=targetAncestors,proto3" json:"target_ancestors,omitempty"`
-	// is_closed states that the sender has no open handle on target.child.
-	IsClosed bool `protobuf:"varint,8,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	// replaces_any_file lets the owner replace whichever file has the target name by then, or none,
 	// instead of reporting a conflict. It does not in a sticky directory, where the sender has checked
 	// the owner of target.child. The source must not be a directory.
@@ -2243,13 +2248,6 @@ func (x *Rename) GetTargetAncestors() []uint64 {
 		return x.TargetAncestors
 	}
 	return nil
-}
-
-func (x *Rename) GetIsClosed() bool {
-	if x != nil {
-		return x.IsClosed
-	}
-	return false
 }
 
 func (x *Rename) GetReplacesAnyFile() bool {
@@ -2751,6 +2749,61 @@ func (x *Probe) GetAwaitsCloses() bool {
 	return false
 }
 
+// FindReferences asks a peer shard, which asks its registered mounts, which of orphans are still referenced.
+// Reply.fragments lists those.
+type FindReferences struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Orphans []uint64               `protobuf:"fixed64,1,rep,packed,name=orphans,proto3" json:"orphans,omitempty"`
+	// mount is the receiver, if that is a mount.
+	Mount         uint64 `protobuf:"fixed64,2,opt,name=mount,proto3" json:"mount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindReferences) Reset() {
+	*x = FindReferences{}
+	mi := &file_message_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindReferences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindReferences) ProtoMessage() {}
+
+func (x *FindReferences) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindReferences.ProtoReflect.Descriptor instead.
+func (*FindReferences) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FindReferences) GetOrphans() []uint64 {
+	if x != nil {
+		return x.Orphans
+	}
+	return nil
+}
+
+func (x *FindReferences) GetMount() uint64 {
+	if x != nil {
+		return x.Mount
+	}
+	return 0
+}
+
 // Inspect returns the stored Inodes of those fragments that the owner of Message.fragment owns.
 // It grants and recalls nothing, and does not count as use.
 type Inspect struct {
@@ -2771,7 +2824,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2836,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2849,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -2847,7 +2900,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2912,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2925,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -2907,7 +2960,7 @@ type ExpectRemoval struct {
 
 func (x *ExpectRemoval) Reset() {
 	*x = ExpectRemoval{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +2972,7 @@ func (x *ExpectRemoval) String() string {
 func (*ExpectRemoval) ProtoMessage() {}
 
 func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +2985,7 @@ func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRemoval.ProtoReflect.Descriptor instead.
 func (*ExpectRemoval) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 // AuditExtents asks what the sender's site must do with its replicas of extents. The reply has one
@@ -2947,7 +3000,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3012,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3025,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -3001,7 +3054,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3066,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3079,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -3063,7 +3116,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3128,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3141,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -3134,7 +3187,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3199,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3212,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -3219,7 +3272,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3284,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3297,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -3296,7 +3349,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3361,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3374,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -3356,7 +3409,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3421,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3434,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -3408,7 +3461,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3473,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3486,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -3457,7 +3510,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3522,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3535,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -3517,7 +3570,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3582,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3595,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -3562,7 +3615,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3627,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3640,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3613,7 +3666,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3678,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3691,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -3659,7 +3712,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3724,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3737,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -3713,7 +3766,7 @@ type EnsureAnchor struct {
 
 func (x *EnsureAnchor) Reset() {
 	*x = EnsureAnchor{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3778,7 @@ func (x *EnsureAnchor) String() string {
 func (*EnsureAnchor) ProtoMessage() {}
 
 func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3791,7 @@ func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsureAnchor.ProtoReflect.Descriptor instead.
 func (*EnsureAnchor) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EnsureAnchor) GetDirectory() uint64 {
@@ -3768,7 +3821,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +3833,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +3846,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -3820,7 +3873,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +3885,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +3898,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -3871,7 +3924,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\x8b\v\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xce\v\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -3911,7 +3964,8 @@ const file_message_proto_rawDesc = "" +
 	"\rensure_anchor\x18' \x01(\v2\x14.roamfs.EnsureAnchorH\x00R\fensureAnchor\x12;\n" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
-	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04pushB\x06\n" +
+	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04push\x12A\n" +
+	"\x0ffind_references\x180 \x01(\v2\x16.roamfs.FindReferencesH\x00R\x0efindReferencesB\x06\n" +
 	"\x04body\"\x9b\x06\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
@@ -4033,11 +4087,10 @@ const file_message_proto_rawDesc = "" +
 	"attributes\"I\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
-	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\"n\n" +
+	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\"W\n" +
 	"\x06Remove\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
-	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\x12\x1b\n" +
-	"\tis_closed\x18\x03 \x01(\bR\bisClosedJ\x04\b\x04\x10\x05\"\xe7\x02\n" +
+	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entryJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xd0\x02\n" +
 	"\x06Rename\x12)\n" +
 	"\x10source_directory\x18\x01 \x01(\x06R\x0fsourceDirectory\x12%\n" +
 	"\x06source\x18\x02 \x01(\v2\r.roamfs.EntryR\x06source\x12)\n" +
@@ -4045,9 +4098,8 @@ const file_message_proto_rawDesc = "" +
 	"\x06target\x18\x04 \x01(\v2\r.roamfs.EntryR\x06target\x12\x1a\n" +
 	"\bexchange\x18\x05 \x01(\bR\bexchange\x12)\n" +
 	"\x10source_ancestors\x18\x06 \x03(\x06R\x0fsourceAncestors\x12)\n" +
-	"\x10target_ancestors\x18\a \x03(\x06R\x0ftargetAncestors\x12\x1b\n" +
-	"\tis_closed\x18\b \x01(\bR\bisClosed\x12*\n" +
-	"\x11replaces_any_file\x18\t \x01(\bR\x0freplacesAnyFile\"X\n" +
+	"\x10target_ancestors\x18\a \x03(\x06R\x0ftargetAncestors\x12*\n" +
+	"\x11replaces_any_file\x18\t \x01(\bR\x0freplacesAnyFileJ\x04\b\b\x10\t\"X\n" +
 	"\n" +
 	"LeaseStamp\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
@@ -4084,7 +4136,10 @@ const file_message_proto_rawDesc = "" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12#\n" +
 	"\rrelease_fence\x18\x03 \x01(\x04R\freleaseFence\x12#\n" +
-	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"\xf2\x01\n" +
+	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"@\n" +
+	"\x0eFindReferences\x12\x18\n" +
+	"\aorphans\x18\x01 \x03(\x06R\aorphans\x12\x14\n" +
+	"\x05mount\x18\x02 \x01(\x06R\x05mount\"\xf2\x01\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
@@ -4196,7 +4251,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_message_proto_goTypes = []any{
 	(Class)(0),             // 0: roamfs.Class
 	(Code)(0),              // 1: roamfs.Code
@@ -4225,117 +4280,119 @@ var file_message_proto_goTypes = []any{
 	(*Recalls)(nil),        // 24: roamfs.Recalls
 	(*RecallAck)(nil),      // 25: roamfs.RecallAck
 	(*Probe)(nil),          // 26: roamfs.Probe
-	(*Inspect)(nil),        // 27: roamfs.Inspect
-	(*Move)(nil),           // 28: roamfs.Move
-	(*ExpectRemoval)(nil),  // 29: roamfs.ExpectRemoval
-	(*AuditExtents)(nil),   // 30: roamfs.AuditExtents
-	(*ExtentClaim)(nil),    // 31: roamfs.ExtentClaim
-	(*TransactionID)(nil),  // 32: roamfs.TransactionID
-	(*Origin)(nil),         // 33: roamfs.Origin
-	(*Prepare)(nil),        // 34: roamfs.Prepare
-	(*Resolve)(nil),        // 35: roamfs.Resolve
-	(*QueryDecision)(nil),  // 36: roamfs.QueryDecision
-	(*Stage)(nil),          // 37: roamfs.Stage
-	(*Deliver)(nil),        // 38: roamfs.Deliver
-	(*Transfer)(nil),       // 39: roamfs.Transfer
-	(*Row)(nil),            // 40: roamfs.Row
-	(*PullMoves)(nil),      // 41: roamfs.PullMoves
-	(*RevokePin)(nil),      // 42: roamfs.RevokePin
-	(*EnsureAnchor)(nil),   // 43: roamfs.EnsureAnchor
-	(*FindChildren)(nil),   // 44: roamfs.FindChildren
-	(*ChildLink)(nil),      // 45: roamfs.ChildLink
-	(*Pointer)(nil),        // 46: roamfs.Pointer
-	(*SetPin)(nil),         // 47: roamfs.SetPin
-	(*Inode)(nil),          // 48: roamfs.Inode
-	(*Entry)(nil),          // 49: roamfs.Entry
-	(*Operation)(nil),      // 50: roamfs.Operation
-	(*CommitWrite)(nil),    // 51: roamfs.CommitWrite
-	(*SetAttributes)(nil),  // 52: roamfs.SetAttributes
-	(*Lock)(nil),           // 53: roamfs.Lock
-	(*Extent)(nil),         // 54: roamfs.Extent
-	(*ParentLink)(nil),     // 55: roamfs.ParentLink
+	(*FindReferences)(nil), // 27: roamfs.FindReferences
+	(*Inspect)(nil),        // 28: roamfs.Inspect
+	(*Move)(nil),           // 29: roamfs.Move
+	(*ExpectRemoval)(nil),  // 30: roamfs.ExpectRemoval
+	(*AuditExtents)(nil),   // 31: roamfs.AuditExtents
+	(*ExtentClaim)(nil),    // 32: roamfs.ExtentClaim
+	(*TransactionID)(nil),  // 33: roamfs.TransactionID
+	(*Origin)(nil),         // 34: roamfs.Origin
+	(*Prepare)(nil),        // 35: roamfs.Prepare
+	(*Resolve)(nil),        // 36: roamfs.Resolve
+	(*QueryDecision)(nil),  // 37: roamfs.QueryDecision
+	(*Stage)(nil),          // 38: roamfs.Stage
+	(*Deliver)(nil),        // 39: roamfs.Deliver
+	(*Transfer)(nil),       // 40: roamfs.Transfer
+	(*Row)(nil),            // 41: roamfs.Row
+	(*PullMoves)(nil),      // 42: roamfs.PullMoves
+	(*RevokePin)(nil),      // 43: roamfs.RevokePin
+	(*EnsureAnchor)(nil),   // 44: roamfs.EnsureAnchor
+	(*FindChildren)(nil),   // 45: roamfs.FindChildren
+	(*ChildLink)(nil),      // 46: roamfs.ChildLink
+	(*Pointer)(nil),        // 47: roamfs.Pointer
+	(*SetPin)(nil),         // 48: roamfs.SetPin
+	(*Inode)(nil),          // 49: roamfs.Inode
+	(*Entry)(nil),          // 50: roamfs.Entry
+	(*Operation)(nil),      // 51: roamfs.Operation
+	(*CommitWrite)(nil),    // 52: roamfs.CommitWrite
+	(*SetAttributes)(nil),  // 53: roamfs.SetAttributes
+	(*Lock)(nil),           // 54: roamfs.Lock
+	(*Extent)(nil),         // 55: roamfs.Extent
+	(*ParentLink)(nil),     // 56: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	46, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	47, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	8,  // 5: roamfs.Message.read:type_name -> roamfs.Read
 	12, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
 	20, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
 	25, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	27, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	28, // 10: roamfs.Message.move:type_name -> roamfs.Move
+	28, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	29, // 10: roamfs.Message.move:type_name -> roamfs.Move
 	10, // 11: roamfs.Message.warm:type_name -> roamfs.Warm
-	29, // 12: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
+	30, // 12: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
 	24, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
 	26, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
-	30, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	34, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	35, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	36, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	37, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
-	38, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	41, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	42, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	43, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
-	44, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	47, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	31, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	35, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	36, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	37, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	38, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
+	39, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	42, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	43, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	44, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
+	45, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	48, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
 	9,  // 26: roamfs.Message.push:type_name -> roamfs.Push
-	1,  // 27: roamfs.Reply.code:type_name -> roamfs.Code
-	46, // 28: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	11, // 29: roamfs.Reply.grants:type_name -> roamfs.Grant
-	22, // 30: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,  // 31: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	46, // 32: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	45, // 33: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	7,  // 34: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	6,  // 35: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	48, // 36: roamfs.Grant.inode:type_name -> roamfs.Inode
-	49, // 37: roamfs.Grant.entries:type_name -> roamfs.Entry
-	14, // 38: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	19, // 39: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	13, // 40: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	19, // 41: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	15, // 42: roamfs.Mutation.create:type_name -> roamfs.Create
-	16, // 43: roamfs.Mutation.link:type_name -> roamfs.Link
-	17, // 44: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	18, // 45: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	50, // 46: roamfs.Mutation.update:type_name -> roamfs.Operation
-	51, // 47: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	52, // 48: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	49, // 49: roamfs.Link.entry:type_name -> roamfs.Entry
-	49, // 50: roamfs.Remove.entry:type_name -> roamfs.Entry
-	49, // 51: roamfs.Rename.source:type_name -> roamfs.Entry
-	49, // 52: roamfs.Rename.target:type_name -> roamfs.Entry
-	21, // 53: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	23, // 54: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	19, // 55: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	19, // 56: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	19, // 57: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	53, // 58: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	50, // 59: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	53, // 60: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	31, // 61: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	54, // 62: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14, // 63: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13, // 64: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	32, // 65: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	33, // 66: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	50, // 67: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	19, // 68: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	32, // 69: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	32, // 70: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	31, // 71: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	40, // 72: roamfs.Transfer.rows:type_name -> roamfs.Row
-	55, // 73: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	49, // 74: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	27, // 27: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	1,  // 28: roamfs.Reply.code:type_name -> roamfs.Code
+	47, // 29: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	11, // 30: roamfs.Reply.grants:type_name -> roamfs.Grant
+	22, // 31: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,  // 32: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	47, // 33: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	46, // 34: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	7,  // 35: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	6,  // 36: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	49, // 37: roamfs.Grant.inode:type_name -> roamfs.Inode
+	50, // 38: roamfs.Grant.entries:type_name -> roamfs.Entry
+	14, // 39: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	19, // 40: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	13, // 41: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	19, // 42: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
+	15, // 43: roamfs.Mutation.create:type_name -> roamfs.Create
+	16, // 44: roamfs.Mutation.link:type_name -> roamfs.Link
+	17, // 45: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	18, // 46: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	51, // 47: roamfs.Mutation.update:type_name -> roamfs.Operation
+	52, // 48: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	53, // 49: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	50, // 50: roamfs.Link.entry:type_name -> roamfs.Entry
+	50, // 51: roamfs.Remove.entry:type_name -> roamfs.Entry
+	50, // 52: roamfs.Rename.source:type_name -> roamfs.Entry
+	50, // 53: roamfs.Rename.target:type_name -> roamfs.Entry
+	21, // 54: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	23, // 55: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	19, // 56: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	19, // 57: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	19, // 58: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	54, // 59: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	51, // 60: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	54, // 61: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	32, // 62: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	55, // 63: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14, // 64: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13, // 65: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	33, // 66: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	34, // 67: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	51, // 68: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	19, // 69: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	33, // 70: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	33, // 71: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	32, // 72: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	41, // 73: roamfs.Transfer.rows:type_name -> roamfs.Row
+	56, // 74: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	50, // 75: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -4368,6 +4425,7 @@ func file_message_proto_init() {
 		(*Message_FindChildren)(nil),
 		(*Message_SetPin)(nil),
 		(*Message_Push)(nil),
+		(*Message_FindReferences)(nil),
 	}
 	file_message_proto_msgTypes[8].OneofWrappers = []any{}
 	file_message_proto_msgTypes[9].OneofWrappers = []any{
@@ -4383,7 +4441,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

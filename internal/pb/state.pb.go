@@ -1199,8 +1199,10 @@ type ChangeRoster struct {
 	// remaining_lease_ns, if present, states that the leases of the peer at site end within this time,
 	// and that no leader renews them before the next ChangeRoster of that peer.
 	RemainingLeaseNs *int64 `protobuf:"varint,4,opt,name=remaining_lease_ns,json=remainingLeaseNs,proto3,oneof" json:"remaining_lease_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// changes_registration also adds mount to, or removes it from, those that FindReferences asks.
+	ChangesRegistration bool `protobuf:"varint,8,opt,name=changes_registration,json=changesRegistration,proto3" json:"changes_registration,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ChangeRoster) Reset() {
@@ -1259,6 +1261,13 @@ func (x *ChangeRoster) GetRemainingLeaseNs() int64 {
 		return *x.RemainingLeaseNs
 	}
 	return 0
+}
+
+func (x *ChangeRoster) GetChangesRegistration() bool {
+	if x != nil {
+		return x.ChangesRegistration
+	}
+	return false
 }
 
 // Pin is a site's durable copy of the permissions and the parent link of a directory that another
@@ -1406,12 +1415,13 @@ const file_state_proto_rawDesc = "" +
 	"\x0eUpdatePointers\x12\x1b\n" +
 	"\tpeer_site\x18\x01 \x01(\rR\bpeerSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
-	"\x05moves\x18\x03 \x03(\v2\x0f.roamfs.PointerR\x05moves\"\x9a\x01\n" +
+	"\x05moves\x18\x03 \x03(\v2\x0f.roamfs.PointerR\x05moves\"\xcd\x01\n" +
 	"\fChangeRoster\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x121\n" +
-	"\x12remaining_lease_ns\x18\x04 \x01(\x03H\x00R\x10remainingLeaseNs\x88\x01\x01B\x15\n" +
+	"\x12remaining_lease_ns\x18\x04 \x01(\x03H\x00R\x10remainingLeaseNs\x88\x01\x01\x121\n" +
+	"\x14changes_registration\x18\b \x01(\bR\x13changesRegistrationB\x15\n" +
 	"\x13_remaining_lease_ns\"V\n" +
 	"\x03Pin\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12*\n" +

@@ -506,6 +506,7 @@ func (m *ChangeRoster) CloneVT() *ChangeRoster {
 	r.Site = m.Site
 	r.Mount = m.Mount
 	r.Remove = m.Remove
+	r.ChangesRegistration = m.ChangesRegistration
 	if rhs := m.RemainingLeaseNs; rhs != nil {
 		tmpVal := *rhs
 		r.RemainingLeaseNs = &tmpVal
@@ -1740,6 +1741,16 @@ func (m *ChangeRoster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangesRegistration {
+		i--
+		if m.ChangesRegistration {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RemainingLeaseNs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RemainingLeaseNs))
 		i--
@@ -2348,6 +2359,9 @@ func (m *ChangeRoster) SizeVT() (n int) {
 	}
 	if m.RemainingLeaseNs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RemainingLeaseNs))
+	}
+	if m.ChangesRegistration {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4887,6 +4901,26 @@ func (m *ChangeRoster) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RemainingLeaseNs = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangesRegistration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChangesRegistration = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7536,6 +7570,26 @@ func (m *ChangeRoster) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RemainingLeaseNs = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangesRegistration", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChangesRegistration = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,9 +41,8 @@ type mount struct {
 	// lockedSubjects has what a task is changing. changed is notified when it shrinks, or a release is requested.
 	lockedSubjects map[subject]bool
 	changed        task.Signal
-	// isOpen is true for an open file, and false for one that a removal has declared closed.
-	isOpen      map[uint64]bool
-	writeLeases map[uint64]*writeLease
+	isOpen         map[uint64]bool
+	writeLeases    map[uint64]*writeLease
 	// returnedVersions has the highest version of each fragment that a read has returned.
 	returnedVersions map[uint64]uint64
 }
@@ -228,6 +227,9 @@ func (shard *mountShard) receiveMessage(message *pb.Message) {
 	case *pb.Message_Recalls:
 		shard.lastAnswer, shard.silentSince = shard.mount.Now(), 0
 		shard.acknowledgeRecalls(body.Recalls.Session, shard.cache.Recall(site, body.Recalls).Recalls)
+	case *pb.Message_FindReferences:
+		referenced := slices.DeleteFunc(slices.Clone(body.FindReferences.Orphans), func(id uint64) bool { return !shard.mount.isOpen[id] })
+		shard.sendMessage(&pb.Message{RequestId: message.RequestId, Body: &pb.Message_Reply{Reply: &pb.Reply{Fragments: referenced}}})
 	case *pb.Message_Probe:
 		shard.sendMessage(&pb.Message{RequestId: message.RequestId, Body: &pb.Message_Reply{Reply: new(pb.Reply)}})
 		if body.Probe.ReleaseFence != 0 {

@@ -198,42 +198,22 @@ func (mount *mount) sendMutation(record *mutationRecord) *pb.Reply {
 // applyMutation sends mutation while it holds the locks on its subjects and on others.
 func (mount *mount) applyMutation(mutation *pb.Mutation, others ...subject) *pb.Reply {
 	defer mount.lockSubjects(append(listSubjects(mutation), others...)...)()
-	if remove := mutation.GetRemove(); remove != nil {
-		remove.IsClosed = mount.declareClosed(remove.Entry.Child)
-	} else if rename := mutation.GetRename(); rename != nil {
-		rename.IsClosed = mount.declareClosed(rename.Target.Child)
-	}
 	return mount.sendMutation(&mutationRecord{mutation: mutation})
 }
 
-// declareClosed reports whether file is closed. The mount then does not open it again.
-func (mount *mount) declareClosed(file uint64) bool {
-	if !mount.isOpen[file] {
-		mount.isOpen[file] = false
-	}
-	return !mount.isOpen[file]
-}
-
-// holdOpen keeps file open for duration. It must outlive its links while the mount refreshes it in time.
+// holdOpen keeps file open for duration. It must outlive its links, as no fault lasts for fragment.MountTimeout.
 func (mount *mount) holdOpen(file uint64, duration time.Duration) {
-	if _, isKnown := mount.isOpen[file]; isKnown {
+	if mount.isOpen[file] {
 		return
 	}
 	mount.isOpen[file] = true
 	defer delete(mount.isOpen, file)
-	loop := mount.sim.loop
-	refreshTime, end := loop.GetElapsedTime(), loop.GetElapsedTime()+duration
 	if result, _ := mount.readFragment(file, query{}); len(result.inode.GetLinks()) == 0 {
 		return
 	}
-	for loop.GetElapsedTime() < end {
-		mount.scheduler.Sleep(fragment.OrphanRefreshInterval)
-		startTime := loop.GetElapsedTime()
-		if _, failure := mount.readFragment(file, query{isUncached: true}); failure == nil {
-			refreshTime = startTime
-		} else if failure.Code == pb.Code_CODE_GONE && loop.GetElapsedTime()-refreshTime < fragment.OrphanTimeout-time.Second {
-			mount.sim.reportViolation("%s was deleted while mount %d had it open", fragment.Format(file), mount.id)
-		}
+	mount.scheduler.Sleep(duration)
+	if _, failure := mount.readFragment(file, query{isUncached: true}); failure.GetCode() == pb.Code_CODE_GONE {
+		mount.sim.reportViolation("%s was deleted while mount %d had it open", fragment.Format(file), mount.id)
 	}
 }
 

@@ -14,16 +14,19 @@ func TestOpenOrphanSurvivesLongCut(t *testing.T) {
 	runScenario(t, func(sim *simulation) {
 		started := newFixture(sim)
 		owner, user := started.mounts[0], started.mounts[1]
+		user.runTask(func() { user.readFragment(started.sourceFile, query{}) })
+		user.isOpen[started.sourceFile] = true
 		owner.runTask(func() { owner.removeEntry(subject{started.source, "a"}) })
 		heal := sim.network.cutSite(user.site.number)
 		sim.runFor(3 * fragment.OrphanTimeout)
 		heal()
-		sim.runFor(fragment.OrphanRefreshInterval)
+		sim.runFor(fragment.OrphanTimeout)
 		user.runTask(func() {
 			if _, failure := user.readFragment(started.sourceFile, query{isUncached: true}); failure != nil {
 				sim.reportViolation("read of the orphan after the heal: %v", failure)
 			}
 		})
+		delete(user.isOpen, started.sourceFile)
 		sim.extents.runSweeps()
 		sim.checkRecovery()
 	})

@@ -209,8 +209,9 @@ func (site *fakeSite) InvalidateFragments(fragments []uint64) {
 	}
 }
 
-func (site *fakeSite) InvalidateShard(uint32) { site.InvalidateFragments(nil) }
-func (*fakeSite) WaitForCloses(uint64)        {}
+func (site *fakeSite) InvalidateShard(uint32)      { site.InvalidateFragments(nil) }
+func (*fakeSite) ListReferenced([]uint64) []uint64 { return nil }
+func (*fakeSite) WaitForCloses(uint64)             {}
 
 func (site *fakeSite) RequestRelease(_, fence uint64) { site.releases <- fence }
 func (site *fakeSite) RunMaintenance()                {}

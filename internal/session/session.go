@@ -32,6 +32,8 @@ type Handler interface {
 	RequestRelease(id, fence uint64)
 	// WaitForCloses returns once the locks of the closed descriptors of file are released, or after a timeout.
 	WaitForCloses(file uint64)
+	// ListReferenced returns those of orphans that the mount still refers to.
+	ListReferenced(orphans []uint64) []uint64
 	// RunMaintenance runs before each round of heartbeats. It must not block.
 	RunMaintenance()
 }
@@ -210,18 +212,26 @@ func (session *Session) receiveMessage(conn *transport.Conn, message *pb.Message
 		session.getShardByNumber(message.From.GetShard()).receiveReply(node, message)
 	case *pb.Message_Recalls:
 		session.getShardByNumber(message.From.GetShard()).receiveRecalls(node, body.Recalls)
+	case *pb.Message_FindReferences:
+		go func() {
+			session.sendAnswer(conn, message, &pb.Reply{Fragments: session.handler.ListReferenced(body.FindReferences.GetOrphans())})
+		}()
 	case *pb.Message_Probe:
-		answer := &pb.Message{From: session.address, To: message.From, RequestId: message.RequestId, Body: &pb.Message_Reply{Reply: new(pb.Reply)}}
 		if body.Probe.AwaitsCloses {
 			go func() {
 				session.handler.WaitForCloses(body.Probe.Fragment)
-				conn.Send(transport.ServiceShard, encodeMessage(answer))
+				session.sendAnswer(conn, message, new(pb.Reply))
 			}()
 			return
 		}
-		conn.Send(transport.ServiceShard, encodeMessage(answer))
+		session.sendAnswer(conn, message, new(pb.Reply))
 		if body.Probe.ReleaseFence != 0 {
 			session.handler.RequestRelease(body.Probe.Fragment, body.Probe.ReleaseFence)
 		}
 	}
+}
+
+func (session *Session) sendAnswer(conn *transport.Conn, request *pb.Message, reply *pb.Reply) {
+	answer := &pb.Message{From: session.address, To: request.From, RequestId: request.RequestId, Body: &pb.Message_Reply{Reply: reply}}
+	conn.Send(transport.ServiceShard, encodeMessage(answer))
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -87,8 +88,8 @@ func (leader *Leader) receiveNext(open *call) *pb.Message {
 
 func (leader *Leader) receiveReply(message *pb.Message) {
 	open := leader.calls[message.RequestId]
-	// A mount may answer only its own probes. Any other reply would speak for a shard.
-	if mount := message.From.Mount; mount != 0 && (open == nil || open.template.GetProbe().GetMount() != mount) {
+	// A mount may answer only its own requests. Any other reply would speak for a shard.
+	if mount := message.From.Mount; mount != 0 && (open == nil || cmp.Or(open.template.GetProbe().GetMount(), open.template.GetFindReferences().GetMount()) != mount) {
 		return
 	}
 	if message.RequestId == getHeartbeatID(leader.config.Term) {

@@ -111,6 +111,8 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 		return replyOrSuccess(leader.ensureAnchor(body.EnsureAnchor.Directory))
 	case *pb.Message_FindChildren:
 		return leader.serveFindChildren(body.FindChildren)
+	case *pb.Message_FindReferences:
+		return leader.serveFindReferences(body.FindReferences)
 	case *pb.Message_Probe:
 		return leader.relayProbe(body.Probe)
 	}

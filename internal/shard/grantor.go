@@ -123,7 +123,7 @@ func (leader *Leader) markReset(holder lease.Holder) {
 }
 
 func (leader *Leader) changeRoster(holder lease.Holder, remove bool) {
-	change := &pb.ChangeRoster{Site: holder.Site, Mount: holder.Mount, Remove: remove}
+	change := &pb.ChangeRoster{Site: holder.Site, Mount: holder.Mount, Remove: remove, ChangesRegistration: holder.Mount != 0 && !remove}
 	leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeRoster{ChangeRoster: change}})
 }
 
@@ -159,6 +159,9 @@ func (leader *Leader) startRosterRemoval(holder lease.Holder) {
 		if leader.roster[holder] && leader.table.GetSession(holder) == nil && !leader.unreset[holder] {
 			delete(leader.roster, holder)
 			leader.changeRoster(holder, true)
+			if holder.Mount != 0 {
+				leader.watchExpiredMount(holder)
+			}
 		}
 	})
 }
@@ -211,6 +214,10 @@ func (leader *Leader) serveHeartbeat(request *pb.Message, heartbeat *pb.Heartbea
 		leader.closeSession(session)
 	default:
 		reply.Session, reply.Renewal = session.Number, leader.renewSession(session, request)
+	}
+	if heartbeat.GetClose() && holder.Mount != 0 {
+		leader.startRosterRemoval(holder)
+		leader.scheduler.Go(func() { leader.unregisterMount(holder) })
 	}
 	leader.sendReply(request, reply)
 }

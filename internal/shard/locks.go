@@ -27,6 +27,8 @@ const (
 	lockPinLeases    // directory
 	lockDelayedPush  // directory, site
 	lockRoster       // site, mount
+	lockWatchMount   // mount
+	lockPurgeOrphans // their creator, or 0
 	lockPullMoves    // site
 	lockChannel      // site
 )

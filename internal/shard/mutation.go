@@ -134,10 +134,6 @@ func (leader *Leader) executeMutation(run *execution, mutation *pb.Mutation) (*s
 	} else if failure != nil {
 		return nil, failure
 	}
-	if file := leader.getPurgeable(mutation, run.operations); file != 0 {
-		defer leader.orphans.purging.markFragment(file)()
-		run.operations = append(run.operations, &pb.Operation{Fragment: file, Kind: &pb.Operation_Purge{Purge: new(pb.Purge)}})
-	}
 	return leader.executeOperations(run)
 }
 
@@ -257,9 +253,6 @@ func (leader *Leader) makeMutationReply(request *pb.Message, run *execution, res
 			grant.Inode = state.NewInode(id, run.operations[1].GetCreateInode().Inode, run.timeNs)
 			grant.OwnerSite = fragment.GetHome(id)
 		case grant.Inode == nil:
-			if kept != nil && slices.Contains(result.Fragments, id) {
-				leader.table.Drop(kept, id) // It was purged.
-			}
 			continue
 		case kept != nil:
 			grant.Stamp, grant.IsPatch = kept.GetStamp(id), true

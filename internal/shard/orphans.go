@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,17 +15,20 @@ import (
 
 const (
 	orphanScanInterval = 2 * time.Second
+	// referenceQueryInterval is the pause after all mounts were asked about orphans.
+	referenceQueryInterval = 3 * time.Second
 	// maxTrackedOrphans bounds lastUse. Further orphans wait until these are deleted.
 	maxTrackedOrphans = 1 << 18
 	// maxOrphanOutage is how long a site that is cut off can keep unlinked files open.
 	maxOrphanOutage = 24 * time.Hour
 )
 
-// orphanTracker decides when an unlinked fragment can no longer be open. A mount reads each open
-// orphan periodically, so one that nobody has read for fragment.OrphanTimeout is closed.
+// orphanTracker decides when to ask whether an unlinked fragment is still referenced. All mounts are asked
+// about one that nobody has read for fragment.OrphanTimeout, which covers a call between its lookup and its open.
 type orphanTracker struct {
 	lastUse map[uint64]clock.Instant
-	// private has files that only the local mount which created them has ever read.
+	// private has files that only the local mount which created them has ever read. Only that
+	// mount is asked, and after one scan, so saving by rename frees the previous version early.
 	private *simplelru.LRU[uint64, uint64]
 	// purging has the files that a command in flight deletes. Reads of them wait for it.
 	purging counterMap
@@ -49,53 +53,72 @@ func (leader *Leader) noticeRead(inode *pb.Inode, mount uint64) {
 	}
 }
 
-// getPurgeable returns the file that mutation unlinks if nobody can have it open, or 0. Saving by
-// rename then frees the previous version before it reaches the disk.
-func (leader *Leader) getPurgeable(mutation *pb.Mutation, operations []*pb.Operation) uint64 {
-	var file uint64
-	if remove := mutation.GetRemove(); remove.GetIsClosed() {
-		file = remove.Entry.Child
-	} else if rename := mutation.GetRename(); rename.GetIsClosed() && !rename.Exchange {
-		file = rename.Target.Child
-	}
-	isUnlinked := operations[len(operations)-1].Fragment == file // A rename may replace another file than it names.
-	if creator, found := leader.orphans.private.Peek(file); !isUnlinked || !found || creator != mutation.Mount || leader.moves[file] != nil {
-		return 0
-	}
-	leader.orphans.private.Remove(file)
-	return file
+// canReachAllSites reports whether every site that may have references can be asked.
+func (leader *Leader) canReachAllSites() bool {
+	return !slices.ContainsFunc(leader.peers, func(peer *peer) bool {
+		return leader.isSuspect(peer.site) && leader.getSilence(peer.site) < maxOrphanOutage
+	})
 }
 
-// canReachAllMounts reports whether the reads of every site's mounts have been able to arrive for a
-// whole fragment.OrphanTimeout.
-func (leader *Leader) canReachAllMounts() bool {
-	return !slices.ContainsFunc(leader.peers, func(peer *peer) bool {
-		isInterrupted := leader.isSuspect(peer.site) || leader.env.Now().Sub(peer.reachableSince) < fragment.OrphanTimeout
-		return isInterrupted && leader.getSilence(peer.site) < maxOrphanOutage
-	})
+// findIdleOrphan reports whether the orphan id has been unread for long enough. creator is 0 unless it is private.
+func (leader *Leader) findIdleOrphan(id uint64) (creator uint64, isIdle bool) {
+	lastUse, isTracked := leader.orphans.lastUse[id]
+	timeout := fragment.OrphanTimeout
+	if creator, _ = leader.orphans.private.Peek(id); creator != 0 {
+		timeout = orphanScanInterval
+	}
+	return creator, isTracked && leader.env.Now().Sub(lastUse) >= timeout && state.FindLeaseConflict(leader.view.GetIntents(id)) == nil
 }
 
 func (leader *Leader) collectOrphans() {
+	byCreator := map[uint64][]uint64{}
 	scanBatches(leader.view.ListOrphans, func(ids []uint64) {
-		var operations []*pb.Operation
-		var unmarks []func()
-		now, canReach := leader.env.Now(), leader.canReachAllMounts()
 		for _, id := range ids {
-			lastUse, isTracked := leader.orphans.lastUse[id]
-			if !isTracked && len(leader.orphans.lastUse) < maxTrackedOrphans {
-				leader.orphans.lastUse[id] = now
-			} else if isTracked && canReach && now.Sub(lastUse) > fragment.OrphanTimeout && state.FindLeaseConflict(leader.view.GetIntents(id)) == nil {
-				operations = append(operations, &pb.Operation{Fragment: id, Kind: &pb.Operation_Purge{Purge: new(pb.Purge)}})
-				unmarks = append(unmarks, leader.orphans.purging.markFragment(id))
+			if _, isTracked := leader.orphans.lastUse[id]; !isTracked && len(leader.orphans.lastUse) < maxTrackedOrphans {
+				leader.orphans.lastUse[id] = leader.env.Now()
+			} else if creator, isIdle := leader.findIdleOrphan(id); isIdle {
+				byCreator[creator] = append(byCreator[creator], id)
 			}
 		}
-		if len(operations) > 0 {
-			leader.executeOwn(operations...)
-		}
-		for index, unmark := range unmarks {
-			unmark()
-			leader.orphans.forgetFragment(operations[index].Fragment)
-		}
+		leader.scheduler.Yield()
 	})
+	for _, creator := range slices.Sorted(maps.Keys(byCreator)) {
+		leader.startExclusive(lockKey{lockPurgeOrphans, creator, 0}, func() { leader.purgeUnreferenced(byCreator[creator], creator) })
+	}
 	leader.scheduler.Sleep(orphanScanInterval)
+}
+
+// purgeUnreferenced deletes those of orphans that creator or, if that is 0, any mount no longer refers to.
+func (leader *Leader) purgeUnreferenced(orphans []uint64, creator uint64) {
+	for queried := range slices.Chunk(orphans, maxReferenceQueryLength) {
+		var unreferenced []uint64
+		if creator != 0 {
+			unreferenced = subtractReferences(queried, leader.askMounts([]uint64{creator}, queried))
+		} else if leader.canReachAllSites() {
+			unreferenced = leader.removeReferenced(queried)
+		}
+		for batch := range slices.Chunk(unreferenced, scanBatchSize) {
+			leader.purgeOrphans(batch, creator)
+		}
+	}
+	if creator == 0 {
+		leader.scheduler.Sleep(referenceQueryInterval)
+	}
+}
+
+// purgeOrphans leaves out the orphans that were read, or have begun to move, since their references were checked.
+func (leader *Leader) purgeOrphans(orphans []uint64, askedCreator uint64) {
+	var operations []*pb.Operation
+	for _, id := range orphans {
+		if creator, isIdle := leader.findIdleOrphan(id); isIdle && creator == askedCreator && leader.moves[id] == nil {
+			operations = append(operations, &pb.Operation{Fragment: id, Kind: &pb.Operation_Purge{Purge: new(pb.Purge)}})
+			defer leader.orphans.purging.markFragment(id)()
+		}
+	}
+	if len(operations) > 0 {
+		leader.executeOwn(operations...)
+	}
+	for _, operation := range operations {
+		leader.orphans.forgetFragment(operation.Fragment)
+	}
 }

@@ -66,6 +66,9 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 	case *pb.Command_ChangeRoster:
 		change := kind.ChangeRoster
 		state.setFlag(makeKey(tableRoster, uint64(change.Site), change.Mount), !change.Remove)
+		if change.ChangesRegistration {
+			state.setFlag(makeKey(tableMount, change.Mount), !change.Remove)
+		}
 	case *pb.Command_StorePin:
 		state.storePin(kind.StorePin)
 	case *pb.Command_RevokePin:

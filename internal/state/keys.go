@@ -18,6 +18,7 @@ const (
 	tablePointer       = 'p' // fragment -> Pointer
 	tableRoster        = 'r' // site, mount
 	tablePin           = 's' // directory -> Pin
+	tableMount         = 'u' // mount: it may refer to fragments of this shard
 	tableMoveLog       = 'v' // sequence -> Pointer
 	tableReservation   = 'w' // last reserved sequence -> first reserved sequence
 	tableDecision      = 'x' // transaction -> Decision

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/guhl-pictures/roamfs/internal/kv"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -188,6 +189,15 @@ func (view View) ScanRoster(visit func(site uint32, mount uint64)) {
 		visit(uint32(getKeyNumber(key, 0)), getKeyNumber(key, 1))
 		return true
 	})
+}
+
+// ListMounts returns the registered mounts of this site.
+func (view View) ListMounts() []uint64 { return view.listIDs(tableMount, 0, math.MaxInt) }
+
+// IsRegistered reports whether mount is in ListMounts.
+func (view View) IsRegistered(mount uint64) bool {
+	_, isRegistered := view.rows.Get(makeKey(tableMount, mount))
+	return isRegistered
 }
 
 // IsReserved reports whether the holder of a directory's write lease may still create the file

@@ -70,7 +70,7 @@ func (volume *Volume) readAttributes(ctx context.Context, id uint64, query sessi
 	err = volume.viewInode(ctx, id, query, func(current session.View, buffer *filebuffer.Buffer) {
 		view, attributes = current, buildAttributes(current, buffer)
 	})
-	return view, attributes, volume.purges.pauseIfStale(err)
+	return view, attributes, err
 }
 
 // GetAttributes returns the attributes of id.

@@ -204,8 +204,8 @@ func (writer *directoryWriter) addPending(pending *pendingCreate, flags int) (*H
 	create.File, create.DirectoryFence, create.TimeNs = writer.takeFileIDLocked(), writer.fence, writer.lastCreateNs
 	pending.inode = predictInode(create, pending.caller, directory.Inode)
 
-	// Nothing else knows the new ID yet, so the open cannot wait and the file's locks are free.
-	handle, _ := volume.newHandle(volume.background, pending.caller, create.File, flags)
+	// Nothing else knows the new ID yet, so the file's locks are free.
+	handle := volume.newHandle(pending.caller, create.File, flags)
 	file := volume.getFileWriter(handle.state)
 	file.operation.Lock()
 	defer file.operation.Unlock()

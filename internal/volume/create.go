@@ -36,10 +36,7 @@ func (volume *Volume) Create(ctx context.Context, caller *pb.Credentials, direct
 	if err != nil {
 		return Entry{}, nil, err
 	}
-	handle, err := volume.newHandle(ctx, caller, reply.Created, flags)
-	if err != nil {
-		return Entry{}, nil, err
-	}
+	handle := volume.newHandle(caller, reply.Created, flags)
 	if grant := session.FindGrant(reply, reply.Created); create.AcquireWrite && volume.isWriterOf(grant.GetInode(), firstFence) {
 		volume.getFileWriter(handle.state).adoptFirstLease()
 		entry.Attributes = buildAttributes(session.View{Inode: grant.Inode}, new(filebuffer.Buffer))

@@ -121,7 +121,7 @@ func TestOpenOrphanOutlivesTheOrphanTimeout(t *testing.T) {
 	}
 	far.openFile(files[0], syscall.O_RDONLY)
 	requireErrno(t, near.Unlink(t.Context(), nil, fragment.RootID, "open"), 0)
-	time.Sleep(fragment.OrphanRefreshInterval) // Without the refresh, the open file would be freed first.
+	time.Sleep(4 * time.Second) // Without its reference, the open file would be freed first.
 	requireErrno(t, near.Unlink(t.Context(), nil, fragment.RootID, "closed"), 0)
 	cluster.WaitUntil("the closed orphan is freed", func() bool {
 		_, err := near.inspectFragment(t.Context(), files[1])

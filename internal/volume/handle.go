@@ -35,12 +35,9 @@ type Handle struct {
 
 func isWritable(flags int) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
 
-func (volume *Volume) newHandle(ctx context.Context, caller *pb.Credentials, file uint64, flags int) (*Handle, error) {
-	state, err := volume.states.openState(ctx, file)
-	if err != nil {
-		return nil, err
-	}
-	return &Handle{volume: volume, state: state, caller: caller, flags: flags, earlierStoreLoss: state.storeLoss.Load()}, nil
+func (volume *Volume) newHandle(caller *pb.Credentials, file uint64, flags int) *Handle {
+	state := volume.states.openState(file)
+	return &Handle{volume: volume, state: state, caller: caller, flags: flags, earlierStoreLoss: state.storeLoss.Load()}
 }
 
 // Open opens a regular file with the open(2) flags, of which it uses the access mode, O_TRUNC and
@@ -49,12 +46,10 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 	if fragment.IsDirectory(file) {
 		return nil, Attributes{}, syscall.EISDIR
 	}
-	handle, err := volume.newHandle(ctx, caller, file, flags)
-	if err != nil {
-		return nil, Attributes{}, err
-	}
+	handle := volume.newHandle(caller, file, flags)
+	var err error
 	if flags&syscall.O_TRUNC != 0 {
-		err = volume.purges.pauseIfStale(handle.truncateAtOpen(ctx))
+		err = handle.truncateAtOpen(ctx)
 	}
 	var view session.View
 	var attributes Attributes

@@ -51,9 +51,9 @@ func (volume *Volume) readCommittedEntry(ctx context.Context, name Name, isUncac
 	return view.Entry, err
 }
 
-// mutateRemoving sends a mutation that removes a link of child, which may be 0. It first sets
-// isClosed, the mutation's field. A directory is kept free of buffered creates meanwhile.
-func (volume *Volume) mutateRemoving(ctx context.Context, mutation *pb.Mutation, child uint64, isClosed *bool) error {
+// mutateRemoving sends a mutation that removes a link of child, which may be 0. A directory is kept
+// free of buffered creates meanwhile.
+func (volume *Volume) mutateRemoving(ctx context.Context, mutation *pb.Mutation, child uint64) error {
 	if fragment.IsDirectory(child) {
 		state := volume.states.retainState(child)
 		defer volume.states.releaseState(state)
@@ -63,11 +63,6 @@ func (volume *Volume) mutateRemoving(ctx context.Context, mutation *pb.Mutation,
 		if err := writer.releaseLease(); err != nil {
 			return err
 		}
-	} else if child != 0 && volume.purges.beginPurge() {
-		defer volume.purges.endPurge()
-		var endRemoval func()
-		*isClosed, endRemoval = volume.states.beginRemoval(child)
-		defer endRemoval()
 	}
 	_, err := volume.sendMutation(ctx, mutation)
 	if err == nil {
@@ -99,7 +94,7 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 		}
 		remove := &pb.Remove{Directory: name.Directory, Entry: current[0]}
 		volume.observeRemoval(name.Directory, child)
-		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Remove{Remove: remove}}, child, &remove.IsClosed)
+		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Remove{Remove: remove}}, child)
 	})
 }
 
@@ -136,7 +131,7 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		if rename.Exchange {
 			replaced = 0
 		}
-		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Rename{Rename: rename}}, replaced, &rename.IsClosed)
+		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Rename{Rename: rename}}, replaced)
 	})
 }
 

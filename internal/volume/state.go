@@ -1,11 +1,8 @@
 package volume
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
-
-	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
 const (
@@ -22,10 +19,8 @@ func getStripeIndex(id uint64) uint64 { return id * hashMultiplier >> (64 - stri
 // a write lease, a lock or a call in progress. A state that has left the table has none of these.
 type inodeState struct {
 	id uint64
-	// The stripe's mutex guards referenceCount, openCount and removal.
+	// The stripe's mutex guards referenceCount and openCount.
 	referenceCount, openCount int
-	// removal is not nil during a mutation that told the owner that the file is not open.
-	removal chan struct{}
 
 	// storeLoss is the cause of the latest loss of stores into a mapping, or nil.
 	storeLoss atomic.Pointer[error]
@@ -110,21 +105,13 @@ func (table *stateTable) findState(id uint64) *inodeState {
 	return &emptyState
 }
 
-// openState is retainState for a handle. It waits for a removal that may free the file at once, so
-// that the open fails instead of a later read.
-func (table *stateTable) openState(ctx context.Context, file uint64) (*inodeState, error) {
+// openState is retainState for a handle.
+func (table *stateTable) openState(file uint64) *inodeState {
 	stripe := table.lockStripe(file)
+	defer stripe.mutex.Unlock()
 	state := stripe.retainLocked(file)
 	state.openCount++
-	removal := state.removal
-	stripe.mutex.Unlock()
-	if removal != nil {
-		if err := session.WaitForChannel(ctx, removal); err != nil {
-			table.closeState(state)
-			return nil, err
-		}
-	}
-	return state, nil
+	return state
 }
 
 func (table *stateTable) closeState(state *inodeState) {
@@ -132,24 +119,6 @@ func (table *stateTable) closeState(state *inodeState) {
 	defer stripe.mutex.Unlock()
 	state.openCount--
 	stripe.releaseLocked(state)
-}
-
-// beginRemoval reports whether file has no handle. If so, it delays opens until endRemoval is called.
-func (table *stateTable) beginRemoval(file uint64) (isClosed bool, endRemoval func()) {
-	stripe := table.lockStripe(file)
-	defer stripe.mutex.Unlock()
-	if state := stripe.states[file]; state != nil && (state.openCount > 0 || state.removal != nil) {
-		return false, func() {}
-	}
-	state := stripe.retainLocked(file)
-	state.removal = make(chan struct{})
-	return true, func() {
-		stripe.mutex.Lock()
-		defer stripe.mutex.Unlock()
-		close(state.removal)
-		state.removal = nil
-		stripe.releaseLocked(state)
-	}
 }
 
 func (table *stateTable) listStates() []*inodeState {

@@ -44,6 +44,8 @@ type Config struct {
 	Invalidator Invalidator
 	// WaitForCloses returns once Release has returned for each handle of file that the application has closed.
 	WaitForCloses func(file uint64)
+	// ListReferenced returns those of orphans that the application refers to without a handle.
+	ListReferenced func(orphans []uint64) []uint64
 	// MetadataCacheBytes bounds the cached inodes, entries and inline content.
 	MetadataCacheBytes int
 	// BlockCacheBytes bounds the cached and read-ahead bytes of extents.
@@ -70,7 +72,6 @@ type Volume struct {
 	ahead       directoryAhead
 	creates     createHistory
 	removals    removalStreak
-	purges      purgeGate
 	lostCreates lostCreates
 	// releases has the key of each write lease that is being released on request.
 	releases sync.Map
