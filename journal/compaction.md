@@ -29,6 +29,8 @@ bytes; compacting at the destination would avoid that, but needs a release that 
 ## Results
 
 One run, two sites of one node: the file above takes 27 MiB 75 s after its last write, and its move sends 28 MiB.
+On three nodes, with one killed twice, an open file of 24 MiB took 480 MiB of random overwrites in 100 s. A replica held 80 to
+146 MiB meanwhile, mostly extents that waited for their audit, and 28 MiB 35 s after the close.
 
 The seeded simulation gives a third of its extents dead bytes, and compacts about 1,000 times in 200 seeds. Without the mark
 that keeps a new extent until its log entry, it loses data at seed 2. Removing the check of the epoch lost nothing in 1,000

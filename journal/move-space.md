@@ -25,6 +25,7 @@ One run each, two sites of one node:
 |---|---|
 | 640 MiB to a site of 450 MiB | `move` fails at once. The link carries 1 MiB in two minutes, and 12 of 12 saves succeed. |
 | A site of 200 MiB reads 400 MiB 20 times | Nothing moves, and 20 of 20 saves succeed. |
+| Two concurrent moves of 600 MiB to a site of 900 MiB | Both fail after 839 MiB, and each file keeps 344 MiB at its source. The link is then idle. After one file is deleted, the other completes by itself. |
 
 ## Prefetch
 

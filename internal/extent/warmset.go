@@ -42,7 +42,7 @@ func (set *WarmSet) AddSlice(ctx context.Context, slice *pb.Slice) error {
 	defer set.mutex.Unlock()
 	set.slices = append(set.slices, slice)
 	if set.bytesByNode[reply.CacheNode] += int64(slice.Length); set.bytesByNode[reply.CacheNode] > reply.CacheLimitBytes {
-		return fmt.Errorf("%w: node %d can cache %s, which its --cache-mib and its free space limit, and its share is larger",
+		return fmt.Errorf("%w: the share of node %d exceeds the %s that its --cache-mib and its free space allow",
 			ErrCacheTooSmall, reply.CacheNode, humanize.IBytes(uint64(max(0, reply.CacheLimitBytes))))
 	}
 	return nil

@@ -36,7 +36,7 @@ func (leader *Leader) stageExtents(claims []*pb.ExtentClaim, class pb.Class) (fa
 	leader.awaitCallback(func(finish func()) {
 		leader.env.StageExtents(claims, class, func(err error) {
 			if errors.Is(err, syscall.ENOSPC) {
-				failure = leader.makeNoSpace(leader.config.Site, err.Error())
+				failure = leader.makeNoSpace(leader.config.Site, "its nodes have refused an extent")
 			} else if err != nil {
 				failure = makeRefusal("copy extents to %s: %v", leader.formatSites(leader.config.Site), err)
 			}
