@@ -1,0 +1,38 @@
+# References to unlinked files
+
+## Problem
+
+A mount read each open orphan every 4 s, and the owner deleted one after 20 s without a read. That lost data in three ways:
+
+- At 64 reads per round trip of 150 ms, 10,000 open files took longer than the timeout. All of them returned `ESTALE`.
+- Only handles counted. The kernel sends no OPEN for `O_PATH`, a FIFO or a working directory.
+- A mount that was paused for 30 s lost all its unlinked files.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Send the reads in batches, with a longer timeout | Not built. It delays all space by that timeout. A mount also does not know which of its kernel's million inodes are orphans, once its leases have expired. |
+| Record each reference at the owner | Not built. It costs a log entry per lookup. |
+| The owner asks the mounts about its orphans | Built. It costs nothing without orphans, and no timer decides while mounts answer. |
+
+The owner's shard asks its own mounts and then each peer, which asks its mounts, about up to 4,096 orphans at a time and
+about every 5 s. With 4,000 mounts that is at most 800 messages a second for each shard that has orphans, a tenth of its
+heartbeats; this is computed, not measured. A mount is registered in the log entry that adds it to the roster, so a new
+leader knows the idle and the paused ones too.
+
+The price is that a crashed mount delays all orphans of the shards that it used, until it has been silent for 90 s.
+The shard starts that wait when the mount's session expires. A shorter one would shorten the pause that a mount survives.
+
+## What the kernel reports
+
+The lookup count covers every kind of reference, but an unused dentry holds one too, and a remote unlink only expires
+the dentry. `NOTIFY_PRUNE` needs Linux 6.18, and from its source cannot evict a directory with negative dentries. The mount
+therefore records the names that it gave each inode, drops those of an orphan, and answers 50 ms later from what is not forgotten.
+
+## Saving by rename
+
+A file that only its creator had read was deleted in the log entry that unlinked it, if it had no handle. That broke
+`O_PATH` descriptors on the creator's mount, and needed a pause of such deletions after each `ESTALE`. It is now
+deleted after 2 to 4 s, in a batch, and only the creator is asked. Three alternating runs of one thread that saves 8 KB gave
+127, 138 and 121 saves/s before and 149, 112 and 113 after, at a load average above 100, which is too noisy to show a difference.
