@@ -89,3 +89,6 @@ check_mutant mount-recovery-wait RandomRuns 'stale or wrong read' \
 
 check_mutant pinned-times RandomRuns 'times went back' \
   lease/cache.go 'cache.recordPinnedTimes(grant)' ''
+
+check_mutant pin-renewal-wait CutRightAfter 'CODE_UNREACHABLE' \
+  shard/mutation.go 'leader.waitForPinRenewals(run, result)' ''

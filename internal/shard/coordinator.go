@@ -96,6 +96,7 @@ func (leader *Leader) coordinateTransaction(run *execution, command *pb.Execute,
 	decision := &pb.Decision{Transaction: id}
 	var failure *pb.Reply
 	for _, part := range participants {
+		run.changedPathSites |= leader.getChangedPathSites(part)
 		if reply := part.reply; reply.Code == pb.Code_CODE_OK {
 			command.Created = cmp.Or(command.Created, reply.Created)
 			decision.Participants = append(decision.Participants,

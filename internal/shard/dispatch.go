@@ -108,7 +108,7 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	case *pb.Message_RevokePin:
 		return leader.serveRevokePin(body.RevokePin)
 	case *pb.Message_EnsureAnchor:
-		return replyOrSuccess(leader.ensureAnchor(body.EnsureAnchor.Directory))
+		return leader.serveEnsureAnchor(body.EnsureAnchor)
 	case *pb.Message_FindChildren:
 		return leader.serveFindChildren(body.FindChildren)
 	case *pb.Message_FindReferences:

@@ -9,6 +9,7 @@ const (
 	lockRecoverTransactions lockKind = iota
 	lockRequestedAnchors
 	lockCollectPins
+	lockDropRevocations
 	lockProbeSuspects
 	lockSearchChildren
 	lockCollectOrphans

@@ -28,6 +28,8 @@ type execution struct {
 	receivedAt clock.Instant
 	// keptElsewhere is Mutation.kept_elsewhere.
 	keptElsewhere []*pb.LeaseStamp
+	// changedPathSites is the bit set of the sites that must anchor their paths again after the operations.
+	changedPathSites uint32
 }
 
 func (leader *Leader) serveMutation(request *pb.Message, mutation *pb.Mutation) *pb.Reply {
@@ -87,6 +89,7 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 		leader.removeLockTickets(request.Fragment, lock)
 	}
 	leader.noticeContentChange(run.operations, result)
+	leader.waitForPinRenewals(run, result)
 	leader.waitForLeaderLease()
 	return leader.makeMutationReply(request, run, result)
 }
@@ -179,6 +182,7 @@ func (leader *Leader) attemptExecution(run *execution) (*state.Result, *pb.Reply
 	if failure != nil {
 		return nil, failure
 	}
+	run.changedPathSites |= leader.getPinSites(local)
 	command := &pb.Execute{Origin: run.origin, TimeNs: run.timeNs, Operations: local}
 	if len(participants) > 0 {
 		return leader.coordinateTransaction(run, command, participants, frozen)

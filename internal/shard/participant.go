@@ -25,7 +25,7 @@ func (leader *Leader) servePrepare(request *pb.Message) *pb.Reply {
 	kept, mount := prepare.Kept, lease.Holder{Site: prepare.Origin.GetSite(), Mount: prepare.Origin.GetMount()}
 	prepare.Kept = nil
 	if index := state.IndexIntent(leader.view.GetIntents(id), prepare.Transaction); index >= 0 {
-		return leader.makePrepareReply(id, &state.Result{Stamp: leader.view.GetIntents(id)[index].Stamp})
+		return leader.makePrepareReply(request, &state.Result{Stamp: leader.view.GetIntents(id)[index].Stamp})
 	}
 	if leader.isSuspect(prepare.Transaction.Site) || leader.draining[id] > 0 {
 		return makeCode(pb.Code_CODE_BUSY)
@@ -41,13 +41,14 @@ func (leader *Leader) servePrepare(request *pb.Message) *pb.Reply {
 		return failure
 	}
 	frozen.waitForAllHolders()
-	return leader.makePrepareReply(id, leader.proposeCommand(&pb.Command{Kind: &pb.Command_Prepare{Prepare: prepare}}))
+	return leader.makePrepareReply(request, leader.proposeCommand(&pb.Command{Kind: &pb.Command_Prepare{Prepare: prepare}}))
 }
 
-func (leader *Leader) makePrepareReply(id uint64, result *state.Result) *pb.Reply {
+func (leader *Leader) makePrepareReply(request *pb.Message, result *state.Result) *pb.Reply {
 	return &pb.Reply{
 		Code: result.Code, Errno: uint32(result.Errno), Created: result.Created, Sequence: result.Stamp,
-		Pointer: &pb.Pointer{Fragment: cmp.Or(id, result.Created), Site: leader.config.Site},
+		Pointer:         &pb.Pointer{Fragment: cmp.Or(request.Fragment, result.Created), Site: leader.config.Site},
+		RevokedPinSites: leader.getPinSites(request.GetPrepare().Operations),
 	}
 }
 

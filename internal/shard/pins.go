@@ -110,6 +110,7 @@ func (leader *Leader) revokeSitePins(directory *pb.Inode, siteMask uint32) (fail
 func (leader *Leader) serveRevokePin(revoke *pb.RevokePin) *pb.Reply {
 	defer leader.endPinLeases(revoke.Directory)()
 	leader.proposeCommand(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: revoke}})
+	leader.startOnce(lockRequestedAnchors, leader.ensureRequestedAnchors) // The owner holds the request until its change is made.
 	return new(pb.Reply)
 }
 
@@ -181,11 +182,20 @@ func (leader *Leader) dropUnusedRevocations(directories []uint64) []uint64 {
 		pin := leader.view.GetPin(directory)
 		return pin == nil || pin.Inode != nil
 	}
+	revoked := slices.DeleteFunc(slices.Clone(directories), isNotRevoked)
+	if len(revoked) == 0 {
+		return nil
+	}
+	// A concurrent caller would take the lock of a pin that is being dropped for that of a renewal.
+	defer leader.acquireLock(lockKey{kind: lockDropRevocations})()
+	candidates := slices.DeleteFunc(slices.Clone(revoked), func(directory uint64) bool {
+		return isNotRevoked(directory) || leader.isLocked(lockKey{lockPin, directory, 0})
+	})
 	// A child that arrived during the search has renewed the pin since, or will renew it.
-	unused := slices.DeleteFunc(leader.listUnusedPins(slices.DeleteFunc(slices.Clone(directories), isNotRevoked)), isNotRevoked)
+	unused := slices.DeleteFunc(leader.listUnusedPins(candidates), isNotRevoked)
 	leader.lockAndDropPins(unused)
 	leader.scheduler.Go(func() { leader.removePinsAtOwners(unused) }) // An owner whose change failed still lists the pin.
-	return unused
+	return slices.DeleteFunc(revoked, func(directory uint64) bool { return leader.view.GetPin(directory) != nil })
 }
 
 // listUnusedPins returns the directories that have no child at this site, are not being pinned, and
