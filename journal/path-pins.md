@@ -14,7 +14,7 @@ A site that is cut off loses its lease on `/` within 3 s, and with it every path
 
 A pin is revoked before the change and acquired again afterwards, instead of taking part in the
 transaction. Safety then needs only "the holder's copy exists only while the owner lists it". The cost
-is a window of about two round trips after a rename in which a cut would leave the path unpinned.
+is a window during the change in which a cut would leave the path unpinned.
 
 A release always leaves a pin behind, because the shard cannot know whether other shards own something
 below. Unused pins are found by a periodic search.
@@ -43,6 +43,28 @@ leader starts with 1 s of silence. They now answer only if the gateways have had
 A pin stores the whole inode, and only a change of the permissions or the link revokes it, so `getxattr` could be stale whenever a pin answered.
 `TestPinnedDirectoryGivesNoStaleXattr` reproduces that in a plain cut. Revoking pins on `setxattr` was not built: each such call would open a
 window without a path. The mount now asks the owner instead, and is refused in a cut.
+
+## A cut after a change lost the path
+The holder renewed a revoked pin at its next maintenance round, after the change had returned. Cuts up to 0.4 s after a `chmod` lost the path (4 of 6 delays at 150 ms).
+
+| Option | Result |
+|---|---|
+| Make the holders participants of the transaction | Not built. The decision reaches them after the reply too, unless the coordinator waits, so it closes nothing by itself. |
+| Keep answering from the revoked pin | Wrong: the owner may have withdrawn a permission. |
+| Renew as soon as the pin is revoked, and return the change when the holders confirm (chosen) | 0 of 6. It adds a round trip, and one for each new ancestor. |
+
+No protocol closes the window during the change: a holder that is cut off then cannot know which permissions apply. My first version skipped suspect
+sites. Seed 137 of `TestCutRightAfterChangeOfAncestorKeepsThePath` showed that a site can answer a prepare while its heartbeats are still missing.
+
+## A deep path overloaded its site
+Each anchor request walked to the root by nested calls, so `mkdir -p` of 600 levels opened 180,000. That overflowed the request tables, no walk
+finished, and the durable requests started them again. Requests for one directory now share its walk, and its success counts for a second:
+the site is idle (0.1 cores) after the 3.1 s that the `mkdir` takes. A durable request per level was not built, because `move --wait` needs the whole path.
+Unused pins of a deep path are still dropped one level per search.
+
+## Times went back in a cut
+A pin has the times of its grant. Using the newer of it and the cached inode is not enough, since that may be evicted, or never stored
+for lack of a lease. Each cache therefore records the newest times of the directories that list a pin, 16,384 per shard. Any other inode is older than the pin.
 
 # Open files that are unlinked
 The first design had recall acknowledgements report open files. A mount can have a file open without a

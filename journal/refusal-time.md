@@ -24,8 +24,6 @@ and left 1 late mutation in 2,000 seeds: a commit behind a transaction in doubt.
 a cut that the mount's own site did not see. I had let the test cut single links, which the simulation does not relay and
 real gateways do, so `TestFailoverInCutDelaysNoRefusal` now cuts whole sites, in one or both directions.
 
-A `move` can still be refused late, and so can a system call whose earlier request changes a reachable fragment.
-
 ## An intent hid a pin
 
 Two of 2,000 further seeds (40174 and 41973, at 39ace9d) had a directory's rename and removal refused after 5.65 and 5.42 s. I guessed at
@@ -33,7 +31,7 @@ a revocation that the cut had interrupted. The trace showed that the check ran i
 it looked at the first conflicting intent, found its coordinator reachable, and returned without looking at the pins. That coordinator was itself
 waiting for a new leader. The check now covers every conflicting intent and then the pins (`TestIntentOfReachableSiteDelaysNoRefusalForPin`).
 
-## Open: a system call that first waits for a new leader
+## A system call that first waits for a new leader
 
 `bench promises --seed 3200205 --rtt 300ms --overlap` at 101d2a8 refused a save by rename 7.40 s into a one-way cut. A node of each site had been wiped 2.9 s
 into it, so the new leaders probably waited until 6.5 s for leases that had ended at 3 s. No check of single requests can remove that wait.
@@ -42,3 +40,14 @@ into it, so the new leaders probably waited until 6.5 s for leases that had ende
 |---|---|
 | Log the remaining time of a suspect peer's leases every 500 ms | Not built. It helps only after the suspicion at 1.5 s, so the wait can still end at 5.1 s. |
 | Renew a peer's session only up to a time that a follower has confirmed with a Raft heartbeat, and report that time in votes | Not built. The wait would end about 3 s after the cut, whenever the node fails. It changes Raft's messages. |
+| Stop renewing a peer after 650 ms of silence, log when its leases end, and log again before the next renewal | Built (`shard/lease_ends.go`). |
+
+The log has no common clock, so the entry holds a duration, and each replica adds it to the time at which it applies the entry. That stays in
+memory: a replica that restarted or got a snapshot waits a whole lease. A new leader logs before its first renewal too, because another replica may know
+of a suspension that it does not. The silence must be that of the shard and of the gateways, so a peer's failover or a backlog adds no entries.
+
+A leader that fails before it has logged still costs 0.65 s, an election and a lease, 4.4 s in all; the third option would save 0.8 s of that.
+The timeout cannot be shorter while heartbeats, and the polls of an idle gateway, are 500 ms apart.
+
+On real processes at 150 ms, a leader was killed 2.2 s into a cut, and an `open` waited behind a local `mkdir`. Its refusal took 5.73 s before and 2.90 s after.
+`TestFailoverInCutDelaysNoSystemCall` fails the leader at random times, and `TestFailoverInCutDelaysNoRefusal` no longer exempts moves.

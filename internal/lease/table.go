@@ -74,6 +74,14 @@ func NewTable(term uint64, maxLeases int) *Table {
 // GetSession returns the session of holder, or nil.
 func (table *Table) GetSession(holder Holder) *Session { return table.sessions[holder] }
 
+// GetHorizon returns when the leases of holder end unless they are renewed, or 0 if it has no session.
+func (table *Table) GetHorizon(holder Holder) clock.Instant {
+	if session := table.sessions[holder]; session != nil {
+		return session.horizon
+	}
+	return 0
+}
+
 // OpenSession returns the session of holder, and creates it if there is none.
 func (table *Table) OpenSession(holder Holder, now clock.Instant) *Session {
 	session := table.sessions[holder]

@@ -45,6 +45,7 @@ type shardReplica struct {
 	// term is the latest term that the replica has led. isRaftLeader is true while it does, also if the site is suspended.
 	term         uint64
 	isRaftLeader bool
+	leaseEnds    shard.LeaseEnds
 	// proposals has the commands that leader has proposed in this round of runLoop.
 	proposals []multiraft.Proposal
 }
@@ -145,11 +146,13 @@ func (replica *shardReplica) submitProposals() {
 // Apply implements multiraft.Application.
 func (replica *shardReplica) Apply(store kv.Store, index uint64, command []byte) any {
 	replica.node.prefetchThrottle.recordOtherWork(clock.Now())
-	return state.Apply(replica.node.site, replica.number, store, index, command)
+	result := state.Apply(replica.node.site, replica.number, store, index, command)
+	replica.leaseEnds.RecordResult(result.(*state.Result), clock.Now())
+	return result
 }
 
-// Reload implements multiraft.Application. A follower keeps nothing outside its rows.
-func (*shardReplica) Reload() {}
+// Reload implements multiraft.Application.
+func (replica *shardReplica) Reload() { replica.leaseEnds = shard.LeaseEnds{} }
 
 // SetLeadership implements multiraft.Application.
 func (replica *shardReplica) SetLeadership(term uint64, isLeader bool) {
@@ -184,7 +187,7 @@ func (replica *shardReplica) restartLeader() {
 			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(),
 			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence,
-			CacheBudget: &replica.node.cacheBudget, ReportRollback: replica.node.admission.recordObjection,
+			CacheBudget: &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordObjection,
 		}, environment)
 		environment.leader = replica.leader
 		replica.isLeader.Store(true)

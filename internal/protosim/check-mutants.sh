@@ -92,3 +92,12 @@ check_mutant pinned-times RandomRuns 'times went back' \
 
 check_mutant pin-renewal-wait CutRightAfter 'CODE_UNREACHABLE' \
   shard/mutation.go 'leader.waitForPinRenewals(run, result)' ''
+
+check_mutant lease-end-hand-over DelaysNoSystemCall 'the refusal took' \
+  shard/lease_ends.go 'holder.Mount == 0 && end != 0' 'false'
+
+check_mutant lease-end-after-resumption AfterShortCut 'stale or wrong read' \
+  shard/lease_ends.go 'if ends[change.Site] = 0; change' 'if change'
+
+check_mutant renewal-suspension 'DelaysNoSystemCall|RandomRuns' 'stale or wrong read' \
+  shard/grantor.go ' || !leader.isRenewable(session.Holder)' ''

@@ -149,12 +149,11 @@ func TestStatWaitsOneLeaseForTransactionOfCutOffSite(t *testing.T) {
 	})
 }
 
-// A new leader changes nothing until the leases of the other side have expired. Only a move may wait for that
-// before it is refused.
+// A new leader changes nothing until the leases of the other side have expired.
 func TestFailoverInCutDelaysNoRefusal(t *testing.T) {
 	failoverInCut := profile{run: func(sim *simulation, _ *workload) {
 		sim.runFor(3*time.Second + sim.drawDuration(3*time.Second))
-		sim.partitionTime, sim.mayDelayMoves = sim.loop.GetElapsedTime(), true
+		sim.partitionTime = sim.loop.GetElapsedTime()
 		undos := []func(){drawElement(sim, []fault{cutSite, cutOutboundLinks, cutInboundLinks})(drawElement(sim, sim.sites))}
 		sim.runFor(sim.drawDuration(4 * time.Second))
 		for _, site := range sim.sites {

@@ -192,7 +192,7 @@ func (mount *mount) callShard(message *pb.Message) *pb.Reply {
 		sim.reportViolation("mount %d was told that the linked %s is deleted", mount.id, fragment.Format(message.Fragment))
 	case reply.Code > pb.Code_CODE_FENCED, reply.Code == pb.Code_CODE_UNREACHABLE && sim.forbidsErrors:
 		sim.reportViolation("%s", formatTrace("request %v of mount %d failed: %v", []any{message, mount.id, reply}))
-	case reply.Code == pb.Code_CODE_UNREACHABLE && sim.partitionTime != 0 && duration > refusalLimit && (message.GetMove() == nil || !sim.mayDelayMoves):
+	case reply.Code == pb.Code_CODE_UNREACHABLE && sim.partitionTime != 0 && duration > refusalLimit:
 		sim.reportViolation("%s", formatTrace("request %v of mount %d was refused only after %v: %v", []any{message, mount.id, duration, reply}))
 	}
 	return reply

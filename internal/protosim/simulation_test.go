@@ -45,8 +45,6 @@ type simulation struct {
 	forbidsErrors bool
 	// partitionTime, if not 0, is the start of the only cut, during which refusalLimit applies.
 	partitionTime time.Duration
-	// mayDelayMoves exempts the requests to move fragments from that limit.
-	mayDelayMoves bool
 
 	lastTick    uint64
 	hash        uint64

@@ -116,8 +116,9 @@ type replica struct {
 	process   *raftsim.Process
 	raftGroup *core.Group
 	// leader is nil unless the replica leads.
-	leader *shard.Leader
-	timer  timer
+	leader    *shard.Leader
+	timer     timer
+	leaseEnds shard.LeaseEnds
 }
 
 func (site *site) newReplica(process *raftsim.Process, raftGroup *core.Group) core.Application {
@@ -128,7 +129,7 @@ func (site *site) newReplica(process *raftsim.Process, raftGroup *core.Group) co
 	return created
 }
 
-func (*replica) Reload() {}
+func (replica *replica) Reload() { replica.leaseEnds = shard.LeaseEnds{} }
 
 func (replica *replica) Apply(store kv.Store, index uint64, command []byte) any {
 	group := replica.group
@@ -136,7 +137,9 @@ func (replica *replica) Apply(store kv.Store, index uint64, command []byte) any 
 	if replica.leader != nil {
 		group.publishCommands(index)
 	}
-	return state.Apply(group.site.number, group.shard, store, index, command)
+	result := state.Apply(group.site.number, group.shard, store, index, command)
+	replica.leaseEnds.RecordResult(result.(*state.Result), replica.node.Now())
+	return result
 }
 
 func (replica *replica) SetLeadership(term uint64, isLeader bool) {
@@ -151,7 +154,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 		},
 		GetSiteName:    func(site uint32) string { return fmt.Sprint("site ", site) },
 		GetSiteSilence: func(site uint32) time.Duration { return sim.network.getSilence(group.site.number, site) },
-		Site:           group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(),
+		Site:           group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(), LeaseEnds: replica.leaseEnds,
 		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess, CacheBudget: &shard.CacheBudget{MaxBytes: 128 << 20},
 	}
 	for _, site := range sim.sites {

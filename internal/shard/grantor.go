@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/task"
@@ -32,8 +33,10 @@ type grantor struct {
 	table *lease.Table
 	// roster mirrors the replicated roster. A holder is added before its first lease.
 	roster map[lease.Holder]bool
-	// unreset has the holders that may still use leases of an earlier term.
-	unreset   map[lease.Holder]bool
+	// renewalStates is indexed by the site of a peer.
+	renewalStates [fragment.MaxSite + 1]renewalState
+	// unreset has the holders that may still use leases of an earlier term, with the end of those leases.
+	unreset   map[lease.Holder]clock.Instant
 	recovered task.Signal
 	// mountsRecovered is notified when the last mount leaves unreset.
 	mountsRecovered task.Signal
@@ -53,7 +56,7 @@ type contention struct {
 
 func newGrantor(term uint64) grantor {
 	return grantor{
-		table: lease.NewTable(term, maxLeaseCount), roster: map[lease.Holder]bool{}, unreset: map[lease.Holder]bool{},
+		table: lease.NewTable(term, maxLeaseCount), roster: map[lease.Holder]bool{}, unreset: map[lease.Holder]clock.Instant{},
 		frozen: counterMap{}, leaseDemands: counterMap{}, contention: newLRU[uint64, *contention](maxRecentCount),
 	}
 }
@@ -66,21 +69,24 @@ func (leader *Leader) getHolderAddress(holder lease.Holder) *pb.Address {
 	return &pb.Address{Site: holder.Site, Shard: leader.config.Shard, Mount: holder.Mount}
 }
 
-// recoverLeases ends the leases of earlier terms. Those were granted before this term began, so
-// they have expired one lease duration later at the latest.
+// recoverLeases ends the leases of earlier terms, by a reset or by their expiry.
 func (leader *Leader) recoverLeases() {
-	deadline := leader.env.Now().Add(lease.Duration + lease.DriftMargin)
-	for len(leader.unreset) > 0 && leader.env.Now() < deadline {
+	for len(leader.unreset) > 0 {
+		now := leader.env.Now()
+		deadline := now.Add(max(resetInterval, time.Duration(len(leader.unreset))*resetSpacing))
 		for _, holder := range slices.SortedFunc(maps.Keys(leader.unreset), lease.Holder.Compare) {
-			reset := &pb.Recalls{Session: lease.GetFirstSession(leader.config.Term)}
-			leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: reset}})
+			if end := leader.unreset[holder]; end <= now {
+				leader.markReset(holder)
+			} else {
+				deadline = min(deadline, end)
+				reset := &pb.Recalls{Session: lease.GetFirstSession(leader.config.Term)}
+				leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: reset}})
+			}
 		}
-		interval := max(resetInterval, time.Duration(len(leader.unreset))*resetSpacing)
-		leader.scheduler.Wait(&leader.recovered, min(deadline, leader.env.Now().Add(interval)))
+		if len(leader.unreset) > 0 {
+			leader.scheduler.Wait(&leader.recovered, deadline)
+		}
 	}
-	clear(leader.unreset)
-	leader.recovered.Notify()
-	leader.mountsRecovered.Notify()
 
 	leader.scheduler.Sleep(lease.Duration) // Most holders return, and then need no roster change.
 	for _, holder := range slices.SortedFunc(maps.Keys(leader.roster), lease.Holder.Compare) {
@@ -111,7 +117,7 @@ func (leader *Leader) hasUnresetMount() bool {
 }
 
 func (leader *Leader) markReset(holder lease.Holder) {
-	if !leader.unreset[holder] {
+	if leader.unreset[holder] == 0 {
 		return
 	}
 	if delete(leader.unreset, holder); len(leader.unreset) == 0 {
@@ -131,14 +137,16 @@ func getRosterLock(holder lease.Holder) lockKey {
 	return lockKey{lockRoster, uint64(holder.Site), holder.Mount}
 }
 
-// enrollHolder adds holder to the roster, so that getSession succeeds.
+// enrollHolder adds holder to the roster, so that getSession succeeds, and resumes the renewals of a peer.
 func (leader *Leader) enrollHolder(holder lease.Holder) {
-	if leader.roster[holder] {
+	if leader.isEnrolled(holder) {
 		return
 	}
 	defer leader.acquireLock(getRosterLock(holder))()
-	if !leader.roster[holder] {
-		leader.changeRoster(holder, false)
+	if !leader.isEnrolled(holder) {
+		if leader.changeRoster(holder, false); holder.Mount == 0 {
+			leader.renewalStates[holder.Site] = renewalActive
+		}
 		leader.roster[holder] = true
 		leader.getSession(holder)
 		leader.waitForLeaderLease()
@@ -148,7 +156,7 @@ func (leader *Leader) enrollHolder(holder lease.Holder) {
 // enrollReader is enrollHolder for a read, which must then wait for the leader lease. One batch of the
 // log can enroll hundreds of mounts.
 func (leader *Leader) enrollReader(holder lease.Holder) {
-	if !leader.roster[holder] {
+	if !leader.isEnrolled(holder) {
 		leader.enrollHolder(holder)
 		leader.scheduler.Yield()
 	}
@@ -156,7 +164,7 @@ func (leader *Leader) enrollReader(holder lease.Holder) {
 
 func (leader *Leader) startRosterRemoval(holder lease.Holder) {
 	leader.startExclusive(getRosterLock(holder), func() {
-		if leader.roster[holder] && leader.table.GetSession(holder) == nil && !leader.unreset[holder] {
+		if leader.roster[holder] && leader.table.GetSession(holder) == nil && leader.unreset[holder] == 0 {
 			delete(leader.roster, holder)
 			leader.changeRoster(holder, true)
 			if holder.Mount != 0 {
@@ -193,40 +201,50 @@ func (leader *Leader) serveHeartbeat(request *pb.Message, heartbeat *pb.Heartbea
 	}
 	holder := getHolder(request.From)
 	leader.receiveUsage(holder, heartbeat.GetUsage())
-	reply := &pb.Reply{Term: leader.config.Term}
 	if peer := leader.getPeer(holder.Site); peer != nil {
-		reply.Sequence, reply.Space = leader.view.GetMoveLogEnd(), leader.getSpace(leader.config.Site)
-		reply.HandoffCursors = leader.getHandoffCursors(peer.site)
 		leader.noticePeer(peer)
 		// A pushed lease is usable only if the peer's session already has a horizon.
-		if !leader.roster[holder] && !leader.isLocked(getRosterLock(holder)) {
-			leader.scheduler.Go(func() { leader.enrollHolder(holder) })
+		if !leader.isEnrolled(holder) && !leader.isLocked(getRosterLock(holder)) {
+			leader.scheduler.Go(func() {
+				leader.enrollHolder(holder)
+				leader.waitForLeaderLease()
+				leader.answerHeartbeat(request) // The first answer had no renewal.
+			})
 		} else if !leader.isSuspect(peer.site) {
 			leader.getSession(holder)
 		}
 	}
 	if heartbeat.GetClose() {
 		leader.markReset(holder)
-	}
-	switch session := leader.table.GetSession(holder); {
-	case session == nil:
-	case heartbeat.GetClose():
-		leader.closeSession(session)
-	default:
-		reply.Session, reply.Renewal = session.Number, leader.renewSession(session, request)
+		if session := leader.table.GetSession(holder); session != nil {
+			leader.closeSession(session)
+		}
 	}
 	if heartbeat.GetClose() && holder.Mount != 0 {
 		leader.startRosterRemoval(holder)
 		leader.scheduler.Go(func() { leader.unregisterMount(holder) })
 	}
+	leader.answerHeartbeat(request)
+}
+
+// answerHeartbeat needs the leader lease.
+func (leader *Leader) answerHeartbeat(request *pb.Message) {
+	reply := &pb.Reply{Term: leader.config.Term}
+	if request.From.Site != leader.config.Site {
+		reply.Sequence, reply.Space = leader.view.GetMoveLogEnd(), leader.getSpace(leader.config.Site)
+		reply.HandoffCursors = leader.getHandoffCursors(request.From.Site)
+	}
+	if session := leader.table.GetSession(getHolder(request.From)); session != nil {
+		reply.Session, reply.Renewal = session.Number, leader.renewSession(session, request)
+	}
 	leader.sendReply(request, reply)
 }
 
 // renewSession needs the leader lease. A mount's leases on a remote site's fragments end no later
-// than this leader's own. It returns nil for a suspect peer, which could otherwise delay every
-// recall by a lease duration for as long as a link is cut in one direction.
+// than this leader's own. It returns nil for a suspended or suspect peer, which could otherwise delay
+// every recall by a lease duration for as long as a link is cut in one direction.
 func (leader *Leader) renewSession(session *lease.Session, request *pb.Message) *pb.Renewal {
-	if leader.isSuspect(session.Holder.Site) {
+	if leader.isSuspect(session.Holder.Site) || !leader.isRenewable(session.Holder) {
 		return nil
 	}
 	now := leader.env.Now()

@@ -71,6 +71,8 @@ type Config struct {
 	GetSiteSilence func(site uint32) time.Duration
 	// ReportRollback reports that site has seen a state that this shard has lost. The site must stop serving.
 	ReportRollback func(site uint32)
+	// LeaseEnds is that of the replica, after all entries of earlier terms.
+	LeaseEnds LeaseEnds
 	// CacheBudget bounds the metadata and inline content that is cached from other sites.
 	CacheBudget *CacheBudget
 	// MovesOnAccess hands a fragment to any site that reads or writes it. It exists to measure what
@@ -171,11 +173,12 @@ func NewLeader(config Config, env Environment) *Leader {
 	}
 	leader.view.ScanRoster(func(site uint32, mount uint64) {
 		holder := lease.Holder{Site: site, Mount: mount}
-		leader.roster[holder], leader.unreset[holder] = true, true
+		leader.roster[holder], leader.unreset[holder] = true, leader.getEarlierLeaseEnd(holder)
 	})
 	leader.SetSites(config.Sites)
 	leader.scheduler.Go(leader.createRoot)
 	leader.scheduler.Go(leader.recoverLeases)
+	leader.scheduler.Go(leader.watchSilentPeers)
 	leader.scheduler.Go(leader.runMaintenance)
 	return leader
 }

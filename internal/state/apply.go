@@ -25,6 +25,8 @@ type Result struct {
 	Parents []uint64
 	// Unreferenced lists extents that their site may no longer need.
 	Unreferenced []*pb.ExtentClaim
+	// RosterChange is the command, if it was one.
+	RosterChange *pb.ChangeRoster
 }
 
 // machine applies one command.
@@ -66,6 +68,7 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 	case *pb.Command_ChangeRoster:
 		change := kind.ChangeRoster
 		state.setFlag(makeKey(tableRoster, uint64(change.Site), change.Mount), !change.Remove)
+		result.RosterChange = change
 		if change.ChangesRegistration {
 			state.setFlag(makeKey(tableMount, change.Mount), !change.Remove)
 		}
