@@ -23,10 +23,14 @@ func (leader *Leader) demandLease(file uint64) (finish func()) {
 	}
 }
 
-// waitForLeaseDemands delays a local request for the write lease on a remote file until that turn has ended.
-func (leader *Leader) waitForLeaseDemands(file uint64) {
-	if leader.isLocked(lockKey{lockLeaseDemand, file, 0}) {
-		leader.acquireLock(lockKey{lockAcquire, file, 0})()
+// waitForLeaseDemands delays a request of a local mount for the write lease on a remote file until that
+// turn has ended. The turn may itself be waiting for that mount, if the request is a repetition of one that succeeded.
+func (leader *Leader) waitForLeaseDemands(file, mount uint64) {
+	for turn := leader.locks[lockKey{lockLeaseDemand, file, 0}]; turn != nil && turn == leader.locks[lockKey{lockLeaseDemand, file, 0}]; {
+		if writer, _ := leader.recalledWriters.Peek(file); writer == mount || leader.view.IsOwned(file) {
+			return
+		}
+		leader.waitForChange(file, demandedLeaseDuration)
 	}
 }
 

@@ -224,7 +224,7 @@ func (leader *Leader) readCached(request *pb.Message) *pb.Reply {
 func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
 	original := request.GetMutation()
 	if original.GetUpdate().GetAcquireWrite() != nil {
-		leader.waitForLeaseDemands(request.Fragment)
+		leader.waitForLeaseDemands(request.Fragment, request.From.Mount)
 	}
 	affected := leader.listRemoteAffected(original)
 	frozen := leader.freezeFragments(affected, func(id uint64) *lease.Session { return leader.getKeptSession(request, id) })
