@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/time/rate"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 )
@@ -20,7 +21,6 @@ const stripeBits = 12
 type Notifier interface {
 	InvalidateAttributes(nodeID uint64) error
 	InvalidatePages(nodeID uint64, offset, length int64) error
-	StoreBytes(nodeID, offset uint64, data []byte) error
 	RaiseSize(nodeID, size uint64) error
 	InvalidateName(directoryNodeID uint64, name string, expireOnly bool) error
 	CanExpireNames() bool
@@ -29,8 +29,10 @@ type Notifier interface {
 // Cache is the record of one mount's kernel caches. It is safe for concurrent use. Its size is
 // bounded by the kernel's inode cache.
 type Cache struct {
-	kernel Notifier
-	logger *slog.Logger
+	kernel      Notifier
+	backend     Backend
+	logger      *slog.Logger
+	refusalLogs rate.Sometimes
 	// invalidationCount orders invalidations against the start of each Grant.
 	invalidationCount atomic.Uint64
 	isDisabled        atomic.Bool
@@ -94,7 +96,7 @@ func (moment instant) getRemainingTime() time.Duration { return time.Duration(mo
 
 // New returns the record of a new mount, whose kernel has only the root.
 func New(kernel Notifier, logger *slog.Logger) *Cache {
-	cache := &Cache{kernel: kernel, logger: logger}
+	cache := &Cache{kernel: kernel, logger: logger, refusalLogs: rate.Sometimes{Interval: time.Second}}
 	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
 	return cache
 }

@@ -22,6 +22,9 @@ type Grant struct {
 	names   []Name
 	// isInodeKnown states that the kernel may have had the inode of the latest AddInode already.
 	isInodeKnown bool
+	// isAdmitted states that FetchAttributes has prepared the kernel for the attributes, and isIgnored that it will not store them.
+	isAdmitted, isIgnored bool
+	sizeReader            *sizeReader
 }
 
 // BeginGrant returns a Grant. A copy that has given no timeout is an independent Grant.
@@ -51,7 +54,9 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 // AddAttributes records that the reply carries the attributes of nodeID, and returns their timeout.
 func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) (timeout time.Duration) {
 	grant.cache.updateNode(nodeID, func(node *node) {
-		node.pages.size.announceSize(attributes.Size)
+		if !grant.recordSize(nodeID, &node.pages, attributes.Size) {
+			return
+		}
 		// A timeout on a file that other mounts keep changing would delay each change.
 		isContended := node.contendedUntil != 0 && !fragment.IsDirectory(attributes.ID) && getNow() < node.contendedUntil
 		if node.sent.recordReply(attributes); isContended || node.sent.isChanging() {

@@ -32,13 +32,14 @@ func (cache *Cache) InvalidateFragments(fragments []uint64) {
 
 // invalidateNode leaves the steps that may wait to waits.
 func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
-	var hasNames bool
-	pages := cache.updatePages(nodeID, func(node *node) {
+	var hasNames, hasUsers bool
+	cache.updateNode(nodeID, func(node *node) {
 		node.contendedUntil, hasNames = getNow().addDuration(contentionDuration), len(node.names) > 0
 		node.sent.recalledExpiry = node.sent.expiry
+		node.pages.recallCount, hasUsers = cache.invalidationCount.Add(1), node.pages.userCount > 0
 	})
-	if pages != nil {
-		waits.Go(func() error { cache.invalidateOpenFile(nodeID, pages); return nil })
+	if hasUsers {
+		waits.Go(func() error { cache.revokeFile(nodeID); return nil })
 		return
 	}
 	cache.invalidateAttributes(nodeID)

@@ -1,60 +1,88 @@
 package kernelcache
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"maps"
+	"math"
+	"os"
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
-// A cached read(2) takes the attributes, the pages and the file size in three steps, under no lock,
-// and the kernel ignores a size in any reply that raced with a notification or with another reply.
-// A size that is too small is a false end of file; one that is too large for a page reads as zeros.
-// The first is prevented by raising the size first. Against the second, the changes to a file that
-// has cached handles are kept settleDuration apart, so that each read(2) overlaps at most one:
-//
-//	new size sent | attributes expired, pages dropped | recall acknowledged | next size sent
+// The kernel takes the attributes, the pages and the file size in separate steps, under no lock, and it ignores
+// the size in any reply that raced with a notification or with another reply. A size that is too small is a
+// false end of file. One that is too large turns the padding of the last page into data, and is what SEEK_END returns.
+// So the size is raised by a notification, lowered by a LOOKUP whose effect is read back, and
+// raised above the end of the file only when no thread is about to read it.
 const (
+	// SizeMarker is the kernel's size of a revoked file. It is above the size of any file.
+	SizeMarker = 3 << 60
+	// settleDuration is the time that a running thread gets between two of those steps.
 	settleDuration = 20 * time.Millisecond
 	// localSettleDuration separates dropping the last page from the end of a local write past it.
 	localSettleDuration = time.Millisecond
-	// leaseWaitTimeout is how long attributes that have no lease, or overlap a truncation, are withheld
-	// from a file with cached handles. They can become outdated at any time, which breaks the order above.
-	leaseWaitTimeout = 500 * time.Millisecond
-	// openFileTimeout is how long a recall waits for the pages of an open file to be dropped. Only
-	// mmap(2) and sendfile(2) can use them afterwards.
-	openFileTimeout = 500 * time.Millisecond
 )
+
+func isMarker(offset uint64) bool {
+	return offset >= SizeMarker && offset-SizeMarker <= fragment.MaxFileSize
+}
 
 type sizeState struct {
 	// lowerBound is at most the kernel's file size.
 	lowerBound uint64
-	// announced is the size that the kernel was last sent, first at announcedAt.
-	announced   uint64
-	announcedAt instant
+	// announced is the size that the kernel was last sent.
+	announced uint64
 	// loweringCount counts the decreases of announced.
 	loweringCount uint64
-	// droppedAt is when pages that a read(2) may still hold were last dropped.
+	// uncertainUntil is 0 if the kernel's size is at most announced. Only a later LOOKUP can show that it is.
+	uncertainUntil instant
+	// isMarked states that no reply has replaced the marker, which was last set at markedAt.
+	isMarked bool
+	markedAt instant
+	// imposedUntil is the time by which the kernel has applied the replies that would replace even a later marker.
+	imposedUntil instant
+	markTimer    *time.Timer
+
+	// hasLastPage states that the kernel may have a page that is padded with zeros. isLastPageIdle states
+	// that the only handle is still being opened, so no thread holds that page.
+	hasLastPage, isLastPageIdle bool
+	// droppedAt is when such a page, which a thread may still hold, was last dropped.
 	droppedAt instant
+	// readers has the threads that read the size after a recent reply, with the time of that reply.
+	readers map[uint32]instant
+	// pendingReplyCount counts those replies to a GETATTR that are not written yet.
+	pendingReplyCount int
+
 	// truncationCount counts this mount's truncations in progress. The latest ended at truncatedAt.
 	truncationCount int
 	truncatedAt     instant
-	// recallCount is the Cache.invalidationCount at which the latest recall expired the attributes.
-	recallCount uint64
-	// hasLastPage states that a page padded with zeros was read since the latest local write past it.
-	hasLastPage bool
-	// lowestReadPastEnd is the lowest offset among the READ requests in orderReadPastEnd, or 0.
-	lowestReadPastEnd uint64
 }
 
 func (size *sizeState) announceSize(value uint64) {
 	if value < size.announced {
 		size.loweringCount++
+		size.uncertainUntil = max(size.uncertainUntil, getNow())
 	}
-	if size.lowerBound = min(size.lowerBound, value); size.announced != value {
-		size.announced, size.announcedAt = value, getNow()
+	size.lowerBound, size.announced, size.isMarked = min(size.lowerBound, value), value, false
+}
+
+// recordWrite records a reply after which the kernel's size is at least end, which isWrong if the bytes went elsewhere.
+func (size *sizeState) recordWrite(end uint64, isWrong bool) {
+	if size.announced = max(size.announced, end); isWrong {
+		size.uncertainUntil = getNow().addDuration(ReplyMargin)
+	} else {
+		size.lowerBound = max(size.lowerBound, end)
 	}
+}
+
+// mayExceed reports whether the kernel's size can be above value.
+func (size *sizeState) mayExceed(value uint64) bool {
+	return size.announced > value || size.uncertainUntil != 0
 }
 
 // isTruncatedSince reports whether a truncation is in progress or has ended after start.
@@ -62,10 +90,13 @@ func (size *sizeState) isTruncatedSince(start instant) bool {
 	return size.truncationCount > 0 || size.truncatedAt > max(start, 0)
 }
 
-func (size *sizeState) recordEndOfFile(value uint64) {
-	if size.hasLastPage = true; value < size.announced {
-		size.announceSize(value)
+func (size *sizeState) addReader(thread uint32) {
+	now := getNow()
+	if size.readers == nil {
+		size.readers = map[uint32]instant{}
 	}
+	maps.DeleteFunc(size.readers, func(_ uint32, repliedAt instant) bool { return repliedAt.addDuration(ReplyMargin) < now })
+	size.readers[thread] = now
 }
 
 // BeginTruncation precedes a request after which the kernel sets the size of file itself, even if the
@@ -85,87 +116,41 @@ func (cache *Cache) FinishTruncation(file uint64) {
 	})
 }
 
-// waitForTruncations delays a short reply to a READ until the kernel has the size of a concurrent
-// truncation. Until then the kernel ignores the reply's size, and reads its padding as data.
-func (cache *Cache) waitForTruncations(file uint64) {
-	for start, mustWait := getNow(), true; mustWait; {
-		mustWait = false
-		cache.updateNode(file, func(node *node) {
-			mustWait = node.pages.size.truncationCount > 0 && node.pages.size.truncatedAt <= start
-		})
-		if mustWait {
-			time.Sleep(localSettleDuration)
-		}
-	}
-	cache.waitForSettling(file, func(size *sizeState) instant { return size.truncatedAt })
-}
-
-// SizeUse says how the caller of a request uses the file size in the reply.
-type SizeUse int
-
-const (
-	// SizeUnused is for LOOKUP.
-	SizeUnused SizeUse = iota
-	// SizeFromReply is for stat(2), whose GETATTR looks like that of a permission check. While a call
-	// on this mount extends the file, recent kernels limit the reply's size to their own.
-	SizeFromReply
-	// SizeFromKernel is for read(2) and SEEK_END, which use the kernel's size even if it ignores the reply.
-	SizeFromKernel
-)
-
-// FetchAttributes calls fetch, perhaps repeatedly, and prepares the kernel's pages and file size for
-// its last result. It returns the Grant of that result.
-func (cache *Cache) FetchAttributes(fetch func() (volume.Attributes, error), use SizeUse) (Grant, error) {
-	for start, pause := getNow(), time.Millisecond; ; pause = min(2*pause, settleDuration) {
-		grant, fetchedAt := cache.BeginGrant(), getNow()
-		attributes, err := fetch()
-		if delay := cache.GetChangeDelay(&attributes); err == nil && delay > 0 {
-			time.Sleep(delay)
-			continue
-		}
-		if err != nil || grant.admitAttributes(&attributes, use, fetchedAt, fetchedAt < start.addDuration(leaseWaitTimeout)) {
-			return grant, err
-		}
-		time.Sleep(pause)
+// recordImposedSize records a reply whose size the kernel applies at an unknown time, with or without a
+// lease. The caller holds the stripe's lock.
+func (cache *Cache) recordImposedSize(file uint64, pages *pageState, size uint64) {
+	pages.size.imposedUntil = getNow().addDuration(ReplyMargin)
+	if pages.size.announceSize(size); pages.userCount > 0 && pages.horizon == 0 {
+		cache.scheduleMark(file, &pages.size, localSettleDuration)
 	}
 }
 
-func (grant *Grant) admitAttributes(attributes *volume.Attributes, use SizeUse, fetchedAt instant, mayRefuse bool) bool {
-	cache, file := grant.cache, attributes.ID
-	pages := cache.updatePages(file, func(*node) {})
-	if pages == nil {
-		cache.raiseSize(attributes, use)
-		return true
+// scheduleMark sets the marker again after delay, unless a lease covers file by then. The caller holds the stripe's lock.
+func (cache *Cache) scheduleMark(file uint64, size *sizeState, delay time.Duration) {
+	if size.markTimer == nil {
+		size.markTimer = time.AfterFunc(delay, func() { cache.revokeIfUncovered(file) })
+	} else {
+		size.markTimer.Reset(delay)
 	}
-	pages.changeMutex.Lock()
-	defer pages.changeMutex.Unlock()
-	var isRefused, isLarger, isTruncated bool
-	cache.updateNode(file, func(*node) {
-		isLeased := attributes.IsBuffered || attributes.Horizon != 0 && pages.size.recallCount <= grant.invalidationCount
-		isTruncated = pages.cachedHandleCount > 0 && pages.size.isTruncatedSince(fetchedAt)
-		isRefused = mayRefuse && (isTruncated || !isLeased && pages.cachedHandleCount > 0)
-		isLarger = attributes.Size > pages.size.announced
+}
+
+// prepareGrowth drops the pages that are older than attributes, and waits until no thread holds a padded one
+// that a larger size would expose.
+func (cache *Cache) prepareGrowth(attributes *volume.Attributes, pages *pageState) {
+	cache.dropOutdatedPages(attributes, pages)
+	var settleTime instant
+	cache.updateNode(attributes.ID, func(*node) {
+		if pages.size.droppedAt != 0 && attributes.Size > pages.size.announced {
+			settleTime = pages.size.droppedAt.addDuration(settleDuration)
+		}
 	})
-	if isRefused {
-		return false
-	}
-	cache.dropOutdatedPages(attributes)
-	if isTruncated { // Raising could undo the truncation, whose size is no older than this request.
-		cache.waitForTruncations(file)
-		return true
-	}
-	if isLarger {
-		cache.waitForSettling(file, func(size *sizeState) instant { return size.droppedAt })
-	}
-	cache.updateNode(file, func(*node) { pages.size.announceSize(attributes.Size) })
-	cache.raiseSize(attributes, use)
-	return true
+	time.Sleep(settleTime.getRemainingTime())
 }
 
 // mustRaiseSize reports whether the kernel's file size must be raised before attributes are sent.
 func (file *node) mustRaiseSize(attributes *volume.Attributes, use SizeUse) bool {
 	pages := &file.pages
-	if use == SizeUnused || attributes.Mode&syscall.S_IFMT != syscall.S_IFREG || attributes.Size <= pages.size.lowerBound {
+	if use == SizeUnused || attributes.Mode&syscall.S_IFMT != syscall.S_IFREG || attributes.Size <= pages.size.lowerBound || pages.size.isMarked {
 		return false
 	}
 	// Raising makes the kernel ignore the reply, which a permission check needs if it has new permissions.
@@ -179,82 +164,139 @@ func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse) {
 	var loweringCount uint64
 	cache.updateNode(file, func(node *node) {
 		if mustRaise = node.mustRaiseSize(attributes, use); mustRaise {
-			node.pages.size.announceSize(size)
+			node.pages.size.announced = max(node.pages.size.announced, size)
 			loweringCount = node.pages.size.loweringCount
 		}
 	})
 	if !mustRaise {
 		return
 	}
-	// This makes the kernel ignore older replies, which could lower the size again.
-	cache.checkNotification(cache.kernel.InvalidateAttributes(file))
-	isRaised := cache.checkNotification(cache.kernel.RaiseSize(file, size))
-	// The empty page would split the next read-ahead. If the kernel's size is too large, the
-	// reply to the part past the end could then set it to that page's end, which reads as zeros.
-	cache.checkNotification(cache.kernel.InvalidatePages(file, int64(size-1), 1))
+	isRaised := cache.notifySize(file, size)
 	cache.updateNode(file, func(node *node) {
 		state := &node.pages.size
 		// The kernel applies the size of a truncation whatever has happened since its request.
 		if isRaised && !state.isTruncatedSince(getNow().addDuration(-ReplyMargin)) && state.loweringCount == loweringCount {
 			state.lowerBound = max(state.lowerBound, size)
+		} else {
+			state.uncertainUntil = max(state.uncertainUntil, getNow())
 		}
 	})
 }
 
-// invalidateOpenFile returns once the kernel uses no attributes of file that have a timeout now.
-func (cache *Cache) invalidateOpenFile(file uint64, pages *pageState) {
-	ctx, finish := context.WithTimeout(context.Background(), openFileTimeout)
-	go func() {
-		defer finish()
-		pages.changeMutex.Lock()
-		defer pages.changeMutex.Unlock()
-		cache.waitForSettledSize(file)
-		var hasCachedHandles bool
-		cache.updateNode(file, func(*node) {
-			pages.size.recallCount, hasCachedHandles = cache.invalidationCount.Add(1), pages.cachedHandleCount > 0
-		})
-		cache.invalidateAttributes(file)
-		cache.dropPages(file)
-		if hasCachedHandles { // Reads that are past their attribute check get the old version.
-			time.Sleep(settleDuration)
-			cache.dropPages(file)
-		}
-	}()
-	<-ctx.Done()
-	cache.invalidateAttributes(file)
+// notifySize reports whether the kernel's size is now at least size. It blocks behind a READ of that page.
+func (cache *Cache) notifySize(file, size uint64) (isRaised bool) {
+	// This makes the kernel ignore older replies, which could lower the size again.
+	cache.checkNotification(cache.kernel.InvalidateAttributes(file))
+	isRaised = cache.checkNotification(cache.kernel.RaiseSize(file, size))
+	// The empty page would split the next read-ahead.
+	cache.checkNotification(cache.kernel.InvalidatePages(file, int64(size-1), 1))
+	return isRaised
 }
 
-func (cache *Cache) waitForSettledSize(file uint64) {
-	cache.waitForSettling(file, func(size *sizeState) instant { return size.announcedAt })
-}
-
-// waitForSettling waits until settleDuration after an event, if file has cached handles.
-func (cache *Cache) waitForSettling(file uint64, getEventTime func(*sizeState) instant) {
+// markSize raises the kernel's size of a file that has users to the marker. It requires changeMutex, and
+// that the attributes are invalid and the pages dropped.
+func (cache *Cache) markSize(file uint64) {
+	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool { return pages.size.pendingReplyCount > 0 })
+	var hasUsers bool
 	var settleTime instant
+	var readers map[uint32]instant
 	cache.updateNode(file, func(node *node) {
-		if eventTime := getEventTime(&node.pages.size); eventTime != 0 && node.pages.cachedHandleCount > 0 {
-			settleTime = eventTime.addDuration(settleDuration)
+		size := &node.pages.size
+		if hasUsers = node.pages.userCount > 0; size.droppedAt != 0 {
+			settleTime = size.droppedAt.addDuration(settleDuration)
+		}
+		if !size.isMarked && node.sent.expiry > getNow() { // A stat(2) may have found its cached attributes valid.
+			settleTime = getNow().addDuration(settleDuration)
+		}
+		readers, size.readers = size.readers, nil
+	})
+	if !hasUsers {
+		return
+	}
+	time.Sleep(settleTime.getRemainingTime())
+	for thread, repliedAt := range readers {
+		time.Sleep(repliedAt.addDuration(settleDuration).getRemainingTime())
+		for getNow() < repliedAt.addDuration(ReplyMargin) && isThreadRunnable(thread) {
+			time.Sleep(localSettleDuration)
+		}
+	}
+	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
+		size.announced, size.isMarked, size.markedAt = SizeMarker, true, getNow()
+		node.sent.content.size, node.sent.recalledExpiry = math.MaxUint64, node.sent.expiry
+		if size.markedAt < size.imposedUntil {
+			cache.scheduleMark(file, size, settleDuration)
 		}
 	})
-	time.Sleep(settleTime.getRemainingTime())
+	cache.notifySize(file, SizeMarker)
 }
 
-// orderReadPastEnd delays the reply to a READ beyond the end of file behind those of lower offsets.
-// Of concurrent short replies, only the first lowers the kernel's size; the others read as zeros.
-func (cache *Cache) orderReadPastEnd(file, offset uint64) {
-	var isLowest bool
+// isThreadRunnable reports whether thread has or waits for a processor. Otherwise it has used its latest reply.
+func isThreadRunnable(thread uint32) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // A thread that has exited is not runnable.
+	return bytes.Contains(status, []byte("\nState:\tR"))
+}
+
+// lowerSize returns once the kernel's size is not above that of attributes, which have a lease, or else
+// fails with errNotCovered. The request that needs this arrived at receivedAt. beforeWait precedes a long wait.
+func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes, receivedAt instant, beforeWait func()) error {
+	file := attributes.ID
+	var mayExceed bool
+	var markedAt instant
 	cache.updateNode(file, func(node *node) {
-		if size := &node.pages.size; size.lowestReadPastEnd == 0 || offset < size.lowestReadPastEnd {
-			size.lowestReadPastEnd = offset
+		mayExceed, markedAt = node.pages.size.mayExceed(attributes.Size), node.pages.size.markedAt
+	})
+	if !mayExceed {
+		return nil
+	}
+	if delay := cache.GetChangeDelay(attributes); delay > 0 {
+		beforeWait()
+		time.Sleep(delay)
+		return errNotCovered
+	}
+	start := getNow()
+	kernelSize, err := cache.refreshKernelSize(ctx, file, attributes.Size)
+	switch {
+	case err != nil && receivedAt > markedAt.addDuration(ReplyMargin):
+		return nil // No notification has raced with the request, so the kernel applies the size of its reply.
+	case err != nil:
+		return fmt.Errorf("set the kernel's size of file %s: %v: %w", fragment.Format(file), err, syscall.EIO) //nolint:errorlint // The errno of the lookup is not the caller's.
+	case kernelSize > attributes.Size:
+		return errNotCovered
+	}
+	cache.updateNode(file, func(node *node) {
+		if size := &node.pages.size; size.markedAt == markedAt && size.uncertainUntil < getNow() && !size.isTruncatedSince(start) {
+			size.uncertainUntil = 0
 		}
 	})
-	time.Sleep(settleDuration / 4)
-	cache.updateNode(file, func(node *node) {
-		if isLowest = node.pages.size.lowestReadPastEnd == offset; isLowest {
-			node.pages.size.lowestReadPastEnd = 0
-		}
-	})
-	if !isLowest {
-		time.Sleep(settleDuration / 4)
+	return nil
+}
+
+// refreshKernelSize has the kernel fetch the attributes of file, and returns its size afterwards.
+//
+// The lookup that changes the size then blocks behind the READ that needs it. So there are two: the
+// other one finds the size changed or is ignored. If that waits for a lock, the first has had time to apply expected.
+func (cache *Cache) refreshKernelSize(ctx context.Context, file, expected uint64) (uint64, error) {
+	type result struct {
+		size uint64
+		err  error
+	}
+	const lookupCount = 2
+	results := make(chan result, 2*lookupCount)
+	for range lookupCount {
+		go func() {
+			size, err := cache.backend.LookUpFile(file, func() {
+				time.AfterFunc(ReplyMargin, func() { results <- result{size: expected} })
+			})
+			results <- result{size, err}
+		}()
+	}
+	ctx, cancel := context.WithTimeout(ctx, fragment.RefusalTimeout)
+	defer cancel()
+	select {
+	case first := <-results:
+		return first.size, first.err
+	case <-ctx.Done():
+		return 0, ctx.Err()
 	}
 }

@@ -56,10 +56,10 @@ func (fs *fileSystem) getAttributes(request request) error {
 	}
 	fs.cache.YieldToExpiration(request.NodeId)
 	var attributes volume.Attributes
-	grant, err := fs.cache.FetchAttributes(func() (_ volume.Attributes, err error) {
+	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
 		attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
 		return attributes, err
-	}, use)
+	}, use, request.Pid)
 	if err != nil {
 		return err
 	}

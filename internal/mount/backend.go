@@ -5,14 +5,15 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
 // Backend is the part of volume.Volume that a mount uses. Tests replace it.
 type Backend interface {
+	kernelcache.Leases
 	Lookup(ctx context.Context, directory uint64, name string) (volume.Entry, error)
-	GetAttributes(ctx context.Context, id uint64) (volume.Attributes, error)
 	GetCachedAttributes(id uint64) (volume.Attributes, bool)
 	SetAttributes(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error)
 	Create(ctx context.Context, caller *pb.Credentials, directory uint64, name string, mode uint32, flags int) (volume.Entry, Handle, error)

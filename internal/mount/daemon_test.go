@@ -18,6 +18,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/kernelcache"
@@ -49,6 +50,7 @@ func TestMain(m *testing.M) {
 type Daemon struct {
 	*fusedev.Device
 	backend       *memoryBackend
+	fs            *fileSystem
 	requestCounts [fusedev.OpcodeCount]atomic.Int64
 	// nextDelay applies to one reply, between computing and writing it.
 	nextDelay atomic.Pointer[ReplyDelay]
@@ -90,7 +92,8 @@ func runDaemon(mountPoint string) error {
 	mount := &Mount{HasCachedReads: os.Getenv(directReadsVariable) == "", device: device, logger: slog.Default()}
 	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1)}
 	mount.cache = kernelcache.New(daemon, slog.Default())
-	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}}
+	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}, horizons: map[uint64]clock.Instant{}}
+	daemon.fs = newFileSystem(mount, daemon.backend)
 	if err := rpc.Register(daemon); err != nil {
 		return err
 	}
@@ -99,12 +102,11 @@ func runDaemon(mountPoint string) error {
 		defer stop()
 		rpc.ServeConn(os.Stdin)
 	}()
-	fs := newFileSystem(mount, daemon.backend)
 	err = mount.device.Serve(ctx, func(request *fusedev.Request) syscall.Errno {
 		if request.Opcode < fusedev.OpcodeCount {
 			daemon.requestCounts[request.Opcode].Add(1)
 		}
-		errno := fs.serveRequest(request)
+		errno := daemon.fs.serveRequest(request)
 		if delay := daemon.nextDelay.Load(); delay != nil && delay.Opcode == request.Opcode && daemon.nextDelay.CompareAndSwap(delay, nil) {
 			daemon.isDelayed <- struct{}{}
 			time.Sleep(delay.Duration)

@@ -25,7 +25,7 @@ func (fs *fileSystem) readFile(request request) error {
 		}
 		return handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
 	}
-	length, err := fs.cache.FillPages(uninterruptible, request.id, fs.mappings.WrapRead(request.id, handle.Read), buffer, input.Offset)
+	length, err := fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle.Read), buffer, input.Offset)
 	request.TruncateOutput(length)
 	return err
 }
@@ -47,8 +47,7 @@ func (fs *fileSystem) writeFile(request request) error {
 	}
 	var err error
 	offset := input.Offset
-	fs.cache.BeginWrite(request.id)
-	if input.Flags&syscall.O_APPEND != 0 { // The kernel's offset is a size that may be outdated.
+	if fs.cache.BeginWrite(request.id, offset) || input.Flags&syscall.O_APPEND != 0 { // The kernel's offset is a size that may be outdated.
 		offset, err = handle.Append(ctx, data)
 	} else {
 		err = handle.Write(ctx, data, offset)
@@ -56,7 +55,7 @@ func (fs *fileSystem) writeFile(request request) error {
 	if err != nil {
 		data = nil
 	}
-	fs.cache.FinishWrite(request.id, offset, input.Offset, data)
+	fs.cache.FinishWrite(request.id, offset, input.Offset, len(data))
 	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // RWF_DSYNC sets it for one call, and no FSYNC follows a direct write.
 		err = handle.Sync(uninterruptible)
 	}

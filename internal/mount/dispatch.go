@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"syscall"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/kernelcache"
@@ -19,13 +20,14 @@ type fileSystem struct {
 	cache   *kernelcache.Cache
 	logger  *slog.Logger
 	// readPolicy is the policy of read-only handles.
-	readPolicy  kernelcache.CachePolicy
-	files       handleTable[openFile]
-	directories handleTable[openDirectory]
-	locks       lockTracker
-	retries     retryTracker
-	truncations truncationFilter
-	mappings    *writeback.Tracker
+	readPolicy    cachePolicy
+	files         handleTable[openFile]
+	directories   handleTable[openDirectory]
+	locks         lockTracker
+	retries       retryTracker
+	truncations   truncationFilter
+	mappings      *writeback.Tracker
+	internalNames *internalNames
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
 }
@@ -85,12 +87,14 @@ var operations = [fusedev.OpcodeCount]struct {
 }
 
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {
-	return &fileSystem{
+	fs := &fileSystem{
 		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger,
 		retries:     retryTracker{retries: map[uint32]retry{}},
 		truncations: newTruncationFilter(), mappings: writeback.New(mount.device, writeback.DefaultLimits),
-		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess,
+		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(),
 	}
+	fs.cache.SetBackend(cacheBackend{backend, fs})
+	return fs
 }
 
 func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
@@ -106,6 +110,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	request := request{message, id, fs.checkSquashedAccess != nil}
 	if operation.locksDirectory || message.Opcode == fusedev.OpGetattr || message.Opcode == fusedev.OpOpen || message.Opcode == fusedev.OpOpendir {
 		fs.cache.RecordCaller(request.getThread())
+	}
+	if fs.internalNames.isInternal(request) {
+		return volume.GetErrno(fs.internalNames.serveLookup(request))
 	}
 	if request.hasRootSquash {
 		err = fs.checkSquashedRequest(request)
@@ -128,7 +135,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 
 // finishGrant makes the timeouts of the reply safe against a delay in writing it.
 func (request request) finishGrant(grant *kernelcache.Grant) {
-	if deadline, hasTimeouts := grant.GetDeadline(); hasTimeouts {
+	if grant.NeedsFinish() {
+		request.SetDeadline(time.Time{}, grant.Finish)
+	} else if deadline, hasTimeouts := grant.GetDeadline(); hasTimeouts {
 		request.SetDeadline(deadline, grant.Revoke)
 	}
 }

@@ -18,12 +18,17 @@ import (
 // memoryLeaseDuration is short, so that tests of expiry are.
 const memoryLeaseDuration = time.Second
 
+// cutOffDelay outlasts a lease, as the wait for a refusal does.
+const cutOffDelay = 3 * memoryLeaseDuration / 2
+
 // memoryBackend is a root directory with files, which another mount changes through changeRemotely.
 // Modification times never change, so the kernel cannot detect a change by itself.
 type memoryBackend struct {
 	Backend
 	invalidator volume.Invalidator
 	syncCount   atomic.Int64
+	// turn orders remote changes and AcquireReadLease.
+	turn sync.Mutex
 
 	mutex sync.Mutex
 	names map[string]uint64
@@ -32,6 +37,10 @@ type memoryBackend struct {
 	recalled uint64
 	// leased holds the fragments that a change must recall.
 	leased map[uint64]bool
+	// horizons has the end of the latest lease of each fragment. Only a read renews a lease.
+	horizons map[uint64]clock.Instant
+	// refusalTime is zero unless the mount is cut off. Reads of files then wait until it, and fail.
+	refusalTime time.Time
 }
 
 type memoryFile struct {
@@ -47,8 +56,37 @@ func (backend *memoryBackend) getHorizonLocked(id uint64) clock.Instant {
 	if id == backend.recalled {
 		return 0
 	}
-	backend.leased[id] = true
-	return clock.Now().Add(memoryLeaseDuration)
+	backend.leased[id], backend.horizons[id] = true, clock.Now().Add(memoryLeaseDuration)
+	return backend.horizons[id]
+}
+
+func (backend *memoryBackend) GetLeaseHorizon(file uint64) clock.Instant {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	if !backend.leased[file] || file == backend.recalled || backend.horizons[file] <= clock.Now() {
+		return 0
+	}
+	return backend.horizons[file]
+}
+
+func (backend *memoryBackend) AcquireReadLease(ctx context.Context, file uint64) error {
+	backend.turn.Lock()
+	defer backend.turn.Unlock()
+	_, err := backend.GetAttributes(ctx, file)
+	time.Sleep(time.Millisecond)
+	return err
+}
+
+// checkConnection refuses a read of a file during a cut.
+func (backend *memoryBackend) checkConnection(id uint64) error {
+	backend.mutex.Lock()
+	refusalTime := backend.refusalTime
+	backend.mutex.Unlock()
+	if refusalTime.IsZero() || fragment.IsDirectory(id) {
+		return nil
+	}
+	time.Sleep(time.Until(refusalTime))
+	return syscall.EHOSTUNREACH
 }
 
 func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
@@ -67,6 +105,8 @@ func (backend *memoryBackend) createLocked(name string) *memoryFile {
 
 // changeRemotely recalls id, unless its lease is assumed to have expired, and then calls change.
 func (backend *memoryBackend) changeRemotely(id uint64, isExpired bool, change func()) {
+	backend.turn.Lock()
+	defer backend.turn.Unlock()
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	if backend.leased[id] && !isExpired {
@@ -90,6 +130,9 @@ func (backend *memoryBackend) Lookup(_ context.Context, directory uint64, name s
 }
 
 func (backend *memoryBackend) GetAttributes(_ context.Context, id uint64) (volume.Attributes, error) {
+	if err := backend.checkConnection(id); err != nil {
+		return volume.Attributes{}, err
+	}
 	attributes, _ := backend.GetCachedAttributes(id)
 	return attributes, nil
 }
@@ -160,6 +203,9 @@ func (backend *memoryBackend) Rename(_ context.Context, _ *pb.Credentials, sourc
 }
 
 func (file *memoryFile) Read(_ context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error) {
+	if err := file.backend.checkConnection(file.id); err != nil {
+		return 0, volume.Attributes{}, err
+	}
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()
 	return copy(buffer, file.data[min(int(offset), len(file.data)):]), file.backend.getAttributesLocked(file.id), nil
@@ -167,7 +213,9 @@ func (file *memoryFile) Read(_ context.Context, buffer []byte, offset uint64) (i
 
 func (file *memoryFile) ReadVector(ctx context.Context, buffer []byte, offset uint64, writer volume.VectorWriter) error {
 	length, _, err := file.Read(ctx, buffer, offset)
-	writer.WriteVector([][]byte{buffer[:length/2], buffer[length/2 : length]})
+	if err == nil {
+		writer.WriteVector([][]byte{buffer[:length/2], buffer[length/2 : length]})
+	}
 	return err
 }
 
@@ -177,6 +225,15 @@ func (file *memoryFile) Write(_ context.Context, data []byte, offset uint64) err
 	defer file.backend.mutex.Unlock()
 	file.writeLocked(data, int(offset), max(len(file.data), int(offset)+len(data)))
 	return nil
+}
+
+func (file *memoryFile) Append(_ context.Context, data []byte) (uint64, error) {
+	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
+	file.backend.mutex.Lock()
+	defer file.backend.mutex.Unlock()
+	offset := len(file.data)
+	file.writeLocked(data, offset, offset+len(data))
+	return uint64(offset), nil
 }
 
 func (file *memoryFile) ApplyPatch(_ context.Context, patch filebuffer.Patch) error {

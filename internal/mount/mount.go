@@ -71,14 +71,14 @@ func (mount *Mount) WaitForCloses(file uint64) {
 	mount.device.WaitForReleases(file)
 }
 
-func (mount *Mount) chooseReadPolicy() kernelcache.CachePolicy {
+func (mount *Mount) chooseReadPolicy() cachePolicy {
 	switch {
 	case !mount.HasCachedReads:
-		return kernelcache.CacheNever
+		return cacheNever
 	case mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
-		return kernelcache.CacheUnlessContended
+		return cacheUnlessContended
 	default:
-		return kernelcache.CacheAlways // A shared mapping would otherwise fail whenever its file is contended.
+		return cacheAlways // A shared mapping would otherwise fail whenever its file is contended.
 	}
 }
 
@@ -94,17 +94,26 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 	}
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	var group errgroup.Group
+	fs := newFileSystem(mount, backend)
 	group.Go(func() error {
 		defer stopServing()
-		return mount.device.Serve(serving, newFileSystem(mount, backend).serveRequest)
+		return mount.device.Serve(serving, fs.serveRequest)
 	})
 	group.Go(func() error {
 		defer stopServing()
 		return mount.cache.WatchSuspend(serving)
 	})
+	probeFailure := make(chan error, 1)
+	go func() {
+		if err := fs.checkKernel(serving); err != nil {
+			probeFailure <- err
+		}
+	}()
+	var probeErr error
 	select {
 	case <-ctx.Done():
 	case <-serving.Done():
+	case probeErr = <-probeFailure:
 	}
 	unmountErr := mount.device.Unmount()
 	select {
@@ -113,5 +122,5 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 		mount.cache.Disable()
 		stopServing()
 	}
-	return errors.Join(unmountErr, group.Wait(), mount.device.Close())
+	return errors.Join(probeErr, unmountErr, group.Wait(), mount.device.Close())
 }

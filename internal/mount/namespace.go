@@ -23,10 +23,10 @@ func parseName[Input any](request request) (*Input, volume.Name, []byte) {
 func (fs *fileSystem) lookUpName(request request) error {
 	_, name, _ := parseName[fuse.InHeader](request)
 	var entry volume.Entry
-	grant, err := fs.cache.FetchAttributes(func() (_ volume.Attributes, err error) {
+	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
 		entry, err = fs.backend.Lookup(uninterruptible, name.Directory, name.Name)
 		return entry.Attributes, err
-	}, kernelcache.SizeUnused)
+	}, kernelcache.SizeUnused, request.Pid)
 	if err != nil {
 		return err
 	}

@@ -19,9 +19,19 @@ import (
 // creates and removes the name.
 const maxCreateAttempts = 100
 
+// cachePolicy says whether read(2) on a new read-only handle uses the page cache.
+type cachePolicy int
+
+// A file is contended if it has no lease or was recalled recently.
+const (
+	cacheNever cachePolicy = iota
+	cacheUnlessContended
+	cacheAlways
+)
+
 type openFile struct {
-	handle   Handle
-	isCached bool
+	handle Handle
+	kind   kernelcache.HandleKind
 	// mayStore states that the handle can back a writable shared mapping.
 	mayStore bool
 }
@@ -38,9 +48,10 @@ func (fs *fileSystem) openFile(request request) error {
 		fs.cache.BeginTruncation(request.id, 0)
 		defer fs.cache.FinishTruncation(request.id)
 	}
+	grant := fs.cache.BeginGrant()
 	handle, attributes, err := fs.openInode(request, request.id, input.Flags)
 	if err == nil {
-		*fusedev.NewOutput[fuse.OpenOut](request.Request) = fs.registerHandle(request, handle, &attributes, input.Flags)
+		*fusedev.NewOutput[fuse.OpenOut](request.Request) = fs.registerHandle(request, &grant, handle, &attributes, input.Flags)
 	}
 	return err
 }
@@ -60,20 +71,18 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 
 // registerHandle chooses how the kernel caches a new handle. A cached read-only handle costs two
 // requests, OPEN and RELEASE.
-func (fs *fileSystem) registerHandle(request request, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
-	policy := kernelcache.CacheNever
-	if isReadOnly(flags) {
-		policy = fs.readPolicy
-	} else if flags&syscall.O_TRUNC != 0 && request.Opcode == fusedev.OpOpen {
-		policy = kernelcache.CacheTruncated
-	}
+func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
 	number, file := fs.files.addHandle(request.Unique)
-	*file = openFile{handle: handle, isCached: fs.cache.Open(attributes, policy)}
+	*file = openFile{handle: handle, kind: kernelcache.HandleKind{
+		IsAppendOnly: flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND,
+		IsTruncated:  flags&syscall.O_TRUNC != 0 && request.Opcode == fusedev.OpOpen, IsCreated: request.Opcode == fusedev.OpCreate,
+	}}
+	isContended := grant.Open(attributes, file.kind)
 	if file.mayStore = flags&syscall.O_ACCMODE == syscall.O_RDWR; file.mayStore {
 		fs.mappings.AddHandle(attributes.ID)
 	}
 	output := fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE}
-	if !file.isCached {
+	if isCached := fs.readPolicy == cacheAlways || fs.readPolicy == cacheUnlessContended && !isContended; !isCached || !isReadOnly(flags) {
 		output.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
 	if isReadOnly(flags) && request.Opcode == fusedev.OpOpen && !fs.locks.wasLocked(attributes.ID) {
@@ -87,11 +96,12 @@ func (fs *fileSystem) createFile(request request) error {
 	if err := fs.beginMutation(request, name); err != nil {
 		return err
 	}
+	grant := fs.cache.BeginGrant()
 	handle, attributes, err := fs.createOrOpen(request, name, input)
 	if err == nil {
 		output := fusedev.NewOutput[fuse.CreateOut](request.Request)
 		fs.fillCreatedInode(request.getKernelName(name.Name), &output.EntryOut, attributes)
-		output.OpenOut = fs.registerHandle(request, handle, &attributes, input.Flags)
+		output.OpenOut = fs.registerHandle(request, &grant, handle, &attributes, input.Flags)
 	}
 	return err
 }
@@ -100,6 +110,9 @@ func (fs *fileSystem) createFile(request request) error {
 func (fs *fileSystem) createOrOpen(request request, name volume.Name, input *fuse.CreateIn) (Handle, volume.Attributes, error) {
 	for range maxCreateAttempts {
 		entry, handle, err := fs.backend.Create(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode, int(input.Flags))
+		if err == nil && entry.Attributes.IsBuffered {
+			entry.Attributes.BufferHorizon = fs.backend.GetLeaseHorizon(entry.Attributes.ID)
+		}
 		if input.Flags&syscall.O_EXCL != 0 || !errors.Is(err, syscall.EEXIST) {
 			return handle, entry.Attributes, err
 		}
@@ -154,7 +167,7 @@ func (fs *fileSystem) releaseFile(request request) error {
 	if err := file.handle.Release(uninterruptible); err != nil {
 		fs.logger.Warn("cannot release a closed file", "file", fragment.Format(request.id), "error", err)
 	}
-	fs.cache.Release(request.id, file.isCached)
+	fs.cache.Release(request.id, file.kind)
 	fs.files.removeHandle(input.Fh)
 	return nil
 }

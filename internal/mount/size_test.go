@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"io"
 	"os"
 	"strings"
 	"sync"
@@ -89,10 +90,13 @@ func TestChangedAttributesGetNoTimeout(t *testing.T) {
 }
 
 // The kernel would serve the old attributes to a concurrent stat while it stores the new ones.
-func TestRemoteChangeIsSentAfterThePreviousTimeout(t *testing.T) {
+func TestRemoteChangeIsStoredAfterThePreviousTimeout(t *testing.T) {
 	const attributeTimeout = 500 * time.Millisecond
 	for name, call := range map[string]func(file *os.File) error{
-		"fstat":  func(file *os.File) error { return unix.Fstat(int(file.Fd()), new(unix.Stat_t)) },
+		"SEEK_END": func(file *os.File) error {
+			_, err := file.Seek(0, io.SeekEnd)
+			return err
+		},
 		"fchmod": func(file *os.File) error { return file.Chmod(0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -108,6 +112,21 @@ func TestRemoteChangeIsSentAfterThePreviousTimeout(t *testing.T) {
 			}
 			mount.expectSize("file", 1)
 		})
+	}
+}
+
+// The reply is returned to its caller alone, so it need not wait for the previous timeout.
+func TestStatReturnsARemoteChangeBeforeTheKernelStoresIt(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", "22")
+	startTime := time.Now()
+	file := mount.openFile("file", unix.O_PATH)
+	mount.writeRemotely("file", "1")
+	mount.expectSize("file", 1)
+	storedSize, err := getKernelSize(int(file.Fd()), "")
+	if checkError(t, err); storedSize != 2 && time.Since(startTime) < 2*kernelcache.ReplyMargin {
+		t.Errorf("the kernel has size %d within the previous timeout, expected 2", storedSize)
 	}
 }
 

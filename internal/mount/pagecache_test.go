@@ -1,0 +1,260 @@
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/fusedev"
+)
+
+var errPageFault = errors.New("the page fault was refused")
+
+func (daemon *Daemon) SetCutOff(isCutOff bool, _ *bool) error {
+	daemon.backend.mutex.Lock()
+	defer daemon.backend.mutex.Unlock()
+	if daemon.backend.refusalTime = (time.Time{}); isCutOff {
+		daemon.backend.refusalTime = time.Now().Add(cutOffDelay)
+	}
+	return nil
+}
+
+// ProbeKernel imitates a kernel whose store notification leaves the size alone, unless isSupported.
+func (daemon *Daemon) ProbeKernel(isSupported bool, _ *bool) error {
+	if isSupported {
+		return daemon.fs.probeSizeControl(daemon.RaiseSize)
+	}
+	return daemon.fs.probeSizeControl(func(uint64, uint64) error { return nil })
+}
+
+func readWithSendfile(file *os.File, length, offset int) ([]byte, error) {
+	output, err := unix.MemfdCreate("copy", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(output)
+	count, err := unix.Sendfile(output, int(file.Fd()), new(int64(offset)), length)
+	if errors.Is(err, unix.EINTR) {
+		return readWithSendfile(file, length, offset)
+	} else if err != nil {
+		return nil, err
+	}
+	data := make([]byte, count)
+	_, err = unix.Pread(output, data, 0)
+	return data, err
+}
+
+func (mount *testMount) mapFile(file *os.File, length int) []byte {
+	mapping, err := unix.Mmap(int(file.Fd()), 0, length, unix.PROT_READ, unix.MAP_SHARED)
+	checkError(mount.t, err)
+	mount.t.Cleanup(func() { checkError(mount.t, unix.Munmap(mapping)) })
+	return mapping
+}
+
+// readMapping returns errPageFault for SIGBUS.
+func readMapping(mapping []byte) (data []byte, err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recover() != nil {
+			err = errPageFault
+		}
+	}()
+	return bytes.Clone(mapping), nil
+}
+
+func expectBytes(t *testing.T, method string, data []byte, err error, expected string) {
+	t.Helper()
+	if err != nil || string(data) != expected {
+		t.Errorf("%s returned %q and error %v, expected %q", method, data, err, expected)
+	}
+}
+
+// runReaders calls read on readerCount threads until write has been called for stressDuration.
+func runReaders(t *testing.T, read func() error, write func(version int)) {
+	var isFinished atomic.Bool
+	var readCount atomic.Int64
+	var readers sync.WaitGroup
+	for range readerCount {
+		readers.Go(func() {
+			for ; !isFinished.Load(); readCount.Add(1) {
+				if err := read(); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	version := 1
+	for deadline := time.Now().Add(*stressDuration); time.Now().Before(deadline); version++ {
+		write(version)
+	}
+	isFinished.Store(true)
+	readers.Wait()
+	t.Logf("%d reads of %d versions", readCount.Load(), version)
+}
+
+func TestPagesShowEachAcknowledgedOverwrite(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", string(encodeVersion(0, 1024)))
+	file := mount.openFile("file", os.O_RDONLY)
+	var acknowledgedVersion atomic.Int64
+	runReaders(t, func() error {
+		expected := encodeVersion(int(acknowledgedVersion.Load()), 1)
+		if data, err := readWithSendfile(file, 8, 0); err != nil || bytes.Compare(data, expected) < 0 {
+			return fmt.Errorf("sendfile returned %x and error %v, expected at least %x", data, err, expected)
+		}
+		return nil
+	}, func(version int) {
+		mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Data: encodeVersion(version, 1024), Size: 8192})
+		acknowledgedVersion.Store(int64(version))
+	})
+	mapping := mount.mapFile(file, 8)
+	for version := range 20 {
+		mount.writeRemotely("file", string(encodeVersion(version, 1)))
+		data, err := readMapping(mapping)
+		expectBytes(t, "the mapping", data, err, string(encodeVersion(version, 1)))
+	}
+}
+
+func TestCallsThatUseTheKernelSizeSeeOnlyRealSizes(t *testing.T) {
+	const minSize, maxSize = 100, 20_000
+	checkSize := func(size int64, err error) error {
+		if err != nil || size != minSize && size != maxSize {
+			return fmt.Errorf("size is %d (error %v), expected %d or %d", size, err, minSize, maxSize)
+		}
+		return nil
+	}
+	calls := []func(file *os.File) error{
+		func(file *os.File) error {
+			data, err := readWithSendfile(file, 2*maxSize, 0)
+			if index := bytes.IndexByte(data, 0); err != nil || index >= 0 || len(data) < minSize {
+				return fmt.Errorf("sendfile returned %d bytes, a zero at index %d and error %v, expected no zero", len(data), index, err)
+			}
+			return nil
+		},
+		func(file *os.File) error { return checkSize(file.Seek(0, io.SeekEnd)) },
+		func(file *os.File) error {
+			var status unix.Stat_t
+			err := unix.Fstat(int(file.Fd()), &status)
+			return checkSize(status.Size, err)
+		},
+	}
+	for name, selected := range map[string][]func(*os.File) error{"sendfile": calls[:1], "SEEK_END": calls[1:2], "all": calls} {
+		t.Run(name, func(t *testing.T) {
+			mount := startMount(t, directReadsVariable+"=1")
+			mount.addFile("file", strings.Repeat("x", minSize))
+			file := mount.openFile("file", os.O_RDONLY)
+			var callCount atomic.Int64
+			runReaders(t, func() error { return selected[int(callCount.Add(1))%len(selected)](file) }, func(version int) {
+				mount.writeRemotely("file", strings.Repeat("x", []int{minSize, maxSize}[version%2]))
+			})
+		})
+	}
+}
+
+func TestSendfileReadsARemoteExtension(t *testing.T) {
+	for _, isExpired := range []bool{false, true} {
+		t.Run(fmt.Sprint("expired=", isExpired), func(t *testing.T) {
+			t.Parallel()
+			mount := startMount(t, directReadsVariable+"=1")
+			mount.addFile("file", "old")
+			file := mount.openFile("file", os.O_RDONLY)
+			if isExpired {
+				time.Sleep(memoryLeaseDuration)
+			}
+			mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Data: []byte("new"), Offset: 3, Size: 6, IsExpired: isExpired})
+			data, err := readWithSendfile(file, 100, 3)
+			expectBytes(t, "sendfile", data, err, "new")
+		})
+	}
+}
+
+func TestAppendFlagOfOneCallFollowsARemoteAppend(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", "a")
+	file := mount.openFile("file", os.O_WRONLY)
+	for _, content := range []string{"ab", "abcd"} {
+		mount.writeRemotely("file", content)
+		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("c")}, 0, unix.RWF_APPEND)
+		checkError(t, err)
+		mount.expectContent("file", content+"c")
+	}
+}
+
+func TestPagesAreRefusedInACut(t *testing.T) {
+	t.Parallel()
+	const size = 4 << 20
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", strings.Repeat("a", size))
+	file := mount.openFile("file", os.O_RDONLY)
+	lastBytes := mount.mapFile(file, size)[size-3:]
+	data, err := readMapping(lastBytes)
+	expectBytes(t, "the mapping", data, err, "aaa")
+
+	// This READ keeps the first pages locked beyond the end of the lease.
+	mount.callDaemon("SetCutOff", true)
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		if data, err := readWithSendfile(file, 3, 0); err == nil {
+			t.Errorf("sendfile returned %q, expected an error", data)
+		}
+	})
+	time.Sleep(memoryLeaseDuration)
+	mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Data: []byte("bbb"), Offset: size - 3, Size: size, IsExpired: true})
+	if data, err := readMapping(lastBytes); !errors.Is(err, errPageFault) {
+		t.Errorf("the mapping holds %q, expected SIGBUS", data)
+	}
+	reader.Wait()
+	mount.callDaemon("SetCutOff", false)
+	data, err = readMapping(lastBytes)
+	expectBytes(t, "the mapping", data, err, "bbb")
+}
+
+func TestRecallWaitsForADelayedPage(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", "old")
+	file := mount.openFile("file", os.O_RDONLY)
+	mount.runDuringDelayedReply(ReplyDelay{fusedev.OpRead, memoryLeaseDuration}, func() { _, _ = readWithSendfile(file, 3, 0) }, func() {
+		mount.writeRemotely("file", "new")
+		data, err := readWithSendfile(file, 3, 0)
+		expectBytes(t, "sendfile", data, err, "new")
+	})
+}
+
+func TestPagesOfAClosedFileOutliveItsLease(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	path := mount.addFile("file", "content")
+	for _, expectedCount := range []int64{1, 0} {
+		file, err := os.Open(path)
+		checkError(t, err)
+		data, err := readWithSendfile(file, 100, 0)
+		expectBytes(t, "sendfile", data, errors.Join(err, file.Close()), "content")
+		if count := mount.takeCounts().Requests[fusedev.OpRead]; count != expectedCount {
+			t.Errorf("received %d READ requests, expected %d", count, expectedCount)
+		}
+		time.Sleep(memoryLeaseDuration)
+	}
+}
+
+func TestProbeDetectsWhetherTheKernelSetsSizes(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t)
+	mount.callDaemon("ProbeKernel", true)
+	if err := mount.client.Call("Daemon.ProbeKernel", false, new(bool)); err == nil || !strings.Contains(err.Error(), errUnsupportedKernel.Error()) {
+		t.Errorf("the probe returned %v, expected %v", err, errUnsupportedKernel)
+	}
+}
