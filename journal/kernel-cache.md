@@ -81,6 +81,8 @@ reach the kernel, and the mount stops using them. The fallback remains if anothe
 
 ## Pages and the file size
 
+[kernel-pages.md](kernel-pages.md) has since replaced the scheme of this section for open files, and most of the delay below.
+
 Writable handles, and handles opened within 2 s of a recall, are direct. The hard case is a handle
 opened on a quiet file that then changes. The kernel ignores the size in a reply that raced with a
 notification or another reply, and `read` takes pages and size in separate steps.
@@ -192,15 +194,13 @@ and handled the RELEASE requests of that file. A contended lock request costs on
 ## Limits that remain
 
 - With `--cached-reads`, a `read` can return zeros past the old or new end of file if, while the size changes,
-  its thread or a truncating one stalls inside the call for over 20 ms (1 ms for a local append), or if the
-  file gets no lease for 500 ms.
+  its thread or a truncating one stalls inside the call for over 20 ms (1 ms for a local append).
 - On Linux 6.12 and later, a `stat` can return outdated times of a directory, or of a file that this mount wrote,
   while another thread stores the new ones.
 - For 250 ms after a remote extension together with a change of mode or owner, a `stat` that ends as a local
   extension begins can miss the new size.
 - After a pause or a suspend past the horizon, outdated state can be served between the late reply or
   the resume and its revocation. A calling thread that waits over 125 ms for a CPU extends a timeout too.
-- `mmap` and `sendfile` see recalls but do not revalidate, so they serve old pages while cut off.
 - A working directory inside a directory that another mount moves to a new parent keeps its old `..`,
   and `getcwd` reports the old path or fails.
 - The lock of a closed descriptor stays visible while the kernel withholds its RELEASE: during read-ahead

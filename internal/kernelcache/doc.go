@@ -1,6 +1,6 @@
 // Package kernelcache keeps the kernel's caches of one FUSE mount coherent with its leases. It
 // records what the kernel may hold, chooses the timeouts of replies, and implements
-// volume.Invalidator. journal/kernel-cache.md has the measurements behind it.
+// volume.Invalidator. journal/kernel-cache.md and journal/kernel-pages.md have the measurements behind it.
 //
 // Invariants:
 //   - A timeout ends ReplyMargin before the lease horizon, so a paused process serves nothing stale.
@@ -8,16 +8,15 @@
 //     for the margin is revoked at once.
 //   - A result gets no timeout if an invalidation began after its Grant did.
 //   - A dentry is dropped only if its name is missing or its inode has no name (expiration.go).
-//   - Attributes that another mount has changed are sent only after the timeouts of the old ones.
-//   - No invalidation depends on a notification that can block. Attributes have one that never
-//     does. Names fall back to blocking the path walks through their directory. Pages need none
-//     for read(2), which revalidates the attributes first.
-//   - The pages of a file belong to one data version. Before the kernel receives the attributes of
-//     another version for an open file, or opens the file, they are dropped.
+//   - Attributes that another mount has changed are stored by the kernel only after the timeouts of the old ones.
+//   - No invalidation waits for a lease. Attributes have a notification that never blocks. Names fall back to
+//     blocking the path walks through their directory. Pages are dropped around the READ requests in progress.
+//   - An open file has pages, or a size below SizeMarker, only under a lease (cover.go). A closed file keeps
+//     both, and its next open compares them with the attributes.
 //   - The kernel's file size is raised before a GETATTR reports a larger one, unless the kernel must
-//     apply new permissions from that reply.
-//   - The kernel's file size is consistent with the pages that a read(2) copies, unless its thread
-//     stalls inside the call for longer than settleDuration while the size changes (size.go).
+//     apply new permissions from that reply. It is exact before a short READ is answered.
+//   - No call returns the marker or a page's padding, unless its thread stalls between two steps in the
+//     kernel for longer than settleDuration while the size changes (size.go).
 package kernelcache
 
 import "time"

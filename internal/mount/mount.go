@@ -5,7 +5,7 @@
 //   - The kernel checks permissions; root squash adds checks. The kernel caches no writes, except in shared memory mappings.
 //   - Handles bypass the page cache. Only Mount.HasCachedReads exempts read-only ones.
 //   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
-//   - The process never uses its own mount.
+//   - The process uses its own mount only to look up internalNames.
 package mount
 
 import (
@@ -83,7 +83,7 @@ func (mount *Mount) chooseReadPolicy() cachePolicy {
 }
 
 // Serve answers the kernel's requests until the file system is unmounted, or until ctx ends, when it
-// unmounts. After it returns, the kernel serves nothing from its caches but memory mappings.
+// unmounts. It fails if the kernel does not let it set file sizes. After it returns, the kernel serves nothing from its caches.
 func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 	if !mount.HasCachedReads && !mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
 		mount.logger.Warn("mmap with MAP_SHARED fails with ENODEV before Linux 6.6; --cached-reads allows it on read-only descriptors")

@@ -125,7 +125,7 @@ func TestBufferedCreate(t *testing.T) {
 		own.requireContent(predicted.ID, content)
 		_, _, err = own.Create(ctx, nil, directory, name, 0o644, syscall.O_RDWR)
 		requireErrno(t, err, syscall.EEXIST)
-		ignored := cmpopts.IgnoreFields(Attributes{}, "CtimeNs", "DataVersion", "IsBuffered", "Horizon")
+		ignored := cmpopts.IgnoreFields(Attributes{}, "CtimeNs", "DataVersion", "IsBuffered", "Horizon", "BufferHorizon")
 		if difference := cmp.Diff(predicted, other.lookUpName(directory, name), ignored); difference != "" || predicted.GID != 9 {
 			t.Errorf("got group %d and the difference %s", predicted.GID, difference)
 		}
@@ -168,7 +168,7 @@ func TestBufferedCreate(t *testing.T) {
 					t.Error("a write kept the modification time")
 				}
 			}
-			ignored := cmpopts.IgnoreFields(Attributes{}, "DataVersion", "IsBuffered", "Horizon")
+			ignored := cmpopts.IgnoreFields(Attributes{}, "DataVersion", "IsBuffered", "Horizon", "BufferHorizon")
 			if difference := cmp.Diff(predicted, other.lookUpName(directory, name), ignored); difference != "" {
 				t.Errorf("%s: %s", ending, difference)
 			}
