@@ -77,7 +77,7 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, thread uint32, receivedAt instant) error {
 	cache, file := grant.cache, attributes.ID
 	delay := cache.GetChangeDelay(attributes)
-	var hasUsers, isCovered, mayIgnore, isTruncated bool
+	var hasUsers, isCovered, mayIgnore, isTruncated, mayLower, isContended bool
 	var pages *pageState
 	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		cache.updateNode(file, func(node *node) {
@@ -85,6 +85,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			isCovered = hasUsers && cache.extendCover(file, pages, getLeaseHorizon(attributes), grant.invalidationCount)
 			needsSize := use == SizeToKernel || use == SizeFromKernel && (hasUsers && !isCovered || pages.size.mayExceed(attributes.Size))
 			mayIgnore = !needsSize && node.sent.hasPermissions(attributes)
+			mayLower, isContended = isCovered && pages.size.mayExceed(attributes.Size), getNow() < node.contendedUntil
 		})
 	}
 	// Without a lease the size would replace the marker, and no recall would restore that.
@@ -106,11 +107,20 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 	if !hasUsers || isCovered && (!isTruncated || use != SizeFromKernel) {
 		cache.raiseSize(attributes, use)
 	}
-	if mustWithhold {
-		grant.ignoreReply(file)
-	}
-	if hasUsers && use == SizeFromKernel {
+	switch {
+	case hasUsers && use == SizeFromKernel:
+		if mustWithhold {
+			grant.ignoreReply(file)
+		}
 		return grant.addSizeReader(ctx, attributes, thread, receivedAt)
+	case mustWithhold, mayLower && mayIgnore && (isContended || use == SizeUnused):
+		grant.ignoreReply(file)
+	case mayLower && use == SizeFromReply:
+		if err := cache.lowerSize(ctx, attributes, receivedAt, func() {}); err != nil && !mayIgnore {
+			return err
+		} else if err != nil {
+			grant.ignoreReply(file)
+		}
 	}
 	return nil
 }

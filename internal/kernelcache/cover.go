@@ -34,8 +34,9 @@ var errNotCovered = errors.New("no lease covers the result")
 type Backend interface {
 	Leases
 	// LookUpFile makes the kernel send a LOOKUP that is answered with file, and returns the kernel's size
-	// after it. It calls onReply when the attributes are ready. It blocks behind each READ of the file if they differ from the kernel's.
-	LookUpFile(file uint64, onReply func()) (kernelSize uint64, err error)
+	// after it. It calls onReply before a reply that the kernel may store, and then blocks behind each READ
+	// of the file if the attributes differ from the kernel's.
+	LookUpFile(file uint64, onReply func(size uint64)) (kernelSize uint64, err error)
 }
 
 // Leases is the part of volume.Volume that keeps open files covered.
@@ -62,7 +63,7 @@ func (cache *Cache) extendCover(file uint64, pages *pageState, horizon clock.Ins
 	pages.horizon = max(pages.horizon, horizon)
 	if checkAt := pages.horizon.Add(-expiryMargin); pages.checkAt == 0 || checkAt < pages.checkAt {
 		pages.checkAt = checkAt
-		time.AfterFunc(checkAt.Sub(now), func() { cache.checkLease(file, checkAt) })
+		time.AfterFunc(clock.GetTimerDuration(checkAt.Sub(now)), func() { cache.checkLease(file, checkAt) })
 	}
 	return true
 }
@@ -94,10 +95,9 @@ func (cache *Cache) checkLease(file uint64, checkAt clock.Instant) {
 // revokeFile returns once the kernel uses none of the attributes, pages or size of file that it has now.
 // It waits for no lease and for no request to another machine.
 func (cache *Cache) revokeFile(file uint64) {
-	var remaining time.Duration
 	pages := cache.updatePages(file, func(node *node) {
 		if pages := &node.pages; node.openCount > 0 {
-			remaining, pages.horizon = pages.horizon.Sub(clock.Now())-expiryMargin, 0
+			pages.recalledHorizon, pages.horizon = max(pages.recalledHorizon, pages.horizon), 0
 			pages.revocationCount++
 			pages.recallCount = cache.invalidationCount.Add(1)
 			node.openCount++ // The state must outlive a concurrent close.
@@ -109,17 +109,23 @@ func (cache *Cache) revokeFile(file uint64) {
 	}
 	defer cache.updateNode(file, func(node *node) {
 		pages.revocationCount--
+		pages.recalledHorizon = 0
 		pages.recallCount = cache.invalidationCount.Add(1)
 		node.openCount--
 	})
 	cache.rejectGrants(cache.getStripe(file))
-	cache.waitForFills(file, min(fillTimeout, remaining))
+	cache.waitForFills(file)
 	pages.changeMutex.Lock()
 	defer pages.changeMutex.Unlock()
 	cache.invalidateAttributes(file)
+	cache.finishLookups(file)
+	cache.drainFills(file)
 	cache.dropPages(file)
 	cache.markSize(file)
 }
+
+// hasGrace reports whether the revoked lease lasts long enough for a revocation to wait.
+func (pages *pageState) hasGrace() bool { return pages.recalledHorizon.Sub(clock.Now()) > expiryMargin }
 
 // revokeIfUncovered revokes a file that has users and no lease.
 func (cache *Cache) revokeIfUncovered(file uint64) {
@@ -135,10 +141,28 @@ type leaseWait struct {
 	file         uint64
 	start        instant
 	attemptCount int
+	// result is not nil while a requestLease of waitForLease is running.
+	result chan error
 }
 
 func (cache *Cache) beginLeaseWait(file uint64) leaseWait {
 	return leaseWait{cache: cache, file: file, start: getNow()}
+}
+
+// waitForLease is requestLease, which wakeup interrupts and the next call resumes.
+func (wait *leaseWait) waitForLease(ctx context.Context, wakeup <-chan struct{}) error {
+	if wait.result == nil {
+		result := make(chan error, 1)
+		wait.result = result
+		go func() { result <- wait.requestLease(ctx) }()
+	}
+	select {
+	case err := <-wait.result:
+		wait.result = nil
+		return err
+	case <-wakeup:
+		return nil
+	}
 }
 
 // requestLease returns when the request should be tried again.

@@ -3,12 +3,19 @@ package kernelcache
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
+
+// fillOrderTimeout is how long a short reply waits for those of higher offsets, so that no thread holds its
+// padded page while it waits for them.
+const fillOrderTimeout = 5 * time.Millisecond
 
 // ReadFunc is volume.Handle.Read.
 type ReadFunc func(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
@@ -20,17 +27,19 @@ type fill struct {
 	isCovered bool
 	// isOutdated states that a drop has left out its pages since it began to read.
 	isOutdated bool
+	// wakeup ends its wait for a lease.
+	wakeup chan struct{}
 }
 
 // FillPages is read for a READ of thread into the page cache of file. It returns only bytes that a lease
 // covers, because the kernel serves them until they are dropped. It may call read repeatedly.
 func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, read ReadFunc, buffer []byte, offset uint64) (int, error) {
-	current := &fill{byteRange: byteRange{offset, offset + uint64(len(buffer))}}
+	current := &fill{byteRange: byteRange{offset, offset + uint64(len(buffer))}, wakeup: make(chan struct{}, 1)}
 	cache.updateNode(file, func(node *node) { node.pages.fills = append(node.pages.fills, current) })
 	for wait := cache.beginLeaseWait(file); ; {
 		length, err := cache.attemptFill(ctx, file, thread, current, func() (int, volume.Attributes, error) { return read(ctx, buffer, offset) }, wait.start)
 		if errors.Is(err, errNotCovered) {
-			if err = wait.requestLease(ctx); err == nil {
+			if err = wait.waitForLease(ctx, current.wakeup); err == nil {
 				continue
 			}
 		}
@@ -49,13 +58,20 @@ func (pages *pageState) removeFill(removed *fill) {
 }
 
 func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32, current *fill, read func() (int, volume.Attributes, error), receivedAt instant) (int, error) {
-	invalidationCount, isCovered := cache.invalidationCount.Load(), false
+	var isCovered, isDrained bool
+	invalidationCount := cache.invalidationCount.Load()
 	horizon := cache.backend.GetLeaseHorizon(file)
 	cache.updateNode(file, func(node *node) {
-		isCovered = cache.extendCover(file, &node.pages, horizon, invalidationCount)
+		if isDrained = node.pages.size.isDraining && current.start >= node.pages.size.announced; isDrained {
+			node.pages.commitFill(current, true, thread)
+			return
+		}
+		isCovered = node.pages.isFinishingLookups || cache.extendCover(file, &node.pages, horizon, invalidationCount)
 		current.isCovered, current.isOutdated = isCovered, false
 	})
-	if !isCovered {
+	if isDrained {
+		return 0, nil
+	} else if !isCovered {
 		return 0, errNotCovered
 	}
 	uncover := func() { cache.updateNode(file, func(*node) { current.isCovered = false }) }
@@ -65,32 +81,91 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	if err == nil && isShort {
 		err = cache.lowerSize(ctx, &attributes, receivedAt, uncover)
 	}
+	if err == nil && isShort {
+		cache.waitWhile(file, fillOrderTimeout, func(pages *pageState) bool { return pages.wakeFills(current.end) })
+	}
+	filled := byteRange{current.start, current.start + uint64(length)}
+	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool { return pages.size.isZeroedByLookup(filled) })
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		if err == nil && (current.isOutdated || !current.isCovered) {
+		switch {
+		case err != nil:
+		case pages.size.isZeroedByLookup(filled): // The failure lets the lookup finish. The kernel repeats a read-ahead.
+			err = fmt.Errorf("the kernel is still storing an older size of file %s: %w", fragment.Format(file), syscall.EIO)
+		case current.isOutdated || !current.isCovered:
 			err = errNotCovered
 		}
 		if current.isCovered = false; err != nil {
 			return
 		}
-		// From here a drop includes the pages, and blocks until the reply is written.
-		pages.removeFill(current)
 		if !pages.mayExist && pages.writeCount == 0 {
 			pages.version = getDataVersion(&attributes)
 		}
-		pages.mayExist, pages.filledAt, pages.version.isBuffered = true, getNow(), pages.version.isBuffered || attributes.IsBuffered
-		if isShort {
-			pages.size.hasLastPage, pages.size.isLastPageIdle = true, false
-			pages.size.addReader(thread)
-		}
+		pages.version.isBuffered = pages.version.isBuffered || attributes.IsBuffered
+		pages.commitFill(current, isShort, thread)
 	})
 	return length, err
 }
 
-// waitForFills lets the READ requests that have a lease finish and be consumed, for at most timeout. Otherwise
+// commitFill precedes the reply. From then on a drop includes the pages, and blocks until the reply is written.
+func (pages *pageState) commitFill(committed *fill, isShort bool, thread uint32) {
+	pages.removeFill(committed)
+	if pages.mayExist, pages.filledAt = true, getNow(); !isShort {
+		return
+	}
+	size := &pages.size
+	if size.hasLastPage && committed.start > size.lastPageOffset {
+		size.unblockedAt = getNow()
+	} else {
+		size.hasLastPage, size.lastPageOffset = true, committed.start
+	}
+	size.isLastPageIdle = false
+	size.addReader(thread)
+}
+
+// wakeFills reports whether any READ begins at offset or later, and has those try again.
+func (pages *pageState) wakeFills(offset uint64) (isFound bool) {
+	for _, current := range pages.fills {
+		if current.start >= offset {
+			isFound = true
+			select {
+			case current.wakeup <- struct{}{}:
+			default:
+			}
+		}
+	}
+	return isFound
+}
+
+// drainFills answers the READ requests past the end of file while the kernel's size is still exact. They
+// began under the marker. A thread that waits for one may hold the padded page before it, and reads the size afterwards.
+func (cache *Cache) drainFills(file uint64) {
+	var end uint64
+	var mustDrain bool
+	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
+		mustDrain = size.hasLastPage && size.markedAt != 0 && !size.isMarked
+		if size.isDraining, end = mustDrain, size.announced; mustDrain {
+			node.pages.wakeFills(end)
+		}
+	})
+	if !mustDrain {
+		return
+	}
+	pageSize, done := uint64(os.Getpagesize()), make(chan struct{}, 1)
+	go cache.notifyRanges(file, []byteRange{{(end + pageSize - 1) / pageSize * pageSize, wholeFile.end}}, done)
+	select {
+	case <-done:
+	case <-time.After(ReplyMargin):
+	}
+	cache.updateNode(file, func(node *node) { node.pages.size.isDraining = false })
+}
+
+// waitForFills lets the READ requests that have a lease finish and be consumed, for at most fillTimeout. Otherwise
 // a file that is recalled faster than a page can be fetched would never be read.
-func (cache *Cache) waitForFills(file uint64, timeout time.Duration) {
-	cache.waitWhile(file, timeout, func(pages *pageState) bool {
-		return getNow() < pages.filledAt.addDuration(minPageLifetime) || slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.isCovered })
+func (cache *Cache) waitForFills(file uint64) {
+	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
+		isBusy := getNow() < pages.filledAt.addDuration(minPageLifetime) || slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.isCovered })
+		return isBusy && pages.hasGrace()
 	})
 }

@@ -32,6 +32,9 @@ type pageState struct {
 	recallCount uint64
 	// revocationCount counts the revocations in progress.
 	revocationCount int
+	// recalledHorizon is the horizon that they have revoked. With isFinishingLookups, it still covers READ requests.
+	recalledHorizon    clock.Instant
+	isFinishingLookups bool
 
 	size sizeState
 }

@@ -2,7 +2,6 @@ package kernelcache
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -44,6 +43,13 @@ type sizeState struct {
 	// isMarked states that no reply has replaced the marker, which was last set at markedAt.
 	isMarked bool
 	markedAt instant
+	// marker is the highest size that the kernel was given as a marker, or by an append at one.
+	marker uint64
+	// The lookups of lowerSize have been ignored mismatchCount times in a row, first at mismatchedAt.
+	mismatchCount int
+	mismatchedAt  instant
+	// lookups are those of lowerSize that were answered and have not returned.
+	lookups []*sizeLookup
 	// imposedUntil is the time by which the kernel has applied the replies that would replace even a later marker.
 	imposedUntil instant
 	markTimer    *time.Timer
@@ -51,6 +57,11 @@ type sizeState struct {
 	// hasLastPage states that the kernel may have a page that is padded with zeros. isLastPageIdle states
 	// that the only handle is still being opened, so no thread holds that page.
 	hasLastPage, isLastPageIdle bool
+	// lastPageOffset is that of the lowest such READ. unblockedAt is when a higher one was answered after it.
+	lastPageOffset uint64
+	unblockedAt    instant
+	// isDraining states that a READ past the announced size is answered at once.
+	isDraining bool
 	// droppedAt is when such a page, which a thread may still hold, was last dropped.
 	droppedAt instant
 	// readers has the threads that read the size after a recent reply, with the time of that reply.
@@ -74,6 +85,7 @@ func (size *sizeState) announceSize(value uint64) {
 // recordWrite records a reply after which the kernel's size is at least end, which isWrong if the bytes went elsewhere.
 func (size *sizeState) recordWrite(end uint64, isWrong bool) {
 	if size.announced = max(size.announced, end); isWrong {
+		size.marker = max(size.marker, end)
 		size.uncertainUntil = getNow().addDuration(ReplyMargin)
 	} else {
 		size.lowerBound = max(size.lowerBound, end)
@@ -116,9 +128,31 @@ func (cache *Cache) FinishTruncation(file uint64) {
 	})
 }
 
+// MarkAfterTruncation revokes a contended file that this mount has just truncated. The reply must then have marker as
+// its size, so that the kernel finds it unchanged. It would otherwise wait for each READ, and ignore all sizes
+// meanwhile, so that after a recall no READ could replace the marker.
+func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bool) {
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
+		isMarked = pages.userCount > 0 && (pages.horizon == 0 || isInUse && getNow() < node.contendedUntil)
+	})
+	if isMarked {
+		cache.revokeFile(file)
+		cache.updateNode(file, func(node *node) {
+			marker, isMarked = node.pages.size.marker, node.pages.userCount > 0 && node.pages.size.marker >= SizeMarker
+		})
+	}
+	return marker, isMarked
+}
+
 // recordImposedSize records a reply whose size the kernel applies at an unknown time, with or without a
 // lease. The caller holds the stripe's lock.
 func (cache *Cache) recordImposedSize(file uint64, pages *pageState, size uint64) {
+	if size >= SizeMarker {
+		pages.size.announced = size
+		return
+	}
 	pages.size.imposedUntil = getNow().addDuration(ReplyMargin)
 	if pages.size.announceSize(size); pages.userCount > 0 && pages.horizon == 0 {
 		cache.scheduleMark(file, &pages.size, localSettleDuration)
@@ -208,6 +242,9 @@ func (cache *Cache) markSize(file uint64) {
 		if !size.isMarked && node.sent.expiry > getNow() { // A stat(2) may have found its cached attributes valid.
 			settleTime = getNow().addDuration(settleDuration)
 		}
+		if size.unblockedAt != 0 { // The threads that this reply woke are unknown.
+			settleTime = max(settleTime, size.unblockedAt.addDuration(ReplyMargin/2))
+		}
 		readers, size.readers = size.readers, nil
 	})
 	if !hasUsers {
@@ -220,83 +257,21 @@ func (cache *Cache) markSize(file uint64) {
 			time.Sleep(localSettleDuration)
 		}
 	}
+	var marker uint64
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
-		size.announced, size.isMarked, size.markedAt = SizeMarker, true, getNow()
+		marker = max(size.marker, SizeMarker)
+		size.announced, size.marker, size.isMarked, size.markedAt = marker, marker, true, getNow()
 		node.sent.content.size, node.sent.recalledExpiry = math.MaxUint64, node.sent.expiry
 		if size.markedAt < size.imposedUntil {
 			cache.scheduleMark(file, size, settleDuration)
 		}
 	})
-	cache.notifySize(file, SizeMarker)
+	cache.notifySize(file, marker)
 }
 
 // isThreadRunnable reports whether thread has or waits for a processor. Otherwise it has used its latest reply.
 func isThreadRunnable(thread uint32) bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // A thread that has exited is not runnable.
 	return bytes.Contains(status, []byte("\nState:\tR"))
-}
-
-// lowerSize returns once the kernel's size is not above that of attributes, which have a lease, or else
-// fails with errNotCovered. The request that needs this arrived at receivedAt. beforeWait precedes a long wait.
-func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes, receivedAt instant, beforeWait func()) error {
-	file := attributes.ID
-	var mayExceed bool
-	var markedAt instant
-	cache.updateNode(file, func(node *node) {
-		mayExceed, markedAt = node.pages.size.mayExceed(attributes.Size), node.pages.size.markedAt
-	})
-	if !mayExceed {
-		return nil
-	}
-	if delay := cache.GetChangeDelay(attributes); delay > 0 {
-		beforeWait()
-		time.Sleep(delay)
-		return errNotCovered
-	}
-	start := getNow()
-	kernelSize, err := cache.refreshKernelSize(ctx, file, attributes.Size)
-	switch {
-	case err != nil && receivedAt > markedAt.addDuration(ReplyMargin):
-		return nil // No notification has raced with the request, so the kernel applies the size of its reply.
-	case err != nil:
-		return fmt.Errorf("set the kernel's size of file %s: %v: %w", fragment.Format(file), err, syscall.EIO) //nolint:errorlint // The errno of the lookup is not the caller's.
-	case kernelSize > attributes.Size:
-		return errNotCovered
-	}
-	cache.updateNode(file, func(node *node) {
-		if size := &node.pages.size; size.markedAt == markedAt && size.uncertainUntil < getNow() && !size.isTruncatedSince(start) {
-			size.uncertainUntil = 0
-		}
-	})
-	return nil
-}
-
-// refreshKernelSize has the kernel fetch the attributes of file, and returns its size afterwards.
-//
-// The lookup that changes the size then blocks behind the READ that needs it. So there are two: the
-// other one finds the size changed or is ignored. If that waits for a lock, the first has had time to apply expected.
-func (cache *Cache) refreshKernelSize(ctx context.Context, file, expected uint64) (uint64, error) {
-	type result struct {
-		size uint64
-		err  error
-	}
-	const lookupCount = 2
-	results := make(chan result, 2*lookupCount)
-	for range lookupCount {
-		go func() {
-			size, err := cache.backend.LookUpFile(file, func() {
-				time.AfterFunc(ReplyMargin, func() { results <- result{size: expected} })
-			})
-			results <- result{size, err}
-		}()
-	}
-	ctx, cancel := context.WithTimeout(ctx, fragment.RefusalTimeout)
-	defer cancel()
-	select {
-	case first := <-results:
-		return first.size, first.err
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
 }

@@ -97,6 +97,12 @@ func (fs *fileSystem) setAttributes(request request) error {
 	// Older kernels apply this reply even if it raced with an invalidation.
 	attributes.Horizon = 0
 	time.Sleep(fs.cache.GetChangeDelay(&attributes))
+	if change.Size != nil {
+		if marker, isMarked := fs.cache.MarkAfterTruncation(request.id); isMarked {
+			attributes.Size = marker
+			time.Sleep(fs.cache.GetChangeDelay(&attributes))
+		}
+	}
 	request.replyAttributes(new(fs.cache.BeginGrant()), &attributes)
 	return nil
 }

@@ -66,7 +66,7 @@ type cacheBackend struct {
 	fs *fileSystem
 }
 
-func (backend cacheBackend) LookUpFile(file uint64, onReply func()) (kernelSize uint64, err error) {
+func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (kernelSize uint64, err error) {
 	fs := backend.fs
 	var fetchErr atomic.Pointer[error]
 	name := fs.internalNames.addName(func(request request) error {
@@ -83,7 +83,7 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func()) (kernelSize 
 		output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 		output.NodeId, _ = grant.AddInode(request.NodeId, &attributes)
 		if output.Attr = convertAttributes(&attributes); !grant.IsIgnored() {
-			onReply()
+			onReply(attributes.Size)
 		}
 		return nil
 	})

@@ -163,6 +163,23 @@ func TestCallsThatUseTheKernelSizeSeeOnlyRealSizes(t *testing.T) {
 	}
 }
 
+func TestSendfileDuringLocalTruncationsAndRemoteWrites(t *testing.T) {
+	mount := startMount(t, directReadsVariable+"=1")
+	content := strings.Repeat("x", 20_000)
+	mount.addFile("file", content)
+	file := mount.openFile("file", os.O_RDWR)
+	var writer sync.WaitGroup
+	runReaders(t, func() error {
+		// The copy can have the zeros with which a local truncation overwrites a page, as on any file system.
+		_, err := readWithSendfile(file, 2*len(content), 0)
+		return err
+	}, func(int) {
+		writer.Go(func() { mount.writeRemotely("file", content) })
+		checkError(t, file.Truncate(100))
+		writer.Wait()
+	})
+}
+
 func TestSendfileReadsARemoteExtension(t *testing.T) {
 	for _, isExpired := range []bool{false, true} {
 		t.Run(fmt.Sprint("expired=", isExpired), func(t *testing.T) {

@@ -120,10 +120,12 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 	}
 	started.hasExtras = read.ExtraBytes > 0
 	subject := getFetchSubject(id, read)
-	leader.subjectFetches[subject] = started
 	ids := append([]uint64{id}, read.Extras...)
-	for _, fetched := range ids {
-		leader.fetches[fetched] = started
+	if !read.NeedsLease { // That one waits for mutations, so no other read may join it.
+		leader.subjectFetches[subject] = started
+		for _, fetched := range ids {
+			leader.fetches[fetched] = started
+		}
 	}
 	leader.scheduler.Go(func() {
 		started.reply = leader.readOwner(id, read, started)
