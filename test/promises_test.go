@@ -13,7 +13,7 @@ import (
 // TestPromisesHoldUnderEveryFault checks a history with each fault injected once.
 func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	report, err := operator.RunJSON[bench.PromisesReport](t.Context(), harness.Program,
-		"bench", "promises", "--dir", string(harness.NewCluster(t).Directory), "--clients", "2", "--groups", "1", "--profiles", "general")
+		"bench", "promises", "--dir", string(harness.NewCluster(t).Directory), "--clients", "2", "--groups", "1", "--profiles", "locks,siblings")
 	harness.RequireNoError(t, err)
 	if !report.IsValid || report.Handoffs == 0 {
 		t.Errorf("got valid=%t after %d handoffs, expected a valid history with handoffs", report.IsValid, report.Handoffs)

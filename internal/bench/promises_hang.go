@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -48,9 +50,33 @@ func waitForHang(ctx context.Context, paths []string, timeout time.Duration) err
 	return nil
 }
 
+// readKernelStacks returns the kernel's stacks of the threads of pids that are inside FUSE, which
+// the goroutines' stacks do not show. Only root can read them.
+func readKernelStacks(pids []int) (text []byte) {
+	for _, pid := range pids {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stack", pid)) // The pattern is valid.
+		for _, path := range paths {
+			if stack, err := os.ReadFile(path); err == nil && (bytes.Contains(stack, []byte("fuse")) || bytes.Contains(stack, []byte("folio"))) {
+				text = fmt.Appendf(text, "%s\n%s\n", path, stack)
+			}
+		}
+	}
+	return text
+}
+
 // abortProcesses makes the workers, and then every node and mount, log its goroutines and exit.
 // The workers are first, so that their blocked calls stay pending in the records.
 func (r *promisesRun) abortProcesses(workers []*os.Process) {
+	var pids []int
+	if status, err := r.simulation.GetStatus(); err == nil {
+		pids = status.ListPIDs()
+	}
+	for _, process := range workers {
+		pids = append(pids, process.Pid)
+	}
+	if err := os.WriteFile(filepath.Join(r.simulation.Directory.GetLogDirectory(), "kernel-stacks.txt"), readKernelStacks(pids), 0o644); err != nil {
+		r.reportProgress("Cannot keep the kernel's stacks: %v", err)
+	}
 	for _, process := range workers {
 		_ = process.Signal(syscall.SIGQUIT) // The worker may have exited.
 	}
