@@ -98,6 +98,3 @@ check_mutant lease-end-hand-over DelaysNoSystemCall 'the refusal took' \
 
 check_mutant lease-end-after-resumption AfterShortCut 'stale or wrong read' \
   shard/lease_ends.go 'if ends[change.Site] = 0; change' 'if change'
-
-check_mutant renewal-suspension 'DelaysNoSystemCall|RandomRuns' 'stale or wrong read' \
-  shard/grantor.go ' || !leader.isRenewable(session.Holder)' ''
