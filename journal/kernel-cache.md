@@ -57,14 +57,15 @@ took 0.55 s with 5,378 READs and 10,082 LOOKUPs, against 0.14 s with none. So it
 That was still wrong: a dropped dentry loses its mount points, and `/proc` shows its programs as deleted. One
 `create` in an unrelated directory unmounted a tmpfs. Dropping a single recently answered name did the same. Neither is used now.
 
-- A recall expires each recorded name with `EXPIRE_ONLY`. A revalidation reply can undo that, so the recall first waits until the
+- A recall expires each recorded name with `EXPIRE_ONLY`. A revalidation reply can undo that, so the expiration first waits until the
   revalidating thread has sent another request or exited, for at most 250 ms. A first LOOKUP holds the directory's lock, so it needs no wait.
 - The notification needs that lock too. GETATTR requests of the directory are delayed meanwhile, so that new path walks do not starve it.
-- After 400 ms the recall *blocks* the directory and is acknowledged. With `default_permissions`, a walk checks the directory's
+- After 20 ms the recall *blocks* the directory and is acknowledged. With `default_permissions`, a walk checks the directory's
   attributes before it reads a dentry below it (`fuse_permission`). Those are invalidated, which never blocks, and are withheld until the names are expired.
-  Blocking at once was rejected: `may_create` sends the same GETATTR under the lock, and that thread then waits for the timeouts, up to 3 s.
-- Two mounts that change one directory at once each hold its lock while the other's recall needs it. A mutation that is answered
-  with ESTALE (below) therefore expires up to 256 names before its repetition.
+- `may_create` sends the same GETATTR under the lock, so withholding it stalls the directory until the timeouts end. The first attempt
+  avoided that by blocking only after 400 ms, and by expiring a directory's names ahead of a mutation. Threads that queue on the lock defeat both:
+  8 simultaneous creates at two sites took a median of 2,754 ms, against 226 ms with the epoch. A withheld reply is now sent once a new
+  listing shows that no cached name has changed, and the kernel is made to ignore it. That takes 241 ms, against 230 ms in the same run.
 - Before Linux 6.2 there is no `EXPIRE_ONLY`. Existing names then get 500 ms, and a recall waits for that.
 - A mount's own mutation holds the directory's lock, so no name can be notified. If the name has a
   timeout, the request is answered with ESTALE. The kernel then looks the name up again, gets no

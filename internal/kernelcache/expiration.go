@@ -3,12 +3,15 @@ package kernelcache
 import (
 	"context"
 	"maps"
-	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/session"
+	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
 // A name is only ever expired, which makes the kernel revalidate its dentry. Dropping the dentry, as the
@@ -20,8 +23,9 @@ import (
 
 const (
 	// expirationTimeout is how long a recall waits for an expiration before it blocks the directory.
-	// It covers ReplyMargin and the WAN round trip of a LOOKUP that holds the lock.
-	expirationTimeout = 400 * time.Millisecond
+	expirationTimeout = 20 * time.Millisecond
+	// maxYieldDuration bounds YieldToExpiration. It covers the WAN round trips of a request that holds the lock.
+	maxYieldDuration = 400 * time.Millisecond
 	// progressTimeout is the time after which a notification counts as waiting for a thread whose GETATTR is delayed.
 	progressTimeout = 5 * time.Millisecond
 	// settleInterval is the period of the wait for revalidations.
@@ -32,7 +36,7 @@ const (
 type expiration struct {
 	// done is closed when no name has a timeout.
 	done chan struct{}
-	// isBlocking states that the kernel must not get the directory's attributes before done.
+	// isBlocking states that the kernel gets the directory's attributes before done only through AdmitWalk.
 	isBlocking atomic.Bool
 	// lastProgress is the latest instant at which the directory's lock was needed and not blocked on.
 	lastProgress atomic.Int64
@@ -40,7 +44,7 @@ type expiration struct {
 
 // invalidateDirectory returns once the kernel uses no name of nodeID that has a timeout now.
 func (cache *Cache) invalidateDirectory(nodeID uint64) {
-	if running := cache.startExpiration(nodeID, math.MaxInt); running != nil && !running.isBlocking.Load() && running.waitFor(expirationTimeout) {
+	if running := cache.startExpiration(nodeID); running != nil && !running.isBlocking.Load() && running.waitFor(expirationTimeout) {
 		return
 	}
 	cache.blockDirectory(nodeID)
@@ -48,7 +52,7 @@ func (cache *Cache) invalidateDirectory(nodeID uint64) {
 
 // blockDirectory is invalidateDirectory without a wait. Path walks through nodeID wait instead.
 func (cache *Cache) blockDirectory(nodeID uint64) {
-	if running := cache.startExpiration(nodeID, math.MaxInt); running != nil {
+	if running := cache.startExpiration(nodeID); running != nil {
 		running.isBlocking.Store(true)
 		cache.rejectGrants(cache.getStripe(nodeID))
 		cache.invalidateAttributes(nodeID)
@@ -66,32 +70,60 @@ func (running *expiration) waitFor(timeout time.Duration) bool {
 }
 
 func (cache *Cache) getExpiration(nodeID uint64) (running *expiration) {
-	if cache.expirationCount.Load() > 0 && fragment.IsDirectory(cache.GetFragmentID(nodeID)) {
+	if cache.mayBeExpiring(cache.GetFragmentID(nodeID)) {
 		cache.updateNode(nodeID, func(directory *node) { running = directory.expiration })
 	}
 	return running
 }
 
-// IsBlocked reports whether no reply may have the attributes of the fragment id now.
-func (cache *Cache) IsBlocked(id uint64) bool { return cache.findBlockingExpiration(id) != nil }
+// IsBlocked reports whether a reply with the attributes of the fragment id needs AdmitWalk.
+func (cache *Cache) IsBlocked(id uint64) bool {
+	return cache.mayBeExpiring(id) && slices.ContainsFunc(cache.listNodeIDs(id), func(nodeID uint64) bool { return cache.getExpiration(nodeID).blocksWalks() })
+}
 
-// WaitUntilUnblocked must precede a reply with the attributes of the fragment id, and follow the start of its Grant.
-func (cache *Cache) WaitUntilUnblocked(id uint64) {
-	for running := cache.findBlockingExpiration(id); running != nil; running = cache.findBlockingExpiration(id) {
-		<-running.done
+func (cache *Cache) mayBeExpiring(id uint64) bool {
+	return cache.expirationCount.Load() > 0 && fragment.IsDirectory(id)
+}
+
+func (running *expiration) blocksWalks() bool { return running != nil && running.isBlocking.Load() }
+
+// AdmitWalk must precede a reply with attributes, and follow the start of its Grant. For a blocked directory, it
+// returns when the names are expired, or when listDirectory shows them to be current. The expiration may be
+// waiting for this caller, because the kernel checks permissions under the directory's lock too.
+func (cache *Cache) AdmitWalk(attributes *volume.Attributes, listDirectory func(context.Context, uint64) (volume.Listing, error)) {
+	if !cache.mayBeExpiring(attributes.ID) {
+		return
+	}
+	for _, nodeID := range cache.listNodeIDs(attributes.ID) {
+		for running := cache.getExpiration(nodeID); running.blocksWalks(); running = cache.getExpiration(nodeID) {
+			if running.waitFor(progressTimeout) {
+				continue
+			}
+			listing, err := listDirectory(context.Background(), attributes.ID)
+			// The notification makes the kernel ignore this reply, so that the next walk is checked too.
+			if err == nil && cache.isCurrent(nodeID, attributes, listing.Entries) && cache.checkNotification(cache.kernel.InvalidateAttributes(nodeID)) {
+				attributes.Horizon = 0
+				break
+			}
+			<-running.done
+		}
 	}
 }
 
-func (cache *Cache) findBlockingExpiration(id uint64) *expiration {
-	if cache.expirationCount.Load() == 0 || !fragment.IsDirectory(id) {
-		return nil
-	}
-	for _, nodeID := range cache.listNodeIDs(id) {
-		if running := cache.getExpiration(nodeID); running != nil && running.isBlocking.Load() {
-			return running
+// isCurrent reports whether the kernel has the permissions of attributes, and no name that differs from entries.
+func (cache *Cache) isCurrent(nodeID uint64, attributes *volume.Attributes, entries []*pb.Entry) (isCurrent bool) {
+	cache.updateNode(nodeID, func(directory *node) {
+		directory.pruneNames()
+		isCurrent = directory.sent.hasPermissions(attributes)
+		for name, record := range directory.names {
+			var current uint64
+			if index, exists := session.SearchEntries(entries, name); exists {
+				current = entries[index].Child
+			}
+			isCurrent = isCurrent && (record.isReplaced || !record.isUnknown && record.child == current)
 		}
-	}
-	return nil
+	})
+	return isCurrent
 }
 
 // YieldToExpiration delays a GETATTR of nodeID, so that new path walks do not keep the lock from an expiration.
@@ -100,7 +132,7 @@ func (cache *Cache) YieldToExpiration(nodeID uint64) {
 	if running == nil {
 		return
 	}
-	for deadline := getNow().addDuration(expirationTimeout); ; {
+	for deadline := getNow().addDuration(maxYieldDuration); ; {
 		remaining := min(instant(running.lastProgress.Load()).addDuration(progressTimeout), deadline).getRemainingTime()
 		if remaining <= 0 || running.waitFor(remaining) {
 			return
@@ -108,10 +140,10 @@ func (cache *Cache) YieldToExpiration(nodeID uint64) {
 	}
 }
 
-// startExpiration returns the expiration of nodeID. That is nil if no name, or over maxCount names, have a timeout.
-func (cache *Cache) startExpiration(nodeID uint64, maxCount int) (running *expiration) {
+// startExpiration returns the expiration of nodeID. That is nil if no name has a timeout.
+func (cache *Cache) startExpiration(nodeID uint64) (running *expiration) {
 	cache.updateNode(nodeID, func(directory *node) {
-		if running = directory.expiration; running != nil || len(directory.names) > maxCount {
+		if running = directory.expiration; running != nil {
 			return
 		}
 		if directory.pruneNames(); len(directory.names) > 0 {
@@ -176,7 +208,7 @@ func (cache *Cache) notifyNames(ctx context.Context, nodeID uint64, state direct
 	cache.invalidateAttributes(nodeID)
 	var lastExpiry instant
 	for name, record := range state.names {
-		if !record.isMissing && !cache.kernel.CanExpireNames() {
+		if (record.child != 0 || record.isUnknown) && !cache.kernel.CanExpireNames() {
 			lastExpiry = max(lastExpiry, record.expiry)
 		} else if !cache.waitForUnlock(ctx, nodeID, markProgress) || !cache.checkNotification(cache.kernel.InvalidateName(nodeID, name, true)) {
 			return false

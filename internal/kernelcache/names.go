@@ -9,12 +9,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
-const (
-	// minPruneCount is the smallest value of directoryState.pruneCount.
-	minPruneCount = 64
-	// maxEagerNameCount is the most names that a mutation expires ahead of a recall.
-	maxEagerNameCount = 256
-)
+// minPruneCount is the smallest value of directoryState.pruneCount.
+const minPruneCount = 64
 
 // directoryState is the part of a node that only a directory uses.
 type directoryState struct {
@@ -30,17 +26,22 @@ type directoryState struct {
 
 type nameRecord struct {
 	validity
-	isMissing bool
+	// child is the fragment that the timeout was given for, or 0 for a missing name.
+	child uint64
 	// isSuperseded states that a later LOOKUP was answered without a timeout. The kernel may
 	// process the two replies in either order, so a recall still invalidates the name.
 	isSuperseded bool
+	// isReplaced states that a mutation has begun since, so the kernel has processed both.
+	isReplaced bool
+	// isUnknown states that the timeout may belong to another fragment than child.
+	isUnknown bool
 }
 
-// AddLookup records that the reply to caller's LOOKUP resolves name to the inode of AddInode, or to
-// none if isMissing. It returns the name's timeout.
-func (grant *Grant) AddLookup(name Name, isMissing bool, horizon clock.Instant, caller Caller) (timeout time.Duration) {
+// AddLookup records that the reply to caller's LOOKUP resolves name to child, which is 0 for a
+// missing name. It follows AddInode, and returns the name's timeout.
+func (grant *Grant) AddLookup(name Name, child uint64, horizon clock.Instant, caller Caller) (timeout time.Duration) {
 	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
-		timeout = grant.addNameLocked(directory, name, isMissing, horizon)
+		timeout = grant.addNameLocked(directory, name, child, horizon)
 		if record, isRecorded := directory.names[name.Name]; timeout == 0 && isRecorded {
 			record.isSuperseded = true
 			directory.names[name.Name] = record
@@ -52,24 +53,23 @@ func (grant *Grant) AddLookup(name Name, isMissing bool, horizon clock.Instant, 
 }
 
 // AddListedName records that the reply to a READDIRPLUS has name, and returns the name's timeout.
-func (grant *Grant) AddListedName(name Name, horizon clock.Instant) (timeout time.Duration) {
-	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) { timeout = grant.addNameLocked(directory, name, false, horizon) })
+func (grant *Grant) AddListedName(name Name, child uint64, horizon clock.Instant) (timeout time.Duration) {
+	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) { timeout = grant.addNameLocked(directory, name, child, horizon) })
 	return timeout
 }
 
-func (grant *Grant) addNameLocked(directory *node, name Name, isMissing bool, horizon clock.Instant) time.Duration {
+func (grant *Grant) addNameLocked(directory *node, name Name, child uint64, horizon clock.Instant) time.Duration {
 	record, isRecorded := directory.names[name.Name]
 	if getNow() < directory.contendedUntil || directory.expiration != nil || !isRecorded && !directory.reserveName() {
 		return 0
 	}
 	maxValidity := lease.Duration
-	if !isMissing && !grant.cache.kernel.CanExpireNames() {
+	if child != 0 && !grant.cache.kernel.CanExpireNames() {
 		maxValidity = maxAttributeValidity // A recall waits for this timeout.
 	}
 	timeout := grant.extendValidity(grant.cache.getStripe(name.DirectoryNodeID), &record.validity, horizon, maxValidity)
 	if timeout > 0 {
-		// A name that was recorded as existing may still have its inode.
-		record.isSuperseded, record.isMissing = false, isMissing && (!isRecorded || record.isMissing)
+		record.isSuperseded, record.isReplaced, record.child = false, false, child
 		directory.names[name.Name], grant.names = record, append(grant.names, name)
 	}
 	return timeout
@@ -99,7 +99,7 @@ func (directory *node) pruneNames() {
 func (cache *Cache) restoreName(directory *node, name string, restored validity) {
 	directory.reserveName() // The record is needed even above maxNameCount.
 	restored.expiry = max(restored.expiry, directory.names[name].expiry)
-	directory.names[name] = nameRecord{validity: restored}
+	directory.names[name] = nameRecord{validity: restored, isUnknown: true}
 	cache.addRevalidation(directory, Caller{}, restored.grantedAt)
 }
 
@@ -115,18 +115,6 @@ func (cache *Cache) BeginMutation(names ...volume.Name) (isCached bool) {
 	return len(cache.markMutated(names)) > 0
 }
 
-// BeginRetry starts to expire the names in the directories of names, between a mutation that was answered
-// with ESTALE and its repetition. A recall during that mutation then needs no lock of the directory.
-func (cache *Cache) BeginRetry(names ...volume.Name) {
-	for _, name := range names {
-		for _, nodeID := range cache.listNodeIDs(name.Directory) {
-			if cache.startExpiration(nodeID, maxEagerNameCount) != nil {
-				cache.invalidateAttributes(nodeID)
-			}
-		}
-	}
-}
-
 // markMutated returns the node IDs of the directories in which one of names has a timeout.
 func (cache *Cache) markMutated(names []volume.Name) (nodeIDs []uint64) {
 	for _, name := range names {
@@ -134,7 +122,10 @@ func (cache *Cache) markMutated(names []volume.Name) (nodeIDs []uint64) {
 		for _, nodeID := range cache.listNodeIDs(name.Directory) {
 			cache.updateNode(nodeID, func(directory *node) {
 				directory.contendedUntil = getNow().addDuration(contentionDuration)
-				if record := directory.names[name.Name]; !record.isSuperseded && record.expiry > getNow() {
+				if record := directory.names[name.Name]; record.isSuperseded {
+					record.isReplaced = true
+					directory.names[name.Name] = record
+				} else if record.expiry > getNow() {
 					nodeIDs = append(nodeIDs, nodeID)
 				}
 			})
@@ -147,7 +138,7 @@ func (cache *Cache) markMutated(names []volume.Name) (nodeIDs []uint64) {
 func (cache *Cache) MoveName(source, target Name) {
 	var moved nameRecord
 	cache.updateNode(source.DirectoryNodeID, func(directory *node) { moved = directory.names[source.Name] })
-	if moved.expiry > getNow() {
+	if moved.expiry > getNow() && !moved.isReplaced {
 		cache.updateNode(target.DirectoryNodeID, func(directory *node) { cache.restoreName(directory, target.Name, moved.validity) })
 	}
 }
@@ -157,16 +148,15 @@ func (cache *Cache) revokeNames(names []Name) {
 	if len(names) == 0 {
 		return
 	}
-	nodeID, now, isLeased := names[0].DirectoryNodeID, getNow(), true
+	nodeID, now := names[0].DirectoryNodeID, getNow()
 	cache.updateNode(nodeID, func(directory *node) {
 		for _, name := range names {
-			isLeased = isLeased && directory.names[name.Name].expiry > now.addDuration(expirationTimeout+ReplyMargin)
-			cache.restoreName(directory, name.Name, validity{now, now.addDuration(lease.Duration)})
+			record, isRecorded := directory.names[name.Name]
+			if cache.restoreName(directory, name.Name, validity{now, now.addDuration(lease.Duration)}); isRecorded {
+				record.validity = directory.names[name.Name].validity
+				directory.names[name.Name] = record
+			}
 		}
 	})
-	if isLeased {
-		cache.invalidateDirectory(nodeID)
-	} else {
-		cache.blockDirectory(nodeID)
-	}
+	cache.blockDirectory(nodeID)
 }

@@ -63,7 +63,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 	if err != nil {
 		return err
 	}
-	fs.cache.WaitUntilUnblocked(request.id)
+	fs.cache.AdmitWalk(&attributes, fs.backend.ListDirectory)
 	request.replyAttributes(&grant, &attributes)
 	return nil
 }

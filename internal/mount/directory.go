@@ -89,7 +89,7 @@ func (fs *fileSystem) fillListedInode(request request, output *fuse.EntryOut, gr
 	if !isCached || fs.cache.IsOpen(child) || fs.cache.IsBlocked(child) || fs.cache.GetChangeDelay(&attributes) > 0 {
 		return
 	}
-	if timeout := grant.AddListedName(name, horizon); timeout > 0 {
+	if timeout := grant.AddListedName(name, child, horizon); timeout > 0 {
 		fs.fillInode(name, output, grant, &attributes)
 		output.SetEntryTimeout(timeout)
 	}

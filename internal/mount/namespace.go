@@ -32,10 +32,10 @@ func (fs *fileSystem) lookUpName(request request) error {
 	}
 	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 	if entry.Attributes.ID != 0 {
-		fs.cache.WaitUntilUnblocked(entry.Attributes.ID)
+		fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory)
 		fs.fillInode(request.getKernelName(name.Name), output, &grant, &entry.Attributes)
 	}
-	output.SetEntryTimeout(grant.AddLookup(request.getKernelName(name.Name), entry.Attributes.ID == 0, entry.Horizon, request.getThread()))
+	output.SetEntryTimeout(grant.AddLookup(request.getKernelName(name.Name), entry.Attributes.ID, entry.Horizon, request.getThread()))
 	request.finishGrant(&grant)
 	return nil
 }
@@ -77,7 +77,6 @@ func (fs *fileSystem) beginMutation(request request, names ...volume.Name) error
 		return nil
 	}
 	fs.retries.recordRetry(request.Pid, names[0].Name)
-	fs.cache.BeginRetry(names...)
 	return errLookUpAgain
 }
 

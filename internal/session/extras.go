@@ -154,7 +154,7 @@ func (shard *shard) listMissingSiblingsLocked(file uint64, link Link, maxCount i
 		return nil
 	}
 	entries, _ := shard.cache.ListEntries(link.Directory, now)
-	start, _ := searchEntries(entries, link.Name)
+	start, _ := SearchEntries(entries, link.Name)
 	var siblings []uint64
 	needsContent := !shard.session.isReadingOnlyMetadata(now)
 	for step := 0; step < min(len(entries), maxSiblingScan) && len(siblings) < maxCount; step++ {

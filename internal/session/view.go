@@ -117,7 +117,7 @@ func buildView(grant *pb.Grant, query Query) (view View, isAnswered bool) {
 	view = View{Inode: grant.Inode, OwnerSite: grant.OwnerSite, Content: grant.InlineContent, IsPinned: grant.IsPinned}
 	switch {
 	case query.Name != "":
-		index, isListed := searchEntries(grant.Entries, query.Name)
+		index, isListed := SearchEntries(grant.Entries, query.Name)
 		if !grant.HasAllEntries {
 			index = slices.IndexFunc(grant.Entries, func(entry *pb.Entry) bool { return string(entry.Name) == query.Name })
 			isListed = index >= 0
@@ -134,7 +134,8 @@ func buildView(grant *pb.Grant, query Query) (view View, isAnswered bool) {
 	}
 }
 
-func searchEntries(sorted []*pb.Entry, name string) (index int, isListed bool) {
+// SearchEntries returns the index of name in a sorted listing.
+func SearchEntries(sorted []*pb.Entry, name string) (index int, isListed bool) {
 	return slices.BinarySearchFunc(sorted, name, func(entry *pb.Entry, name string) int {
 		return strings.Compare(string(entry.Name), name)
 	})
