@@ -48,12 +48,14 @@ func mapTestFile(t *testing.T, file *os.File, length int) []byte {
 
 // The write fails inside the kernel, so the mount sees only the truncation that follows it.
 func checkFailedAsynchronousWrites(t *testing.T, local, remote string) {
+	runtime.LockOSThread() // The mount follows the calls of each thread.
+	defer runtime.UnlockOSThread()
 	unreadable, err := unix.Mmap(-1, 0, 1<<20, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	harness.RequireNoError(t, err)
 	defer func() { harness.RequireNoError(t, unix.Munmap(unreadable)) }()
 	for name, write := range workload.ListAsynchronousWrites() {
-		harness.RequireNoError(t, os.WriteFile(local, []byte("first"), 0o644))
-		file := openTestFile(t, local, os.O_RDWR|unix.O_DIRECT)
+		file := openTestFile(t, local, os.O_RDWR|os.O_TRUNC|unix.O_DIRECT)
+		harness.RequireNoError(t, writeAt(file, []byte("first"), 0))
 		harness.RequireNoError(t, os.WriteFile(remote, []byte("first, second"), 0o644))
 		_, err := write(int(file.Fd()), unreadable, 5)
 		expectErrno(t, name, err, syscall.EFAULT)

@@ -59,8 +59,8 @@ type Device struct {
 	capabilities uint64
 	// pageLimit is the number of pages and buffer segments that one request can have.
 	pageLimit int
-	// releaseStates has the *releaseState of each worker as a key.
-	releaseStates     sync.Map
+	// orderStates has the *orderState of each worker as a key.
+	orderStates       sync.Map
 	pageNotifications notificationCounter
 }
 

@@ -63,7 +63,7 @@ type worker struct {
 	// backlog counts the consecutive requests that needed no wait.
 	backlog  int
 	lastWait time.Duration
-	release  releaseState
+	order    orderState
 	iovecs   []unix.Iovec
 }
 
@@ -127,8 +127,8 @@ func (server *server) checkReply(err error) {
 }
 
 func (worker *worker) serveRequests() {
-	worker.device.releaseStates.Store(&worker.release, nil)
-	defer worker.device.releaseStates.Delete(&worker.release)
+	worker.device.orderStates.Store(&worker.order, nil)
+	defer worker.device.orderStates.Delete(&worker.order)
 	for worker.parkIfAbove(worker.readerLimit) && worker.receiveRequest() {
 		switch request := &worker.request; request.Opcode {
 		case opInterrupt:
@@ -149,10 +149,7 @@ func (worker *worker) serveRequest(request *Request) {
 	}
 	worker.stopReading()
 	errno := worker.handle(request)
-	if request.Opcode == OpRelease {
-		worker.release.nodeID.Store(0)
-		worker.release.phase.Add(1)
-	}
+	worker.order.finishRequest()
 	if errno != 0 {
 		request.TruncateOutput(0)
 	}
@@ -234,17 +231,14 @@ func (worker *worker) tryRead() bool {
 		return false
 	}
 	buffer := worker.request.getInputBuffer()
-	worker.release.phase.Add(1)
+	worker.order.phase.Add(1)
 	length, err := unix.Read(worker.request.descriptor, buffer)
-	if err == nil && worker.request.Opcode == OpRelease {
-		worker.release.nodeID.Store(worker.request.NodeId)
-	} else {
-		worker.release.phase.Add(1)
-	}
 	if err == nil {
 		worker.request.input = buffer[:length]
+		worker.order.publishRequest(&worker.request)
 		return true
 	}
+	worker.order.phase.Add(1)
 	if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) {
 		worker.stop(fmt.Errorf("read from %s: %w", devicePath, err))
 	}

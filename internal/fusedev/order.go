@@ -1,0 +1,104 @@
+package fusedev
+
+import (
+	"math"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// queueTimeout bounds WaitForEmptyQueue, which would not end once Serve has.
+	queueTimeout = time.Second
+	// A wait for another worker yields yieldCount times, and then sleeps for retryInterval at a time.
+	yieldCount    = 16
+	retryInterval = 100 * time.Microsecond
+)
+
+// orderState tells other goroutines whether a worker may have an unfinished RELEASE or WRITE.
+type orderState struct {
+	// phase is odd from before a read of the device until that has failed, has returned another
+	// request, or the handler of the RELEASE or WRITE has returned.
+	phase atomic.Uint64
+	// nodeID is that of the request, or 0 while it is unknown. It is set after offset.
+	nodeID atomic.Uint64
+	// offset is that of a WRITE, or releaseOffset.
+	offset atomic.Uint64
+}
+
+// releaseOffset is above each file offset.
+const releaseOffset = math.MaxUint64
+
+// publishRequest ends the phase of a read that has returned request, unless others may wait for its handler.
+func (state *orderState) publishRequest(request *Request) {
+	switch request.Opcode {
+	case OpRelease:
+		state.offset.Store(releaseOffset)
+	case OpWrite:
+		input, _ := ParseInput[fuse.WriteIn](request)
+		state.offset.Store(input.Offset)
+	default:
+		state.phase.Add(1)
+		return
+	}
+	state.nodeID.Store(request.NodeId)
+}
+
+// finishRequest follows each handler.
+func (state *orderState) finishRequest() {
+	if state.phase.Load()%2 == 1 {
+		state.nodeID.Store(0)
+		state.phase.Add(1)
+	}
+}
+
+// WaitForEmptyQueue returns once the workers have read the requests that the kernel has queued now.
+func (device *Device) WaitForEmptyQueue() {
+	deadline := time.Now().Add(queueTimeout)
+	waitWhile(func() (isReadable bool) {
+		_ = device.useDescriptor(func(descriptor int) error { // A closed device has no queue.
+			events := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}
+			_, err := unix.Poll(events, 0)
+			isReadable = err != nil || events[0].Revents&unix.POLLIN != 0
+			return nil
+		})
+		return isReadable && time.Now().Before(deadline)
+	})
+}
+
+// WaitForReleases returns once each RELEASE of nodeID that has left the kernel's queue is handled.
+func (device *Device) WaitForReleases(nodeID uint64) {
+	device.waitForRequests(nodeID, func(offset uint64) bool { return offset == releaseOffset })
+}
+
+// WaitForLowerWrites returns once each WRITE of the same inode is handled that has left the kernel's queue and
+// starts below offset. The kernel queues the parts of one call in the order of their offsets.
+func (request *Request) WaitForLowerWrites(offset uint64) {
+	request.worker.device.waitForRequests(request.NodeId, func(other uint64) bool { return other < offset })
+}
+
+func (device *Device) waitForRequests(nodeID uint64, matchesOffset func(uint64) bool) {
+	device.orderStates.Range(func(key, _ any) bool {
+		state := key.(*orderState)
+		if phase := state.phase.Load(); phase%2 == 1 {
+			waitWhile(func() bool {
+				published := state.nodeID.Load()
+				return (published == 0 || published == nodeID && matchesOffset(state.offset.Load())) && state.phase.Load() == phase
+			})
+		}
+		return true
+	})
+}
+
+func waitWhile(isPending func() bool) {
+	for attempt := 0; isPending(); attempt++ {
+		if attempt < yieldCount {
+			runtime.Gosched()
+		} else {
+			time.Sleep(retryInterval)
+		}
+	}
+}
