@@ -2,7 +2,6 @@ package mount
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"os"
 	"syscall"
@@ -16,18 +15,6 @@ import (
 
 // rejectedByte makes the append that starts with it fail.
 const rejectedByte = '!'
-
-func (file *memoryFile) Append(_ context.Context, data []byte) (uint64, error) {
-	if data[0] == rejectedByte {
-		return 0, syscall.ENOSPC
-	}
-	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
-	file.backend.mutex.Lock()
-	defer file.backend.mutex.Unlock()
-	offset := len(file.data)
-	file.writeLocked(data, offset, offset+len(data))
-	return uint64(offset), nil
-}
 
 func TestFailedAsynchronousAppendLeavesOnlyItsFirstParts(t *testing.T) {
 	t.Parallel()

@@ -26,6 +26,7 @@ type fileSystem struct {
 	locks         lockTracker
 	retries       retryTracker
 	truncations   truncationFilter
+	failedAppends failedAppends
 	mappings      *writeback.Tracker
 	internalNames *internalNames
 	// checkSquashedAccess is nil without root squash.
@@ -72,7 +73,7 @@ var operations = [fusedev.OpcodeCount]struct {
 	fusedev.OpListxattr:   {serve: (*fileSystem).listXattrs},
 	fusedev.OpOpen:        {serve: (*fileSystem).openFile},
 	fusedev.OpRead:        {serve: (*fileSystem).readFile},
-	fusedev.OpWrite:       {serve: (*fileSystem).writeFile},
+	fusedev.OpWrite:       {serve: (*fileSystem).writeInOrder},
 	fusedev.OpFallocate:   {serve: (*fileSystem).allocateRange},
 	fusedev.OpLseek:       {serve: (*fileSystem).seekFile},
 	fusedev.OpFsync:       {serve: (*fileSystem).syncFile},
@@ -123,9 +124,7 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	if err == nil {
 		err = operation.serve(fs, request)
 	}
-	if message.Opcode == fusedev.OpWrite || message.Opcode == fusedev.OpFallocate {
-		fs.truncations.recordChange(request, err)
-	}
+	fs.truncations.recordResult(request, err)
 	errno := volume.GetErrno(err)
 	if errno == syscall.ESTALE && !errors.Is(err, errLookUpAgain) {
 		fs.retries.recordRetry(message.Pid, "")

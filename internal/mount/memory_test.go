@@ -228,6 +228,9 @@ func (file *memoryFile) Write(_ context.Context, data []byte, offset uint64) err
 }
 
 func (file *memoryFile) Append(_ context.Context, data []byte) (uint64, error) {
+	if data[0] == rejectedByte {
+		return 0, syscall.ENOSPC
+	}
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()

@@ -25,9 +25,8 @@ import (
 
 // capabilities are enabled where the kernel offers them. AUTO_INVAL_DATA makes each read(2)
 // revalidate expired attributes. HANDLE_KILLPRIV_V2 is left out, because direct writes send no
-// GETXATTR without it either, and truncationFilter needs that of ftruncate(2). ASYNC_DIO is left out, because
-// the parts of one append would then be served in any order (journal/kernel-writes.md).
-const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_ATOMIC_O_TRUNC |
+// GETXATTR without it either, and truncationFilter needs that of ftruncate(2).
+const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_ATOMIC_O_TRUNC |
 	fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_CACHE_SYMLINKS |
 	fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
 	fuse.CAP_NO_EXPORT_SUPPORT
