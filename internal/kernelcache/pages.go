@@ -120,14 +120,31 @@ func (cache *Cache) Release(file uint64, kind HandleKind) {
 // IsOpen reports whether file has a handle. Its attributes must then come from FetchAttributes.
 func (cache *Cache) IsOpen(file uint64) bool { return cache.updatePages(file, func(*node) {}) != nil }
 
-// BeginWrite precedes a write that bypasses the page cache. FinishWrite must follow. It reports whether
-// the kernel took kernelOffset from a marked size, so that the write is an append.
-func (cache *Cache) BeginWrite(file, kernelOffset uint64) (isAppend bool) {
+// WriteStart relates the offset of a WRITE to the kernel's file size.
+type WriteStart struct {
+	// IsAtMarker states that the kernel took the offset from the marker, so the write is an append.
+	// MayBeAtEnd states that the offset is a size that the kernel has had.
+	IsAtMarker, MayBeAtEnd bool
+	// isAtEnd states that it is the present one.
+	isAtEnd     bool
+	recallCount uint64
+}
+
+// BeginWrite precedes a write that bypasses the page cache. FinishWrite must follow.
+func (cache *Cache) BeginWrite(file, kernelOffset uint64) (start WriteStart) {
 	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
 		node.pages.writeCount++
-		isAppend = node.pages.size.markedAt != 0 && isMarker(kernelOffset)
+		start = WriteStart{IsAtMarker: size.markedAt != 0 && isMarker(kernelOffset), isAtEnd: kernelOffset == size.announced, recallCount: node.pages.recallCount}
+		start.MayBeAtEnd = start.isAtEnd || size.markedAt != 0 && kernelOffset == size.lastRealSize
 	})
-	return isAppend
+	return start
+}
+
+// IsOvertaken reports whether a write began at the kernel's size, and file has been recalled since.
+func (cache *Cache) IsOvertaken(file uint64, start WriteStart) (isOvertaken bool) {
+	cache.updateNode(file, func(node *node) { isOvertaken = start.isAtEnd && node.pages.recallCount != start.recallCount })
+	return isOvertaken
 }
 
 // FinishWrite drops the pages of length bytes that were written at offset. kernelOffset is the offset of

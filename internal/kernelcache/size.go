@@ -45,6 +45,8 @@ type sizeState struct {
 	markedAt instant
 	// marker is the highest size that the kernel was given as a marker, or by an append at one.
 	marker uint64
+	// lastRealSize is what the marker replaced, or the end of a later write that began there.
+	lastRealSize uint64
 	// The lookups of lowerSize have been ignored mismatchCount times in a row, first at mismatchedAt.
 	mismatchCount int
 	mismatchedAt  instant
@@ -85,7 +87,9 @@ func (size *sizeState) announceSize(value uint64) {
 // recordWrite records a reply after which the kernel's size is at least end, which isWrong if the bytes went elsewhere.
 func (size *sizeState) recordWrite(end uint64, isWrong bool) {
 	if size.announced = max(size.announced, end); isWrong {
-		size.marker = max(size.marker, end)
+		if size.marker = max(size.marker, end); end < SizeMarker {
+			size.lastRealSize = end
+		}
 		size.uncertainUntil = getNow().addDuration(ReplyMargin)
 	} else {
 		size.lowerBound = max(size.lowerBound, end)
@@ -260,7 +264,9 @@ func (cache *Cache) markSize(file uint64) {
 	var marker uint64
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
-		marker = max(size.marker, SizeMarker)
+		if marker = max(size.marker, SizeMarker); size.announced < SizeMarker {
+			size.lastRealSize = size.announced
+		}
 		size.announced, size.marker, size.isMarked, size.markedAt = marker, marker, true, getNow()
 		node.sent.content.size, node.sent.recalledExpiry = math.MaxUint64, node.sent.expiry
 		if size.markedAt < size.imposedUntil {

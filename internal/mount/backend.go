@@ -38,6 +38,7 @@ type Handle interface {
 	Read(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
 	ReadVector(ctx context.Context, buffer []byte, offset uint64, writer volume.VectorWriter) error
 	Write(ctx context.Context, data []byte, offset uint64) error
+	WriteAtEnd(ctx context.Context, data []byte, size uint64) error
 	Append(ctx context.Context, data []byte) (uint64, error)
 	ApplyPatch(ctx context.Context, patch filebuffer.Patch) error
 	ReportLostStores(cause error)

@@ -45,13 +45,7 @@ func (fs *fileSystem) writeFile(request request) error {
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		ctx = unprivilegedWrite
 	}
-	var err error
-	offset := input.Offset
-	if fs.cache.BeginWrite(request.id, offset) || input.Flags&syscall.O_APPEND != 0 { // The kernel's offset is a size that may be outdated.
-		offset, err = handle.Append(ctx, data)
-	} else {
-		err = handle.Write(ctx, data, offset)
-	}
+	offset, err := fs.storeWrite(ctx, request, input, data, fs.cache.BeginWrite(request.id, input.Offset))
 	if err != nil {
 		data = nil
 	}

@@ -28,7 +28,8 @@ type memoryBackend struct {
 	invalidator volume.Invalidator
 	syncCount   atomic.Int64
 	// turn orders remote changes and AcquireReadLease.
-	turn sync.Mutex
+	turn             sync.Mutex
+	overtakingAppend atomic.Pointer[[]byte]
 
 	mutex sync.Mutex
 	names map[string]uint64

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
 var errPageFault = errors.New("the page fault was refused")
@@ -207,6 +209,38 @@ func TestAppendFlagOfOneCallFollowsARemoteAppend(t *testing.T) {
 		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("c")}, 0, unix.RWF_APPEND)
 		checkError(t, err)
 		mount.expectContent("file", content+"c")
+	}
+}
+
+// AppendAtNextWrite has another mount append data between the kernel's next write at the end and its effect.
+func (daemon *Daemon) AppendAtNextWrite(data []byte, _ *bool) error {
+	daemon.backend.overtakingAppend.Store(&data)
+	return nil
+}
+
+func (file *memoryFile) WriteAtEnd(ctx context.Context, data []byte, size uint64) error {
+	if other := file.backend.overtakingAppend.Swap(nil); other != nil {
+		file.backend.changeRemotely(file.id, false, func() { file.writeLocked(*other, len(file.data), len(file.data)+len(*other)) })
+	}
+	if attributes, _ := file.backend.GetCachedAttributes(file.id); attributes.Size != size {
+		return volume.ErrSizeChanged
+	}
+	return file.Write(ctx, data, size)
+}
+
+func TestWriteAtTheEndThatARemoteAppendOvertakes(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the mount needs root to read the system call of another process")
+	}
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	for flags, expected := range map[int]string{0: "acb", unix.RWF_APPEND: "abbc"} {
+		mount.addFile(expected, "a")
+		file := mount.openFile(expected, os.O_WRONLY)
+		mount.callDaemon("AppendAtNextWrite", []byte("bb"))
+		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("c")}, 1, flags)
+		checkError(t, err)
+		mount.expectContent(expected, expected)
 	}
 }
 
