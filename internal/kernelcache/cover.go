@@ -99,6 +99,7 @@ func (cache *Cache) revokeFile(file uint64) {
 		if pages := &node.pages; node.openCount > 0 {
 			pages.recalledHorizon, pages.horizon = max(pages.recalledHorizon, pages.horizon), 0
 			pages.revocationCount++
+			pages.waitingCount++
 			pages.recallCount = cache.invalidationCount.Add(1)
 			node.openCount++ // The state must outlive a concurrent close.
 		}
@@ -115,6 +116,7 @@ func (cache *Cache) revokeFile(file uint64) {
 	})
 	cache.rejectGrants(cache.getStripe(file))
 	cache.waitForFills(file)
+	cache.updateNode(file, func(*node) { pages.waitingCount-- })
 	pages.changeMutex.Lock()
 	defer pages.changeMutex.Unlock()
 	cache.invalidateAttributes(file)

@@ -16,7 +16,7 @@
 //   - The kernel's file size is raised before a GETATTR reports a larger one, unless the kernel must
 //     apply new permissions from that reply. It is exact before a short READ is answered.
 //   - No call returns the marker or a page's padding, unless its thread stalls between two steps in the
-//     kernel for longer than settleDuration while the size changes (size.go).
+//     kernel for longer than settleDuration while the size changes (size.go, lowering.go).
 package kernelcache
 
 import "time"

@@ -35,6 +35,8 @@ type pageState struct {
 	// recalledHorizon is the horizon that they have revoked. With isFinishingLookups, it still covers READ requests.
 	recalledHorizon    clock.Instant
 	isFinishingLookups bool
+	// waitingCount counts those that still wait for READ requests, and have sent no notification.
+	waitingCount int
 
 	size sizeState
 }

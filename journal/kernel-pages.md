@@ -1,0 +1,70 @@
+# Pages and the cached size of an open file
+
+## Problem
+
+`read` is direct, but `mmap`, `sendfile`, `splice` and `copy_file_range` use the page cache, and those calls,
+asynchronous reads and `RWF_APPEND` use the kernel's file size. None revalidates. On b8319d9, with no fault:
+
+| Symptom | Cause |
+|---|---|
+| A mapping stayed old for good in 13 of 60 trials; up to 29 of 40 reads were a version behind | Pages were filled without a lease, and dropped 20 ms later or never. A recall was acknowledged after 500 ms in any case. |
+| Old bytes for as long as a cut lasted | Nothing ran at the end of a lease. |
+| A false end of file, and `RWF_APPEND` over a saved append | `filemap_splice_read`, `fuse_direct_IO` and `generic_write_checks` read `i_size`, which a recall left alone. |
+| Zeros in 1% of copies | `fuse_read_update_size` ignores a short READ after any notification or other reply, and its padding is then data. |
+
+The kernel source read was of the 7.x series (`fs/fuse/file.c`, `notify.c`). Experiments ran on Linux 7.3, on 32 shared cores at
+load averages of 50 to 150.
+
+## Design
+
+An open file is *covered* by a lease, or *revoked*: no pages, and a size of 3 × 2^60, so that each of those calls sends a request.
+A recall revokes it, and so does a timer 500 ms before the lease ends. A closed file keeps its pages until an open finds another version.
+
+- **Pages only under a lease.** Owners withhold leases while mutations stream in, so a read can demand one, and takes a turn among the writers.
+- **Dropping around READs.** A notification blocks behind a locked page, whose READ waits for a lease, which waits for the recall.
+  Those pages are empty, so the drop leaves them out and the READ reads again. A notification that blocks all the same is left behind.
+- **Lowering the size.** No notification can. The mount looks up a random name in its own root and answers with the file's inode, then reads the size back.
+  The thread has its own descriptor table, so a killed mount still closes the device. A probe at mount time raises and lowers the size of a spare inode.
+- **Ignored replies.** A notification just before a reply makes the kernel store nothing, while `stat` returns the reply's values. That
+  keeps the marker without a lease. It also removes the wait for the previous attribute timeout, unless the permissions have changed.
+
+| Rejected | Why |
+|---|---|
+| Fill without a lease and drop at once | A later call can win the race with the drop. |
+| Fail a short READ that may have raced | Only a read-ahead is repeated. A fault with `MADV_RANDOM` would get `SIGBUS`. |
+| Answer held READs and repeat the drop | A thread that faults in a loop is back before each repetition. |
+| The marker for descriptors with `O_WRONLY` and `O_APPEND` | They need none, and it would become their position. |
+
+## Wrong guesses
+
+- Lowering seemed to be one step. With four `sendfile` threads and a size that alternated between 100 and 20,000, all 6 runs of 5 s had zeros
+  from offset 100. The first explanation was a thread that holds the padded page while it waits for the next one. That is possible, and such READs
+  are now answered before the marker is set, but the zeros stayed. The thread that stores a size calls `truncate_pagecache`, waits for the
+  READ, and zeroes the rest of the page, by then of a later version. A recall now serves READs under the old lease until its lookups have
+  returned, and other replies do not lower the size. Then 0 of 6 runs had zeros.
+- `ftruncate` hung: it waits for the same page with `FUSE_I_SIZE_UNSTABLE` set, during which the kernel ignores every lookup. A contended
+  truncation is now answered with the marker, which the kernel takes as no change. If it happens anyway, the READ fails after 2 s.
+- The demand for a lease first applied to the reads of a writer too, and deadlocked the seeded simulation: no recall may wait for such a read.
+
+## Figures
+
+Two mounts at one site, three alternating runs.
+
+| | Before | After |
+|---|---|---|
+| First `stat` after the other mount's append, median ms | 744, 744, 745 | 0.9, 1.0, 1.2 |
+WARM
+
+`fuse_file_mmap` drops all pages at each `mmap` of a direct handle, so only `sendfile` and `--cached-reads` gain from pages that outlive a close.
+
+## What the kernel forces
+
+- Pages have no timeout, so a paused or killed mount process leaves them in use.
+- `stat`, `SEEK_END` and `filemap_splice_read` read the size some instructions after their check, under no lock. The marker is set 20 ms after the
+  last such check can have happened, and later, up to 250 ms, while a thread that was just answered is runnable.
+- The position after an append is the kernel's size plus the length, and the reply has no field to correct it.
+- `fuse_write_flags` does not pass `IOCB_APPEND`. An `RWF_APPEND` that began at the exact size looks like a `pwrite` there. If the size has changed once
+  the write lease arrives, `/proc/TID/syscall` tells for `pwritev2`. An asynchronous call has its flags in the caller's memory, so it
+  gets `EAGAIN` if it would overwrite bytes. Keeping the marker whenever the mount lacks the write lease would be exact, but each `SEEK_END`
+  and each fault of the last page would then need that lease. It is not built.
+- Lowering the size still waits for the previous attribute timeout, up to 750 ms. A lookup of the old attributes during the recall would end that timeout. It is not built.
