@@ -13,7 +13,7 @@ asynchronous reads and `RWF_APPEND` use the kernel's file size. None revalidates
 | Zeros in 1% of copies | `fuse_read_update_size` ignores a short READ after any notification or other reply, and its padding is then data. |
 
 The kernel source read was of the 7.x series (`fs/fuse/file.c`, `notify.c`). Experiments ran on Linux 7.3, on 32 shared cores at
-load averages of 50 to 150.
+load averages of 50 to 230.
 
 ## Design
 
@@ -53,7 +53,7 @@ Two mounts at one site, three alternating runs.
 | | Before | After |
 |---|---|---|
 | First `stat` after the other mount's append, median ms | 744, 744, 745 | 0.9, 1.0, 1.2 |
-WARM
+| Warm `open`, `mmap`, read and `close` of 213 bytes, median µs of 25 passes over 500 files | 319, 316, 248 | 322, 323, 256 |
 
 `fuse_file_mmap` drops all pages at each `mmap` of a direct handle, so only `sendfile` and `--cached-reads` gain from pages that outlive a close.
 

@@ -44,7 +44,7 @@ func readWithSendfile(file *os.File, length, offset int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer unix.Close(output)
+	defer func() { _ = unix.Close(output) }()
 	count, err := unix.Sendfile(output, int(file.Fd()), new(int64(offset)), length)
 	if errors.Is(err, unix.EINTR) {
 		return readWithSendfile(file, length, offset)
@@ -114,7 +114,7 @@ func TestPagesShowEachAcknowledgedOverwrite(t *testing.T) {
 	runReaders(t, func() error {
 		expected := encodeVersion(int(acknowledgedVersion.Load()), 1)
 		if data, err := readWithSendfile(file, 8, 0); err != nil || bytes.Compare(data, expected) < 0 {
-			return fmt.Errorf("sendfile returned %x and error %v, expected at least %x", data, err, expected)
+			return fmt.Errorf("sendfile returned %x and error %w, expected at least %x", data, err, expected)
 		}
 		return nil
 	}, func(version int) {
@@ -133,7 +133,7 @@ func TestCallsThatUseTheKernelSizeSeeOnlyRealSizes(t *testing.T) {
 	const minSize, maxSize = 100, 20_000
 	checkSize := func(size int64, err error) error {
 		if err != nil || size != minSize && size != maxSize {
-			return fmt.Errorf("size is %d (error %v), expected %d or %d", size, err, minSize, maxSize)
+			return fmt.Errorf("size is %d (error %w), expected %d or %d", size, err, minSize, maxSize)
 		}
 		return nil
 	}
@@ -141,7 +141,7 @@ func TestCallsThatUseTheKernelSizeSeeOnlyRealSizes(t *testing.T) {
 		func(file *os.File) error {
 			data, err := readWithSendfile(file, 2*maxSize, 0)
 			if index := bytes.IndexByte(data, 0); err != nil || index >= 0 || len(data) < minSize {
-				return fmt.Errorf("sendfile returned %d bytes, a zero at index %d and error %v, expected no zero", len(data), index, err)
+				return fmt.Errorf("sendfile returned %d bytes, a zero at index %d and error %w, expected no zero", len(data), index, err)
 			}
 			return nil
 		},

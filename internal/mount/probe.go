@@ -60,7 +60,7 @@ func (fs *fileSystem) probeSizeControl(raiseSize func(nodeID, size uint64) error
 		if err != nil {
 			return os.NewSyscallError("open", err)
 		}
-		defer unix.Close(descriptor)
+		defer func() { _ = unix.Close(descriptor) }() // An O_PATH descriptor has nothing to flush.
 		raised := make(chan error)
 		go func() { raised <- raiseSize(probeNodeID, kernelcache.SizeMarker) }() // This thread has no descriptor of the device.
 		raiseErr := <-raised
