@@ -36,13 +36,13 @@ func (r *promisesRun) listWorkers() []worker {
 	return r.listProfileWorkers(workload.ProfileGeneral, r.options.ClientCount)
 }
 
-// listProfileWorkers returns one worker per mount and, for most profiles, one per site for the Go clients.
+// listProfileWorkers returns one worker per mount and, for some profiles, one per site for the Go clients.
 func (r *promisesRun) listProfileWorkers(profile string, clientCount int) (workers []worker) {
 	for _, site := range r.status.Sites {
 		for _, mount := range site.Mounts {
 			workers = append(workers, worker{mount.ID, site.Name, profile, clientCount, []string{"--mount", mount.Path}})
 		}
-		if files := site.Mounts[0]; profile != workload.ProfileMappings && profile != workload.ProfileSiblings {
+		if files := site.Mounts[0]; slices.Contains([]string{workload.ProfileGeneral, workload.ProfileMethods, workload.ProfileLocks}, profile) {
 			workers = append(workers, worker{
 				site.Name + "-go-" + profile, site.Name, profile, clientCount, []string{"--cluster", files.ClusterPath, "--cert", files.CertificatePath},
 			})
@@ -54,7 +54,7 @@ func (r *promisesRun) listProfileWorkers(profile string, clientCount int) (worke
 // listLoadWorkers returns the workers of the general profile and of all selected ones.
 func (r *promisesRun) listLoadWorkers() []worker {
 	workers := r.listWorkers()
-	clientCounts := map[string]int{workload.ProfileLocks: r.options.GroupCount, workload.ProfileMappings: 1}
+	clientCounts := map[string]int{workload.ProfileLocks: r.options.GroupCount, workload.ProfileAppendFlag: r.options.GroupCount, workload.ProfileMappings: 1}
 	for _, profile := range workload.ListProfileNames() {
 		if profile != workload.ProfileGeneral && slices.Contains(r.options.Profiles, profile) {
 			workers = append(workers, r.listProfileWorkers(profile, cmp.Or(clientCounts[profile], r.options.ClientCount))...)

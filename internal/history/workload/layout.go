@@ -51,6 +51,7 @@ type area struct {
 	// These are used only by the other profiles than ProfileGeneral.
 	siblings, overwritten, counters    []*object
 	resized, journal, slots, published *object
+	flagJournal                        *object
 }
 
 // layout is the areas of one group of clients.
@@ -139,6 +140,7 @@ func buildArea(directory, heldAt string) *area {
 	}
 	a.resized = build("b/resized", history.ClassFile, object{maxBlocks: 64 * blocksPerKiB})
 	a.journal = build("b/c/journal", history.ClassLog, object{})
+	a.flagJournal = build("b/c/rwf-journal", history.ClassLog, object{})
 	a.slots = build("b/slots", history.ClassSlots, object{maxBlocks: blocksPerPage, hasFixedSize: true})
 	a.published = build("b/published", history.ClassSave, object{maxBlocks: 256 * blocksPerKiB})
 	a.counters = []*object{
@@ -151,7 +153,7 @@ func buildArea(directory, heldAt string) *area {
 
 // listObjects returns the objects of all profiles, except the attributes.
 func (a *area) listObjects() []*object {
-	return slices.Concat(a.objects, a.siblings, a.overwritten, a.counters, []*object{a.resized, a.journal, a.slots, a.published})
+	return slices.Concat(a.objects, a.siblings, a.overwritten, a.counters, []*object{a.resized, a.journal, a.flagJournal, a.slots, a.published})
 }
 
 // findObject returns the most popular object of class.

@@ -61,7 +61,7 @@ func (c *client) usePublishedFile(o *object) {
 
 func (c *client) appendByMethod(o *object, count int64) {
 	method, flags := c.drawWriteMethod(), appendFlags
-	if method == history.MethodVectored || method != history.MethodPlain && c.drawChance(50) {
+	if c.options.Profile == ProfileAppendFlag && method != history.MethodPlain {
 		flags = os.O_WRONLY
 	}
 	c.writeBlocks(o, flags, &history.Operation{Kind: history.KindAppend, Method: method, Count: count})

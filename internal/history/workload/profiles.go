@@ -24,11 +24,14 @@ const (
 	ProfileLocks = "locks"
 	// ProfileSiblings overwrites and reads the few small files of one directory from all mounts.
 	ProfileSiblings = "siblings"
+	// ProfileAppendFlag appends with RWF_APPEND through descriptors without O_APPEND, beside plain appends.
+	ProfileAppendFlag = "rwf-append"
 )
 
 var loadsByProfile = map[string]func(*client, context.Context){
 	ProfileGeneral: (*client).runGeneralLoad, ProfileMethods: (*client).runMethodLoad,
 	ProfileMappings: (*client).runMethodLoad, ProfileLocks: (*client).runLockLoad, ProfileSiblings: (*client).runSiblingLoad,
+	ProfileAppendFlag: (*client).runAppendFlagLoad,
 }
 
 // ListProfileNames returns the names of all profiles.
@@ -93,6 +96,13 @@ func (c *client) runSiblingLoad(ctx context.Context) {
 		}
 		c.closeHandles()
 		time.Sleep(c.drawPause(c.options.ThinkTime))
+	}
+}
+
+func (c *client) runAppendFlagLoad(ctx context.Context) {
+	for ctx.Err() == nil {
+		c.useJournal(c.chooseArea().flagJournal)
+		time.Sleep(c.drawPause(2 * c.options.ThinkTime))
 	}
 }
 

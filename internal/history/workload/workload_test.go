@@ -118,7 +118,7 @@ func checkLocalRun(t *testing.T, dropsWrites bool) *check.Verdict {
 		return group.Wait()
 	}
 	err = errors.Join(runPhase(PhasePrepare, map[string]int{ProfileGeneral: 1}),
-		runPhase(PhaseLoad, map[string]int{ProfileGeneral: 4, ProfileMethods: 3, ProfileMappings: 1, ProfileLocks: 3, ProfileSiblings: 2}),
+		runPhase(PhaseLoad, map[string]int{ProfileGeneral: 4, ProfileMethods: 3, ProfileMappings: 1, ProfileLocks: 3, ProfileSiblings: 2, ProfileAppendFlag: 2}),
 		runPhase(PhaseFinal, map[string]int{ProfileGeneral: 2}), recorder.Close())
 	merged, loadErr := history.LoadRecords([]string{recordPath}, 0)
 	if err := errors.Join(err, loadErr); err != nil {
