@@ -150,6 +150,10 @@ With 18 nodes on 2 cores, `bench split-ownership --handoffs 64 --rounds destinat
 its successor needs 19 TLS handshakes, which probably starve the next one. The command failed in 3 of 4 runs at b1f9a58, and in 2 of 4 at 101d2a8, with refusals after
 6.1 and 6.6 s. Closing after 3 s shortened the recovery from 7 to 54 s down to 6 to 8 s, but 3 of 4 runs still had a late refusal, so it was not kept.
 
+The guess about handshakes is probably wrong: in a profile of a failing run they took 3.5% of the samples, and the kernel 43%. The two cores are saturated,
+and the emulator is one of 26 processes that compete for them, so its delay looks like silence on all links. With the emulator at a higher priority, three
+runs logged 249 to 356 route changes instead of 438 to 1,627, but all still failed. These runs shared their cores with other work, at load averages of 100 to 200.
+
 ## Sessions closed on slow links
 A steady link of 2 Mbit/s closed nothing. A drop from 1,000 to 2 Mbit/s under 32 reads of 1 MiB did, and the cause was never the session's own
 timeout: each of the 67 connections had the transport's timeout of 1.2 s, and the loss of one closes all. My first guess, that a receiver
