@@ -98,3 +98,6 @@ check_mutant lease-end-hand-over DelaysNoSystemCall 'the refusal took' \
 
 check_mutant lease-end-after-resumption AfterShortCut 'stale or wrong read' \
   shard/lease_ends.go 'if ends[change.Site] = 0; change' 'if change'
+
+check_mutant shared-ancestor-walk LinearInDepth 'anchor requests|after the faults ended' \
+  shard/anchors.go 'found && walk.parent == parent' 'false && found && walk.parent == parent'
