@@ -64,7 +64,7 @@ Two mounts at one site, three alternating runs.
   last such check can have happened, and later, up to 250 ms, while a thread that was just answered is runnable.
 - The position after an append is the kernel's size plus the length, and the reply has no field to correct it.
 - `fuse_write_flags` does not pass `IOCB_APPEND`. An `RWF_APPEND` that began at the exact size looks like a `pwrite` there. If the size has changed once
-  the write lease arrives, `/proc/TID/syscall` tells for `pwritev2`. An asynchronous call has its flags in the caller's memory, so it
-  gets `EAGAIN` if it would overwrite bytes. Keeping the marker whenever the mount lacks the write lease would be exact, but each `SEEK_END`
+  the write lease arrives, `/proc/TID/syscall` tells for `pwritev2`, and the control blocks in `/proc/TID/mem` for `io_submit`. io_uring
+  gets `EAGAIN`. Refusing only a write that would overwrite bytes was not enough: the history check found an append in a hole. Keeping the marker whenever the mount lacks the write lease would be exact, but each `SEEK_END`
   and each fault of the last page would then need that lease. It is not built.
 - Lowering the size still waits for the previous attribute timeout, up to 750 ms. A lookup of the old attributes during the recall would end that timeout. It is not built.

@@ -2,17 +2,20 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -228,19 +231,47 @@ func (file *memoryFile) WriteAtEnd(ctx context.Context, data []byte, size uint64
 	return file.Write(ctx, data, size)
 }
 
+// submitWrite writes data with io_submit(2), and waits for it.
+func submitWrite(file *os.File, data []byte, offset uint64, flags int) error {
+	var aioContext uintptr
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0); errno != 0 {
+		return errno
+	}
+	// The words of struct iocb: the flags, IOCB_CMD_PWRITE with the descriptor, the buffer and the offset.
+	block := &[8]uint64{1: uint64(flags) << 32, 2: 1 | uint64(file.Fd())<<32, 4: uint64(len(data)), 5: offset}
+	var pinner runtime.Pinner
+	defer pinner.Unpin()
+	pinner.Pin(&data[0])
+	block[3] = uint64(uintptr(unsafe.Pointer(&data[0])))
+	_, _, submitErrno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&block)))
+	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0); cmp.Or(submitErrno, errno) != 0 {
+		return cmp.Or(submitErrno, errno)
+	}
+	return nil
+}
+
 func TestWriteAtTheEndThatARemoteAppendOvertakes(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the mount needs root to read the system call of another process")
 	}
 	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
-	for flags, expected := range map[int]string{0: "acb", unix.RWF_APPEND: "abbc"} {
-		mount.addFile(expected, "a")
-		file := mount.openFile(expected, os.O_WRONLY)
-		mount.callDaemon("AppendAtNextWrite", []byte("bb"))
-		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("c")}, 1, flags)
-		checkError(t, err)
-		mount.expectContent(expected, expected)
+	methods := map[string]func(file *os.File, flags int) error{
+		"pwritev2": func(file *os.File, flags int) error {
+			_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("c")}, 1, flags)
+			return err
+		},
+		"io_submit": func(file *os.File, flags int) error { return submitWrite(file, []byte("c"), 1, flags) },
+	}
+	for method, write := range methods {
+		for flags, expected := range map[int]string{0: "acb", unix.RWF_APPEND: "abbc"} {
+			name := method + "-" + expected
+			mount.addFile(name, "a")
+			file := mount.openFile(name, os.O_WRONLY)
+			mount.callDaemon("AppendAtNextWrite", []byte("bb"))
+			checkError(t, write(file, flags))
+			mount.expectContent(name, expected)
+		}
 	}
 }
 

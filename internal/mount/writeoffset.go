@@ -2,12 +2,15 @@ package mount
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -23,7 +26,7 @@ type offsetSource int
 const (
 	offsetFromCaller offsetSource = iota
 	offsetFromKernel
-	// offsetUnknown is that of an asynchronous call, whose flags are in the caller's memory.
+	// offsetUnknown is that of io_uring, and of an io_submit(2) that mixes both kinds.
 	offsetUnknown
 )
 
@@ -44,33 +47,88 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	case source == offsetFromKernel:
 		return handle.Append(ctx, data)
 	case source == offsetUnknown && fs.cache.IsOvertaken(request.id, start):
-		// It may be an append that would overwrite another mount's. A repetition finds the marker.
-		if dataOffset, seekErr := handle.Seek(ctx, offset, unix.SEEK_DATA); seekErr == nil && dataOffset < offset+uint64(len(data)) {
-			return offset, err
-		}
+		return offset, err // A repetition finds the marker.
 	}
 	return offset, handle.Write(ctx, data, offset)
 }
 
 // getOffsetSource reads the system call in which thread waits. Without the right to, it assumes the usual case.
 func getOffsetSource(thread uint32) offsetSource {
-	const flagsIndex = 6
+	const argumentCount = 6
 	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", thread))
 	if strings.HasPrefix(string(name), "iou-") {
 		return offsetUnknown
 	}
-	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
-	fields := strings.Fields(string(line))
-	if len(fields) <= flagsIndex {
+	fields := readSystemCall(thread)
+	if len(fields) <= argumentCount {
 		return offsetFromCaller
 	}
+	getArgument := func(index int) uint64 {
+		value, _ := strconv.ParseUint(fields[1+index], 0, 64)
+		return value
+	}
 	switch number, _ := strconv.Atoi(fields[0]); number {
-	case unix.SYS_IO_SUBMIT, unix.SYS_IO_URING_ENTER:
+	case unix.SYS_IO_SUBMIT:
+		return getSubmittedOffsetSource(thread, getArgument(1), getArgument(2))
+	case unix.SYS_IO_URING_ENTER:
 		return offsetUnknown
 	case unix.SYS_PWRITEV2:
-		if flags, _ := strconv.ParseUint(fields[flagsIndex], 0, 64); flags&unix.RWF_APPEND != 0 {
+		if getArgument(5)&unix.RWF_APPEND != 0 {
 			return offsetFromKernel
 		}
 	}
 	return offsetFromCaller
+}
+
+// readSystemCall returns the number and the arguments, which the kernel shows only once thread sleeps.
+func readSystemCall(thread uint32) []string {
+	for deadline := time.Now().Add(kernelcache.ReplyMargin); ; time.Sleep(time.Millisecond) {
+		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
+		if string(line) != "running\n" || time.Now().After(deadline) {
+			return strings.Fields(string(line))
+		}
+	}
+}
+
+// controlBlock is the start of struct iocb on a little-endian machine.
+type controlBlock struct {
+	_      uint64
+	_      uint32
+	Flags  uint32
+	Opcode uint16
+}
+
+// getSubmittedOffsetSource reads the flags of the count control blocks whose pointers thread has at address.
+func getSubmittedOffsetSource(thread uint32, count, address uint64) offsetSource {
+	const opcodeWrite, opcodeWriteVector, maxCount = 1, 8, 1 << 12
+	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", thread))
+	if err != nil {
+		return offsetUnknown
+	}
+	defer memory.Close()
+	readValue := func(address uint64, value any) error {
+		return binary.Read(io.NewSectionReader(memory, int64(address), int64(binary.Size(value))), binary.NativeEndian, value)
+	}
+	pointers := make([]uint64, min(count, maxCount))
+	if count > maxCount || readValue(address, pointers) != nil {
+		return offsetUnknown
+	}
+	var hasAppend, hasPositionalWrite bool
+	for _, pointer := range pointers {
+		var block controlBlock
+		if readValue(pointer, &block) != nil {
+			return offsetUnknown
+		}
+		if isAppend := block.Flags&unix.RWF_APPEND != 0; block.Opcode == opcodeWrite || block.Opcode == opcodeWriteVector {
+			hasAppend, hasPositionalWrite = hasAppend || isAppend, hasPositionalWrite || !isAppend
+		}
+	}
+	switch {
+	case hasAppend == hasPositionalWrite:
+		return offsetUnknown
+	case hasAppend:
+		return offsetFromKernel
+	default:
+		return offsetFromCaller
+	}
 }

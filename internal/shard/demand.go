@@ -3,8 +3,8 @@ package shard
 import "time"
 
 // demandedLeaseDuration is how long writers wait after a read with needs_lease. Its grant then reaches
-// the mount's caller before the next recall does.
-const demandedLeaseDuration = 10 * time.Millisecond
+// the mount's caller before the next recall does, also on a busy machine. A miss costs it another turn.
+const demandedLeaseDuration = 40 * time.Millisecond
 
 // demandLease begins a read of file with needs_lease. Such reads share one turn among the file's
 // writers, which lasts until all of them have called finish.
@@ -30,7 +30,7 @@ func (leader *Leader) waitForLeaseDemands(file, mount uint64) {
 		if writer, _ := leader.recalledWriters.Peek(file); writer == mount || leader.view.IsOwned(file) {
 			return
 		}
-		leader.waitForChange(file, demandedLeaseDuration)
+		leader.waitForChange(file, demandedLeaseDuration/8)
 	}
 }
 
