@@ -16,13 +16,14 @@ A mount read each open orphan every 4 s, and the owner deleted one after 20 s wi
 | Record each reference at the owner | Not built. It costs a log entry per lookup. |
 | The owner asks the mounts about its orphans | Built. It costs nothing without orphans, and no timer decides while mounts answer. |
 
-The owner's shard asks its own mounts and then each peer, which asks its mounts, about up to 4,096 orphans at a time and
+The owner's shard asks its own mounts and each peer, which asks its mounts, about up to 4,096 orphans at a time and
 about every 5 s. With 4,000 mounts that is at most 800 messages a second for each shard that has orphans, a tenth of its
 heartbeats; this is computed, not measured. A mount is registered in the log entry that adds it to the roster, so a new
 leader knows the idle and the paused ones too.
 
 The price is that a crashed mount delays all orphans of the shards that it used, until it has been silent for 90 s.
-The shard starts that wait when the mount's session expires. A shorter one would shorten the pause that a mount survives.
+The shard starts that wait when the mount's session expires, and again at a change of leader. Sites were at first asked in turn,
+and a new leader waited for the next orphan; after outages of several sites, orphans then remained for over 2 minutes. A shorter one would shorten the pause that a mount survives.
 
 ## What the kernel reports
 

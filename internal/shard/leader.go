@@ -179,6 +179,7 @@ func NewLeader(config Config, env Environment) *Leader {
 	leader.scheduler.Go(leader.createRoot)
 	leader.scheduler.Go(leader.recoverLeases)
 	leader.scheduler.Go(leader.watchSilentPeers)
+	leader.scheduler.Go(leader.watchInheritedMounts)
 	leader.scheduler.Go(leader.runMaintenance)
 	return leader
 }

@@ -22,14 +22,20 @@ const (
 // removeReferenced returns those of orphans that no mount of any site refers to. It returns none if a site
 // cannot be asked, unless that has been silent for maxOrphanOutage.
 func (leader *Leader) removeReferenced(orphans []uint64) []uint64 {
-	orphans = subtractReferences(orphans, leader.askMounts(leader.view.ListMounts(), orphans))
-	for _, peer := range slices.Clone(leader.peers) {
-		if len(orphans) > 0 && leader.getSilence(peer.site) < maxOrphanOutage {
-			query := &pb.Message_FindReferences{FindReferences: &pb.FindReferences{Orphans: orphans}}
-			orphans = subtractReferences(orphans, leader.callShard(leader.getPeerAddress(peer.site), &pb.Message{Class: pb.Class_CLASS_MIGRATION, Body: query}))
+	peers := slices.DeleteFunc(slices.Clone(leader.peers), func(peer *peer) bool { return leader.getSilence(peer.site) >= maxOrphanOutage })
+	unreferenced := orphans
+	// The sites are asked at once, so that the waits for their silent mounts do not add up.
+	leader.scheduler.RunAll(len(peers)+1, func(index int) {
+		var reply *pb.Reply
+		if query := (&pb.FindReferences{Orphans: orphans}); index == len(peers) {
+			reply = leader.serveFindReferences(query)
+		} else {
+			request := &pb.Message{Class: pb.Class_CLASS_MIGRATION, Body: &pb.Message_FindReferences{FindReferences: query}}
+			reply = leader.callShard(leader.getPeerAddress(peers[index].site), request)
 		}
-	}
-	return orphans
+		unreferenced = subtractReferences(unreferenced, reply)
+	})
+	return unreferenced
 }
 
 // subtractReferences returns the elements of orphans that reply, an answer to FindReferences, shows to be unreferenced.
@@ -90,6 +96,13 @@ func (leader *Leader) askMounts(mounts, orphans []uint64) *pb.Reply {
 // watchExpiredMount unregisters a mount whose session has expired, unless it is only idle.
 func (leader *Leader) watchExpiredMount(holder lease.Holder) {
 	leader.startExclusive(lockKey{lockWatchMount, holder.Mount, 0}, func() { leader.askMounts([]uint64{holder.Mount}, nil) })
+}
+
+// watchInheritedMounts is watchExpiredMount for the mounts that an earlier leader may have been watching.
+func (leader *Leader) watchInheritedMounts() {
+	isInRoster := func(mount uint64) bool { return leader.roster[lease.Holder{Site: leader.config.Site, Mount: mount}] }
+	mounts := slices.DeleteFunc(leader.view.ListMounts(), isInRoster)
+	leader.askMounts(mounts, nil)
 }
 
 // unregisterMount fails if holder may have leases.
