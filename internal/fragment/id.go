@@ -52,5 +52,8 @@ func Format(id uint64) string {
 	if IsDirectory(id) {
 		kind = "directory"
 	}
+	if IsSealed(id) {
+		return fmt.Sprintf("sealed-%s:%d.%d.%d.%d", kind, GetHome(id), GetShard(id), id>>treeShift&MaxSealedTreeNumber, GetSealedIndex(id))
+	}
 	return fmt.Sprintf("%s:%d.%d.%d", kind, GetHome(id), GetShard(id), GetSequence(id))
 }

@@ -113,8 +113,14 @@ type Inode struct {
 	// pin_sites has bit N set if site N may hold a path pin on this directory.
 	PinSites uint32 `protobuf:"varint,23,opt,name=pin_sites,json=pinSites,proto3" json:"pin_sites,omitempty"`
 	// pin_clock is the number of path pins granted so far.
-	PinClock      uint64      `protobuf:"varint,24,opt,name=pin_clock,json=pinClock,proto3" json:"pin_clock,omitempty"`
-	LastMove      *MoveRecord `protobuf:"bytes,25,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	PinClock uint64      `protobuf:"varint,24,opt,name=pin_clock,json=pinClock,proto3" json:"pin_clock,omitempty"`
+	LastMove *MoveRecord `protobuf:"bytes,25,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	// seal is present in the root of a sealed tree, which has no entries of its own and never moves.
+	Seal *Seal `protobuf:"bytes,40,opt,name=seal,proto3" json:"seal,omitempty"`
+	// A lease does not cover freeze.
+	Freeze *Freeze `protobuf:"bytes,41,opt,name=freeze,proto3" json:"freeze,omitempty"`
+	// is_draft marks an orphan directory that the holder of its write lease may still publish.
+	IsDraft       bool `protobuf:"varint,42,opt,name=is_draft,json=isDraft,proto3" json:"is_draft,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +330,272 @@ func (x *Inode) GetLastMove() *MoveRecord {
 	return nil
 }
 
+func (x *Inode) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *Inode) GetFreeze() *Freeze {
+	if x != nil {
+		return x.Freeze
+	}
+	return nil
+}
+
+func (x *Inode) GetIsDraft() bool {
+	if x != nil {
+		return x.IsDraft
+	}
+	return false
+}
+
+// Seal describes a sealed tree. A lease does not cover copy_sites and complete_sites.
+type Seal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The compressed Manifest is inline_manifest, or the concatenation of manifest_extents.
+	InlineManifest  []byte    `protobuf:"bytes,1,opt,name=inline_manifest,json=inlineManifest,proto3" json:"inline_manifest,omitempty"`
+	ManifestExtents []*Extent `protobuf:"bytes,2,rep,name=manifest_extents,json=manifestExtents,proto3" json:"manifest_extents,omitempty"`
+	NodeCount       uint64    `protobuf:"varint,3,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	// size is the sum of the sizes of the files.
+	Size uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	// shares counts the tree's extents by the site that had them when it was sealed, and still keeps them.
+	Shares []*SealShare `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
+	// copy_sites has bit N set if site N keeps all extents and a pinned path. complete_sites has those that are finished.
+	CopySites     uint32 `protobuf:"varint,6,opt,name=copy_sites,json=copySites,proto3" json:"copy_sites,omitempty"`
+	CompleteSites uint32 `protobuf:"varint,7,opt,name=complete_sites,json=completeSites,proto3" json:"complete_sites,omitempty"`
+	// The owner sets these from the mutation that published the tree.
+	TimeNs        int64  `protobuf:"fixed64,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Uid           uint32 `protobuf:"varint,9,opt,name=uid,proto3" json:"uid,omitempty"`
+	IsSquashed    bool   `protobuf:"varint,10,opt,name=is_squashed,json=isSquashed,proto3" json:"is_squashed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_fragment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Seal) GetInlineManifest() []byte {
+	if x != nil {
+		return x.InlineManifest
+	}
+	return nil
+}
+
+func (x *Seal) GetManifestExtents() []*Extent {
+	if x != nil {
+		return x.ManifestExtents
+	}
+	return nil
+}
+
+func (x *Seal) GetNodeCount() uint64 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+func (x *Seal) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Seal) GetShares() []*SealShare {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+func (x *Seal) GetCopySites() uint32 {
+	if x != nil {
+		return x.CopySites
+	}
+	return 0
+}
+
+func (x *Seal) GetCompleteSites() uint32 {
+	if x != nil {
+		return x.CompleteSites
+	}
+	return 0
+}
+
+func (x *Seal) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *Seal) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Seal) GetIsSquashed() bool {
+	if x != nil {
+		return x.IsSquashed
+	}
+	return false
+}
+
+type SealShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	ExtentCount   uint64                 `protobuf:"varint,2,opt,name=extent_count,json=extentCount,proto3" json:"extent_count,omitempty"`
+	ByteCount     uint64                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealShare) Reset() {
+	*x = SealShare{}
+	mi := &file_fragment_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealShare) ProtoMessage() {}
+
+func (x *SealShare) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealShare.ProtoReflect.Descriptor instead.
+func (*SealShare) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SealShare) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *SealShare) GetExtentCount() uint64 {
+	if x != nil {
+		return x.ExtentCount
+	}
+	return 0
+}
+
+func (x *SealShare) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+// Freeze holds back the changes of a fragment until draft has been published or abandoned.
+type Freeze struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Draft uint64                 `protobuf:"fixed64,1,opt,name=draft,proto3" json:"draft,omitempty"`
+	// is_final states that the sealed tree replaces all names of the fragment.
+	IsFinal bool `protobuf:"varint,2,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// is_retired states that it has. Each change then fails with EROFS.
+	IsRetired     bool `protobuf:"varint,3,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Freeze) Reset() {
+	*x = Freeze{}
+	mi := &file_fragment_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Freeze) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Freeze) ProtoMessage() {}
+
+func (x *Freeze) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
+func (*Freeze) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Freeze) GetDraft() uint64 {
+	if x != nil {
+		return x.Draft
+	}
+	return 0
+}
+
+func (x *Freeze) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
+func (x *Freeze) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
+	}
+	return false
+}
+
 type ParentLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -334,7 +606,7 @@ type ParentLink struct {
 
 func (x *ParentLink) Reset() {
 	*x = ParentLink{}
-	mi := &file_fragment_proto_msgTypes[1]
+	mi := &file_fragment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +618,7 @@ func (x *ParentLink) String() string {
 func (*ParentLink) ProtoMessage() {}
 
 func (x *ParentLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[1]
+	mi := &file_fragment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +631,7 @@ func (x *ParentLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLink.ProtoReflect.Descriptor instead.
 func (*ParentLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{1}
+	return file_fragment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ParentLink) GetDirectory() uint64 {
@@ -389,7 +661,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_fragment_proto_msgTypes[2]
+	mi := &file_fragment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +673,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[2]
+	mi := &file_fragment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +686,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{2}
+	return file_fragment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetName() []byte {
@@ -448,7 +720,7 @@ type Xattr struct {
 
 func (x *Xattr) Reset() {
 	*x = Xattr{}
-	mi := &file_fragment_proto_msgTypes[3]
+	mi := &file_fragment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +732,7 @@ func (x *Xattr) String() string {
 func (*Xattr) ProtoMessage() {}
 
 func (x *Xattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[3]
+	mi := &file_fragment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +745,7 @@ func (x *Xattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Xattr.ProtoReflect.Descriptor instead.
 func (*Xattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{3}
+	return file_fragment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Xattr) GetName() []byte {
@@ -501,14 +773,17 @@ type Extent struct {
 	// site keeps the durable replicas.
 	Site uint32 `protobuf:"varint,4,opt,name=site,proto3" json:"site,omitempty"`
 	// epoch is the number of times that site has changed.
-	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// claim_file, if not 0, is the fragment that the extent was first stored for. Each other fragment
+	// that uses it needs a Reference.
+	ClaimFile     uint64 `protobuf:"fixed64,6,opt,name=claim_file,json=claimFile,proto3" json:"claim_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_fragment_proto_msgTypes[4]
+	mi := &file_fragment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +795,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[4]
+	mi := &file_fragment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +808,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{4}
+	return file_fragment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Extent) GetMount() uint64 {
@@ -571,6 +846,13 @@ func (x *Extent) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Extent) GetClaimFile() uint64 {
+	if x != nil {
+		return x.ClaimFile
+	}
+	return 0
+}
+
 // Slice maps length bytes of a file to a range of an extent.
 type Slice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -584,7 +866,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_fragment_proto_msgTypes[5]
+	mi := &file_fragment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +878,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[5]
+	mi := &file_fragment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +891,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{5}
+	return file_fragment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Slice) GetFileOffset() uint64 {
@@ -661,7 +943,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_fragment_proto_msgTypes[6]
+	mi := &file_fragment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +955,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[6]
+	mi := &file_fragment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +968,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{6}
+	return file_fragment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Writer) GetMount() uint64 {
@@ -756,7 +1038,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +1050,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +1063,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{7}
+	return file_fragment_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lock) GetMount() uint64 {
@@ -853,7 +1135,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_fragment_proto_msgTypes[8]
+	mi := &file_fragment_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1147,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[8]
+	mi := &file_fragment_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1160,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{8}
+	return file_fragment_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MoveRecord) GetSourceSite() uint32 {
@@ -924,7 +1206,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_fragment_proto_msgTypes[9]
+	mi := &file_fragment_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1218,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[9]
+	mi := &file_fragment_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1231,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{9}
+	return file_fragment_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pointer) GetFragment() uint64 {
@@ -992,6 +1274,7 @@ type Operation struct {
 	//	*Operation_CommitWrite
 	//	*Operation_SetLock
 	//	*Operation_SetHold
+	//	*Operation_SetCopies
 	//	*Operation_CreateInode
 	//	*Operation_SetEntry
 	//	*Operation_ChangeLink
@@ -1001,6 +1284,7 @@ type Operation struct {
 	//	*Operation_AdoptExtents
 	//	*Operation_Purge
 	//	*Operation_ReplaceSlices
+	//	*Operation_PublishDraft
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// revoked_pin_clock states that every path pin up to this pin_clock has been revoked.
 	RevokedPinClock uint64 `protobuf:"varint,32,opt,name=revoked_pin_clock,json=revokedPinClock,proto3" json:"revoked_pin_clock,omitempty"`
@@ -1009,14 +1293,16 @@ type Operation struct {
 	// require_lock fails the operation with CODE_FENCED unless the mount still holds a lock on the file.
 	RequireLock bool `protobuf:"varint,40,opt,name=require_lock,json=requireLock,proto3" json:"require_lock,omitempty"`
 	// is_blocking fails a set_lock with EAGAIN if an earlier waiter could take a conflicting lock now.
-	IsBlocking    bool `protobuf:"varint,41,opt,name=is_blocking,json=isBlocking,proto3" json:"is_blocking,omitempty"`
+	IsBlocking bool `protobuf:"varint,41,opt,name=is_blocking,json=isBlocking,proto3" json:"is_blocking,omitempty"`
+	// draft, if not 0, is published by the same mutation. Its freeze does not hold the operation back.
+	Draft         uint64 `protobuf:"fixed64,52,opt,name=draft,proto3" json:"draft,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_fragment_proto_msgTypes[10]
+	mi := &file_fragment_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1314,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[10]
+	mi := &file_fragment_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1327,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{10}
+	return file_fragment_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Operation) GetFragment() uint64 {
@@ -1107,6 +1393,15 @@ func (x *Operation) GetSetHold() *SetHold {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetHold); ok {
 			return x.SetHold
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetCopies() *SetCopies {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetCopies); ok {
+			return x.SetCopies
 		}
 	}
 	return nil
@@ -1193,6 +1488,15 @@ func (x *Operation) GetReplaceSlices() *ReplaceSlices {
 	return nil
 }
 
+func (x *Operation) GetPublishDraft() *PublishDraft {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_PublishDraft); ok {
+			return x.PublishDraft
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetRevokedPinClock() uint64 {
 	if x != nil {
 		return x.RevokedPinClock
@@ -1219,6 +1523,13 @@ func (x *Operation) GetIsBlocking() bool {
 		return x.IsBlocking
 	}
 	return false
+}
+
+func (x *Operation) GetDraft() uint64 {
+	if x != nil {
+		return x.Draft
+	}
+	return 0
 }
 
 type isOperation_Kind interface {
@@ -1248,6 +1559,10 @@ type Operation_SetLock struct {
 
 type Operation_SetHold struct {
 	SetHold *SetHold `protobuf:"bytes,7,opt,name=set_hold,json=setHold,proto3,oneof"`
+}
+
+type Operation_SetCopies struct {
+	SetCopies *SetCopies `protobuf:"bytes,50,opt,name=set_copies,json=setCopies,proto3,oneof"`
 }
 
 type Operation_CreateInode struct {
@@ -1287,6 +1602,10 @@ type Operation_ReplaceSlices struct {
 	ReplaceSlices *ReplaceSlices `protobuf:"bytes,30,opt,name=replace_slices,json=replaceSlices,proto3,oneof"`
 }
 
+type Operation_PublishDraft struct {
+	PublishDraft *PublishDraft `protobuf:"bytes,51,opt,name=publish_draft,json=publishDraft,proto3,oneof"`
+}
+
 func (*Operation_SetAttributes) isOperation_Kind() {}
 
 func (*Operation_SetXattr) isOperation_Kind() {}
@@ -1298,6 +1617,8 @@ func (*Operation_CommitWrite) isOperation_Kind() {}
 func (*Operation_SetLock) isOperation_Kind() {}
 
 func (*Operation_SetHold) isOperation_Kind() {}
+
+func (*Operation_SetCopies) isOperation_Kind() {}
 
 func (*Operation_CreateInode) isOperation_Kind() {}
 
@@ -1317,6 +1638,8 @@ func (*Operation_Purge) isOperation_Kind() {}
 
 func (*Operation_ReplaceSlices) isOperation_Kind() {}
 
+func (*Operation_PublishDraft) isOperation_Kind() {}
+
 type SetAttributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mode  *uint32                `protobuf:"varint,1,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
@@ -1334,7 +1657,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_fragment_proto_msgTypes[11]
+	mi := &file_fragment_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1669,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[11]
+	mi := &file_fragment_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1682,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{11}
+	return file_fragment_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetAttributes) GetMode() uint32 {
@@ -1424,7 +1747,7 @@ type Privileges struct {
 
 func (x *Privileges) Reset() {
 	*x = Privileges{}
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1759,7 @@ func (x *Privileges) String() string {
 func (*Privileges) ProtoMessage() {}
 
 func (x *Privileges) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1772,7 @@ func (x *Privileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Privileges.ProtoReflect.Descriptor instead.
 func (*Privileges) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{12}
+	return file_fragment_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Privileges) GetSetId() bool {
@@ -1479,7 +1802,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1814,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1827,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{13}
+	return file_fragment_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetXattr) GetName() []byte {
@@ -1549,7 +1872,7 @@ type AcquireWrite struct {
 
 func (x *AcquireWrite) Reset() {
 	*x = AcquireWrite{}
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1884,7 @@ func (x *AcquireWrite) String() string {
 func (*AcquireWrite) ProtoMessage() {}
 
 func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1897,7 @@ func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireWrite.ProtoReflect.Descriptor instead.
 func (*AcquireWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{14}
+	return file_fragment_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcquireWrite) GetTruncate() bool {
@@ -1615,7 +1938,7 @@ type CommitWrite struct {
 
 func (x *CommitWrite) Reset() {
 	*x = CommitWrite{}
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1950,7 @@ func (x *CommitWrite) String() string {
 func (*CommitWrite) ProtoMessage() {}
 
 func (x *CommitWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1963,7 @@ func (x *CommitWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitWrite.ProtoReflect.Descriptor instead.
 func (*CommitWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{15}
+	return file_fragment_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitWrite) GetFence() uint64 {
@@ -1689,7 +2012,7 @@ type ContentChange struct {
 
 func (x *ContentChange) Reset() {
 	*x = ContentChange{}
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +2024,7 @@ func (x *ContentChange) String() string {
 func (*ContentChange) ProtoMessage() {}
 
 func (x *ContentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +2037,7 @@ func (x *ContentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChange.ProtoReflect.Descriptor instead.
 func (*ContentChange) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{16}
+	return file_fragment_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ContentChange) GetTruncateSize() uint64 {
@@ -1761,7 +2084,7 @@ type SetHold struct {
 
 func (x *SetHold) Reset() {
 	*x = SetHold{}
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +2096,7 @@ func (x *SetHold) String() string {
 func (*SetHold) ProtoMessage() {}
 
 func (x *SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +2109,7 @@ func (x *SetHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
 func (*SetHold) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{17}
+	return file_fragment_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetHold) GetSite() uint32 {
@@ -1802,13 +2125,15 @@ type CreateInode struct {
 	Inode         *Inode                 `protobuf:"bytes,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	InlineContent []byte                 `protobuf:"bytes,2,opt,name=inline_content,json=inlineContent,proto3" json:"inline_content,omitempty"`
 	AcquireWrite  bool                   `protobuf:"varint,3,opt,name=acquire_write,json=acquireWrite,proto3" json:"acquire_write,omitempty"`
+	// keeps_times keeps the access and modification times of inode.
+	KeepsTimes    bool `protobuf:"varint,4,opt,name=keeps_times,json=keepsTimes,proto3" json:"keeps_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +2145,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +2158,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{18}
+	return file_fragment_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateInode) GetInode() *Inode {
@@ -1857,6 +2182,13 @@ func (x *CreateInode) GetAcquireWrite() bool {
 	return false
 }
 
+func (x *CreateInode) GetKeepsTimes() bool {
+	if x != nil {
+		return x.KeepsTimes
+	}
+	return false
+}
+
 // SetEntry fails unless the entry's child is expected_child. An entry with child 0 is removed.
 type SetEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1872,7 +2204,7 @@ type SetEntry struct {
 
 func (x *SetEntry) Reset() {
 	*x = SetEntry{}
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2216,7 @@ func (x *SetEntry) String() string {
 func (*SetEntry) ProtoMessage() {}
 
 func (x *SetEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2229,7 @@ func (x *SetEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEntry.ProtoReflect.Descriptor instead.
 func (*SetEntry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{19}
+	return file_fragment_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetEntry) GetEntry() *Entry {
@@ -1930,16 +2262,18 @@ func (x *SetEntry) GetFence() uint64 {
 
 // ChangeLink removes and adds a parent link. A directory that loses its link must be empty.
 type ChangeLink struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Removed       *ParentLink            `protobuf:"bytes,1,opt,name=removed,proto3" json:"removed,omitempty"`
-	Added         *ParentLink            `protobuf:"bytes,2,opt,name=added,proto3" json:"added,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Removed *ParentLink            `protobuf:"bytes,1,opt,name=removed,proto3" json:"removed,omitempty"`
+	Added   *ParentLink            `protobuf:"bytes,2,opt,name=added,proto3" json:"added,omitempty"`
+	// detaches_tree lets a directory that is sealed or not empty become an orphan.
+	DetachesTree  bool `protobuf:"varint,3,opt,name=detaches_tree,json=detachesTree,proto3" json:"detaches_tree,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeLink) Reset() {
 	*x = ChangeLink{}
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2285,7 @@ func (x *ChangeLink) String() string {
 func (*ChangeLink) ProtoMessage() {}
 
 func (x *ChangeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2298,7 @@ func (x *ChangeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLink.ProtoReflect.Descriptor instead.
 func (*ChangeLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{20}
+	return file_fragment_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeLink) GetRemoved() *ParentLink {
@@ -1981,6 +2315,120 @@ func (x *ChangeLink) GetAdded() *ParentLink {
 	return nil
 }
 
+func (x *ChangeLink) GetDetachesTree() bool {
+	if x != nil {
+		return x.DetachesTree
+	}
+	return false
+}
+
+// PublishDraft gives a draft its link and ends its write lease. It fails with CODE_FENCED if that has ended before.
+type PublishDraft struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Link  *ParentLink            `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	// seal is present exactly if the draft has the ID of a sealed root.
+	Seal          *Seal `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishDraft) Reset() {
+	*x = PublishDraft{}
+	mi := &file_fragment_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishDraft) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishDraft) ProtoMessage() {}
+
+func (x *PublishDraft) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishDraft.ProtoReflect.Descriptor instead.
+func (*PublishDraft) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PublishDraft) GetLink() *ParentLink {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *PublishDraft) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// SetCopies adds bits to Seal.copy_sites and Seal.complete_sites. A mount may set only the first.
+type SetCopies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CopySites     uint32                 `protobuf:"varint,1,opt,name=copy_sites,json=copySites,proto3" json:"copy_sites,omitempty"`
+	CompleteSites uint32                 `protobuf:"varint,2,opt,name=complete_sites,json=completeSites,proto3" json:"complete_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetCopies) Reset() {
+	*x = SetCopies{}
+	mi := &file_fragment_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetCopies) ProtoMessage() {}
+
+func (x *SetCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetCopies.ProtoReflect.Descriptor instead.
+func (*SetCopies) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SetCopies) GetCopySites() uint32 {
+	if x != nil {
+		return x.CopySites
+	}
+	return 0
+}
+
+func (x *SetCopies) GetCompleteSites() uint32 {
+	if x != nil {
+		return x.CompleteSites
+	}
+	return 0
+}
+
 // CheckParent fails unless the directory's parent is parent. As an intent, it locks that link.
 type CheckParent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1991,7 +2439,7 @@ type CheckParent struct {
 
 func (x *CheckParent) Reset() {
 	*x = CheckParent{}
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2451,7 @@ func (x *CheckParent) String() string {
 func (*CheckParent) ProtoMessage() {}
 
 func (x *CheckParent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2464,7 @@ func (x *CheckParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckParent.ProtoReflect.Descriptor instead.
 func (*CheckParent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{21}
+	return file_fragment_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckParent) GetParent() uint64 {
@@ -2036,7 +2484,7 @@ type FenceMount struct {
 
 func (x *FenceMount) Reset() {
 	*x = FenceMount{}
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2496,7 @@ func (x *FenceMount) String() string {
 func (*FenceMount) ProtoMessage() {}
 
 func (x *FenceMount) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2509,7 @@ func (x *FenceMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMount.ProtoReflect.Descriptor instead.
 func (*FenceMount) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{22}
+	return file_fragment_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FenceMount) GetMount() uint64 {
@@ -2083,7 +2531,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2543,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2556,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{23}
+	return file_fragment_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetPin) GetSite() uint32 {
@@ -2144,7 +2592,7 @@ type AdoptExtents struct {
 
 func (x *AdoptExtents) Reset() {
 	*x = AdoptExtents{}
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2604,7 @@ func (x *AdoptExtents) String() string {
 func (*AdoptExtents) ProtoMessage() {}
 
 func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2617,7 @@ func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptExtents.ProtoReflect.Descriptor instead.
 func (*AdoptExtents) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{24}
+	return file_fragment_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AdoptExtents) GetExtents() []*Extent {
@@ -2202,7 +2650,7 @@ type ReplaceSlices struct {
 
 func (x *ReplaceSlices) Reset() {
 	*x = ReplaceSlices{}
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2662,7 @@ func (x *ReplaceSlices) String() string {
 func (*ReplaceSlices) ProtoMessage() {}
 
 func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2675,7 @@ func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
 func (*ReplaceSlices) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{25}
+	return file_fragment_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplaceSlices) GetSources() []*Slice {
@@ -2260,7 +2708,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2720,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,14 +2733,14 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{26}
+	return file_fragment_proto_rawDescGZIP(), []int{31}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\"\xf2\x05\n" +
+	"\x0efragment.proto\x12\x06roamfs\"\xd7\x06\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2320,7 +2768,35 @@ const file_fragment_proto_rawDesc = "" +
 	"\thold_site\x18\x16 \x01(\rR\bholdSite\x12\x1b\n" +
 	"\tpin_sites\x18\x17 \x01(\rR\bpinSites\x12\x1b\n" +
 	"\tpin_clock\x18\x18 \x01(\x04R\bpinClock\x12/\n" +
-	"\tlast_move\x18\x19 \x01(\v2\x12.roamfs.MoveRecordR\blastMove\">\n" +
+	"\tlast_move\x18\x19 \x01(\v2\x12.roamfs.MoveRecordR\blastMove\x12 \n" +
+	"\x04seal\x18( \x01(\v2\f.roamfs.SealR\x04seal\x12&\n" +
+	"\x06freeze\x18) \x01(\v2\x0e.roamfs.FreezeR\x06freeze\x12\x19\n" +
+	"\bis_draft\x18* \x01(\bR\aisDraft\"\xda\x02\n" +
+	"\x04Seal\x12'\n" +
+	"\x0finline_manifest\x18\x01 \x01(\fR\x0einlineManifest\x129\n" +
+	"\x10manifest_extents\x18\x02 \x03(\v2\x0e.roamfs.ExtentR\x0fmanifestExtents\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x03 \x01(\x04R\tnodeCount\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\x12)\n" +
+	"\x06shares\x18\x05 \x03(\v2\x11.roamfs.SealShareR\x06shares\x12\x1d\n" +
+	"\n" +
+	"copy_sites\x18\x06 \x01(\rR\tcopySites\x12%\n" +
+	"\x0ecomplete_sites\x18\a \x01(\rR\rcompleteSites\x12\x17\n" +
+	"\atime_ns\x18\b \x01(\x10R\x06timeNs\x12\x10\n" +
+	"\x03uid\x18\t \x01(\rR\x03uid\x12\x1f\n" +
+	"\vis_squashed\x18\n" +
+	" \x01(\bR\n" +
+	"isSquashed\"a\n" +
+	"\tSealShare\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
+	"\fextent_count\x18\x02 \x01(\x04R\vextentCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"X\n" +
+	"\x06Freeze\x12\x14\n" +
+	"\x05draft\x18\x01 \x01(\x06R\x05draft\x12\x19\n" +
+	"\bis_final\x18\x02 \x01(\bR\aisFinal\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18\x03 \x01(\bR\tisRetired\">\n" +
 	"\n" +
 	"ParentLink\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
@@ -2331,13 +2807,15 @@ const file_fragment_proto_rawDesc = "" +
 	"\tfile_type\x18\x03 \x01(\rR\bfileType\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"|\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x9b\x01\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\rR\x04site\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\x8d\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"claim_file\x18\x06 \x01(\x06R\tclaimFile\"\x8d\x01\n" +
 	"\x05Slice\x12\x1f\n" +
 	"\vfile_offset\x18\x01 \x01(\x04R\n" +
 	"fileOffset\x12\x16\n" +
@@ -2374,7 +2852,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xe7\a\n" +
+	"sourceSite\"\xee\b\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -2382,7 +2860,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\racquire_write\x18\x04 \x01(\v2\x14.roamfs.AcquireWriteH\x00R\facquireWrite\x128\n" +
 	"\fcommit_write\x18\x05 \x01(\v2\x13.roamfs.CommitWriteH\x00R\vcommitWrite\x12)\n" +
 	"\bset_lock\x18\x06 \x01(\v2\f.roamfs.LockH\x00R\asetLock\x12,\n" +
-	"\bset_hold\x18\a \x01(\v2\x0f.roamfs.SetHoldH\x00R\asetHold\x128\n" +
+	"\bset_hold\x18\a \x01(\v2\x0f.roamfs.SetHoldH\x00R\asetHold\x122\n" +
+	"\n" +
+	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x128\n" +
 	"\fcreate_inode\x18\x10 \x01(\v2\x13.roamfs.CreateInodeH\x00R\vcreateInode\x12/\n" +
 	"\tset_entry\x18\x11 \x01(\v2\x10.roamfs.SetEntryH\x00R\bsetEntry\x125\n" +
 	"\vchange_link\x18\x12 \x01(\v2\x12.roamfs.ChangeLinkH\x00R\n" +
@@ -2393,12 +2873,14 @@ const file_fragment_proto_rawDesc = "" +
 	"\aset_pin\x18\x15 \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12;\n" +
 	"\radopt_extents\x18\x16 \x01(\v2\x14.roamfs.AdoptExtentsH\x00R\fadoptExtents\x12%\n" +
 	"\x05purge\x18\x17 \x01(\v2\r.roamfs.PurgeH\x00R\x05purge\x12>\n" +
-	"\x0ereplace_slices\x18\x1e \x01(\v2\x15.roamfs.ReplaceSlicesH\x00R\rreplaceSlices\x12*\n" +
+	"\x0ereplace_slices\x18\x1e \x01(\v2\x15.roamfs.ReplaceSlicesH\x00R\rreplaceSlices\x12;\n" +
+	"\rpublish_draft\x183 \x01(\v2\x14.roamfs.PublishDraftH\x00R\fpublishDraft\x12*\n" +
 	"\x11revoked_pin_clock\x18  \x01(\x04R\x0frevokedPinClock\x12#\n" +
 	"\ris_unforeseen\x18! \x01(\bR\fisUnforeseen\x12!\n" +
 	"\frequire_lock\x18( \x01(\bR\vrequireLock\x12\x1f\n" +
 	"\vis_blocking\x18) \x01(\bR\n" +
-	"isBlockingB\x06\n" +
+	"isBlocking\x12\x14\n" +
+	"\x05draft\x184 \x01(\x06R\x05draftB\x06\n" +
 	"\x04kind\"\x99\x02\n" +
 	"\rSetAttributes\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -2441,20 +2923,30 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0e_truncate_sizeB\x11\n" +
 	"\x0f_inline_content\"\x1d\n" +
 	"\aSetHold\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\rR\x04site\"~\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\"\x9f\x01\n" +
 	"\vCreateInode\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12%\n" +
 	"\x0einline_content\x18\x02 \x01(\fR\rinlineContent\x12#\n" +
-	"\racquire_write\x18\x03 \x01(\bR\facquireWrite\"\x91\x01\n" +
+	"\racquire_write\x18\x03 \x01(\bR\facquireWrite\x12\x1f\n" +
+	"\vkeeps_times\x18\x04 \x01(\bR\n" +
+	"keepsTimes\"\x91\x01\n" +
 	"\bSetEntry\x12#\n" +
 	"\x05entry\x18\x01 \x01(\v2\r.roamfs.EntryR\x05entry\x12%\n" +
 	"\x0eexpected_child\x18\x02 \x01(\x06R\rexpectedChild\x12#\n" +
 	"\rnames_created\x18\x03 \x01(\bR\fnamesCreated\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x04R\x05fence\"d\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\x89\x01\n" +
 	"\n" +
 	"ChangeLink\x12,\n" +
 	"\aremoved\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\aremoved\x12(\n" +
-	"\x05added\x18\x02 \x01(\v2\x12.roamfs.ParentLinkR\x05added\"%\n" +
+	"\x05added\x18\x02 \x01(\v2\x12.roamfs.ParentLinkR\x05added\x12#\n" +
+	"\rdetaches_tree\x18\x03 \x01(\bR\fdetachesTree\"X\n" +
+	"\fPublishDraft\x12&\n" +
+	"\x04link\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\x04link\x12 \n" +
+	"\x04seal\x18\x02 \x01(\v2\f.roamfs.SealR\x04seal\"Q\n" +
+	"\tSetCopies\x12\x1d\n" +
+	"\n" +
+	"copy_sites\x18\x01 \x01(\rR\tcopySites\x12%\n" +
+	"\x0ecomplete_sites\x18\x02 \x01(\rR\rcompleteSites\"%\n" +
 	"\vCheckParent\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\"\"\n" +
 	"\n" +
@@ -2490,77 +2982,90 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fragment_proto_goTypes = []any{
 	(LockType)(0),         // 0: roamfs.LockType
 	(*Inode)(nil),         // 1: roamfs.Inode
-	(*ParentLink)(nil),    // 2: roamfs.ParentLink
-	(*Entry)(nil),         // 3: roamfs.Entry
-	(*Xattr)(nil),         // 4: roamfs.Xattr
-	(*Extent)(nil),        // 5: roamfs.Extent
-	(*Slice)(nil),         // 6: roamfs.Slice
-	(*Writer)(nil),        // 7: roamfs.Writer
-	(*Lock)(nil),          // 8: roamfs.Lock
-	(*MoveRecord)(nil),    // 9: roamfs.MoveRecord
-	(*Pointer)(nil),       // 10: roamfs.Pointer
-	(*Operation)(nil),     // 11: roamfs.Operation
-	(*SetAttributes)(nil), // 12: roamfs.SetAttributes
-	(*Privileges)(nil),    // 13: roamfs.Privileges
-	(*SetXattr)(nil),      // 14: roamfs.SetXattr
-	(*AcquireWrite)(nil),  // 15: roamfs.AcquireWrite
-	(*CommitWrite)(nil),   // 16: roamfs.CommitWrite
-	(*ContentChange)(nil), // 17: roamfs.ContentChange
-	(*SetHold)(nil),       // 18: roamfs.SetHold
-	(*CreateInode)(nil),   // 19: roamfs.CreateInode
-	(*SetEntry)(nil),      // 20: roamfs.SetEntry
-	(*ChangeLink)(nil),    // 21: roamfs.ChangeLink
-	(*CheckParent)(nil),   // 22: roamfs.CheckParent
-	(*FenceMount)(nil),    // 23: roamfs.FenceMount
-	(*SetPin)(nil),        // 24: roamfs.SetPin
-	(*AdoptExtents)(nil),  // 25: roamfs.AdoptExtents
-	(*ReplaceSlices)(nil), // 26: roamfs.ReplaceSlices
-	(*Purge)(nil),         // 27: roamfs.Purge
+	(*Seal)(nil),          // 2: roamfs.Seal
+	(*SealShare)(nil),     // 3: roamfs.SealShare
+	(*Freeze)(nil),        // 4: roamfs.Freeze
+	(*ParentLink)(nil),    // 5: roamfs.ParentLink
+	(*Entry)(nil),         // 6: roamfs.Entry
+	(*Xattr)(nil),         // 7: roamfs.Xattr
+	(*Extent)(nil),        // 8: roamfs.Extent
+	(*Slice)(nil),         // 9: roamfs.Slice
+	(*Writer)(nil),        // 10: roamfs.Writer
+	(*Lock)(nil),          // 11: roamfs.Lock
+	(*MoveRecord)(nil),    // 12: roamfs.MoveRecord
+	(*Pointer)(nil),       // 13: roamfs.Pointer
+	(*Operation)(nil),     // 14: roamfs.Operation
+	(*SetAttributes)(nil), // 15: roamfs.SetAttributes
+	(*Privileges)(nil),    // 16: roamfs.Privileges
+	(*SetXattr)(nil),      // 17: roamfs.SetXattr
+	(*AcquireWrite)(nil),  // 18: roamfs.AcquireWrite
+	(*CommitWrite)(nil),   // 19: roamfs.CommitWrite
+	(*ContentChange)(nil), // 20: roamfs.ContentChange
+	(*SetHold)(nil),       // 21: roamfs.SetHold
+	(*CreateInode)(nil),   // 22: roamfs.CreateInode
+	(*SetEntry)(nil),      // 23: roamfs.SetEntry
+	(*ChangeLink)(nil),    // 24: roamfs.ChangeLink
+	(*PublishDraft)(nil),  // 25: roamfs.PublishDraft
+	(*SetCopies)(nil),     // 26: roamfs.SetCopies
+	(*CheckParent)(nil),   // 27: roamfs.CheckParent
+	(*FenceMount)(nil),    // 28: roamfs.FenceMount
+	(*SetPin)(nil),        // 29: roamfs.SetPin
+	(*AdoptExtents)(nil),  // 30: roamfs.AdoptExtents
+	(*ReplaceSlices)(nil), // 31: roamfs.ReplaceSlices
+	(*Purge)(nil),         // 32: roamfs.Purge
 }
 var file_fragment_proto_depIdxs = []int32{
-	2,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
-	4,  // 1: roamfs.Inode.xattrs:type_name -> roamfs.Xattr
-	6,  // 2: roamfs.Inode.slices:type_name -> roamfs.Slice
-	7,  // 3: roamfs.Inode.writer:type_name -> roamfs.Writer
-	8,  // 4: roamfs.Inode.locks:type_name -> roamfs.Lock
-	9,  // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
-	5,  // 6: roamfs.Slice.extent:type_name -> roamfs.Extent
-	0,  // 7: roamfs.Lock.type:type_name -> roamfs.LockType
-	12, // 8: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	14, // 9: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	15, // 10: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	16, // 11: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
-	8,  // 12: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	18, // 13: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	19, // 14: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	20, // 15: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	21, // 16: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	22, // 17: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	23, // 18: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	24, // 19: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	25, // 20: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	27, // 21: roamfs.Operation.purge:type_name -> roamfs.Purge
-	26, // 22: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	13, // 23: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	13, // 24: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	17, // 25: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	6,  // 26: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	1,  // 27: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	3,  // 28: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	2,  // 29: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	2,  // 30: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	5,  // 31: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	6,  // 32: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	5,  // 33: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	5,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
+	7,  // 1: roamfs.Inode.xattrs:type_name -> roamfs.Xattr
+	9,  // 2: roamfs.Inode.slices:type_name -> roamfs.Slice
+	10, // 3: roamfs.Inode.writer:type_name -> roamfs.Writer
+	11, // 4: roamfs.Inode.locks:type_name -> roamfs.Lock
+	12, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
+	2,  // 6: roamfs.Inode.seal:type_name -> roamfs.Seal
+	4,  // 7: roamfs.Inode.freeze:type_name -> roamfs.Freeze
+	8,  // 8: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
+	3,  // 9: roamfs.Seal.shares:type_name -> roamfs.SealShare
+	8,  // 10: roamfs.Slice.extent:type_name -> roamfs.Extent
+	0,  // 11: roamfs.Lock.type:type_name -> roamfs.LockType
+	15, // 12: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	17, // 13: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	18, // 14: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	19, // 15: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	11, // 16: roamfs.Operation.set_lock:type_name -> roamfs.Lock
+	21, // 17: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	26, // 18: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	22, // 19: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	23, // 20: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	24, // 21: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	27, // 22: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	28, // 23: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	29, // 24: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	30, // 25: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	32, // 26: roamfs.Operation.purge:type_name -> roamfs.Purge
+	31, // 27: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	25, // 28: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	16, // 29: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	16, // 30: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	20, // 31: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	9,  // 32: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	1,  // 33: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	6,  // 34: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	5,  // 35: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	5,  // 36: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	5,  // 37: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	2,  // 38: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	8,  // 39: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	9,  // 40: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	8,  // 41: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -2568,13 +3073,14 @@ func file_fragment_proto_init() {
 	if File_fragment_proto != nil {
 		return
 	}
-	file_fragment_proto_msgTypes[10].OneofWrappers = []any{
+	file_fragment_proto_msgTypes[13].OneofWrappers = []any{
 		(*Operation_SetAttributes)(nil),
 		(*Operation_SetXattr)(nil),
 		(*Operation_AcquireWrite)(nil),
 		(*Operation_CommitWrite)(nil),
 		(*Operation_SetLock)(nil),
 		(*Operation_SetHold)(nil),
+		(*Operation_SetCopies)(nil),
 		(*Operation_CreateInode)(nil),
 		(*Operation_SetEntry)(nil),
 		(*Operation_ChangeLink)(nil),
@@ -2584,16 +3090,17 @@ func file_fragment_proto_init() {
 		(*Operation_AdoptExtents)(nil),
 		(*Operation_Purge)(nil),
 		(*Operation_ReplaceSlices)(nil),
+		(*Operation_PublishDraft)(nil),
 	}
-	file_fragment_proto_msgTypes[11].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[14].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,8 +32,10 @@ type FsckRead struct {
 	// after_fragment that the site owns or has in an outbox, in ID order.
 	Keys          []*FsckKey `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	AfterFragment uint64     `protobuf:"fixed64,3,opt,name=after_fragment,json=afterFragment,proto3" json:"after_fragment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// after_reference, if present, asks instead for the next references that are not pending, by holder and extent.
+	AfterReference *Reference `protobuf:"bytes,10,opt,name=after_reference,json=afterReference,proto3" json:"after_reference,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FsckRead) Reset() {
@@ -85,6 +87,13 @@ func (x *FsckRead) GetAfterFragment() uint64 {
 		return x.AfterFragment
 	}
 	return 0
+}
+
+func (x *FsckRead) GetAfterReference() *Reference {
+	if x != nil {
+		return x.AfterReference
+	}
+	return nil
 }
 
 type FsckKey struct {
@@ -145,7 +154,8 @@ type FsckPage struct {
 	Records []*FsckRecord          `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	HasMore bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// received holds the receive cursor of the channel from each site, indexed by site number.
-	Received      []uint64 `protobuf:"varint,3,rep,packed,name=received,proto3" json:"received,omitempty"`
+	Received      []uint64     `protobuf:"varint,3,rep,packed,name=received,proto3" json:"received,omitempty"`
+	References    []*Reference `protobuf:"bytes,10,rep,name=references,proto3" json:"references,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +211,13 @@ func (x *FsckPage) GetReceived() []uint64 {
 	return nil
 }
 
+func (x *FsckPage) GetReferences() []*Reference {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
 // FsckRecord is what one site stores about one fragment.
 type FsckRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -215,8 +232,10 @@ type FsckRecord struct {
 	Damage    string          `protobuf:"bytes,7,opt,name=damage,proto3" json:"damage,omitempty"`
 	Transfers []*FsckTransfer `protobuf:"bytes,8,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	// pointer and has_intent are set only in answer to a key.
-	Pointer       *Pointer `protobuf:"bytes,9,opt,name=pointer,proto3" json:"pointer,omitempty"`
-	HasIntent     bool     `protobuf:"varint,10,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
+	Pointer   *Pointer `protobuf:"bytes,9,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	HasIntent bool     `protobuf:"varint,10,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
+	// seal lacks its manifest.
+	Seal          *Seal `protobuf:"bytes,20,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +338,13 @@ func (x *FsckRecord) GetHasIntent() bool {
 		return x.HasIntent
 	}
 	return false
+}
+
+func (x *FsckRecord) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
 }
 
 // FsckTransfer is a copy of a fragment in an outbox.
@@ -556,18 +582,25 @@ var File_fsck_proto protoreflect.FileDescriptor
 const file_fsck_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"fsck.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\"l\n" +
+	"fsck.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\n" +
+	"seal.proto\"\xa8\x01\n" +
 	"\bFsckRead\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0f.roamfs.FsckKeyR\x04keys\x12%\n" +
-	"\x0eafter_fragment\x18\x03 \x01(\x06R\rafterFragment\"9\n" +
+	"\x0eafter_fragment\x18\x03 \x01(\x06R\rafterFragment\x12:\n" +
+	"\x0fafter_reference\x18\n" +
+	" \x01(\v2\x11.roamfs.ReferenceR\x0eafterReference\"9\n" +
 	"\aFsckKey\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"o\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xa2\x01\n" +
 	"\bFsckPage\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.roamfs.FsckRecordR\arecords\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1a\n" +
-	"\breceived\x18\x03 \x03(\x04R\breceived\"\xeb\x02\n" +
+	"\breceived\x18\x03 \x03(\x04R\breceived\x121\n" +
+	"\n" +
+	"references\x18\n" +
+	" \x03(\v2\x11.roamfs.ReferenceR\n" +
+	"references\"\x8d\x03\n" +
 	"\n" +
 	"FsckRecord\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
@@ -581,7 +614,8 @@ const file_fsck_proto_rawDesc = "" +
 	"\apointer\x18\t \x01(\v2\x0f.roamfs.PointerR\apointer\x12\x1d\n" +
 	"\n" +
 	"has_intent\x18\n" +
-	" \x01(\bR\thasIntent\"U\n" +
+	" \x01(\bR\thasIntent\x12 \n" +
+	"\x04seal\x18\x14 \x01(\v2\f.roamfs.SealR\x04seal\"U\n" +
 	"\fFsckTransfer\x12)\n" +
 	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"R\n" +
@@ -620,26 +654,31 @@ var file_fsck_proto_goTypes = []any{
 	(*FsckInspect)(nil),       // 5: roamfs.FsckInspect
 	(*FsckReplicaCounts)(nil), // 6: roamfs.FsckReplicaCounts
 	(*FsckDigest)(nil),        // 7: roamfs.FsckDigest
-	(*ParentLink)(nil),        // 8: roamfs.ParentLink
-	(*Entry)(nil),             // 9: roamfs.Entry
-	(*Extent)(nil),            // 10: roamfs.Extent
-	(*Pointer)(nil),           // 11: roamfs.Pointer
-	(*ExtentClaim)(nil),       // 12: roamfs.ExtentClaim
+	(*Reference)(nil),         // 8: roamfs.Reference
+	(*ParentLink)(nil),        // 9: roamfs.ParentLink
+	(*Entry)(nil),             // 10: roamfs.Entry
+	(*Extent)(nil),            // 11: roamfs.Extent
+	(*Pointer)(nil),           // 12: roamfs.Pointer
+	(*Seal)(nil),              // 13: roamfs.Seal
+	(*ExtentClaim)(nil),       // 14: roamfs.ExtentClaim
 }
 var file_fsck_proto_depIdxs = []int32{
 	1,  // 0: roamfs.FsckRead.keys:type_name -> roamfs.FsckKey
-	3,  // 1: roamfs.FsckPage.records:type_name -> roamfs.FsckRecord
-	8,  // 2: roamfs.FsckRecord.links:type_name -> roamfs.ParentLink
-	9,  // 3: roamfs.FsckRecord.entries:type_name -> roamfs.Entry
-	10, // 4: roamfs.FsckRecord.extents:type_name -> roamfs.Extent
-	4,  // 5: roamfs.FsckRecord.transfers:type_name -> roamfs.FsckTransfer
-	11, // 6: roamfs.FsckRecord.pointer:type_name -> roamfs.Pointer
-	12, // 7: roamfs.FsckInspect.claims:type_name -> roamfs.ExtentClaim
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 1: roamfs.FsckRead.after_reference:type_name -> roamfs.Reference
+	3,  // 2: roamfs.FsckPage.records:type_name -> roamfs.FsckRecord
+	8,  // 3: roamfs.FsckPage.references:type_name -> roamfs.Reference
+	9,  // 4: roamfs.FsckRecord.links:type_name -> roamfs.ParentLink
+	10, // 5: roamfs.FsckRecord.entries:type_name -> roamfs.Entry
+	11, // 6: roamfs.FsckRecord.extents:type_name -> roamfs.Extent
+	4,  // 7: roamfs.FsckRecord.transfers:type_name -> roamfs.FsckTransfer
+	12, // 8: roamfs.FsckRecord.pointer:type_name -> roamfs.Pointer
+	13, // 9: roamfs.FsckRecord.seal:type_name -> roamfs.Seal
+	14, // 10: roamfs.FsckInspect.claims:type_name -> roamfs.ExtentClaim
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fsck_proto_init() }
@@ -649,6 +688,7 @@ func file_fsck_proto_init() {
 	}
 	file_fragment_proto_init()
 	file_message_proto_init()
+	file_seal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -333,6 +333,7 @@ type Message struct {
 	//	*Message_SetPin
 	//	*Message_Push
 	//	*Message_FindReferences
+	//	*Message_TreeRequest
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -654,6 +655,15 @@ func (x *Message) GetFindReferences() *FindReferences {
 	return nil
 }
 
+func (x *Message) GetTreeRequest() *TreeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_TreeRequest); ok {
+			return x.TreeRequest
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -758,6 +768,10 @@ type Message_FindReferences struct {
 	FindReferences *FindReferences `protobuf:"bytes,48,opt,name=find_references,json=findReferences,proto3,oneof"`
 }
 
+type Message_TreeRequest struct {
+	TreeRequest *TreeRequest `protobuf:"bytes,60,opt,name=tree_request,json=treeRequest,proto3,oneof"`
+}
+
 func (*Message_Reply) isMessage_Body() {}
 
 func (*Message_Read) isMessage_Body() {}
@@ -806,6 +820,8 @@ func (*Message_Push) isMessage_Body() {}
 
 func (*Message_FindReferences) isMessage_Body() {}
 
+func (*Message_TreeRequest) isMessage_Body() {}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=roamfs.Code" json:"code,omitempty"`
@@ -850,8 +866,10 @@ type Reply struct {
 	Space *SiteSpace `protobuf:"bytes,31,opt,name=space,proto3" json:"space,omitempty"`
 	// handoff_cursors answers the Heartbeat of a peer.
 	HandoffCursors *HandoffCursors `protobuf:"bytes,40,opt,name=handoff_cursors,json=handoffCursors,proto3" json:"handoff_cursors,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// tree answers TreeRequest.
+	Tree          *TreeReply `protobuf:"bytes,60,opt,name=tree,proto3" json:"tree,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1034,6 +1052,13 @@ func (x *Reply) GetSpace() *SiteSpace {
 func (x *Reply) GetHandoffCursors() *HandoffCursors {
 	if x != nil {
 		return x.HandoffCursors
+	}
+	return nil
+}
+
+func (x *Reply) GetTree() *TreeReply {
+	if x != nil {
+		return x.Tree
 	}
 	return nil
 }
@@ -1592,6 +1617,7 @@ type Mutation struct {
 	//	*Mutation_Remove
 	//	*Mutation_Rename
 	//	*Mutation_Update
+	//	*Mutation_Publish
 	Kind          isMutation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1735,6 +1761,15 @@ func (x *Mutation) GetUpdate() *Operation {
 	return nil
 }
 
+func (x *Mutation) GetPublish() *Publish {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_Publish); ok {
+			return x.Publish
+		}
+	}
+	return nil
+}
+
 type isMutation_Kind interface {
 	isMutation_Kind()
 }
@@ -1759,6 +1794,10 @@ type Mutation_Update struct {
 	Update *Operation `protobuf:"bytes,12,opt,name=update,proto3,oneof"`
 }
 
+type Mutation_Publish struct {
+	Publish *Publish `protobuf:"bytes,20,opt,name=publish,proto3,oneof"`
+}
+
 func (*Mutation_Create) isMutation_Kind() {}
 
 func (*Mutation_Link) isMutation_Kind() {}
@@ -1768,6 +1807,8 @@ func (*Mutation_Remove) isMutation_Kind() {}
 func (*Mutation_Rename) isMutation_Kind() {}
 
 func (*Mutation_Update) isMutation_Kind() {}
+
+func (*Mutation_Publish) isMutation_Kind() {}
 
 // Abandoned rejects from now on each mutation of a mount up to through_sequence that is not in
 // unresolved. A refused mutation therefore cannot follow a later one while an older one holds the
@@ -1932,7 +1973,11 @@ type Create struct {
 	// commit is applied to file in the same log entry. It requires acquire_write.
 	Commit *CommitWrite `protobuf:"bytes,10,opt,name=commit,proto3" json:"commit,omitempty"`
 	// attributes is applied to file after commit. It requires acquire_write, and excludes a size and slices.
-	Attributes    *SetAttributes `protobuf:"bytes,11,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Attributes *SetAttributes `protobuf:"bytes,11,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// template, if present, has the owners, times, extended attributes, size and slices of the new fragment,
+	// and inline_content its inline content or the target of its link. They exclude the fields from symlink_target on.
+	Template      *Inode `protobuf:"bytes,20,opt,name=template,proto3" json:"template,omitempty"`
+	InlineContent []byte `protobuf:"bytes,21,opt,name=inline_content,json=inlineContent,proto3" json:"inline_content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2044,6 +2089,344 @@ func (x *Create) GetAttributes() *SetAttributes {
 	return nil
 }
 
+func (x *Create) GetTemplate() *Inode {
+	if x != nil {
+		return x.Template
+	}
+	return nil
+}
+
+func (x *Create) GetInlineContent() []byte {
+	if x != nil {
+		return x.InlineContent
+	}
+	return nil
+}
+
+// Publish makes a name refer to a draft, or to nothing, and detaches the tree that had the name.
+type Publish struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Name      []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// replaced is 0 if the name is free. Otherwise it is a sealed root, or has a final freeze of draft.
+	Replaced      uint64 `protobuf:"fixed64,3,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Draft         uint64 `protobuf:"fixed64,4,opt,name=draft,proto3" json:"draft,omitempty"`
+	Seal          *Seal  `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Publish) Reset() {
+	*x = Publish{}
+	mi := &file_message_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Publish) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Publish) ProtoMessage() {}
+
+func (x *Publish) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Publish.ProtoReflect.Descriptor instead.
+func (*Publish) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Publish) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *Publish) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Publish) GetReplaced() uint64 {
+	if x != nil {
+		return x.Replaced
+	}
+	return 0
+}
+
+func (x *Publish) GetDraft() uint64 {
+	if x != nil {
+		return x.Draft
+	}
+	return 0
+}
+
+func (x *Publish) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// TreeRequest is a step of sealing, copying, unsealing or deleting a tree. Each may be repeated.
+type TreeRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Credentials *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*TreeRequest_CreateDraft
+	//	*TreeRequest_Freeze
+	//	*TreeRequest_Thaw
+	//	*TreeRequest_AddReferences
+	//	*TreeRequest_ListWriters
+	//	*TreeRequest_AdvanceCopies
+	//	*TreeRequest_QueryDraft
+	//	*TreeRequest_Detach
+	//	*TreeRequest_DropReferences
+	//	*TreeRequest_EnsureCopy
+	//	*TreeRequest_CountPending
+	Kind          isTreeRequest_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeRequest) Reset() {
+	*x = TreeRequest{}
+	mi := &file_message_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeRequest) ProtoMessage() {}
+
+func (x *TreeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeRequest.ProtoReflect.Descriptor instead.
+func (*TreeRequest) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TreeRequest) GetCredentials() *Credentials {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+func (x *TreeRequest) GetKind() isTreeRequest_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *TreeRequest) GetCreateDraft() *Inode {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_CreateDraft); ok {
+			return x.CreateDraft
+		}
+	}
+	return nil
+}
+
+func (x *TreeRequest) GetFreeze() *FreezeTree {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_Freeze); ok {
+			return x.Freeze
+		}
+	}
+	return nil
+}
+
+func (x *TreeRequest) GetThaw() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_Thaw); ok {
+			return x.Thaw
+		}
+	}
+	return 0
+}
+
+func (x *TreeRequest) GetAddReferences() *AddReferences {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_AddReferences); ok {
+			return x.AddReferences
+		}
+	}
+	return nil
+}
+
+func (x *TreeRequest) GetListWriters() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_ListWriters); ok {
+			return x.ListWriters
+		}
+	}
+	return false
+}
+
+func (x *TreeRequest) GetAdvanceCopies() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_AdvanceCopies); ok {
+			return x.AdvanceCopies
+		}
+	}
+	return false
+}
+
+func (x *TreeRequest) GetQueryDraft() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_QueryDraft); ok {
+			return x.QueryDraft
+		}
+	}
+	return false
+}
+
+func (x *TreeRequest) GetDetach() *DetachChildren {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_Detach); ok {
+			return x.Detach
+		}
+	}
+	return nil
+}
+
+func (x *TreeRequest) GetDropReferences() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_DropReferences); ok {
+			return x.DropReferences
+		}
+	}
+	return 0
+}
+
+func (x *TreeRequest) GetEnsureCopy() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_EnsureCopy); ok {
+			return x.EnsureCopy
+		}
+	}
+	return 0
+}
+
+func (x *TreeRequest) GetCountPending() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*TreeRequest_CountPending); ok {
+			return x.CountPending
+		}
+	}
+	return 0
+}
+
+type isTreeRequest_Kind interface {
+	isTreeRequest_Kind()
+}
+
+type TreeRequest_CreateDraft struct {
+	// A mount may send these.
+	// create_draft has the mode and the owners of a draft, and a seal if that will be a sealed root. The
+	// reply names it in Reply.created. The sender has its write lease.
+	CreateDraft *Inode `protobuf:"bytes,2,opt,name=create_draft,json=createDraft,proto3,oneof"`
+}
+
+type TreeRequest_Freeze struct {
+	Freeze *FreezeTree `protobuf:"bytes,3,opt,name=freeze,proto3,oneof"`
+}
+
+type TreeRequest_Thaw struct {
+	// thaw makes the owner of Message.fragment end the freezes of that draft, unless it is undecided.
+	Thaw uint64 `protobuf:"fixed64,4,opt,name=thaw,proto3,oneof"`
+}
+
+type TreeRequest_AddReferences struct {
+	// Message.fragment selects the shard of add_references.
+	AddReferences *AddReferences `protobuf:"bytes,5,opt,name=add_references,json=addReferences,proto3,oneof"`
+}
+
+type TreeRequest_ListWriters struct {
+	// list_writers asks for the files that mounts of any site have open for writing, in Reply.fragments.
+	ListWriters bool `protobuf:"varint,6,opt,name=list_writers,json=listWriters,proto3,oneof"`
+}
+
+type TreeRequest_AdvanceCopies struct {
+	// advance_copies asks what the copies of the sealed root Message.fragment still lack.
+	AdvanceCopies bool `protobuf:"varint,7,opt,name=advance_copies,json=advanceCopies,proto3,oneof"`
+}
+
+type TreeRequest_QueryDraft struct {
+	// Only shards send these.
+	// query_draft gives CODE_BUSY while the draft Message.fragment can still be published.
+	QueryDraft bool `protobuf:"varint,16,opt,name=query_draft,json=queryDraft,proto3,oneof"`
+}
+
+type TreeRequest_Detach struct {
+	Detach *DetachChildren `protobuf:"bytes,17,opt,name=detach,proto3,oneof"`
+}
+
+type TreeRequest_DropReferences struct {
+	// drop_references names a deleted holder.
+	DropReferences uint64 `protobuf:"fixed64,18,opt,name=drop_references,json=dropReferences,proto3,oneof"`
+}
+
+type TreeRequest_EnsureCopy struct {
+	// ensure_copy pins the path of that sealed root at the receiver's site, and sums count_pending over its shards.
+	EnsureCopy uint64 `protobuf:"fixed64,19,opt,name=ensure_copy,json=ensureCopy,proto3,oneof"`
+}
+
+type TreeRequest_CountPending struct {
+	CountPending uint64 `protobuf:"fixed64,20,opt,name=count_pending,json=countPending,proto3,oneof"`
+}
+
+func (*TreeRequest_CreateDraft) isTreeRequest_Kind() {}
+
+func (*TreeRequest_Freeze) isTreeRequest_Kind() {}
+
+func (*TreeRequest_Thaw) isTreeRequest_Kind() {}
+
+func (*TreeRequest_AddReferences) isTreeRequest_Kind() {}
+
+func (*TreeRequest_ListWriters) isTreeRequest_Kind() {}
+
+func (*TreeRequest_AdvanceCopies) isTreeRequest_Kind() {}
+
+func (*TreeRequest_QueryDraft) isTreeRequest_Kind() {}
+
+func (*TreeRequest_Detach) isTreeRequest_Kind() {}
+
+func (*TreeRequest_DropReferences) isTreeRequest_Kind() {}
+
+func (*TreeRequest_EnsureCopy) isTreeRequest_Kind() {}
+
+func (*TreeRequest_CountPending) isTreeRequest_Kind() {}
+
 type Link struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -2055,7 +2438,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2450,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2463,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{13}
+	return file_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -2109,7 +2492,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2504,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2517,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{14}
+	return file_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Remove) GetDirectory() uint64 {
@@ -2173,7 +2556,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2568,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2581,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{15}
+	return file_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rename) GetSourceDirectory() uint64 {
@@ -2269,7 +2652,7 @@ type LeaseStamp struct {
 
 func (x *LeaseStamp) Reset() {
 	*x = LeaseStamp{}
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2664,7 @@ func (x *LeaseStamp) String() string {
 func (*LeaseStamp) ProtoMessage() {}
 
 func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2677,7 @@ func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStamp.ProtoReflect.Descriptor instead.
 func (*LeaseStamp) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{16}
+	return file_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaseStamp) GetFragment() uint64 {
@@ -2330,7 +2713,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2725,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2738,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{17}
+	return file_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Heartbeat) GetUsage() []*Usage {
@@ -2390,7 +2773,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2785,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2798,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{18}
+	return file_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Usage) GetDirectory() uint64 {
@@ -2468,7 +2851,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2863,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2876,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{19}
+	return file_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Renewal) GetSentAtNs() int64 {
@@ -2527,7 +2910,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2922,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2935,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{20}
+	return file_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Horizon) GetOwnerSite() uint32 {
@@ -2581,7 +2964,7 @@ type Recalls struct {
 
 func (x *Recalls) Reset() {
 	*x = Recalls{}
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2976,7 @@ func (x *Recalls) String() string {
 func (*Recalls) ProtoMessage() {}
 
 func (x *Recalls) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2989,7 @@ func (x *Recalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalls.ProtoReflect.Descriptor instead.
 func (*Recalls) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{21}
+	return file_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recalls) GetSession() uint64 {
@@ -2633,7 +3016,7 @@ type RecallAck struct {
 
 func (x *RecallAck) Reset() {
 	*x = RecallAck{}
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +3028,7 @@ func (x *RecallAck) String() string {
 func (*RecallAck) ProtoMessage() {}
 
 func (x *RecallAck) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +3041,7 @@ func (x *RecallAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallAck.ProtoReflect.Descriptor instead.
 func (*RecallAck) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{22}
+	return file_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecallAck) GetSession() uint64 {
@@ -2693,7 +3076,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +3088,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +3101,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{23}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Probe) GetMount() uint64 {
@@ -2755,14 +3138,16 @@ type FindReferences struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Orphans []uint64               `protobuf:"fixed64,1,rep,packed,name=orphans,proto3" json:"orphans,omitempty"`
 	// mount is the receiver, if that is a mount.
-	Mount         uint64 `protobuf:"fixed64,2,opt,name=mount,proto3" json:"mount,omitempty"`
+	Mount uint64 `protobuf:"fixed64,2,opt,name=mount,proto3" json:"mount,omitempty"`
+	// lists_writers asks instead for all files that are open for writing.
+	ListsWriters  bool `protobuf:"varint,3,opt,name=lists_writers,json=listsWriters,proto3" json:"lists_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindReferences) Reset() {
 	*x = FindReferences{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +3159,7 @@ func (x *FindReferences) String() string {
 func (*FindReferences) ProtoMessage() {}
 
 func (x *FindReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +3172,7 @@ func (x *FindReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferences.ProtoReflect.Descriptor instead.
 func (*FindReferences) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindReferences) GetOrphans() []uint64 {
@@ -2802,6 +3187,13 @@ func (x *FindReferences) GetMount() uint64 {
 		return x.Mount
 	}
 	return 0
+}
+
+func (x *FindReferences) GetListsWriters() bool {
+	if x != nil {
+		return x.ListsWriters
+	}
+	return false
 }
 
 // Inspect returns the stored Inodes of those fragments that the owner of Message.fragment owns.
@@ -2824,7 +3216,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +3228,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +3241,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -2900,7 +3292,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3304,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3317,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -2960,7 +3352,7 @@ type ExpectRemoval struct {
 
 func (x *ExpectRemoval) Reset() {
 	*x = ExpectRemoval{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3364,7 @@ func (x *ExpectRemoval) String() string {
 func (*ExpectRemoval) ProtoMessage() {}
 
 func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3377,7 @@ func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRemoval.ProtoReflect.Descriptor instead.
 func (*ExpectRemoval) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 // AuditExtents asks what the sender's site must do with its replicas of extents. The reply has one
@@ -3000,7 +3392,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3404,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3417,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -3054,7 +3446,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3458,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3471,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -3116,7 +3508,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3520,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3533,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -3187,7 +3579,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3591,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3604,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -3272,7 +3664,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3676,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3689,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -3349,7 +3741,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3753,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3766,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -3409,7 +3801,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3813,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3826,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -3461,7 +3853,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3865,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3878,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -3510,7 +3902,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3914,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3927,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -3570,7 +3962,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3974,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3987,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -3615,7 +4007,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +4019,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +4032,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Row) GetKey() []byte {
@@ -3666,7 +4058,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +4070,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +4083,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -3712,7 +4104,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +4116,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +4129,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -3766,7 +4158,7 @@ type EnsureAnchor struct {
 
 func (x *EnsureAnchor) Reset() {
 	*x = EnsureAnchor{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +4170,7 @@ func (x *EnsureAnchor) String() string {
 func (*EnsureAnchor) ProtoMessage() {}
 
 func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +4183,7 @@ func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsureAnchor.ProtoReflect.Descriptor instead.
 func (*EnsureAnchor) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EnsureAnchor) GetDirectory() uint64 {
@@ -3821,7 +4213,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +4225,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +4238,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -3873,7 +4265,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3885,7 +4277,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3898,7 +4290,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{43}
+	return file_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -3919,12 +4311,13 @@ var File_message_proto protoreflect.FileDescriptor
 
 const file_message_proto_rawDesc = "" +
 	"\n" +
-	"\rmessage.proto\x12\x06roamfs\x1a\x0efragment.proto\"]\n" +
+	"\rmessage.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\n" +
+	"seal.proto\"]\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xce\v\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\x88\f\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -3965,8 +4358,9 @@ const file_message_proto_rawDesc = "" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04push\x12A\n" +
-	"\x0ffind_references\x180 \x01(\v2\x16.roamfs.FindReferencesH\x00R\x0efindReferencesB\x06\n" +
-	"\x04body\"\x9b\x06\n" +
+	"\x0ffind_references\x180 \x01(\v2\x16.roamfs.FindReferencesH\x00R\x0efindReferences\x128\n" +
+	"\ftree_request\x18< \x01(\v2\x13.roamfs.TreeRequestH\x00R\vtreeRequestB\x06\n" +
+	"\x04body\"\xc2\x06\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -3992,7 +4386,8 @@ const file_message_proto_rawDesc = "" +
 	"\x11revoked_pin_sites\x18\x18 \x01(\rR\x0frevokedPinSites\x12\x1c\n" +
 	"\tplacement\x18\x1e \x01(\tR\tplacement\x12'\n" +
 	"\x05space\x18\x1f \x01(\v2\x11.roamfs.SiteSpaceR\x05space\x12?\n" +
-	"\x0fhandoff_cursors\x18( \x01(\v2\x16.roamfs.HandoffCursorsR\x0ehandoffCursors\"F\n" +
+	"\x0fhandoff_cursors\x18( \x01(\v2\x16.roamfs.HandoffCursorsR\x0ehandoffCursors\x12%\n" +
+	"\x04tree\x18< \x01(\v2\x11.roamfs.TreeReplyR\x04tree\"F\n" +
 	"\x0eHandoffCursors\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
@@ -4040,7 +4435,7 @@ const file_message_proto_rawDesc = "" +
 	"\bis_patch\x18\a \x01(\bR\aisPatch\x12\x1b\n" +
 	"\tis_pinned\x18\b \x01(\bR\bisPinned\x12\x1b\n" +
 	"\tpin_stamp\x18\x0f \x01(\x04R\bpinStampB\x11\n" +
-	"\x0f_inline_content\"\x88\x04\n" +
+	"\x0f_inline_content\"\xb5\x04\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -4055,7 +4450,8 @@ const file_message_proto_rawDesc = "" +
 	"\x06remove\x18\n" +
 	" \x01(\v2\x0e.roamfs.RemoveH\x00R\x06remove\x12(\n" +
 	"\x06rename\x18\v \x01(\v2\x0e.roamfs.RenameH\x00R\x06rename\x12+\n" +
-	"\x06update\x18\f \x01(\v2\x11.roamfs.OperationH\x00R\x06updateB\x06\n" +
+	"\x06update\x18\f \x01(\v2\x11.roamfs.OperationH\x00R\x06update\x12+\n" +
+	"\apublish\x18\x14 \x01(\v2\x0f.roamfs.PublishH\x00R\apublishB\x06\n" +
 	"\x04kind\"x\n" +
 	"\tAbandoned\x12)\n" +
 	"\x10through_sequence\x18\x01 \x01(\x04R\x0fthroughSequence\x12\x1e\n" +
@@ -4069,7 +4465,7 @@ const file_message_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x1f\n" +
 	"\vis_squashed\x18\x04 \x01(\bR\n" +
 	"isSquashed\x12\x14\n" +
-	"\x05owned\x18\x05 \x03(\x06R\x05owned\"\xe8\x02\n" +
+	"\x05owned\x18\x05 \x03(\x06R\x05owned\"\xba\x03\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -4084,7 +4480,31 @@ const file_message_proto_rawDesc = "" +
 	" \x01(\v2\x13.roamfs.CommitWriteR\x06commit\x125\n" +
 	"\n" +
 	"attributes\x18\v \x01(\v2\x15.roamfs.SetAttributesR\n" +
-	"attributes\"I\n" +
+	"attributes\x12)\n" +
+	"\btemplate\x18\x14 \x01(\v2\r.roamfs.InodeR\btemplate\x12%\n" +
+	"\x0einline_content\x18\x15 \x01(\fR\rinlineContent\"\x8f\x01\n" +
+	"\aPublish\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1a\n" +
+	"\breplaced\x18\x03 \x01(\x06R\breplaced\x12\x14\n" +
+	"\x05draft\x18\x04 \x01(\x06R\x05draft\x12 \n" +
+	"\x04seal\x18\x05 \x01(\v2\f.roamfs.SealR\x04seal\"\x9c\x04\n" +
+	"\vTreeRequest\x125\n" +
+	"\vcredentials\x18\x01 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x122\n" +
+	"\fcreate_draft\x18\x02 \x01(\v2\r.roamfs.InodeH\x00R\vcreateDraft\x12,\n" +
+	"\x06freeze\x18\x03 \x01(\v2\x12.roamfs.FreezeTreeH\x00R\x06freeze\x12\x14\n" +
+	"\x04thaw\x18\x04 \x01(\x06H\x00R\x04thaw\x12>\n" +
+	"\x0eadd_references\x18\x05 \x01(\v2\x15.roamfs.AddReferencesH\x00R\raddReferences\x12#\n" +
+	"\flist_writers\x18\x06 \x01(\bH\x00R\vlistWriters\x12'\n" +
+	"\x0eadvance_copies\x18\a \x01(\bH\x00R\radvanceCopies\x12!\n" +
+	"\vquery_draft\x18\x10 \x01(\bH\x00R\n" +
+	"queryDraft\x120\n" +
+	"\x06detach\x18\x11 \x01(\v2\x16.roamfs.DetachChildrenH\x00R\x06detach\x12)\n" +
+	"\x0fdrop_references\x18\x12 \x01(\x06H\x00R\x0edropReferences\x12!\n" +
+	"\vensure_copy\x18\x13 \x01(\x06H\x00R\n" +
+	"ensureCopy\x12%\n" +
+	"\rcount_pending\x18\x14 \x01(\x06H\x00R\fcountPendingB\x06\n" +
+	"\x04kind\"I\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\"W\n" +
@@ -4136,10 +4556,11 @@ const file_message_proto_rawDesc = "" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12#\n" +
 	"\rrelease_fence\x18\x03 \x01(\x04R\freleaseFence\x12#\n" +
-	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"@\n" +
+	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"e\n" +
 	"\x0eFindReferences\x12\x18\n" +
 	"\aorphans\x18\x01 \x03(\x06R\aorphans\x12\x14\n" +
-	"\x05mount\x18\x02 \x01(\x06R\x05mount\"\xf2\x01\n" +
+	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12#\n" +
+	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\xf2\x01\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
@@ -4251,7 +4672,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_message_proto_goTypes = []any{
 	(Class)(0),             // 0: roamfs.Class
 	(Code)(0),              // 1: roamfs.Code
@@ -4269,130 +4690,147 @@ var file_message_proto_goTypes = []any{
 	(*Abandoned)(nil),      // 13: roamfs.Abandoned
 	(*Credentials)(nil),    // 14: roamfs.Credentials
 	(*Create)(nil),         // 15: roamfs.Create
-	(*Link)(nil),           // 16: roamfs.Link
-	(*Remove)(nil),         // 17: roamfs.Remove
-	(*Rename)(nil),         // 18: roamfs.Rename
-	(*LeaseStamp)(nil),     // 19: roamfs.LeaseStamp
-	(*Heartbeat)(nil),      // 20: roamfs.Heartbeat
-	(*Usage)(nil),          // 21: roamfs.Usage
-	(*Renewal)(nil),        // 22: roamfs.Renewal
-	(*Horizon)(nil),        // 23: roamfs.Horizon
-	(*Recalls)(nil),        // 24: roamfs.Recalls
-	(*RecallAck)(nil),      // 25: roamfs.RecallAck
-	(*Probe)(nil),          // 26: roamfs.Probe
-	(*FindReferences)(nil), // 27: roamfs.FindReferences
-	(*Inspect)(nil),        // 28: roamfs.Inspect
-	(*Move)(nil),           // 29: roamfs.Move
-	(*ExpectRemoval)(nil),  // 30: roamfs.ExpectRemoval
-	(*AuditExtents)(nil),   // 31: roamfs.AuditExtents
-	(*ExtentClaim)(nil),    // 32: roamfs.ExtentClaim
-	(*TransactionID)(nil),  // 33: roamfs.TransactionID
-	(*Origin)(nil),         // 34: roamfs.Origin
-	(*Prepare)(nil),        // 35: roamfs.Prepare
-	(*Resolve)(nil),        // 36: roamfs.Resolve
-	(*QueryDecision)(nil),  // 37: roamfs.QueryDecision
-	(*Stage)(nil),          // 38: roamfs.Stage
-	(*Deliver)(nil),        // 39: roamfs.Deliver
-	(*Transfer)(nil),       // 40: roamfs.Transfer
-	(*Row)(nil),            // 41: roamfs.Row
-	(*PullMoves)(nil),      // 42: roamfs.PullMoves
-	(*RevokePin)(nil),      // 43: roamfs.RevokePin
-	(*EnsureAnchor)(nil),   // 44: roamfs.EnsureAnchor
-	(*FindChildren)(nil),   // 45: roamfs.FindChildren
-	(*ChildLink)(nil),      // 46: roamfs.ChildLink
-	(*Pointer)(nil),        // 47: roamfs.Pointer
-	(*SetPin)(nil),         // 48: roamfs.SetPin
-	(*Inode)(nil),          // 49: roamfs.Inode
-	(*Entry)(nil),          // 50: roamfs.Entry
-	(*Operation)(nil),      // 51: roamfs.Operation
-	(*CommitWrite)(nil),    // 52: roamfs.CommitWrite
-	(*SetAttributes)(nil),  // 53: roamfs.SetAttributes
-	(*Lock)(nil),           // 54: roamfs.Lock
-	(*Extent)(nil),         // 55: roamfs.Extent
-	(*ParentLink)(nil),     // 56: roamfs.ParentLink
+	(*Publish)(nil),        // 16: roamfs.Publish
+	(*TreeRequest)(nil),    // 17: roamfs.TreeRequest
+	(*Link)(nil),           // 18: roamfs.Link
+	(*Remove)(nil),         // 19: roamfs.Remove
+	(*Rename)(nil),         // 20: roamfs.Rename
+	(*LeaseStamp)(nil),     // 21: roamfs.LeaseStamp
+	(*Heartbeat)(nil),      // 22: roamfs.Heartbeat
+	(*Usage)(nil),          // 23: roamfs.Usage
+	(*Renewal)(nil),        // 24: roamfs.Renewal
+	(*Horizon)(nil),        // 25: roamfs.Horizon
+	(*Recalls)(nil),        // 26: roamfs.Recalls
+	(*RecallAck)(nil),      // 27: roamfs.RecallAck
+	(*Probe)(nil),          // 28: roamfs.Probe
+	(*FindReferences)(nil), // 29: roamfs.FindReferences
+	(*Inspect)(nil),        // 30: roamfs.Inspect
+	(*Move)(nil),           // 31: roamfs.Move
+	(*ExpectRemoval)(nil),  // 32: roamfs.ExpectRemoval
+	(*AuditExtents)(nil),   // 33: roamfs.AuditExtents
+	(*ExtentClaim)(nil),    // 34: roamfs.ExtentClaim
+	(*TransactionID)(nil),  // 35: roamfs.TransactionID
+	(*Origin)(nil),         // 36: roamfs.Origin
+	(*Prepare)(nil),        // 37: roamfs.Prepare
+	(*Resolve)(nil),        // 38: roamfs.Resolve
+	(*QueryDecision)(nil),  // 39: roamfs.QueryDecision
+	(*Stage)(nil),          // 40: roamfs.Stage
+	(*Deliver)(nil),        // 41: roamfs.Deliver
+	(*Transfer)(nil),       // 42: roamfs.Transfer
+	(*Row)(nil),            // 43: roamfs.Row
+	(*PullMoves)(nil),      // 44: roamfs.PullMoves
+	(*RevokePin)(nil),      // 45: roamfs.RevokePin
+	(*EnsureAnchor)(nil),   // 46: roamfs.EnsureAnchor
+	(*FindChildren)(nil),   // 47: roamfs.FindChildren
+	(*ChildLink)(nil),      // 48: roamfs.ChildLink
+	(*Pointer)(nil),        // 49: roamfs.Pointer
+	(*SetPin)(nil),         // 50: roamfs.SetPin
+	(*TreeReply)(nil),      // 51: roamfs.TreeReply
+	(*Inode)(nil),          // 52: roamfs.Inode
+	(*Entry)(nil),          // 53: roamfs.Entry
+	(*Operation)(nil),      // 54: roamfs.Operation
+	(*CommitWrite)(nil),    // 55: roamfs.CommitWrite
+	(*SetAttributes)(nil),  // 56: roamfs.SetAttributes
+	(*Seal)(nil),           // 57: roamfs.Seal
+	(*FreezeTree)(nil),     // 58: roamfs.FreezeTree
+	(*AddReferences)(nil),  // 59: roamfs.AddReferences
+	(*DetachChildren)(nil), // 60: roamfs.DetachChildren
+	(*Lock)(nil),           // 61: roamfs.Lock
+	(*Extent)(nil),         // 62: roamfs.Extent
+	(*ParentLink)(nil),     // 63: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	47, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	49, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	8,  // 5: roamfs.Message.read:type_name -> roamfs.Read
 	12, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
-	20, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	25, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	28, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	29, // 10: roamfs.Message.move:type_name -> roamfs.Move
+	22, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
+	27, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	30, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	31, // 10: roamfs.Message.move:type_name -> roamfs.Move
 	10, // 11: roamfs.Message.warm:type_name -> roamfs.Warm
-	30, // 12: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
-	24, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	26, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
-	31, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	35, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	36, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	37, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	38, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
-	39, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	42, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	43, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	44, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
-	45, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	48, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	32, // 12: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
+	26, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	28, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
+	33, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	37, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	38, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	39, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	40, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
+	41, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	44, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	45, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	46, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
+	47, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	50, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
 	9,  // 26: roamfs.Message.push:type_name -> roamfs.Push
-	27, // 27: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	1,  // 28: roamfs.Reply.code:type_name -> roamfs.Code
-	47, // 29: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	11, // 30: roamfs.Reply.grants:type_name -> roamfs.Grant
-	22, // 31: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,  // 32: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	47, // 33: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	46, // 34: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	7,  // 35: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	6,  // 36: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	49, // 37: roamfs.Grant.inode:type_name -> roamfs.Inode
-	50, // 38: roamfs.Grant.entries:type_name -> roamfs.Entry
-	14, // 39: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	19, // 40: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	13, // 41: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	19, // 42: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	15, // 43: roamfs.Mutation.create:type_name -> roamfs.Create
-	16, // 44: roamfs.Mutation.link:type_name -> roamfs.Link
-	17, // 45: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	18, // 46: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	51, // 47: roamfs.Mutation.update:type_name -> roamfs.Operation
-	52, // 48: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	53, // 49: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	50, // 50: roamfs.Link.entry:type_name -> roamfs.Entry
-	50, // 51: roamfs.Remove.entry:type_name -> roamfs.Entry
-	50, // 52: roamfs.Rename.source:type_name -> roamfs.Entry
-	50, // 53: roamfs.Rename.target:type_name -> roamfs.Entry
-	21, // 54: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	23, // 55: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	19, // 56: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	19, // 57: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	19, // 58: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	54, // 59: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	51, // 60: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	54, // 61: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	32, // 62: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	55, // 63: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14, // 64: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13, // 65: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	33, // 66: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	34, // 67: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	51, // 68: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	19, // 69: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	33, // 70: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	33, // 71: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	32, // 72: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	41, // 73: roamfs.Transfer.rows:type_name -> roamfs.Row
-	56, // 74: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	50, // 75: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	29, // 27: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	17, // 28: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	1,  // 29: roamfs.Reply.code:type_name -> roamfs.Code
+	49, // 30: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	11, // 31: roamfs.Reply.grants:type_name -> roamfs.Grant
+	24, // 32: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,  // 33: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	49, // 34: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	48, // 35: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	7,  // 36: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	6,  // 37: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	51, // 38: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	52, // 39: roamfs.Grant.inode:type_name -> roamfs.Inode
+	53, // 40: roamfs.Grant.entries:type_name -> roamfs.Entry
+	14, // 41: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	21, // 42: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	13, // 43: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	21, // 44: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
+	15, // 45: roamfs.Mutation.create:type_name -> roamfs.Create
+	18, // 46: roamfs.Mutation.link:type_name -> roamfs.Link
+	19, // 47: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	20, // 48: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	54, // 49: roamfs.Mutation.update:type_name -> roamfs.Operation
+	16, // 50: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	55, // 51: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	56, // 52: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	52, // 53: roamfs.Create.template:type_name -> roamfs.Inode
+	57, // 54: roamfs.Publish.seal:type_name -> roamfs.Seal
+	14, // 55: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	52, // 56: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	58, // 57: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	59, // 58: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	60, // 59: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	53, // 60: roamfs.Link.entry:type_name -> roamfs.Entry
+	53, // 61: roamfs.Remove.entry:type_name -> roamfs.Entry
+	53, // 62: roamfs.Rename.source:type_name -> roamfs.Entry
+	53, // 63: roamfs.Rename.target:type_name -> roamfs.Entry
+	23, // 64: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	25, // 65: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	21, // 66: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	21, // 67: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	21, // 68: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	61, // 69: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	54, // 70: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	61, // 71: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	34, // 72: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	62, // 73: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14, // 74: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13, // 75: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	35, // 76: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	36, // 77: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	54, // 78: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	21, // 79: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	35, // 80: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	35, // 81: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	34, // 82: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	43, // 83: roamfs.Transfer.rows:type_name -> roamfs.Row
+	63, // 84: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	53, // 85: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -4401,6 +4839,7 @@ func file_message_proto_init() {
 		return
 	}
 	file_fragment_proto_init()
+	file_seal_proto_init()
 	file_message_proto_msgTypes[1].OneofWrappers = []any{
 		(*Message_Reply)(nil),
 		(*Message_Read)(nil),
@@ -4426,6 +4865,7 @@ func file_message_proto_init() {
 		(*Message_SetPin)(nil),
 		(*Message_Push)(nil),
 		(*Message_FindReferences)(nil),
+		(*Message_TreeRequest)(nil),
 	}
 	file_message_proto_msgTypes[8].OneofWrappers = []any{}
 	file_message_proto_msgTypes[9].OneofWrappers = []any{
@@ -4434,6 +4874,20 @@ func file_message_proto_init() {
 		(*Mutation_Remove)(nil),
 		(*Mutation_Rename)(nil),
 		(*Mutation_Update)(nil),
+		(*Mutation_Publish)(nil),
+	}
+	file_message_proto_msgTypes[14].OneofWrappers = []any{
+		(*TreeRequest_CreateDraft)(nil),
+		(*TreeRequest_Freeze)(nil),
+		(*TreeRequest_Thaw)(nil),
+		(*TreeRequest_AddReferences)(nil),
+		(*TreeRequest_ListWriters)(nil),
+		(*TreeRequest_AdvanceCopies)(nil),
+		(*TreeRequest_QueryDraft)(nil),
+		(*TreeRequest_Detach)(nil),
+		(*TreeRequest_DropReferences)(nil),
+		(*TreeRequest_EnsureCopy)(nil),
+		(*TreeRequest_CountPending)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4441,7 +4895,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

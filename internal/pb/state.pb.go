@@ -41,6 +41,10 @@ type Command struct {
 	//	*Command_RevokePin
 	//	*Command_DropPins
 	//	*Command_ClearAnchorRequests
+	//	*Command_CreateDraft
+	//	*Command_FreezeFragments
+	//	*Command_ThawFragments
+	//	*Command_ChangeReferences
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -209,6 +213,42 @@ func (x *Command) GetClearAnchorRequests() *ClearAnchorRequests {
 	return nil
 }
 
+func (x *Command) GetCreateDraft() *CreateDraft {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CreateDraft); ok {
+			return x.CreateDraft
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFreezeFragments() *FreezeFragments {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FreezeFragments); ok {
+			return x.FreezeFragments
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetThawFragments() *ThawFragments {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ThawFragments); ok {
+			return x.ThawFragments
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetChangeReferences() *ChangeReferences {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ChangeReferences); ok {
+			return x.ChangeReferences
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -270,6 +310,22 @@ type Command_ClearAnchorRequests struct {
 	ClearAnchorRequests *ClearAnchorRequests `protobuf:"bytes,14,opt,name=clear_anchor_requests,json=clearAnchorRequests,proto3,oneof"`
 }
 
+type Command_CreateDraft struct {
+	CreateDraft *CreateDraft `protobuf:"bytes,30,opt,name=create_draft,json=createDraft,proto3,oneof"`
+}
+
+type Command_FreezeFragments struct {
+	FreezeFragments *FreezeFragments `protobuf:"bytes,31,opt,name=freeze_fragments,json=freezeFragments,proto3,oneof"`
+}
+
+type Command_ThawFragments struct {
+	ThawFragments *ThawFragments `protobuf:"bytes,32,opt,name=thaw_fragments,json=thawFragments,proto3,oneof"`
+}
+
+type Command_ChangeReferences struct {
+	ChangeReferences *ChangeReferences `protobuf:"bytes,33,opt,name=change_references,json=changeReferences,proto3,oneof"`
+}
+
 func (*Command_CreateRoot) isCommand_Kind() {}
 
 func (*Command_Execute) isCommand_Kind() {}
@@ -298,6 +354,260 @@ func (*Command_DropPins) isCommand_Kind() {}
 
 func (*Command_ClearAnchorRequests) isCommand_Kind() {}
 
+func (*Command_CreateDraft) isCommand_Kind() {}
+
+func (*Command_FreezeFragments) isCommand_Kind() {}
+
+func (*Command_ThawFragments) isCommand_Kind() {}
+
+func (*Command_ChangeReferences) isCommand_Kind() {}
+
+type CreateDraft struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Origin *Origin                `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	TimeNs int64                  `protobuf:"fixed64,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// template is TreeRequest.create_draft.
+	Template      *Inode `protobuf:"bytes,3,opt,name=template,proto3" json:"template,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateDraft) Reset() {
+	*x = CreateDraft{}
+	mi := &file_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateDraft) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateDraft) ProtoMessage() {}
+
+func (x *CreateDraft) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateDraft.ProtoReflect.Descriptor instead.
+func (*CreateDraft) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CreateDraft) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *CreateDraft) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *CreateDraft) GetTemplate() *Inode {
+	if x != nil {
+		return x.Template
+	}
+	return nil
+}
+
+// FreezeFragments skips the targets that have an intent, a write lease or the freeze of another draft.
+type FreezeFragments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *FreezeTree            `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Credentials   *Credentials           `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeFragments) Reset() {
+	*x = FreezeFragments{}
+	mi := &file_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeFragments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeFragments) ProtoMessage() {}
+
+func (x *FreezeFragments) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeFragments.ProtoReflect.Descriptor instead.
+func (*FreezeFragments) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FreezeFragments) GetRequest() *FreezeTree {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *FreezeFragments) GetCredentials() *Credentials {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+// ThawFragments ends or retires the freezes of a draft that has been decided.
+type ThawFragments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Draft         uint64                 `protobuf:"fixed64,1,opt,name=draft,proto3" json:"draft,omitempty"`
+	IsSealed      bool                   `protobuf:"varint,2,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	Fragments     []uint64               `protobuf:"fixed64,3,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ThawFragments) Reset() {
+	*x = ThawFragments{}
+	mi := &file_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ThawFragments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ThawFragments) ProtoMessage() {}
+
+func (x *ThawFragments) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ThawFragments.ProtoReflect.Descriptor instead.
+func (*ThawFragments) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ThawFragments) GetDraft() uint64 {
+	if x != nil {
+		return x.Draft
+	}
+	return 0
+}
+
+func (x *ThawFragments) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
+}
+
+func (x *ThawFragments) GetFragments() []uint64 {
+	if x != nil {
+		return x.Fragments
+	}
+	return nil
+}
+
+type ChangeReferences struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// added references are pending with is_pending, unless they exist.
+	Added     []*Reference `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
+	IsPending bool         `protobuf:"varint,2,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// settled references are no longer pending: their extents are durable at this site.
+	Settled []*Reference `protobuf:"bytes,3,rep,name=settled,proto3" json:"settled,omitempty"`
+	// A removal is ignored if the reference has another stamp by now.
+	Removed       []*Reference `protobuf:"bytes,4,rep,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeReferences) Reset() {
+	*x = ChangeReferences{}
+	mi := &file_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeReferences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeReferences) ProtoMessage() {}
+
+func (x *ChangeReferences) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeReferences.ProtoReflect.Descriptor instead.
+func (*ChangeReferences) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChangeReferences) GetAdded() []*Reference {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *ChangeReferences) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+func (x *ChangeReferences) GetSettled() []*Reference {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+func (x *ChangeReferences) GetRemoved() []*Reference {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
 type FragmentList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fragments     []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
@@ -307,7 +617,7 @@ type FragmentList struct {
 
 func (x *FragmentList) Reset() {
 	*x = FragmentList{}
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +629,7 @@ func (x *FragmentList) String() string {
 func (*FragmentList) ProtoMessage() {}
 
 func (x *FragmentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +642,7 @@ func (x *FragmentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentList.ProtoReflect.Descriptor instead.
 func (*FragmentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{1}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FragmentList) GetFragments() []uint64 {
@@ -353,7 +663,7 @@ type ClearAnchorRequests struct {
 
 func (x *ClearAnchorRequests) Reset() {
 	*x = ClearAnchorRequests{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +675,7 @@ func (x *ClearAnchorRequests) String() string {
 func (*ClearAnchorRequests) ProtoMessage() {}
 
 func (x *ClearAnchorRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +688,7 @@ func (x *ClearAnchorRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearAnchorRequests.ProtoReflect.Descriptor instead.
 func (*ClearAnchorRequests) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClearAnchorRequests) GetDirectories() []uint64 {
@@ -404,7 +714,7 @@ type CreateRoot struct {
 
 func (x *CreateRoot) Reset() {
 	*x = CreateRoot{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +726,7 @@ func (x *CreateRoot) String() string {
 func (*CreateRoot) ProtoMessage() {}
 
 func (x *CreateRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +739,7 @@ func (x *CreateRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRoot.ProtoReflect.Descriptor instead.
 func (*CreateRoot) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateRoot) GetTimeNs() int64 {
@@ -458,7 +768,7 @@ type Execute struct {
 
 func (x *Execute) Reset() {
 	*x = Execute{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +780,7 @@ func (x *Execute) String() string {
 func (*Execute) ProtoMessage() {}
 
 func (x *Execute) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +793,7 @@ func (x *Execute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Execute.ProtoReflect.Descriptor instead.
 func (*Execute) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Execute) GetOrigin() *Origin {
@@ -539,7 +849,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +861,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +874,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Decision) GetTransaction() *TransactionID {
@@ -593,7 +903,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +915,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +928,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Participant) GetFragment() uint64 {
@@ -653,7 +963,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +975,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +988,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Intent) GetPrepare() *Prepare {
@@ -704,7 +1014,7 @@ type IntentList struct {
 
 func (x *IntentList) Reset() {
 	*x = IntentList{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +1026,7 @@ func (x *IntentList) String() string {
 func (*IntentList) ProtoMessage() {}
 
 func (x *IntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +1039,7 @@ func (x *IntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentList.ProtoReflect.Descriptor instead.
 func (*IntentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IntentList) GetIntents() []*Intent {
@@ -756,7 +1066,7 @@ type MountHistory struct {
 
 func (x *MountHistory) Reset() {
 	*x = MountHistory{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +1078,7 @@ func (x *MountHistory) String() string {
 func (*MountHistory) ProtoMessage() {}
 
 func (x *MountHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +1091,7 @@ func (x *MountHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountHistory.ProtoReflect.Descriptor instead.
 func (*MountHistory) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MountHistory) GetFloor() uint64 {
@@ -831,7 +1141,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +1153,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +1166,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -899,7 +1209,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1221,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1234,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Release) GetDestinationSite() uint32 {
@@ -962,7 +1272,7 @@ type ReleaseCandidate struct {
 
 func (x *ReleaseCandidate) Reset() {
 	*x = ReleaseCandidate{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1284,7 @@ func (x *ReleaseCandidate) String() string {
 func (*ReleaseCandidate) ProtoMessage() {}
 
 func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1297,7 @@ func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCandidate.ProtoReflect.Descriptor instead.
 func (*ReleaseCandidate) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseCandidate) GetFragment() uint64 {
@@ -1035,7 +1345,7 @@ type Install struct {
 
 func (x *Install) Reset() {
 	*x = Install{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1357,7 @@ func (x *Install) String() string {
 func (*Install) ProtoMessage() {}
 
 func (x *Install) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1370,7 @@ func (x *Install) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Install.ProtoReflect.Descriptor instead.
 func (*Install) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Install) GetSourceSite() uint32 {
@@ -1087,7 +1397,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1409,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1422,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrimOutbox) GetDestinationSite() uint32 {
@@ -1141,7 +1451,7 @@ type UpdatePointers struct {
 
 func (x *UpdatePointers) Reset() {
 	*x = UpdatePointers{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1463,7 @@ func (x *UpdatePointers) String() string {
 func (*UpdatePointers) ProtoMessage() {}
 
 func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1476,7 @@ func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePointers.ProtoReflect.Descriptor instead.
 func (*UpdatePointers) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UpdatePointers) GetPeerSite() uint32 {
@@ -1207,7 +1517,7 @@ type ChangeRoster struct {
 
 func (x *ChangeRoster) Reset() {
 	*x = ChangeRoster{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1529,7 @@ func (x *ChangeRoster) String() string {
 func (*ChangeRoster) ProtoMessage() {}
 
 func (x *ChangeRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1542,7 @@ func (x *ChangeRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRoster.ProtoReflect.Descriptor instead.
 func (*ChangeRoster) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeRoster) GetSite() uint32 {
@@ -1284,7 +1594,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1606,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1619,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -1330,7 +1640,8 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\"\x8c\x06\n" +
+	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\n" +
+	"seal.proto\"\x95\b\n" +
 	"\aCommand\x125\n" +
 	"\vcreate_root\x18\x01 \x01(\v2\x12.roamfs.CreateRootH\x00R\n" +
 	"createRoot\x12+\n" +
@@ -1349,8 +1660,29 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"revoke_pin\x18\f \x01(\v2\x11.roamfs.RevokePinH\x00R\trevokePin\x123\n" +
 	"\tdrop_pins\x18\r \x01(\v2\x14.roamfs.FragmentListH\x00R\bdropPins\x12Q\n" +
-	"\x15clear_anchor_requests\x18\x0e \x01(\v2\x1b.roamfs.ClearAnchorRequestsH\x00R\x13clearAnchorRequestsB\x06\n" +
-	"\x04kind\",\n" +
+	"\x15clear_anchor_requests\x18\x0e \x01(\v2\x1b.roamfs.ClearAnchorRequestsH\x00R\x13clearAnchorRequests\x128\n" +
+	"\fcreate_draft\x18\x1e \x01(\v2\x13.roamfs.CreateDraftH\x00R\vcreateDraft\x12D\n" +
+	"\x10freeze_fragments\x18\x1f \x01(\v2\x17.roamfs.FreezeFragmentsH\x00R\x0ffreezeFragments\x12>\n" +
+	"\x0ethaw_fragments\x18  \x01(\v2\x15.roamfs.ThawFragmentsH\x00R\rthawFragments\x12G\n" +
+	"\x11change_references\x18! \x01(\v2\x18.roamfs.ChangeReferencesH\x00R\x10changeReferencesB\x06\n" +
+	"\x04kind\"y\n" +
+	"\vCreateDraft\x12&\n" +
+	"\x06origin\x18\x01 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12)\n" +
+	"\btemplate\x18\x03 \x01(\v2\r.roamfs.InodeR\btemplate\"v\n" +
+	"\x0fFreezeFragments\x12,\n" +
+	"\arequest\x18\x01 \x01(\v2\x12.roamfs.FreezeTreeR\arequest\x125\n" +
+	"\vcredentials\x18\x02 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\"`\n" +
+	"\rThawFragments\x12\x14\n" +
+	"\x05draft\x18\x01 \x01(\x06R\x05draft\x12\x1b\n" +
+	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12\x1c\n" +
+	"\tfragments\x18\x03 \x03(\x06R\tfragments\"\xb4\x01\n" +
+	"\x10ChangeReferences\x12'\n" +
+	"\x05added\x18\x01 \x03(\v2\x11.roamfs.ReferenceR\x05added\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x02 \x01(\bR\tisPending\x12+\n" +
+	"\asettled\x18\x03 \x03(\v2\x11.roamfs.ReferenceR\asettled\x12+\n" +
+	"\aremoved\x18\x04 \x03(\v2\x11.roamfs.ReferenceR\aremoved\",\n" +
 	"\fFragmentList\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\"\\\n" +
 	"\x13ClearAnchorRequests\x12 \n" +
@@ -1439,75 +1771,93 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),             // 0: roamfs.Command
-	(*FragmentList)(nil),        // 1: roamfs.FragmentList
-	(*ClearAnchorRequests)(nil), // 2: roamfs.ClearAnchorRequests
-	(*CreateRoot)(nil),          // 3: roamfs.CreateRoot
-	(*Execute)(nil),             // 4: roamfs.Execute
-	(*Decision)(nil),            // 5: roamfs.Decision
-	(*Participant)(nil),         // 6: roamfs.Participant
-	(*Intent)(nil),              // 7: roamfs.Intent
-	(*IntentList)(nil),          // 8: roamfs.IntentList
-	(*MountHistory)(nil),        // 9: roamfs.MountHistory
-	(*Outcome)(nil),             // 10: roamfs.Outcome
-	(*Release)(nil),             // 11: roamfs.Release
-	(*ReleaseCandidate)(nil),    // 12: roamfs.ReleaseCandidate
-	(*Install)(nil),             // 13: roamfs.Install
-	(*TrimOutbox)(nil),          // 14: roamfs.TrimOutbox
-	(*UpdatePointers)(nil),      // 15: roamfs.UpdatePointers
-	(*ChangeRoster)(nil),        // 16: roamfs.ChangeRoster
-	(*Pin)(nil),                 // 17: roamfs.Pin
-	(*Prepare)(nil),             // 18: roamfs.Prepare
-	(*Resolve)(nil),             // 19: roamfs.Resolve
-	(*TransactionID)(nil),       // 20: roamfs.TransactionID
-	(*Inode)(nil),               // 21: roamfs.Inode
-	(*RevokePin)(nil),           // 22: roamfs.RevokePin
-	(*Origin)(nil),              // 23: roamfs.Origin
-	(*Operation)(nil),           // 24: roamfs.Operation
-	(*Abandoned)(nil),           // 25: roamfs.Abandoned
-	(Code)(0),                   // 26: roamfs.Code
-	(*Extent)(nil),              // 27: roamfs.Extent
-	(*Deliver)(nil),             // 28: roamfs.Deliver
-	(*Pointer)(nil),             // 29: roamfs.Pointer
+	(*CreateDraft)(nil),         // 1: roamfs.CreateDraft
+	(*FreezeFragments)(nil),     // 2: roamfs.FreezeFragments
+	(*ThawFragments)(nil),       // 3: roamfs.ThawFragments
+	(*ChangeReferences)(nil),    // 4: roamfs.ChangeReferences
+	(*FragmentList)(nil),        // 5: roamfs.FragmentList
+	(*ClearAnchorRequests)(nil), // 6: roamfs.ClearAnchorRequests
+	(*CreateRoot)(nil),          // 7: roamfs.CreateRoot
+	(*Execute)(nil),             // 8: roamfs.Execute
+	(*Decision)(nil),            // 9: roamfs.Decision
+	(*Participant)(nil),         // 10: roamfs.Participant
+	(*Intent)(nil),              // 11: roamfs.Intent
+	(*IntentList)(nil),          // 12: roamfs.IntentList
+	(*MountHistory)(nil),        // 13: roamfs.MountHistory
+	(*Outcome)(nil),             // 14: roamfs.Outcome
+	(*Release)(nil),             // 15: roamfs.Release
+	(*ReleaseCandidate)(nil),    // 16: roamfs.ReleaseCandidate
+	(*Install)(nil),             // 17: roamfs.Install
+	(*TrimOutbox)(nil),          // 18: roamfs.TrimOutbox
+	(*UpdatePointers)(nil),      // 19: roamfs.UpdatePointers
+	(*ChangeRoster)(nil),        // 20: roamfs.ChangeRoster
+	(*Pin)(nil),                 // 21: roamfs.Pin
+	(*Prepare)(nil),             // 22: roamfs.Prepare
+	(*Resolve)(nil),             // 23: roamfs.Resolve
+	(*TransactionID)(nil),       // 24: roamfs.TransactionID
+	(*Inode)(nil),               // 25: roamfs.Inode
+	(*RevokePin)(nil),           // 26: roamfs.RevokePin
+	(*Origin)(nil),              // 27: roamfs.Origin
+	(*FreezeTree)(nil),          // 28: roamfs.FreezeTree
+	(*Credentials)(nil),         // 29: roamfs.Credentials
+	(*Reference)(nil),           // 30: roamfs.Reference
+	(*Operation)(nil),           // 31: roamfs.Operation
+	(*Abandoned)(nil),           // 32: roamfs.Abandoned
+	(Code)(0),                   // 33: roamfs.Code
+	(*Extent)(nil),              // 34: roamfs.Extent
+	(*Deliver)(nil),             // 35: roamfs.Deliver
+	(*Pointer)(nil),             // 36: roamfs.Pointer
 }
 var file_state_proto_depIdxs = []int32{
-	3,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
-	4,  // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	18, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	19, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	20, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
-	11, // 5: roamfs.Command.release:type_name -> roamfs.Release
-	13, // 6: roamfs.Command.install:type_name -> roamfs.Install
-	14, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
-	15, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
-	16, // 9: roamfs.Command.change_roster:type_name -> roamfs.ChangeRoster
-	21, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	22, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
-	1,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
-	2,  // 13: roamfs.Command.clear_anchor_requests:type_name -> roamfs.ClearAnchorRequests
-	23, // 14: roamfs.Execute.origin:type_name -> roamfs.Origin
-	24, // 15: roamfs.Execute.operations:type_name -> roamfs.Operation
-	5,  // 16: roamfs.Execute.decision:type_name -> roamfs.Decision
-	10, // 17: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	20, // 18: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
-	6,  // 19: roamfs.Decision.participants:type_name -> roamfs.Participant
-	18, // 20: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	7,  // 21: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	10, // 22: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	25, // 23: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	26, // 24: roamfs.Outcome.code:type_name -> roamfs.Code
-	12, // 25: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	27, // 26: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	28, // 27: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	29, // 28: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	21, // 29: roamfs.Pin.inode:type_name -> roamfs.Inode
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	7,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
+	8,  // 1: roamfs.Command.execute:type_name -> roamfs.Execute
+	22, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	23, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	24, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	15, // 5: roamfs.Command.release:type_name -> roamfs.Release
+	17, // 6: roamfs.Command.install:type_name -> roamfs.Install
+	18, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
+	19, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
+	20, // 9: roamfs.Command.change_roster:type_name -> roamfs.ChangeRoster
+	25, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	26, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	5,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
+	6,  // 13: roamfs.Command.clear_anchor_requests:type_name -> roamfs.ClearAnchorRequests
+	1,  // 14: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
+	2,  // 15: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
+	3,  // 16: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
+	4,  // 17: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
+	27, // 18: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	25, // 19: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	28, // 20: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	29, // 21: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	30, // 22: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	30, // 23: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	30, // 24: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	27, // 25: roamfs.Execute.origin:type_name -> roamfs.Origin
+	31, // 26: roamfs.Execute.operations:type_name -> roamfs.Operation
+	9,  // 27: roamfs.Execute.decision:type_name -> roamfs.Decision
+	14, // 28: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	24, // 29: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
+	10, // 30: roamfs.Decision.participants:type_name -> roamfs.Participant
+	22, // 31: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	11, // 32: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	14, // 33: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	32, // 34: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	33, // 35: roamfs.Outcome.code:type_name -> roamfs.Code
+	16, // 36: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	34, // 37: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	35, // 38: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	36, // 39: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	25, // 40: roamfs.Pin.inode:type_name -> roamfs.Inode
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1517,6 +1867,7 @@ func file_state_proto_init() {
 	}
 	file_fragment_proto_init()
 	file_message_proto_init()
+	file_seal_proto_init()
 	file_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_CreateRoot)(nil),
 		(*Command_Execute)(nil),
@@ -1532,15 +1883,19 @@ func file_state_proto_init() {
 		(*Command_RevokePin)(nil),
 		(*Command_DropPins)(nil),
 		(*Command_ClearAnchorRequests)(nil),
+		(*Command_CreateDraft)(nil),
+		(*Command_FreezeFragments)(nil),
+		(*Command_ThawFragments)(nil),
+		(*Command_ChangeReferences)(nil),
 	}
-	file_state_proto_msgTypes[16].OneofWrappers = []any{}
+	file_state_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,7 +19,7 @@ func (volume *Volume) Lookup(ctx context.Context, directory uint64, name string)
 		found, err := volume.findEntry(ctx, Name{directory, name}, goneChild != 0)
 		child := found.Entry.GetChild()
 		if err != nil || child == 0 {
-			return Entry{Horizon: found.Horizon}, err
+			return Entry{Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
 		}
 		view, attributes, err := volume.readAttributes(ctx, child, session.Query{Link: session.Link{Directory: directory, Name: name}})
 		if errors.Is(err, syscall.ESTALE) && child != goneChild {
@@ -37,7 +37,7 @@ func (volume *Volume) Lookup(ctx context.Context, directory uint64, name string)
 		if err == nil && view.IsMiss && fragment.IsDirectory(child) {
 			volume.recordDirectoryMiss(view)
 		}
-		return Entry{Attributes: attributes, Horizon: found.Horizon}, err
+		return Entry{Attributes: attributes, Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
 	}
 }
 
@@ -63,7 +63,7 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 	}
 	volume.observeListing(view)
 	volume.ahead.addCredit(listingCredit)
-	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon}
+	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon, IsSealed: fragment.IsSealed(directory)}
 	if links := view.Inode.Links; len(links) > 0 {
 		listing.Parent = links[0].Directory
 	}

@@ -25,6 +25,9 @@ type Attributes struct {
 	Horizon clock.Instant
 	// BufferHorizon is, with IsBuffered, the end of the lease until which only this mount can change the file, or 0.
 	BufferHorizon clock.Instant
+	// IsSealed reports that the inode is in a sealed tree. Its attributes and bytes never change, so they
+	// may be cached beyond Horizon.
+	IsSealed bool
 }
 
 // Entry is the result of a lookup or of the creation of a name.
@@ -34,6 +37,8 @@ type Entry struct {
 	// Horizon is the end of the lease on the name, whether or not it exists. If it is 0, the
 	// result must not be cached.
 	Horizon clock.Instant
+	// IsSealed reports that the directory is sealed, so the name never changes. The name of a sealed root can.
+	IsSealed bool
 }
 
 // Listing is a snapshot of a directory.
@@ -44,6 +49,8 @@ type Listing struct {
 	Parent uint64
 	// Horizon is the end of the lease on Entries. If it is 0, they must not be cached.
 	Horizon clock.Instant
+	// IsSealed reports that Entries never changes. The Parent of a sealed root can.
+	IsSealed bool
 }
 
 // Statistics is the capacity of the mount's site.
