@@ -138,15 +138,17 @@ b8319d9 passed this check, and still lost a SQLite commit, served stale mappings
 - **`EIO` needs a lease that a fault can have ended.** It was accepted from any write on a descriptor that had been open during any fault.
   Now the descriptor must have had unsaved writes or a lock then, or the write itself must overlap the fault.
 
-Two allowances follow from the kernel. A cached page is served with no request and no timeout, so a mount whose process is paused or dead
+Three allowances follow from the kernel. A cached page is served with no request and no timeout, so a mount whose process is paused or dead
 cannot drop it; such reads are counted and not checked. And FUSE does not report `mmap`, nor through which descriptor a page was
-dirtied, so a lost store may fail every writer of that file on that mount.
+dirtied, so a lost store may fail every writer of that file on that mount. Nor does it report `RWF_APPEND`, so an io_uring write that
+another mount overtakes may fail with `EAGAIN`, without effect.
 
 | Build and flags | Violations |
 |---|---|
 | b8319d9, default | 1,049 `slots`, 25 `lost_lock`, 15 `append_once`, 10 `linearizable`, 4 `available`, and from the deadlock 36 `progress` and 26 `refusal`, in 125,404 operations |
 | b8319d9, `--profiles siblings --faults clock-jump` | 53 `hang`; the run ended itself after 67 s |
 | Without `CAP_ASYNC_DIO`, a fix for reordered appends | A short io_uring read returned the file repeated until the buffer was full: the kernel's synchronous path does not advance the position for the retry |
+| The first leases on pages | `ftruncate` and `copy_file_range` on one mount waited for each other. `RWF_APPEND` overwrote a saved append that it overlapped, 4 times in 90 appends |
 | The first fix of lost locks | The Go client's `Truncate` still succeeded |
 
 ## Runs with overlapping faults and clock jumps

@@ -170,9 +170,15 @@ func (o *Operation) HasResult() bool {
 	case syscall.EEXIST:
 		return o.Kind == KindCreate || o.Kind == KindRename
 	case syscall.EAGAIN:
-		return o.Kind.IsLock()
+		return o.Kind.IsLock() || o.IsRejectedWrite()
 	}
 	return false
+}
+
+// IsRejectedWrite reports whether the operation is an io_uring write that failed with EAGAIN, and so
+// had no effect. A mount cannot tell whether it has RWF_APPEND, which matters if the size changes meanwhile.
+func (o *Operation) IsRejectedWrite() bool {
+	return o.Errno == syscall.EAGAIN && o.Method == MethodIOUring && o.Kind.IsMutation()
 }
 
 // Precedes reports whether the operation returned before other was called.

@@ -88,6 +88,20 @@ func (c *checker) canReportLoss(operation *history.Operation, leaseNs int64) boo
 	})
 }
 
+// checkRejectedWrites checks that each rejected write overlaps a mutation by another mount, and returns
+// the other operations.
+func (c *checker) checkRejectedWrites(operations []*history.Operation) []*history.Operation {
+	for _, write := range operations {
+		isOverlapping := func(other *history.Operation) bool {
+			return other.Mount != write.Mount && other.Kind.IsMutation() && !write.Precedes(other) && buildEntry(other).Return >= write.CallNs
+		}
+		if write.IsRejectedWrite() && (write.Class == history.ClassSlots || !slices.ContainsFunc(operations, isOverlapping)) {
+			c.addViolation(RuleAvailable, write.Path, "a write fails with EAGAIN although no other mount changes the file's size", write)
+		}
+	}
+	return slices.DeleteFunc(operations, (*history.Operation).IsRejectedWrite)
+}
+
 // getOpenTime returns when the operation's descriptor was opened, or else when it was called.
 func (c *checker) getOpenTime(operation *history.Operation) int64 {
 	return cmp.Or(c.operationsByID[operation.Handle], operation).CallNs

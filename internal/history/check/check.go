@@ -201,8 +201,12 @@ func (c *checker) findFinalRead(operations []*history.Operation) *history.Operat
 }
 
 func (c *checker) checkObject(operations []*history.Operation) {
+	object := operations[0].Object
 	keepReturnedPages(operations)
-	switch object := operations[0].Object; object.Class {
+	if operations = c.checkRejectedWrites(operations); len(operations) == 0 {
+		return
+	}
+	switch object.Class {
 	case history.ClassFile:
 		c.checkContent(operations)
 	case history.ClassSave:

@@ -39,7 +39,7 @@ func (l *logCheck) checkFinalContent(operations []*history.Operation) bool {
 	for _, run := range l.final.Runs {
 		operation := l.operationsByID[run.Stamp]
 		switch {
-		case operation == nil || operation.Kind != history.KindAppend || operation.Path != l.final.Path:
+		case operation == nil || operation.Kind != history.KindAppend || operation.Path != l.final.Path || operation.IsRejectedWrite():
 			l.addAppendViolation(fmt.Sprintf("no append wrote %s at offset %d", run, end), l.appends[max(0, len(l.appends)-2):]...)
 		case run.Index != 0 || run.Count != operation.Count:
 			l.addAppendViolation(fmt.Sprintf("only the part %s of an append is at offset %d", run, end), operation)

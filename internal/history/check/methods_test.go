@@ -120,6 +120,31 @@ func TestHistoriesWithManyRefusedWrites(t *testing.T) {
 	})
 }
 
+func TestRejectedWrites(t *testing.T) {
+	rejectAppend := func(method history.Method, isOverlapping, hasEffect bool) func(*builder) {
+		return func(b *builder) {
+			startNs := b.nowNs
+			runs := history.Runs{b.addWrite("b", appendTwo, 0)}
+			rejected := b.addOperation("a", history.Operation{Kind: history.KindAppend, Count: 1, Method: method, Errno: syscall.EAGAIN})
+			if isOverlapping {
+				rejected.CallNs = startNs
+			}
+			if hasEffect {
+				runs = append(runs, history.Run{Stamp: rejected.ID, Count: 1})
+			}
+			b.addFinalRead(runs...)
+		}
+	}
+	for class, rule := range map[history.Class]Rule{history.ClassFile: RuleLinearizable, history.ClassLog: RuleAppend} {
+		runCases(t, class, map[string]historyCase{
+			"during another append": {"", rejectAppend(history.MethodIOUring, true, false)},
+			"after another append":  {RuleAvailable, rejectAppend(history.MethodIOUring, false, false)},
+			"of pwritev2":           {RuleAvailable, rejectAppend(history.MethodVectored, true, false)},
+			"with an effect":        {rule, rejectAppend(history.MethodIOUring, true, true)},
+		})
+	}
+}
+
 func TestSlotHistories(t *testing.T) {
 	// "a" writes twice, saves the first and then calls fsync with errnos. choose selects what "b" reads.
 	readAfterWrites := func(method history.Method, choose func(first, second history.ID) []history.ID, errnos ...syscall.Errno) func(*builder) {
