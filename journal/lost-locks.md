@@ -14,7 +14,9 @@ mutex, at a round trip and a probe per attempt, and the holder's unlock queued b
 | **Require a remaining lock in each change, and compare only inodes of a later version** | Chosen. A fence ends all of a mount's locks on a file and raises the version, so one bit suffices, and a read costs no request. |
 
 The first version also failed a new lock call on the affected descriptor. Programs that take a second range
-do not expect that, and the new lock is real, so it now succeeds; the I/O still fails.
+do not expect that, so the second version granted every new lock and failed only the I/O. That was wrong for SQLite: it
+got its exclusive lock, completed its journal, failed to write, and left the database locked with a journal of outdated pages.
+Now a lock on another range succeeds, and one on a lost range fails.
 
 Failing every descriptor of the file on the mount was simpler, but stops unrelated readers. Failing only the locking descriptor
 misses `fcntl` locks, which belong to the process. The kernel names the lock owner in direct reads, writes and truncations, so

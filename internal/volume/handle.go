@@ -27,9 +27,9 @@ type Handle struct {
 	isReleased atomic.Bool
 	// earlierStoreLoss is the file's storeLoss at the open.
 	earlierStoreLoss *error
-	// hasLostLock is set for good once a lock that the handle relies on is lost. lockLossCount is the
+	// lockLoss is set for good once a lock that the handle relies on is lost. lockLossCount is the
 	// number of the file's losses that preceded the open.
-	hasLostLock   atomic.Bool
+	lockLoss      atomic.Pointer[lockLoss]
 	lockLossCount uint64
 }
 

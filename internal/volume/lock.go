@@ -91,6 +91,9 @@ func (handle *Handle) attemptLock(lock *pb.Lock, isBlocking, mayQueue bool) erro
 		}
 		return cmp.Or(handle.getLockFailure(), err)
 	}
+	if handle.isConvertingLostLock(lock) {
+		return errLockLost
+	}
 	if mayQueue && (table.waiterCount.Load() > 0 || table.confirmed.hasConflict(lock)) {
 		return syscall.EAGAIN
 	}
@@ -106,7 +109,7 @@ func newUnlock(owner lockOwner) *pb.Lock {
 func (volume *Volume) sendLock(file *inodeState, lock *pb.Lock, holder *Handle, isBlocking bool) error {
 	table := file.getLockTable()
 	reply, err := volume.exchangeLock(file, lock, holder, isBlocking)
-	if errors.Is(err, errLockLost) {
+	if errors.Is(err, errLockLost) && !holder.isConvertingLostLock(lock) {
 		reply, err = volume.exchangeLock(file, lock, holder, isBlocking) // The handles that relied on them have the failure.
 	}
 

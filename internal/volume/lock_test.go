@@ -33,6 +33,9 @@ func TestLostLockFailsEveryCallOnItsHandlesOnly(t *testing.T) {
 			requireErrno(t, handle.SetLock(ctx, newByteLock(owner, 1, exclusive), true), 0)
 			return writeByte(handle)
 		},
+		"convert": func(handle, _ *Handle) error {
+			return handle.SetLock(ctx, newByteLock(owner, 0, pb.LockType_LOCK_TYPE_SHARED), true)
+		},
 		"unlock": func(handle, _ *Handle) error { return handle.SetLock(ctx, newUnlock(lockOwner{id: owner}), false) },
 		"close":  func(handle, _ *Handle) error { return handle.Flush(ctx, owner) },
 		"truncate": func(handle, _ *Handle) error {

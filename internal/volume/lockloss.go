@@ -33,7 +33,13 @@ type confirmedLocks struct {
 	dependents map[lockDependent]struct{}
 	// lossCount numbers the losses, and lostOwners has the latest one of each fcntl(2) owner.
 	lossCount  uint64
-	lostOwners map[uint64]uint64
+	lostOwners map[uint64]*lockLoss
+}
+
+// lockLoss is one fence of this mount on a file.
+type lockLoss struct {
+	number uint64
+	locks  []*pb.Lock
 }
 
 type lockDependent struct {
@@ -94,7 +100,7 @@ func (confirmed *confirmedLocks) addLock(lock *pb.Lock, handle *Handle, inode *p
 
 func (confirmed *confirmedLocks) addDependentLocked(owner lockOwner, handle *Handle) {
 	if confirmed.dependents == nil {
-		confirmed.dependents, confirmed.lostOwners = map[lockDependent]struct{}{}, map[uint64]uint64{}
+		confirmed.dependents, confirmed.lostOwners = map[lockDependent]struct{}{}, map[uint64]*lockLoss{}
 	}
 	confirmed.dependents[lockDependent{owner, handle}] = struct{}{}
 }
@@ -103,12 +109,13 @@ func (confirmed *confirmedLocks) addDependentLocked(owner lockOwner, handle *Han
 func (volume *Volume) failDependentsLocked(file *inodeState) {
 	confirmed := &file.getLockTable().confirmed
 	confirmed.lossCount++
+	loss := &lockLoss{confirmed.lossCount, confirmed.locks}
 	for dependent := range confirmed.dependents {
-		dependent.handle.hasLostLock.Store(true)
+		dependent.handle.lockLoss.CompareAndSwap(nil, loss)
 	}
 	for _, lock := range confirmed.locks {
 		if !lock.IsFlock {
-			confirmed.lostOwners[lock.Owner] = confirmed.lossCount
+			confirmed.lostOwners[lock.Owner] = loss
 		}
 	}
 	if len(confirmed.dependents) > 0 {
@@ -184,10 +191,25 @@ func (handle *Handle) checkLocks(inode *pb.Inode) error {
 }
 
 func (handle *Handle) getLockFailure() error {
-	if handle.hasLostLock.Load() {
+	if handle.lockLoss.Load() != nil {
 		return errLockLost
 	}
 	return nil
+}
+
+// isConvertingLostLock reports whether requested overlaps a lost lock of its owner. Granting it would tell the
+// application that it has held the range all along. SQLite would then leave a journal that undoes later commits.
+func (handle *Handle) isConvertingLostLock(requested *pb.Lock) bool {
+	if requested.Type == pb.LockType_LOCK_TYPE_UNLOCK {
+		return false
+	}
+	if !requested.IsFlock {
+		_ = handle.CheckLockOwner(requested.Owner) // It records the loss in the handle.
+	}
+	loss := handle.lockLoss.Load()
+	return loss != nil && slices.ContainsFunc(loss.locks, func(lost *pb.Lock) bool {
+		return state.HaveSameOwner(lost, requested) && lost.Start <= requested.End && requested.Start <= lost.End
+	})
 }
 
 // CheckLockOwner precedes an access through the handle by the process with the fcntl(2) owner ID owner,
@@ -200,8 +222,8 @@ func (handle *Handle) CheckLockOwner(owner uint64) error {
 	confirmed := &table.confirmed
 	confirmed.mutex.Lock()
 	defer confirmed.mutex.Unlock()
-	if confirmed.lostOwners[owner] > handle.lockLossCount {
-		handle.hasLostLock.Store(true)
+	if loss := confirmed.lostOwners[owner]; loss != nil && loss.number > handle.lockLossCount {
+		handle.lockLoss.CompareAndSwap(nil, loss)
 	} else if confirmed.hasOwnerLocked(lockOwner{id: owner}) {
 		confirmed.addDependentLocked(lockOwner{id: owner}, handle)
 	}
