@@ -138,7 +138,7 @@ b8319d9 passed this check, and still lost a SQLite commit, served stale mappings
 - **`EIO` needs a lease that a fault can have ended.** It was accepted from any write on a descriptor that had been open during any fault.
   Now the descriptor must have had unsaved writes or a lock then, or the write itself must overlap the fault.
 
-Three allowances follow from the kernel. A cached page is served with no request and no timeout, so a mount whose process is paused or dead
+Three allowances follow from the kernel. A cached page, and the end of file of an asynchronous read, is served with no request and no timeout, so a mount whose process is paused or dead
 cannot drop it; such reads are counted and not checked. And FUSE does not report `mmap`, nor through which descriptor a page was
 dirtied, so a lost store may fail every writer of that file on that mount. Nor does it report `RWF_APPEND`, so an io_uring write that
 another mount overtakes may fail with `EAGAIN`, without effect.

@@ -39,6 +39,15 @@ func TestPageCacheHistories(t *testing.T) {
 			b.addRead("a")
 		}
 	}
+	readFalseEnd := func(fault history.FaultKind) func(*builder) {
+		return func(b *builder) {
+			handle := b.addOpen("b")
+			b.addFault(fault, "b", time.Second)
+			current := b.addWrite("a", writeFour, 0)
+			b.addOperation("b", history.Operation{Kind: history.KindRead, Count: 4, Method: history.MethodAIO, Handle: handle})
+			b.addRead("a", current)
+		}
+	}
 	const mapping, busError = history.MethodSharedMapping, history.ErrnoBusError
 	runCases(t, history.ClassFile, map[string]historyCase{
 		"stale mapping":                     {RuleLinearizable, readStale(mapping, history.FaultTolerated, 0, true)},
@@ -49,6 +58,8 @@ func TestPageCacheHistories(t *testing.T) {
 		"stale AIO read of a paused mount":  {RuleLinearizable, readStale(history.MethodAIO, history.FaultMountPause, 0, true)},
 		"stale mapping of a dead mount":     {"", readStale(mapping, history.FaultMountKill, time.Minute, true)},
 		"stale mapping of the next mount":   {RuleLinearizable, readStale(mapping, history.FaultMountKill, time.Minute, false)},
+		"false end for AIO on a dead mount": {"", readFalseEnd(history.FaultMountKill)},
+		"false end for AIO in a cut":        {RuleLinearizable, readFalseEnd(history.FaultPartition)},
 		"SIGBUS in a cut":                   {"", failRead(mapping, busError, history.FaultPartition, 0)},
 		"late SIGBUS":                       {RuleRefusal, failRead(mapping, busError, history.FaultPartition, RefusalLimit+1)},
 		"SIGBUS while a node is down":       {RuleAvailable, failRead(mapping, busError, history.FaultTolerated, 0)},

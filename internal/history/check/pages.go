@@ -130,11 +130,14 @@ func samplePages(read *history.Operation, suspectBlock int64) (parts []*history.
 	return parts
 }
 
-// isReadOfStoppedMount reports whether operation may have taken its pages from the cache of a mount
-// whose process was paused or dead. The kernel sends no request for such pages and has no timeout for
-// them, so no mount can keep them current. A mount that is only cut off must drop them.
+// isReadOfStoppedMount reports whether operation may have taken its pages or its end of file from the
+// cache of a mount whose process was paused or dead. The kernel sends no request for those and has no
+// timeout for them, so no mount can keep them current. A mount that is only cut off must drop them.
 func (c *checker) isReadOfStoppedMount(operation *history.Operation) bool {
-	if operation.Kind != history.KindRead || !operation.Method.UsesPageCache() {
+	// fuse_direct_IO returns 0 without a request if the offset is past the cached size.
+	isCachedEnd := (operation.Method == history.MethodAIO || operation.Method == history.MethodIOUring) &&
+		operation.Class != history.ClassSlots && len(operation.Runs) == 0 && operation.IsSuccessful()
+	if operation.Kind != history.KindRead || !operation.Method.UsesPageCache() && !isCachedEnd {
 		return false
 	}
 	return slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
