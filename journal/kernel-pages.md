@@ -23,7 +23,7 @@ A recall revokes it, and so does a timer 500 ms before the lease ends. A closed 
 - **Pages only under a lease.** Owners withhold leases while mutations stream in, so a read can demand one, and takes a turn among the writers.
 - **Dropping around READs.** A notification blocks behind a locked page, whose READ waits for a lease, which waits for the recall.
   Those pages are empty, so the drop leaves them out and the READ reads again. A notification that blocks all the same is left behind.
-- **Lowering the size.** No notification can. The mount looks up a random name in its own root and answers with the file's inode, then reads the size back.
+- **Lowering the size.** No notification can. The mount looks up a name in an unlisted directory of its own root and answers with the file's inode, then reads the size back.
   The thread has its own descriptor table, so a killed mount still closes the device. A probe at mount time raises and lowers the size of a spare inode.
 - **Ignored replies.** A notification just before a reply makes the kernel store nothing, while `stat` returns the reply's values. That
   keeps the marker without a lease. It also removes the wait for the previous attribute timeout, unless the permissions have changed.
@@ -44,6 +44,8 @@ A recall revokes it, and so does a timer 500 ms before the lease ends. A closed 
   returned, and other replies do not lower the size. Then 0 of 6 runs had zeros.
 - `ftruncate` hung: it waits for the same page with `FUSE_I_SIZE_UNSTABLE` set, during which the kernel ignores every lookup. A contended
   truncation is now answered with the marker, which the kernel takes as no change. If it happens anyway, the READ fails after 2 s.
+- The names were first in the root itself. A lookup held the root's lock while it waited for a READ, the expiration of a name queued for
+  that lock, and the lookups that the READ needed queued behind the expiration. After a node's failure, one mount stalled for 28 s, 4 s at a time.
 - The demand for a lease first applied to the reads of a writer too, and deadlocked the seeded simulation: no recall may wait for such a read.
 
 ## Figures

@@ -25,6 +25,8 @@ const (
 	// ReplyMargin is the time allowed between computing a timeout and the kernel's processing of
 	// it: one half for writing the reply, and one half for scheduling the calling thread.
 	ReplyMargin = 250 * time.Millisecond
+	// UnlimitedTimeout is the timeout of what never changes.
+	UnlimitedTimeout = 100 * 365 * 24 * time.Hour
 	// maxAttributeValidity is the longest timeout of attributes, with its margin. It bounds GetChangeDelay.
 	maxAttributeValidity = 500*time.Millisecond + ReplyMargin
 	// contentionDuration is how long after a recall or a mutation the names of a directory get no

@@ -103,17 +103,17 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		return syscall.ENOSYS
 	}
 	operation, id := &operations[message.Opcode], fs.cache.GetFragmentID(message.NodeId)
+	request := request{message, id, fs.checkSquashedAccess != nil}
+	if fs.internalNames.isInternal(request) {
+		return volume.GetErrno(fs.internalNames.serveRequest(request))
+	}
 	if operation.locksDirectory {
 		fs.cache.AddLocker(id, 1)
 		defer fs.cache.AddLocker(id, -1)
 	}
 	var err error
-	request := request{message, id, fs.checkSquashedAccess != nil}
 	if operation.locksDirectory || message.Opcode == fusedev.OpGetattr || message.Opcode == fusedev.OpOpen || message.Opcode == fusedev.OpOpendir {
 		fs.cache.RecordCaller(request.getThread())
-	}
-	if fs.internalNames.isInternal(request) {
-		return volume.GetErrno(fs.internalNames.serveLookup(request))
 	}
 	if request.hasRootSquash {
 		err = fs.checkSquashedRequest(request)

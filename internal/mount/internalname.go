@@ -19,36 +19,61 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
-// internalNames are names in the root that only this process looks up, each once. No notification lowers the
-// kernel's size of a file, but the reply to such a LOOKUP does, and it needs no path of the file.
+// internalDirectoryNodeID has home site 0 and sequence number 0, so it is neither a fragment nor an alias.
+const internalDirectoryNodeID = 3
+
+// internalNames are names that only this process looks up, each once. No notification lowers the kernel's
+// size of a file, but the reply to such a LOOKUP does, and it needs no path of the file.
+//
+// That lookup holds its directory's lock while it waits for a READ, which may need another one. So the names
+// are in an unlisted directory, whose lock no mutation and no notification ever waits for.
 type internalNames struct {
-	// prefix is random, so no application uses it.
-	prefix string
-	count  atomic.Uint64
+	// directoryName, in the root, is random, so no application uses it.
+	directoryName string
+	count         atomic.Uint64
 	// handlers has the func(request) error that answers the first LOOKUP of each name.
 	handlers sync.Map
 }
 
-func newInternalNames() *internalNames { return &internalNames{prefix: ".roamfs-" + rand.Text() + "-"} }
+func newInternalNames() *internalNames {
+	return &internalNames{directoryName: ".roamfs-" + rand.Text()}
+}
 
-func (names *internalNames) addName(handler func(request) error) string {
-	name := names.prefix + strconv.FormatUint(names.count.Add(1), 10)
+// addName returns the path of a new name, relative to the root, and the function that removes it.
+func (names *internalNames) addName(handler func(request) error) (path string, removeName func()) {
+	name := strconv.FormatUint(names.count.Add(1), 10)
 	names.handlers.Store(name, handler)
-	return name
+	return filepath.Join(names.directoryName, name), func() { names.handlers.Delete(name) }
 }
 
 func (names *internalNames) isInternal(request request) bool {
 	if request.Opcode != fusedev.OpLookup || request.NodeId != fuse.FUSE_ROOT_ID {
-		return false
+		return request.NodeId == internalDirectoryNodeID
 	}
 	_, name := fusedev.ParseInput[fuse.InHeader](request.Request)
-	return bytes.HasPrefix(name, []byte(names.prefix))
+	return bytes.HasPrefix(name, []byte(names.directoryName))
 }
 
-func (names *internalNames) serveLookup(lookup request) error {
-	_, name, _ := parseName[fuse.InHeader](lookup)
+func (names *internalNames) serveRequest(internal request) error {
+	attributes := fuse.Attr{Ino: internalDirectoryNodeID, Mode: syscall.S_IFDIR | 0o111, Nlink: 2}
+	switch {
+	case internal.NodeId == fuse.FUSE_ROOT_ID:
+		output := fusedev.NewOutput[fuse.EntryOut](internal.Request)
+		output.NodeId, output.Attr = internalDirectoryNodeID, attributes
+		output.SetEntryTimeout(kernelcache.UnlimitedTimeout)
+		output.SetAttrTimeout(kernelcache.UnlimitedTimeout)
+		return nil
+	case internal.Opcode == fusedev.OpGetattr:
+		output := fusedev.NewOutput[fuse.AttrOut](internal.Request)
+		output.Attr = attributes
+		output.SetTimeout(kernelcache.UnlimitedTimeout)
+		return nil
+	case internal.Opcode != fusedev.OpLookup:
+		return syscall.EACCES
+	}
+	_, name, _ := parseName[fuse.InHeader](internal)
 	if handler, isKnown := names.handlers.LoadAndDelete(name.Name); isKnown {
-		return handler.(func(request) error)(lookup)
+		return handler.(func(request) error)(internal)
 	}
 	return syscall.ENOENT
 }
@@ -69,7 +94,7 @@ type cacheBackend struct {
 func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (kernelSize uint64, err error) {
 	fs := backend.fs
 	var fetchErr atomic.Pointer[error]
-	name := fs.internalNames.addName(func(request request) error {
+	name, removeName := fs.internalNames.addName(func(request request) error {
 		var attributes volume.Attributes
 		grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
 			attributes, err = fs.backend.GetAttributes(uninterruptible, file)
@@ -87,7 +112,7 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (
 		}
 		return nil
 	})
-	defer fs.internalNames.handlers.Delete(name)
+	defer removeName()
 	result := make(chan error, 2)
 	go func() {
 		result <- fs.device.UseOwnMount(func(mountPoint string) error {

@@ -46,15 +46,16 @@ func (fs *fileSystem) checkKernel(ctx context.Context) error {
 // probeSizeControl raises and lowers the kernel's size of an inode that is not in the volume.
 func (fs *fileSystem) probeSizeControl(raiseSize func(nodeID, size uint64) error) error {
 	const initialSize, loweredSize = 1, 2
-	addName := func(size uint64) string {
+	addName := func(size uint64) (string, func()) {
 		return fs.internalNames.addName(func(request request) error {
 			*fusedev.NewOutput[fuse.EntryOut](request.Request) = fuse.EntryOut{NodeId: probeNodeID, Attr: fuse.Attr{Mode: syscall.S_IFREG, Nlink: 1, Size: size}}
 			return nil
 		})
 	}
-	firstName, secondName := addName(initialSize), addName(loweredSize)
-	defer fs.internalNames.handlers.Delete(firstName)
-	defer fs.internalNames.handlers.Delete(secondName)
+	firstName, removeFirstName := addName(initialSize)
+	defer removeFirstName()
+	secondName, removeSecondName := addName(loweredSize)
+	defer removeSecondName()
 	return fs.device.UseOwnMount(func(mountPoint string) error {
 		descriptor, err := unix.Open(filepath.Join(mountPoint, firstName), unix.O_PATH|unix.O_CLOEXEC, 0)
 		if err != nil {
