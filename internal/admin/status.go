@@ -73,7 +73,7 @@ type NodeStatus struct {
 
 // Degradation is why a node holds no role.
 type Degradation struct {
-	// Cause is "write_failure", "cpu", "disk", "apply" or "network".
+	// Cause is "write_failure", "cpu", "disk", "apply", "network" or "loss".
 	Cause  string `json:"cause"`
 	Detail string `json:"detail"`
 }

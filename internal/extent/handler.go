@@ -114,7 +114,8 @@ func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
 	defer release()
 	// Unknown fields would make the record header unbounded.
 	extent := &pb.Extent{Mount: claim.Extent.Mount, Sequence: claim.Extent.Sequence, Length: claim.Extent.Length, Site: claim.Extent.Site, Epoch: claim.Extent.Epoch}
-	voters := orderVoters(service.config.Shards.GetReplicas(service.getShard(extent)), block.GetID(extent))
+	shards := service.config.Shards
+	voters := moveLast(orderVoters(shards.GetReplicas(service.getShard(extent)), block.GetID(extent)), shards.IsDegraded)
 	options := store.PutOptions{IsBackground: isBackground(put.Class), IsSecondary: slices.Index(voters, service.config.Node) != 0}
 	if err := service.store.Put(&pb.ExtentClaim{Extent: extent, File: claim.File, Fence: claim.Fence}, run, options); err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	causeCount = pb.HealthCause_HEALTH_CAUSE_NETWORK + 1
+	causeCount = pb.HealthCause_HEALTH_CAUSE_LOSS + 1
 	// outlierFactor is how many times the delay of its peers a node must have.
 	outlierFactor = 4
 	// A severity is a delay divided by its limit. That of a degraded node is at least minSeverity, so only a
@@ -33,6 +33,7 @@ var minDelays = [causeCount]time.Duration{
 	pb.HealthCause_HEALTH_CAUSE_DISK:    40 * time.Millisecond,
 	pb.HealthCause_HEALTH_CAUSE_APPLY:   250 * time.Millisecond,
 	pb.HealthCause_HEALTH_CAUSE_NETWORK: 25 * time.Millisecond,
+	pb.HealthCause_HEALTH_CAUSE_LOSS:    lossDelay / 100,
 }
 
 // Conditions are the inputs of a Detector that are not delays.
@@ -41,6 +42,8 @@ type Conditions struct {
 	WriteFailure error
 	// IsSaturated states that the process uses all its processors. Its load would slow any other node too.
 	IsSaturated bool
+	// LossRates has the share of lost segments on the way to each node with enough traffic. It is immutable.
+	LossRates map[uint32]float64
 }
 
 // Detector holds the health state of one node.
@@ -82,6 +85,7 @@ func (detector *Detector) RecordDelay(now clock.Instant, cause pb.HealthCause, d
 func (detector *Detector) RunTick(now clock.Instant, conditions Conditions) (needsEchoes bool) {
 	needsEchoes = detector.measureNetwork(now)
 	detector.conditions, detector.delaysNs = conditions, make([]int64, causeCount)
+	detector.measureLoss(now)
 	for cause := range causeCount {
 		detector.delaysNs[cause] = int64(detector.windows[cause].getLevel(now, reportedSlotCount))
 	}
@@ -135,7 +139,7 @@ func (detector *Detector) countSlowSlots(now clock.Instant, cause pb.HealthCause
 	usualDelay := scheduling.getLevel(now, minSlowSlotCount)
 	detector.windows[cause].advanceTo(now)
 	for slot, delay := range detector.windows[cause].delays {
-		if cause != pb.HealthCause_HEALTH_CAUSE_CPU {
+		if cause != pb.HealthCause_HEALTH_CAUSE_CPU && cause != pb.HealthCause_HEALTH_CAUSE_LOSS {
 			delay -= 3 * max(usualDelay, scheduling.delays[slot])
 		}
 		if delay > limit {

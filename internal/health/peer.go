@@ -59,7 +59,7 @@ func (detector *Detector) BuildReport(now clock.Instant, node uint32, expectsRep
 	}
 	return &pb.HealthReport{
 		SendTime: int64(now), EchoTime: remote.report.GetSendTime(), EchoDelayNs: int64(now.Sub(remote.receiveTime)),
-		NeedsEcho: needsEcho, DelaysNs: detector.delaysNs, Severity: detector.severity,
+		NeedsEcho: needsEcho, DelaysNs: detector.delaysNs, Severity: detector.severity, LossRate: float32(detector.conditions.LossRates[node]),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/health"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
 const (
@@ -32,7 +33,13 @@ type healthMonitor struct {
 	// degradation is nil while the node is healthy. Its delays are those at the last change of the cause.
 	degradation atomic.Pointer[pb.Degradation]
 
-	mutex sync.Mutex
+	// Only the maintenance goroutine uses these. segmentCounts were read at lossTime.
+	lossMeter     health.LossMeter
+	segmentCounts map[*transport.Conn]transport.SegmentCounts
+	lossTime      clock.Instant
+
+	mutex     sync.Mutex
+	lossRates map[uint32]float64
 	// writeFailure is the first of a series of failed writes, which lasted from failureStart to failureEnd.
 	writeFailure             error
 	failureStart, failureEnd clock.Instant
@@ -69,7 +76,23 @@ func (monitor *healthMonitor) getConditions() health.Conditions {
 		}
 		monitor.cpuTime, monitor.usageTime = cpuTime, now
 	}
-	return health.Conditions{WriteFailure: monitor.writeFailure, IsSaturated: now < monitor.saturatedUntil}
+	return health.Conditions{WriteFailure: monitor.writeFailure, IsSaturated: now < monitor.saturatedUntil, LossRates: monitor.lossRates}
+}
+
+func (monitor *healthMonitor) measureLoss(endpoint *transport.Endpoint) {
+	now := clock.Now()
+	if now.Sub(monitor.lossTime) < health.LossInterval-maintenanceInterval/2 {
+		return
+	}
+	counts := endpoint.GetSiteSegmentCounts()
+	for conn, current := range counts {
+		previous := monitor.segmentCounts[conn]
+		monitor.lossMeter.AddSegments(conn.GetPeerIdentity().Node, int(current.SentCount-previous.SentCount), int(int32(current.LostCount-previous.LostCount)))
+	}
+	monitor.segmentCounts, monitor.lossTime = counts, now
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	monitor.lossRates = monitor.lossMeter.FinishInterval()
 }
 
 func readCPUTime() time.Duration {

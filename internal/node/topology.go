@@ -67,6 +67,7 @@ func (node *Node) runMaintenance(ctx context.Context) {
 		node.learners.updateCatchUps(ctx, node.watcher.GetMap(), node.host.GetStatus())
 		node.router.dropExpired()
 		node.checkSpace()
+		node.health.measureLoss(node.endpoint)
 		select {
 		case <-node.mapOffered:
 		case <-time.After(clock.GetTickDelay(maintenanceInterval)):

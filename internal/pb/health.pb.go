@@ -32,6 +32,7 @@ const (
 	HealthCause_HEALTH_CAUSE_DISK          HealthCause = 2
 	HealthCause_HEALTH_CAUSE_APPLY         HealthCause = 3
 	HealthCause_HEALTH_CAUSE_NETWORK       HealthCause = 4
+	HealthCause_HEALTH_CAUSE_LOSS          HealthCause = 5
 )
 
 // Enum value maps for HealthCause.
@@ -42,6 +43,7 @@ var (
 		2: "HEALTH_CAUSE_DISK",
 		3: "HEALTH_CAUSE_APPLY",
 		4: "HEALTH_CAUSE_NETWORK",
+		5: "HEALTH_CAUSE_LOSS",
 	}
 	HealthCause_value = map[string]int32{
 		"HEALTH_CAUSE_WRITE_FAILURE": 0,
@@ -49,6 +51,7 @@ var (
 		"HEALTH_CAUSE_DISK":          2,
 		"HEALTH_CAUSE_APPLY":         3,
 		"HEALTH_CAUSE_NETWORK":       4,
+		"HEALTH_CAUSE_LOSS":          5,
 	}
 )
 
@@ -163,7 +166,9 @@ type HealthReport struct {
 	// delays_ns is indexed by HealthCause.
 	DelaysNs []int64 `protobuf:"varint,5,rep,packed,name=delays_ns,json=delaysNs,proto3" json:"delays_ns,omitempty"`
 	// severity is 0 unless the sender is degraded.
-	Severity      uint32 `protobuf:"varint,6,opt,name=severity,proto3" json:"severity,omitempty"`
+	Severity uint32 `protobuf:"varint,6,opt,name=severity,proto3" json:"severity,omitempty"`
+	// loss_rate is that of the sender's segments to the receiver.
+	LossRate      float32 `protobuf:"fixed32,7,opt,name=loss_rate,json=lossRate,proto3" json:"loss_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +245,13 @@ func (x *HealthReport) GetSeverity() uint32 {
 	return 0
 }
 
+func (x *HealthReport) GetLossRate() float32 {
+	if x != nil {
+		return x.LossRate
+	}
+	return 0
+}
+
 var File_health_proto protoreflect.FileDescriptor
 
 const file_health_proto_rawDesc = "" +
@@ -249,7 +261,7 @@ const file_health_proto_rawDesc = "" +
 	"\x05cause\x18\x01 \x01(\x0e2\x13.roamfs.HealthCauseR\x05cause\x12\x19\n" +
 	"\bdelay_ns\x18\x02 \x01(\x03R\adelayNs\x12\"\n" +
 	"\rpeer_delay_ns\x18\x03 \x01(\x03R\vpeerDelayNs\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xc4\x01\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xe1\x01\n" +
 	"\fHealthReport\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x12\x1b\n" +
 	"\techo_time\x18\x02 \x01(\x03R\bechoTime\x12\"\n" +
@@ -257,13 +269,15 @@ const file_health_proto_rawDesc = "" +
 	"\n" +
 	"needs_echo\x18\x04 \x01(\bR\tneedsEcho\x12\x1b\n" +
 	"\tdelays_ns\x18\x05 \x03(\x03R\bdelaysNs\x12\x1a\n" +
-	"\bseverity\x18\x06 \x01(\rR\bseverity*\x8c\x01\n" +
+	"\bseverity\x18\x06 \x01(\rR\bseverity\x12\x1b\n" +
+	"\tloss_rate\x18\a \x01(\x02R\blossRate*\xa3\x01\n" +
 	"\vHealthCause\x12\x1e\n" +
 	"\x1aHEALTH_CAUSE_WRITE_FAILURE\x10\x00\x12\x14\n" +
 	"\x10HEALTH_CAUSE_CPU\x10\x01\x12\x15\n" +
 	"\x11HEALTH_CAUSE_DISK\x10\x02\x12\x16\n" +
 	"\x12HEALTH_CAUSE_APPLY\x10\x03\x12\x18\n" +
-	"\x14HEALTH_CAUSE_NETWORK\x10\x04B-Z+github.com/guhl-pictures/roamfs/internal/pbb\x06proto3"
+	"\x14HEALTH_CAUSE_NETWORK\x10\x04\x12\x15\n" +
+	"\x11HEALTH_CAUSE_LOSS\x10\x05B-Z+github.com/guhl-pictures/roamfs/internal/pbb\x06proto3"
 
 var (
 	file_health_proto_rawDescOnce sync.Once

@@ -34,11 +34,8 @@ type SendState struct {
 
 // GetSendState queries the kernel.
 func (conn *Conn) GetSendState() (SendState, error) {
-	var info *unix.TCPInfo
-	if err := conn.controlSocket("getsockopt", func(descriptor int) (err error) {
-		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-		return err
-	}); err != nil {
+	info, err := conn.readTCPInfo()
+	if err != nil {
 		return SendState{}, err
 	}
 	inFlightCount := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/health"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -47,6 +48,26 @@ func newSendDelay(latency Latency) slowFault {
 	}}
 }
 
+// newLoss reports a loss of 5% on the paths for which selectEnd returns the faulty node.
+func newLoss(selectEnd func(from, to uint32) uint32) slowFault {
+	return slowFault{pb.HealthCause_HEALTH_CAUSE_LOSS, func(site *checkedSite, faulty *Machine) func() {
+		for _, from := range site.Machines {
+			var meter health.LossMeter
+			for _, to := range site.config.Nodes {
+				if meter.AddSegments(to, 1000, 0); selectEnd(from.Node, to) == faulty.Node || from.Conditions.LossRates[to] > 0 {
+					meter.AddSegments(to, 0, 50)
+				}
+			}
+			from.Conditions.LossRates = meter.FinishInterval()
+		}
+		return func() {
+			for _, machine := range site.Machines {
+				machine.Conditions.LossRates = nil
+			}
+		}
+	}}
+}
+
 var slowFaults = map[string]slowFault{
 	"slow disk": {pb.HealthCause_HEALTH_CAUSE_DISK, func(_ *checkedSite, machine *Machine) func() {
 		return replaceValue(&machine.DiskLatency, Latency{Usual: 500 * time.Millisecond})
@@ -57,6 +78,8 @@ var slowFaults = map[string]slowFault{
 	"write failure": {pb.HealthCause_HEALTH_CAUSE_WRITE_FAILURE, func(_ *checkedSite, machine *Machine) func() {
 		return replaceValue(&machine.Conditions.WriteFailure, errors.New("injected"))
 	}},
+	"outbound loss":   newLoss(func(from, _ uint32) uint32 { return from }),
+	"inbound loss":    newLoss(func(_, to uint32) uint32 { return to }),
 	"network delay":   newSendDelay(Latency{Usual: 300 * time.Millisecond}),
 	"retransmissions": newSendDelay(Latency{Tail: 600 * time.Millisecond, TailRate: 0.5}),
 	"long stops":      newStarvation(1400*time.Millisecond, 100*time.Millisecond),
