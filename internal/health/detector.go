@@ -13,6 +13,8 @@ const (
 	causeCount = pb.HealthCause_HEALTH_CAUSE_LOSS + 1
 	// outlierFactor is how many times the delay of its peers a node must have.
 	outlierFactor = 4
+	// maxWaitCount is the highest ratio of another delay to the scheduling delay at which the latter is its cause.
+	maxWaitCount = 16
 	// A severity is a delay divided by its limit. That of a degraded node is at least minSeverity, so only a
 	// much slower node takes its share of the budget.
 	minSeverity     = 4
@@ -27,13 +29,13 @@ const (
 	maxSilence = 300 * time.Millisecond
 )
 
-// minDelays are the delays below which no difference from the peers matters.
-var minDelays = [causeCount]time.Duration{
-	pb.HealthCause_HEALTH_CAUSE_CPU:     25 * time.Millisecond,
-	pb.HealthCause_HEALTH_CAUSE_DISK:    40 * time.Millisecond,
-	pb.HealthCause_HEALTH_CAUSE_APPLY:   250 * time.Millisecond,
-	pb.HealthCause_HEALTH_CAUSE_NETWORK: 25 * time.Millisecond,
-	pb.HealthCause_HEALTH_CAUSE_LOSS:    lossDelay / 100,
+// minDelays are the delays below which no difference from the peers matters, in minSlowSlotCount and in steadySlotCount slots.
+var minDelays = [causeCount]struct{ intermittent, steady time.Duration }{
+	pb.HealthCause_HEALTH_CAUSE_CPU:     {8 * time.Millisecond, 5 * time.Millisecond},
+	pb.HealthCause_HEALTH_CAUSE_DISK:    {40 * time.Millisecond, 10 * time.Millisecond},
+	pb.HealthCause_HEALTH_CAUSE_APPLY:   {250 * time.Millisecond, 100 * time.Millisecond},
+	pb.HealthCause_HEALTH_CAUSE_NETWORK: {25 * time.Millisecond, 5 * time.Millisecond},
+	pb.HealthCause_HEALTH_CAUSE_LOSS:    {lossDelay / 100, lossDelay / 200},
 }
 
 // Conditions are the inputs of a Detector that are not delays.
@@ -121,15 +123,32 @@ func (detector *Detector) updateState(now clock.Instant) {
 func (detector *Detector) findOutlier(now clock.Instant) (outlier *pb.Degradation, severity uint32) {
 	for cause := pb.HealthCause_HEALTH_CAUSE_CPU; cause < causeCount; cause++ {
 		delay := detector.windows[cause].getLevel(now, minSlowSlotCount)
-		if delay <= minDelays[cause] || cause == pb.HealthCause_HEALTH_CAUSE_CPU && detector.conditions.IsSaturated {
+		if delay <= minDelays[cause].steady || cause == pb.HealthCause_HEALTH_CAUSE_CPU && detector.conditions.IsSaturated {
 			continue
 		}
 		peerDelay, isKnown := detector.getPeerDelay(now, cause)
-		if limit := max(minDelays[cause], outlierFactor*peerDelay); isKnown && delay > limit && detector.countSlowSlots(now, cause, limit) >= minSlowSlotCount {
-			return &pb.Degradation{Cause: cause, DelayNs: int64(delay), PeerDelayNs: int64(peerDelay)}, uint32(min(delay/limit, failureSeverity-1))
+		limit, steadyLimit := max(minDelays[cause].intermittent, outlierFactor*peerDelay), max(minDelays[cause].steady, outlierFactor*peerDelay)
+		if detector.degradation != nil && detector.degradation.Cause == cause {
+			limit = steadyLimit // A fault near the limit does not end and return.
+		}
+		if isKnown && delay > steadyLimit &&
+			(detector.countSlowSlots(now, cause, limit) >= minSlowSlotCount || detector.countSlowSlots(now, cause, steadyLimit) >= steadySlotCount) {
+			return detector.attributeDelay(now, cause, delay, peerDelay), uint32(min(delay/limit, failureSeverity-1))
 		}
 	}
 	return nil, 0
+}
+
+// attributeDelay blames the CPU for a delay that a few unusual waits for a processor explain. An operation
+// shows those sooner than the timers do, because it waits several times.
+func (detector *Detector) attributeDelay(now clock.Instant, cause pb.HealthCause, delay, peerDelay time.Duration) *pb.Degradation {
+	const cpu = pb.HealthCause_HEALTH_CAUSE_CPU
+	cpuDelay := time.Duration(detector.delaysNs[cpu])
+	peerCPUDelay, _ := detector.getPeerDelay(now, cpu)
+	if cause != cpu && cause != pb.HealthCause_HEALTH_CAUSE_LOSS && cpuDelay > 2*peerCPUDelay && delay < maxWaitCount*cpuDelay {
+		cause, delay, peerDelay = cpu, cpuDelay, peerCPUDelay
+	}
+	return &pb.Degradation{Cause: cause, DelayNs: int64(delay), PeerDelayNs: int64(peerDelay)}
 }
 
 // countSlowSlots discounts the scheduling delay from other causes, whose operations wait for a processor

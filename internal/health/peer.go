@@ -91,7 +91,7 @@ func (detector *Detector) measureNetwork(now clock.Instant) (hasSlowPath bool) {
 		if level > 0 && (lowestLevel == 0 || level < lowestLevel) {
 			fastest, lowestLevel = remote.roundTrips, level
 		}
-		hasSlowPath = hasSlowPath || remote.isCurrent(now) && level > minDelays[pb.HealthCause_HEALTH_CAUSE_NETWORK]
+		hasSlowPath = hasSlowPath || remote.isCurrent(now) && level > minDelays[pb.HealthCause_HEALTH_CAUSE_NETWORK].steady
 	}
 	detector.windows[pb.HealthCause_HEALTH_CAUSE_NETWORK] = fastest
 	return hasSlowPath

@@ -12,6 +12,8 @@ const (
 	slotCount    = 20
 	// minSlowSlotCount is the part of a window that must be slow. A shorter stall is ignored.
 	minSlowSlotCount = 6
+	// steadySlotCount replaces it for a small delay.
+	steadySlotCount = 14
 	// reportedSlotCount is lower, so that a stall of all nodes is in their reports for longer than it counts.
 	reportedSlotCount = 4
 )
