@@ -1210,7 +1210,9 @@ type Read struct {
 	MaxListing uint32 `protobuf:"varint,13,opt,name=max_listing,json=maxListing,proto3" json:"max_listing,omitempty"`
 	// needs_lease, for a file, waits for the mutation in progress and takes a turn among the writers, so
 	// that the grant has a lease although mutations stream in. No recall may wait for such a read.
-	NeedsLease    bool `protobuf:"varint,14,opt,name=needs_lease,json=needsLease,proto3" json:"needs_lease,omitempty"`
+	NeedsLease bool `protobuf:"varint,14,opt,name=needs_lease,json=needsLease,proto3" json:"needs_lease,omitempty"`
+	// is_walk, for a directory and without list, accepts a grant with is_path_only.
+	IsWalk        bool `protobuf:"varint,70,opt,name=is_walk,json=isWalk,proto3" json:"is_walk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1341,13 @@ func (x *Read) GetMaxListing() uint32 {
 func (x *Read) GetNeedsLease() bool {
 	if x != nil {
 		return x.NeedsLease
+	}
+	return false
+}
+
+func (x *Read) GetIsWalk() bool {
+	if x != nil {
+		return x.IsWalk
 	}
 	return false
 }
@@ -1492,7 +1501,17 @@ type Grant struct {
 	IsPinned bool `protobuf:"varint,8,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
 	// pin_stamp, if not 0, is a lease on that pin, which recalls name by fragment.GetPinKey. It does
 	// not cover the entry.
-	PinStamp      uint64 `protobuf:"varint,15,opt,name=pin_stamp,json=pinStamp,proto3" json:"pin_stamp,omitempty"`
+	PinStamp uint64 `protobuf:"varint,15,opt,name=pin_stamp,json=pinStamp,proto3" json:"pin_stamp,omitempty"`
+	// path_stamp, if not 0, is a peer shard's lease on a directory's permissions and parent link, which
+	// survives changes of its entries. Recalls name it by fragment.GetPathKey.
+	PathStamp uint64 `protobuf:"varint,70,opt,name=path_stamp,json=pathStamp,proto3" json:"path_stamp,omitempty"`
+	// name_stamp, if not 0, is such a lease on the absence of the only element of entries. Recalls name
+	// it by fragment.GetNameKey.
+	NameStamp uint64 `protobuf:"varint,71,opt,name=name_stamp,json=nameStamp,proto3" json:"name_stamp,omitempty"`
+	// is_path_only states that those leases answered. The permissions, the parent link and a missing name
+	// are current. The times and counts may not be, and an entry with a child is current only if that
+	// child has the link.
+	IsPathOnly    bool `protobuf:"varint,72,opt,name=is_path_only,json=isPathOnly,proto3" json:"is_path_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1590,6 +1609,27 @@ func (x *Grant) GetPinStamp() uint64 {
 	return 0
 }
 
+func (x *Grant) GetPathStamp() uint64 {
+	if x != nil {
+		return x.PathStamp
+	}
+	return 0
+}
+
+func (x *Grant) GetNameStamp() uint64 {
+	if x != nil {
+		return x.NameStamp
+	}
+	return 0
+}
+
+func (x *Grant) GetIsPathOnly() bool {
+	if x != nil {
+		return x.IsPathOnly
+	}
+	return false
+}
+
 // Mutation is applied at most once per (mount, sequence). Message.fragment must be the first
 // result of fragment.ListAffected. The reply has a grant for each affected fragment that the same
 // shard owns, and for the created one.
@@ -1610,6 +1650,8 @@ type Mutation struct {
 	// kept_elsewhere is like kept, for the mount's leases from the other shards of its site. They get
 	// no patch: the mount stops using them, and they stay registered for the sake of its kernel.
 	KeptElsewhere []*LeaseStamp `protobuf:"bytes,13,rep,name=kept_elsewhere,json=keptElsewhere,proto3" json:"kept_elsewhere,omitempty"`
+	// released lists leases of Grant.path_stamp and Grant.name_stamp that the sender has discarded.
+	Released []*LeaseStamp `protobuf:"bytes,70,rep,name=released,proto3" json:"released,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Mutation_Create
@@ -1705,6 +1747,13 @@ func (x *Mutation) GetAbandoned() *Abandoned {
 func (x *Mutation) GetKeptElsewhere() []*LeaseStamp {
 	if x != nil {
 		return x.KeptElsewhere
+	}
+	return nil
+}
+
+func (x *Mutation) GetReleased() []*LeaseStamp {
+	if x != nil {
+		return x.Released
 	}
 	return nil
 }
@@ -4393,7 +4442,7 @@ const file_message_proto_rawDesc = "" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xc8\x03\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xe1\x03\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -4413,7 +4462,8 @@ const file_message_proto_rawDesc = "" +
 	"\vmax_listing\x18\r \x01(\rR\n" +
 	"maxListing\x12\x1f\n" +
 	"\vneeds_lease\x18\x0e \x01(\bR\n" +
-	"needsLease\"Y\n" +
+	"needsLease\x12\x17\n" +
+	"\ais_walk\x18F \x01(\bR\x06isWalk\"Y\n" +
 	"\x04Push\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1f\n" +
@@ -4423,7 +4473,7 @@ const file_message_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vmax_content\x18\x03 \x01(\rR\n" +
-	"maxContent\"\xc6\x02\n" +
+	"maxContent\"\xa6\x03\n" +
 	"\x05Grant\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1d\n" +
@@ -4434,8 +4484,14 @@ const file_message_proto_rawDesc = "" +
 	"\x0fhas_all_entries\x18\x06 \x01(\bR\rhasAllEntries\x12\x19\n" +
 	"\bis_patch\x18\a \x01(\bR\aisPatch\x12\x1b\n" +
 	"\tis_pinned\x18\b \x01(\bR\bisPinned\x12\x1b\n" +
-	"\tpin_stamp\x18\x0f \x01(\x04R\bpinStampB\x11\n" +
-	"\x0f_inline_content\"\xb5\x04\n" +
+	"\tpin_stamp\x18\x0f \x01(\x04R\bpinStamp\x12\x1d\n" +
+	"\n" +
+	"path_stamp\x18F \x01(\x04R\tpathStamp\x12\x1d\n" +
+	"\n" +
+	"name_stamp\x18G \x01(\x04R\tnameStamp\x12 \n" +
+	"\fis_path_only\x18H \x01(\bR\n" +
+	"isPathOnlyB\x11\n" +
+	"\x0f_inline_content\"\xe5\x04\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -4444,7 +4500,8 @@ const file_message_proto_rawDesc = "" +
 	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12&\n" +
 	"\x04kept\x18\x06 \x03(\v2\x12.roamfs.LeaseStampR\x04kept\x12/\n" +
 	"\tabandoned\x18\a \x01(\v2\x11.roamfs.AbandonedR\tabandoned\x129\n" +
-	"\x0ekept_elsewhere\x18\r \x03(\v2\x12.roamfs.LeaseStampR\rkeptElsewhere\x12(\n" +
+	"\x0ekept_elsewhere\x18\r \x03(\v2\x12.roamfs.LeaseStampR\rkeptElsewhere\x12.\n" +
+	"\breleased\x18F \x03(\v2\x12.roamfs.LeaseStampR\breleased\x12(\n" +
 	"\x06create\x18\b \x01(\v2\x0e.roamfs.CreateH\x00R\x06create\x12\"\n" +
 	"\x04link\x18\t \x01(\v2\f.roamfs.LinkH\x00R\x04link\x12(\n" +
 	"\x06remove\x18\n" +
@@ -4785,52 +4842,53 @@ var file_message_proto_depIdxs = []int32{
 	21, // 42: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
 	13, // 43: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
 	21, // 44: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	15, // 45: roamfs.Mutation.create:type_name -> roamfs.Create
-	18, // 46: roamfs.Mutation.link:type_name -> roamfs.Link
-	19, // 47: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	20, // 48: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	54, // 49: roamfs.Mutation.update:type_name -> roamfs.Operation
-	16, // 50: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	55, // 51: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	56, // 52: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	52, // 53: roamfs.Create.template:type_name -> roamfs.Inode
-	57, // 54: roamfs.Publish.seal:type_name -> roamfs.Seal
-	14, // 55: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	52, // 56: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	58, // 57: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	59, // 58: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	60, // 59: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	53, // 60: roamfs.Link.entry:type_name -> roamfs.Entry
-	53, // 61: roamfs.Remove.entry:type_name -> roamfs.Entry
-	53, // 62: roamfs.Rename.source:type_name -> roamfs.Entry
-	53, // 63: roamfs.Rename.target:type_name -> roamfs.Entry
-	23, // 64: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	25, // 65: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	21, // 66: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	21, // 67: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	21, // 68: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	61, // 69: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	54, // 70: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	61, // 71: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	34, // 72: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	62, // 73: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14, // 74: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13, // 75: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	35, // 76: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	36, // 77: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	54, // 78: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	21, // 79: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	35, // 80: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	35, // 81: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	34, // 82: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	43, // 83: roamfs.Transfer.rows:type_name -> roamfs.Row
-	63, // 84: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	53, // 85: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	21, // 45: roamfs.Mutation.released:type_name -> roamfs.LeaseStamp
+	15, // 46: roamfs.Mutation.create:type_name -> roamfs.Create
+	18, // 47: roamfs.Mutation.link:type_name -> roamfs.Link
+	19, // 48: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	20, // 49: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	54, // 50: roamfs.Mutation.update:type_name -> roamfs.Operation
+	16, // 51: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	55, // 52: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	56, // 53: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	52, // 54: roamfs.Create.template:type_name -> roamfs.Inode
+	57, // 55: roamfs.Publish.seal:type_name -> roamfs.Seal
+	14, // 56: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	52, // 57: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	58, // 58: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	59, // 59: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	60, // 60: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	53, // 61: roamfs.Link.entry:type_name -> roamfs.Entry
+	53, // 62: roamfs.Remove.entry:type_name -> roamfs.Entry
+	53, // 63: roamfs.Rename.source:type_name -> roamfs.Entry
+	53, // 64: roamfs.Rename.target:type_name -> roamfs.Entry
+	23, // 65: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	25, // 66: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	21, // 67: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	21, // 68: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	21, // 69: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	61, // 70: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	54, // 71: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	61, // 72: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	34, // 73: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	62, // 74: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14, // 75: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13, // 76: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	35, // 77: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	36, // 78: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	54, // 79: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	21, // 80: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	35, // 81: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	35, // 82: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	34, // 83: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	43, // 84: roamfs.Transfer.rows:type_name -> roamfs.Row
+	63, // 85: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	53, // 86: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
