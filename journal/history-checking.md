@@ -150,6 +150,12 @@ another mount overtakes may fail with `EAGAIN`, without effect.
 | Without `CAP_ASYNC_DIO`, a fix for reordered appends | A short io_uring read returned the file repeated until the buffer was full: the kernel's synchronous path does not advance the position for the retry |
 | The first leases on pages | `ftruncate` and `copy_file_range` on one mount waited for each other. `RWF_APPEND` overwrote a saved append that it overlapped, 4 times in 90 appends |
 | The first fix of lost locks | The Go client's `Truncate` still succeeded |
+| 97fcc3f, `--rtt 40ms` | `splice` returned zeros for a block that its own mount was appending, once in 62,544 operations |
+| c91a62a, seed 9 | No wrong bytes. One `SIGBUS` without a cut, while a write of the same mount waited for a lease. Seven calls of 10 to 14 s, nearly all reads through the page cache of a file that all mounts append to |
+| c91a62a, seed 2, `--overlap` | No wrong bytes. Eleven calls above 10 s, one `EIO` from `splice` after a heal, and one refusal after 6.0 s |
+
+The load average was 65 to 160 on 32 cores. The slow calls looked like a saturated write lease at first, but in one run only 0.6 to 1.4 writers
+were waiting on average, and other calls on the file took 2 to 4 s meanwhile. So the workload was not reduced.
 
 ## Runs with overlapping faults and clock jumps
 

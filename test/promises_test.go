@@ -13,7 +13,7 @@ import (
 // TestPromisesHoldUnderEveryFault checks a history with each fault injected once.
 func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	report, err := operator.RunJSON[bench.PromisesReport](t.Context(), harness.Program,
-		"bench", "promises", "--dir", string(harness.NewCluster(t).Directory), "--clients", "2", "--groups", "1", "--profiles", "locks,siblings")
+		"bench", "promises", "--dir", string(harness.NewCluster(t).Directory), "--clients", "2", "--groups", "1", "--profiles", "locks,siblings,mappings")
 	harness.RequireNoError(t, err)
 	if !report.IsValid || report.Handoffs == 0 {
 		t.Errorf("got valid=%t after %d handoffs, expected a valid history with handoffs", report.IsValid, report.Handoffs)
@@ -30,6 +30,11 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	} {
 		if report.KindCounts[kind] == 0 {
 			t.Errorf("no operation of the kind %s succeeded", kind)
+		}
+	}
+	for _, use := range []string{"read mmap", "read mmap_private", "write mmap"} {
+		if report.MethodCounts[use] == 0 {
+			t.Errorf("no %s succeeded", use)
 		}
 	}
 	if report.ErrorCounts["EHOSTUNREACH"] == 0 {
