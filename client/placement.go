@@ -17,6 +17,8 @@ type Location struct {
 	Replicas []string
 	// BytesBySite sums a file's stored bytes by the site that keeps their durable replicas.
 	BytesBySite map[string]uint64
+	// Seal is nil outside sealed trees.
+	Seal *SealInfo
 }
 
 // Distribution is where the files and directories of a subtree are owned.
@@ -39,7 +41,7 @@ func (client *Client) Locate(ctx context.Context, path string) (result Location,
 	err = client.usePermitted(ctx, "locate", path, 0, func(id uint64) error {
 		found, err := client.volume.Locate(ctx, id)
 		if err == nil {
-			result = Location{client.getConfig().GetSiteName(found.OwnerSite), found.Inode.Epoch, found.Replicas, client.getConfig().NameSites(found.BytesBySite)}
+			result = Location{client.getConfig().GetSiteName(found.OwnerSite), found.Inode.Epoch, found.Replicas, client.getConfig().NameSites(found.BytesBySite), client.describeSeal(found.Inode.Seal)}
 		}
 		return err
 	})
@@ -49,12 +51,16 @@ func (client *Client) Locate(ctx context.Context, path string) (result Location,
 // useSubtree calls use with the subtree at path. Each of its inodes must grant access to the user.
 func (client *Client) useSubtree(ctx context.Context, operation, path string, access permission.Access, report func(Progress), use func(volume.Subtree) error) error {
 	return client.usePermitted(ctx, operation, path, 0, func(id uint64) error {
-		subtree := volume.Subtree{Root: id, Permit: permission.NewSubtreeCheck(client.caller, access)}
-		if report != nil {
-			subtree.Report = func(progress volume.Progress) { report(Progress(progress)) }
-		}
-		return use(subtree)
+		return use(volume.Subtree{Root: id, Permit: permission.NewSubtreeCheck(client.caller, access), Report: convertReport(report)})
 	})
+}
+
+// convertReport returns nil if report is.
+func convertReport(report func(Progress)) func(volume.Progress) {
+	if report == nil {
+		return nil
+	}
+	return func(progress volume.Progress) { report(Progress(progress)) }
 }
 
 // LocateTree returns the distribution of path and everything below it. It does not count as use.

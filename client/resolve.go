@@ -56,13 +56,7 @@ func (client *Client) checkNameChange(found location) error {
 	if found.name == "" {
 		return syscall.EBUSY
 	}
-	if err := client.checkAccess(found.parent, permission.Write); err != nil {
-		return err
-	}
-	if found.parent.Mode&syscall.S_ISVTX != 0 && found.inode.ID != 0 && client.checkOwnership(found.parent) != nil {
-		return client.checkOwnership(found.inode)
-	}
-	return nil
+	return volume.CheckNameChange(client.caller, found.parent, found.inode)
 }
 
 // resolvePath walks path. Only its last component may be missing.

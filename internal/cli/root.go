@@ -57,6 +57,8 @@ func newRootCommand() *cobra.Command {
 		newMoveCommand(),
 		newHoldCommand(),
 		newPrefetchCommand(),
+		newSealCommand(),
+		newUnsealCommand(),
 		newSiteCommand(),
 		newStatusCommand(),
 		newDashboardCommand(),

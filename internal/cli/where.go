@@ -50,6 +50,9 @@ func writeLocation(table io.Writer, location control.Location) {
 	for _, site := range slices.Sorted(maps.Keys(location.BytesBySite)) {
 		fmt.Fprintf(table, "data\t%s at %s\n", humanize.IBytes(location.BytesBySite[site]), site)
 	}
+	if location.Seal != nil {
+		writeSeal(table, location.Seal)
+	}
 	move := location.LastMove
 	if move == nil {
 		fmt.Fprintln(table, "last move\tnone")

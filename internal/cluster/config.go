@@ -183,3 +183,24 @@ func (c *Config) GetSiteNames() []string {
 	}
 	return names
 }
+
+// FindSiteNumbers is FindSiteNumber for each of names.
+func (config *Config) FindSiteNumbers(names []string) ([]uint32, error) {
+	numbers := make([]uint32, len(names))
+	for index, name := range names {
+		var err error
+		if numbers[index], err = config.FindSiteNumber(name); err != nil {
+			return nil, err
+		}
+	}
+	return numbers, nil
+}
+
+// ListSiteNames is GetSiteName for each of numbers. The result is not nil.
+func (config *Config) ListSiteNames(numbers []uint32) []string {
+	names := make([]string, len(numbers))
+	for index, number := range numbers {
+		names[index] = config.GetSiteName(number)
+	}
+	return names
+}

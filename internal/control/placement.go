@@ -37,6 +37,9 @@ type Location struct {
 	HeldAt string `json:"held_at,omitempty"`
 	// LastMove is absent if the fragment has never moved.
 	LastMove *LastMove `json:"last_move,omitempty"`
+	// Seal is present exactly if Sealed is set.
+	Sealed bool      `json:"sealed"`
+	Seal   *SealInfo `json:"seal,omitempty"`
 }
 
 // LastMove is the handoff to the current owner.
@@ -79,7 +82,7 @@ type placement struct {
 	background errgroup.Group
 }
 
-// RegisterPlacement adds Locate, LocateTree, Survey, Count, Move, Hold and Prefetch to server. The result
+// RegisterPlacement adds Locate, LocateTree, Survey, Count, Move, Hold, Prefetch, Seal and Unseal to server. The result
 // waits for the background work, which stops when ctx ends.
 func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volume) (wait func()) {
 	methods := &placement{server: server, volume: mounted, names: mounted.GetConnection().GetAdminClient(), lifetime: ctx}
@@ -91,6 +94,9 @@ func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volu
 	Register(server, Move, methods.moveTree)
 	Register(server, Hold, methods.holdTree)
 	Register(server, Prefetch, methods.prefetchTree)
+	Register(server, Seal, methods.sealTree)
+	Register(server, Unseal, methods.unsealTree)
+	Register(server, canonicalize, methods.canonicalizePath)
 	return func() { _ = methods.background.Wait() }
 }
 
@@ -118,6 +124,7 @@ func (methods *placement) locateInode(ctx context.Context, call *Call, _ struct{
 	}
 	names := methods.names
 	location := Location{Owner: names.GetSiteName(found.OwnerSite), Epoch: found.Inode.Epoch, Placement: found.Placement, Replicas: found.Replicas, BytesBySite: methods.names.GetConfig().NameSites(found.BytesBySite)}
+	location.Sealed, location.Seal = inode.IsSealed, describeSeal(found.Inode.Seal, names.GetConfig())
 	if site := found.Inode.HoldSite; site != 0 {
 		location.HeldAt = names.GetSiteName(site)
 	}

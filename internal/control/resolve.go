@@ -29,14 +29,30 @@ func (redirect redirectError) Error() string {
 // ResolvePath returns the inode that the command's path names. It follows symbolic links, and
 // requires search permission on each directory from the root of the file system.
 func (call *Call) ResolvePath(ctx context.Context) (volume.Attributes, error) {
-	root, err := call.namespace.GetAttributes(ctx, fragment.RootID)
-	if err == nil {
-		root, err = call.walkPath(ctx, root, call.root)
-	}
+	steps, err := call.resolveSteps(ctx)
 	if err != nil {
-		return root, err
+		return volume.Attributes{}, err
 	}
-	return call.walkPath(ctx, root, call.path)
+	return steps[len(steps)-1].inode, nil
+}
+
+// step is one component of a resolved path. That of the root has no name.
+type step struct {
+	name  string
+	inode volume.Attributes
+}
+
+// resolveSteps is ResolvePath that returns the inode with all its ancestors, from the root of the file system on.
+func (call *Call) resolveSteps(ctx context.Context) ([]step, error) {
+	root, err := call.namespace.GetAttributes(ctx, fragment.RootID)
+	if err != nil {
+		return nil, err
+	}
+	steps, err := call.walkPath(ctx, []step{{inode: root}}, call.root)
+	if err != nil {
+		return nil, err
+	}
+	return call.walkPath(ctx, steps, call.path)
 }
 
 // CheckAccess returns EACCES unless the caller has access to inode.
@@ -44,40 +60,41 @@ func (call *Call) CheckAccess(inode volume.Attributes, access permission.Access)
 	return permission.CheckAccess(call.Caller, access, inode.Mode, inode.UID, inode.GID)
 }
 
-func (call *Call) walkPath(ctx context.Context, start volume.Attributes, path string) (volume.Attributes, error) {
-	ancestors, names := []volume.Attributes{start}, splitPath(path)
+// walkPath extends ancestors by path, which leaves the mount if it goes above the last of them.
+func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) ([]step, error) {
+	startLength, names := len(ancestors), splitPath(path)
 	for symlinkCount := 0; len(names) > 0; {
-		directory, name := ancestors[len(ancestors)-1], names[0]
+		directory, name := ancestors[len(ancestors)-1].inode, names[0]
 		if directory.Mode&syscall.S_IFMT != syscall.S_IFDIR {
-			return start, syscall.ENOTDIR
+			return nil, syscall.ENOTDIR
 		}
 		if err := call.CheckAccess(directory, permission.Search); err != nil {
-			return start, err
+			return nil, err
 		}
 		if name == ".." {
-			if ancestors = ancestors[:len(ancestors)-1]; len(ancestors) == 0 {
-				return start, redirectError(strings.Join(names, "/"))
+			if ancestors = ancestors[:len(ancestors)-1]; len(ancestors) < startLength {
+				return nil, redirectError(strings.Join(names, "/"))
 			}
 			names = names[1:]
 			continue
 		}
 		child, target, err := call.lookUpChild(ctx, directory.ID, name)
 		if err != nil {
-			return start, err
+			return nil, err
 		}
 		names = slices.Concat(splitPath(target), names[1:])
 		switch {
 		case target == "":
-			ancestors = append(ancestors, child)
+			ancestors = append(ancestors, step{name, child})
 		case target[0] == '/':
-			return start, redirectError("/" + strings.Join(names, "/"))
+			return nil, redirectError("/" + strings.Join(names, "/"))
 		case symlinkCount == fragment.MaxSymlinkCount:
-			return start, syscall.ELOOP
+			return nil, syscall.ELOOP
 		default:
 			symlinkCount++
 		}
 	}
-	return ancestors[len(ancestors)-1], nil
+	return ancestors, nil
 }
 
 // lookUpChild returns a target that is not empty if the child is a symbolic link.

@@ -23,6 +23,8 @@ func ListAffected(mutation *pb.Mutation) []uint64 {
 			rename.GetTargetDirectory(), rename.GetSourceDirectory(),
 			rename.GetSource().GetChild(), rename.GetTarget().GetChild(),
 		}
+	case *pb.Mutation_Publish:
+		candidates = []uint64{kind.Publish.GetDirectory(), kind.Publish.GetDraft(), kind.Publish.GetReplaced()}
 	case *pb.Mutation_Update:
 		candidates = []uint64{kind.Update.GetFragment()}
 	}
@@ -53,6 +55,8 @@ func ListChangedNames(mutation *pb.Mutation, directory uint64) []string {
 	case *pb.Mutation_Rename:
 		add(kind.Rename.GetSourceDirectory(), kind.Rename.GetSource().GetName())
 		add(kind.Rename.GetTargetDirectory(), kind.Rename.GetTarget().GetName())
+	case *pb.Mutation_Publish:
+		add(kind.Publish.GetDirectory(), kind.Publish.GetName())
 	}
 	return names
 }

@@ -102,7 +102,7 @@ func findLinkDamage(directory *pb.Inode) string {
 	switch linkCount, isRoot := len(directory.Links), directory.Id == fragment.RootID; {
 	case linkCount > 1 || isRoot && linkCount > 0:
 		return fmt.Sprintf("it is a directory with %d parent links", linkCount)
-	case !isRoot && linkCount == 0 && directory.EntryCount > 0:
+	case !isRoot && linkCount == 0 && directory.EntryCount > 0 && !directory.IsDetached && !directory.IsDraft:
 		return fmt.Sprintf("it was removed, and has %d entries", directory.EntryCount)
 	}
 	return ""

@@ -34,6 +34,10 @@ func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 		if identity.RootSquash {
 			body.Mutation.Credentials = permission.SquashRoot(body.Mutation.Credentials)
 		}
+	case *pb.Message_TreeRequest:
+		if err := authorizeTreeRequest(identity, body.TreeRequest); err != nil {
+			return err
+		}
 	case *pb.Message_Read:
 		if mount := body.Read.GetMount(); mount != 0 && mount != from.Mount {
 			return fmt.Errorf("mount %x sent a read on behalf of mount %x", from.Mount, mount)
@@ -47,6 +51,19 @@ func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 	}
 	if message.Expected != nil {
 		return fmt.Errorf("a mount may not send a pointer {%v}", message.Expected)
+	}
+	return nil
+}
+
+func authorizeTreeRequest(identity pki.Identity, request *pb.TreeRequest) error {
+	switch kind := request.GetKind().(type) {
+	case *pb.TreeRequest_CreateDraft, *pb.TreeRequest_Freeze, *pb.TreeRequest_Thaw, *pb.TreeRequest_AddReferences,
+		*pb.TreeRequest_ListWriters, *pb.TreeRequest_AdvanceCopies:
+	default:
+		return fmt.Errorf("a mount may not send %T", kind)
+	}
+	if identity.RootSquash {
+		request.Credentials = permission.SquashRoot(request.Credentials)
 	}
 	return nil
 }

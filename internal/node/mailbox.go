@@ -83,7 +83,7 @@ func isBulk(message *pb.Message) bool {
 		isForDirectory := read.ExtraBytes > 0 && len(read.Extras) == 0
 		return message.From.GetMount() == 0 && (isForDirectory || len(read.Extras) >= minBulkLength)
 	}
-	return len(message.GetReply().GetGrants()) >= minBulkLength
+	return len(message.GetReply().GetGrants()) >= minBulkLength || len(message.GetTreeRequest().GetFreeze().GetTargets()) >= minBulkLength
 }
 
 // mailbox is the input of one goroutine. Any goroutine may add to it without blocking.

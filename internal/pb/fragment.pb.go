@@ -120,7 +120,9 @@ type Inode struct {
 	// A lease does not cover freeze.
 	Freeze *Freeze `protobuf:"bytes,41,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	// is_draft marks an orphan directory that the holder of its write lease may still publish.
-	IsDraft       bool `protobuf:"varint,42,opt,name=is_draft,json=isDraft,proto3" json:"is_draft,omitempty"`
+	IsDraft bool `protobuf:"varint,42,opt,name=is_draft,json=isDraft,proto3" json:"is_draft,omitempty"`
+	// is_detached marks an orphan directory that kept its entries. Their children lose their links before it is deleted.
+	IsDetached    bool `protobuf:"varint,43,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +349,13 @@ func (x *Inode) GetFreeze() *Freeze {
 func (x *Inode) GetIsDraft() bool {
 	if x != nil {
 		return x.IsDraft
+	}
+	return false
+}
+
+func (x *Inode) GetIsDetached() bool {
+	if x != nil {
+		return x.IsDetached
 	}
 	return false
 }
@@ -2740,7 +2749,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\"\xd7\x06\n" +
+	"\x0efragment.proto\x12\x06roamfs\"\xf8\x06\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2771,7 +2780,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\tlast_move\x18\x19 \x01(\v2\x12.roamfs.MoveRecordR\blastMove\x12 \n" +
 	"\x04seal\x18( \x01(\v2\f.roamfs.SealR\x04seal\x12&\n" +
 	"\x06freeze\x18) \x01(\v2\x0e.roamfs.FreezeR\x06freeze\x12\x19\n" +
-	"\bis_draft\x18* \x01(\bR\aisDraft\"\xda\x02\n" +
+	"\bis_draft\x18* \x01(\bR\aisDraft\x12\x1f\n" +
+	"\vis_detached\x18+ \x01(\bR\n" +
+	"isDetached\"\xda\x02\n" +
 	"\x04Seal\x12'\n" +
 	"\x0finline_manifest\x18\x01 \x01(\fR\x0einlineManifest\x129\n" +
 	"\x10manifest_extents\x18\x02 \x03(\v2\x0e.roamfs.ExtentR\x0fmanifestExtents\x12\x1d\n" +

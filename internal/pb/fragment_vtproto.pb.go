@@ -50,6 +50,7 @@ func (m *Inode) CloneVT() *Inode {
 	r.Seal = m.Seal.CloneVT()
 	r.Freeze = m.Freeze.CloneVT()
 	r.IsDraft = m.IsDraft
+	r.IsDetached = m.IsDetached
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*ParentLink, len(rhs))
 		for k, v := range rhs {
@@ -970,6 +971,18 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDetached {
+		i--
+		if m.IsDetached {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.IsDraft {
 		i--
@@ -3569,6 +3582,9 @@ func (m *Inode) SizeVT() (n int) {
 	if m.IsDraft {
 		n += 3
 	}
+	if m.IsDetached {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5153,6 +5169,26 @@ func (m *Inode) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDraft = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDetached", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDetached = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10519,6 +10555,26 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDraft = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDetached", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDetached = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -209,7 +209,9 @@ func (site *fakeSite) InvalidateFragments(fragments []uint64) {
 	}
 }
 
-func (site *fakeSite) InvalidateShard(uint32)      { site.InvalidateFragments(nil) }
+func (site *fakeSite) InvalidateShard(uint32) { site.InvalidateFragments(nil) }
+func (*fakeSite) ListWritable() []uint64      { return nil }
+
 func (*fakeSite) ListReferenced([]uint64) []uint64 { return nil }
 func (*fakeSite) WaitForCloses(uint64)             {}
 

@@ -16,6 +16,7 @@ type nullHandler struct{}
 
 func (nullHandler) InvalidateFragments([]uint64)     {}
 func (nullHandler) InvalidateShard(uint32)           {}
+func (nullHandler) ListWritable() []uint64           { return nil }
 func (nullHandler) ListReferenced([]uint64) []uint64 { return nil }
 func (nullHandler) WaitForCloses(uint64)             {}
 func (nullHandler) RequestRelease(_, _ uint64)       {}

@@ -103,6 +103,19 @@ func (table *mutationTable) waitForMutations(ctx context.Context, id uint64) err
 // calls prepare when the session has stopped serving what the mutation changes, and sends the
 // mutation afterwards. The caller must not have two unresolved mutations of one name.
 func (session *Session) Mutate(ctx context.Context, mutation *pb.Mutation, prepare func(affected []uint64)) (*pb.Reply, error) {
+	return session.sendMutation(ctx, mutation, func(affected []uint64) {
+		session.keepLeases(mutation, affected)
+		prepare(affected)
+	})
+}
+
+// MutateWithRecall is Mutate for a change that the caches below the session do not make themselves.
+// The owners recall this session's leases like any others.
+func (session *Session) MutateWithRecall(ctx context.Context, mutation *pb.Mutation) (*pb.Reply, error) {
+	return session.sendMutation(ctx, mutation, func([]uint64) {})
+}
+
+func (session *Session) sendMutation(ctx context.Context, mutation *pb.Mutation, prepare func(affected []uint64)) (*pb.Reply, error) {
 	if session.isClosed.Load() {
 		return nil, ErrClosed
 	}
@@ -110,7 +123,6 @@ func (session *Session) Mutate(ctx context.Context, mutation *pb.Mutation, prepa
 	unresolved := session.mutations.addMutation(mutation)
 	coordinator := unresolved.affected[0]
 	shard := session.getShard(coordinator)
-	session.keepLeases(mutation, unresolved.affected)
 	prepare(unresolved.affected)
 	reply, err := shard.exchangeMessages(ctx, &pb.Message{
 		Fragment: coordinator, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Mutation{Mutation: mutation},

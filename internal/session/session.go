@@ -34,6 +34,8 @@ type Handler interface {
 	WaitForCloses(file uint64)
 	// ListReferenced returns those of orphans that the mount still refers to.
 	ListReferenced(orphans []uint64) []uint64
+	// ListWritable returns the files that are open for writing.
+	ListWritable() []uint64
 	// RunMaintenance runs before each round of heartbeats. It must not block.
 	RunMaintenance()
 }
@@ -214,6 +216,10 @@ func (session *Session) receiveMessage(conn *transport.Conn, message *pb.Message
 		session.getShardByNumber(message.From.GetShard()).receiveRecalls(node, body.Recalls)
 	case *pb.Message_FindReferences:
 		go func() {
+			if body.FindReferences.GetListsWriters() {
+				session.sendAnswer(conn, message, &pb.Reply{Fragments: session.handler.ListWritable()})
+				return
+			}
 			session.sendAnswer(conn, message, &pb.Reply{Fragments: session.handler.ListReferenced(body.FindReferences.GetOrphans())})
 		}()
 	case *pb.Message_Probe:

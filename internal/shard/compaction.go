@@ -70,6 +70,9 @@ func (leader *Leader) noticeAudit(inode *pb.Inode) {
 
 // selectSlices returns the slices of inode, which may be nil, that mode rewrites.
 func (leader *Leader) selectSlices(inode *pb.Inode, mode compactionMode) []*pb.Slice {
+	if inode.GetFreeze() != nil {
+		return nil
+	}
 	return placement.SelectCompaction(inode.GetSlices(), leader.config.Site, mode.minDeadPercent)
 }
 

@@ -87,7 +87,9 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	case *pb.Message_ExpectRemoval:
 		return leader.serveRouted(request, leader.serveExpectRemoval, leader.relayToOwner)
 	case *pb.Message_AuditExtents:
-		return leader.serveRouted(request, leader.serveAudit, leader.relayToOwner)
+		return leader.serveAuditRequest(request)
+	case *pb.Message_TreeRequest:
+		return leader.serveTreeRequest(request, body.TreeRequest)
 	case *pb.Message_SetPin:
 		return leader.serveRouted(request, leader.serveSetPin, leader.relayToOwner)
 	case *pb.Message_Prepare:

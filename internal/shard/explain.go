@@ -32,6 +32,8 @@ func (leader *Leader) explainPlacement(inode *pb.Inode) string {
 	switch attempt := leader.moves[inode.Id]; {
 	case attempt != nil:
 		return fmt.Sprintf("moving to %s: %s", leader.formatSites(attempt.peer.site), attempt.candidate.Reason)
+	case inode.Seal != nil:
+		return `staying: a sealed tree never moves, and "roamfs seal --copy-at" adds copies`
 	case inode.HoldSite != 0:
 		return fmt.Sprintf(`staying: held at %s until "roamfs hold --clear"`, leader.formatSites(inode.HoldSite))
 	case inode.Id == fragment.RootID:

@@ -31,8 +31,8 @@ func (counts extentCounts) markExtents(extents ...*pb.Extent) (unmark func()) {
 	}
 }
 
-// stageExtents makes extents durable at this site.
-func (leader *Leader) stageExtents(claims []*pb.ExtentClaim, class pb.Class) (failure *pb.Reply) {
+// stageClaims makes extents durable at this site. Each claim must name the file that its extent was stored for.
+func (leader *Leader) stageClaims(claims []*pb.ExtentClaim, class pb.Class) (failure *pb.Reply) {
 	leader.awaitCallback(func(finish func()) {
 		leader.env.StageExtents(claims, class, func(err error) {
 			if errors.Is(err, syscall.ENOSPC) {
@@ -170,7 +170,7 @@ func (leader *Leader) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site
 		return pb.ExtentVerdict_EXTENT_VERDICT_FREE
 	case inode == nil:
 		return pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN
-	case leader.moves[file] != nil || leader.stagingCounts[id] > 0:
+	case leader.moves[file] != nil || leader.stagingCounts[id] > 0 || inode.Seal != nil || inode.IsDraft:
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 	case inode.Writer != nil && inode.Writer.Fence == claim.Fence:
 		leader.watchIdleHolders(inode)

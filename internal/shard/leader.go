@@ -133,6 +133,7 @@ type Leader struct {
 	proxy
 	transactions
 	anchors
+	sealing
 	demand  *placement.Tracker
 	usage   usageBuffer
 	orphans orphanTracker
@@ -166,7 +167,7 @@ func NewLeader(config Config, env Environment) *Leader {
 		requests: map[requestKey]*pb.Message{}, calls: map[uint64]*call{}, lastCallID: getPushID(config.Term),
 		hints:   newLRU[uint64, *hint](maxHintCount),
 		grantor: newGrantor(config.Term), proxy: newProxy(config.CacheBudget.MaxBytes), transactions: newTransactions(), anchors: newAnchors(),
-		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(),
+		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(), sealing: newSealing(),
 		moves: map[uint64]*move{}, stagingCounts: extentCounts{}, watches: map[watchKey]bool{},
 		moveFailures: newLRU[uint64, moveFailure](maxRecentCount), compactionQueue: newLRU[uint64, *compactionRequest](maxHintCount),
 		mutators: newLRU[uint64, mutatorRecord](maxRecentCount), lockTickets: newLRU[uint64, []*lockTicket](maxRecentCount),
@@ -205,6 +206,7 @@ func (leader *Leader) runMaintenance() {
 		leader.startOnce(lockCollectOrphans, leader.collectOrphans)
 		leader.startOnce(lockGatherExtents, leader.gatherExtents)
 		leader.startOnce(lockCompactFiles, leader.compactDueFiles)
+		leader.startSealingTasks()
 		leader.sleepUntilTick(lease.RenewalInterval)
 	}
 }

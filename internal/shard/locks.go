@@ -16,6 +16,8 @@ const (
 	lockUpdatePointers
 	lockGatherExtents
 	lockCompactFiles
+	lockCopyPending
+	lockCompleteCopies
 	// Locks on one subject.
 	lockMutation     // mount, sequence
 	lockRefusalCheck // mount, request
@@ -24,6 +26,8 @@ const (
 	lockTargetName   // directory, hash of the name
 	lockCompactFile  // file
 	lockGatherFile   // file
+	lockThaw         // draft
+	lockWatchDraft   // draft
 	lockPin          // directory
 	lockPinLeases    // directory
 	lockDelayedPush  // directory, site

@@ -214,6 +214,8 @@ func (leader *Leader) clearObstacles(operations []*pb.Operation, origin *pb.Orig
 			if failure = leader.checkCoordinator(operation.Fragment, intent); failure == nil {
 				failure = makeCode(pb.Code_CODE_BUSY)
 			}
+		case inode != nil && state.FindObstacle(inode, nil, operation, origin) == state.FreezeObstacle:
+			failure = leader.waitForThaw(inode, mayWaitForIntents)
 		case inode != nil && state.FindObstacle(inode, nil, operation, origin) == state.WriterObstacle:
 			leader.recallWriter(inode.Id, inode.Writer)
 		default:

@@ -71,9 +71,12 @@ func (leader *Leader) findIdleOrphan(id uint64) (creator uint64, isIdle bool) {
 }
 
 func (leader *Leader) collectOrphans() {
-	byCreator := map[uint64][]uint64{}
+	byCreator, isListed := map[uint64][]uint64{}, map[uint64]bool{}
 	scanBatches(leader.view.ListOrphans, func(ids []uint64) {
 		for _, id := range ids {
+			if fragment.IsDirectory(id) {
+				isListed[id] = true
+			}
 			if _, isTracked := leader.orphans.lastUse[id]; !isTracked && len(leader.orphans.lastUse) < maxTrackedOrphans {
 				leader.orphans.lastUse[id] = leader.env.Now()
 			} else if creator, isIdle := leader.findIdleOrphan(id); isIdle {
@@ -82,6 +85,8 @@ func (leader *Leader) collectOrphans() {
 		}
 		leader.scheduler.Yield()
 	})
+	// A draft that was published is no orphan any more.
+	maps.DeleteFunc(leader.orphans.lastUse, func(id uint64, _ clock.Instant) bool { return fragment.IsDirectory(id) && !isListed[id] })
 	for _, creator := range slices.Sorted(maps.Keys(byCreator)) {
 		leader.startExclusive(lockKey{lockPurgeOrphans, creator, 0}, func() { leader.purgeUnreferenced(byCreator[creator], creator) })
 	}
@@ -98,7 +103,7 @@ func (leader *Leader) purgeUnreferenced(orphans []uint64, creator uint64) {
 			unreferenced = leader.removeReferenced(queried)
 		}
 		for batch := range slices.Chunk(unreferenced, scanBatchSize) {
-			leader.purgeOrphans(batch, creator)
+			leader.purgeOrphans(leader.dismantleOrphans(batch), creator)
 		}
 	}
 	if creator == 0 {
@@ -109,10 +114,14 @@ func (leader *Leader) purgeUnreferenced(orphans []uint64, creator uint64) {
 // purgeOrphans leaves out the orphans that were read, or have begun to move, since their references were checked.
 func (leader *Leader) purgeOrphans(orphans []uint64, askedCreator uint64) {
 	var operations []*pb.Operation
+	var holders []uint64
 	for _, id := range orphans {
 		if creator, isIdle := leader.findIdleOrphan(id); isIdle && creator == askedCreator && leader.moves[id] == nil {
 			operations = append(operations, &pb.Operation{Fragment: id, Kind: &pb.Operation_Purge{Purge: new(pb.Purge)}})
 			defer leader.orphans.purging.markFragment(id)()
+			if fragment.IsSealed(id) || fragment.IsDirectory(id) && leader.view.GetInode(id).GetIsDraft() {
+				holders = append(holders, id)
+			}
 		}
 	}
 	if len(operations) > 0 {
@@ -120,5 +129,8 @@ func (leader *Leader) purgeOrphans(orphans []uint64, askedCreator uint64) {
 	}
 	for _, operation := range operations {
 		leader.orphans.forgetFragment(operation.Fragment)
+	}
+	for _, holder := range leader.view.ListUnowned(holders) {
+		leader.announceDeletion(holder)
 	}
 }

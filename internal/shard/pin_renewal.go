@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/state"
 )
@@ -46,7 +47,7 @@ func (leader *Leader) waitForPinRenewals(run *execution, result *state.Result) {
 	} else if len(directories) > 1 {
 		siteMask |= 1 << leader.config.Site // An exchange can move a directory of this site below a remote one.
 	}
-	sites := slices.DeleteFunc(listSites(siteMask), leader.isUnreachable)
+	sites := slices.DeleteFunc(fragment.ListSites(siteMask), leader.isUnreachable)
 	leader.scheduler.RunAll(len(sites)*len(directories), func(index int) {
 		directory := directories[index/len(sites)]
 		address := leader.getLocalAddress(directory)

@@ -73,18 +73,9 @@ func (leader *Leader) revokePins(operations []*pb.Operation) (unmark func(), fai
 	return unmark, nil
 }
 
-func listSites(siteMask uint32) (sites []uint32) {
-	for site := uint32(1); site <= fragment.MaxSite; site++ {
-		if siteMask&(1<<site) != 0 {
-			sites = append(sites, site)
-		}
-	}
-	return sites
-}
-
 // checkPinSites fails if one of the sites in the bit set siteMask, which pin directory, is unreachable.
 func (leader *Leader) checkPinSites(directory uint64, siteMask uint32) (failure *pb.Reply) {
-	for _, site := range listSites(siteMask) {
+	for _, site := range fragment.ListSites(siteMask) {
 		if leader.isUnreachable(site) {
 			return makeRefusal("%s owns fragments below %s: %s", leader.formatSites(site), fragment.Format(directory), leader.describeSilence(site))
 		}
@@ -97,7 +88,7 @@ func (leader *Leader) revokeSitePins(directory *pb.Inode, siteMask uint32) (fail
 	if failure := leader.checkPinSites(directory.Id, siteMask); failure != nil {
 		return failure
 	}
-	sites := listSites(siteMask)
+	sites := fragment.ListSites(siteMask)
 	revoke := &pb.RevokePin{Directory: directory.Id, PinClock: directory.PinClock}
 	leader.scheduler.RunAll(len(sites), func(index int) {
 		if reply := leader.callShard(leader.getPeerAddress(sites[index]), &pb.Message{Body: &pb.Message_RevokePin{RevokePin: revoke}}); reply.Code != pb.Code_CODE_OK {
@@ -199,7 +190,7 @@ func (leader *Leader) dropUnusedRevocations(directories []uint64) []uint64 {
 }
 
 // listUnusedPins returns the directories that have no child at this site, are not being pinned, and
-// whose owner is not suspect.
+// whose owner is not suspect. The pin on a sealed root belongs to a copy.
 func (leader *Leader) listUnusedPins(directories []uint64) []uint64 {
 	if len(directories) == 0 {
 		return nil
@@ -210,7 +201,7 @@ func (leader *Leader) listUnusedPins(directories []uint64) []uint64 {
 	}
 	children, isComplete := leader.findChildren(leader.listShards(), &pb.FindChildren{Links: links})
 	return slices.DeleteFunc(directories, func(directory uint64) bool {
-		return !isComplete || leader.isLocked(lockKey{lockPin, directory, 0}) ||
+		return !isComplete || fragment.IsSealed(directory) || leader.isLocked(lockKey{lockPin, directory, 0}) ||
 			leader.isSuspect(leader.locateFragment(directory).Site) && leader.locateFragment(directory).Site != 0 ||
 			slices.ContainsFunc(children, func(child *pb.ChildLink) bool { return child.Directory == directory })
 	})

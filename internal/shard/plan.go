@@ -14,7 +14,12 @@ import (
 // coordinating fragment. parent is that fragment's inode.
 func planOperations(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation, syscall.Errno) {
 	switch kind := mutation.Kind.(type) {
+	case *pb.Mutation_Publish:
+		return planPublish(kind.Publish)
 	case *pb.Mutation_Create:
+		if kind.Create.GetTemplate() != nil {
+			return planRestore(kind.Create, parent)
+		}
 		return planCreate(kind.Create, mutation.Credentials, parent)
 	case *pb.Mutation_Link:
 		directory, entry := kind.Link.GetDirectory(), kind.Link.GetEntry()
@@ -202,6 +207,8 @@ func checkUpdate(operation *pb.Operation) syscall.Errno {
 		isValid = kind.SetLock.GetStart() <= kind.SetLock.GetEnd() && pb.LockType_name[int32(kind.SetLock.GetType())] != ""
 	case *pb.Operation_SetHold:
 		isValid = kind.SetHold.GetSite() <= fragment.MaxSite
+	case *pb.Operation_SetCopies:
+		isValid = kind.SetCopies.GetCompleteSites() == 0
 	default:
 		return syscall.EPERM
 	}

@@ -51,6 +51,9 @@ func subtractReferences(orphans []uint64, reply *pb.Reply) []uint64 {
 }
 
 func (leader *Leader) serveFindReferences(query *pb.FindReferences) *pb.Reply {
+	if query.GetListsWriters() {
+		return leader.listLocalWriters()
+	}
 	return leader.askMounts(leader.view.ListMounts(), query.GetOrphans())
 }
 

@@ -98,13 +98,21 @@ func (leader *Leader) waitForTurnToWrite(run *execution) (failure *pb.Reply) {
 
 // sendProbes reports whether a mount of site answers one of at most maxCount copies of probe.
 func (leader *Leader) sendProbes(site uint32, probe *pb.Probe, maxCount int) bool {
-	open := leader.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: probe}})
+	return leader.callMount(lease.Holder{Site: site, Mount: probe.Mount}, &pb.Message{Body: &pb.Message_Probe{Probe: probe}}, maxCount) != nil
+}
+
+// callMount returns the answer of mount to one of at most maxCount copies of request, or nil.
+func (leader *Leader) callMount(mount lease.Holder, request *pb.Message, maxCount int) *pb.Reply {
+	open := leader.openCall(request)
 	defer leader.closeCall(open)
-	for probeCount := 0; probeCount < maxCount && len(open.replies) == 0 && !leader.isUnreachable(site); probeCount++ {
-		leader.sendOneWay(leader.getProbeAddress(lease.Holder{Site: site, Mount: probe.Mount}), leader.makeCopy(open))
+	for copyCount := 0; copyCount < maxCount && len(open.replies) == 0 && !leader.isUnreachable(mount.Site); copyCount++ {
+		leader.sendOneWay(leader.getProbeAddress(mount), leader.makeCopy(open))
 		leader.scheduler.Wait(&open.signal, leader.env.Now().Add(probeInterval))
 	}
-	return len(open.replies) > 0
+	if len(open.replies) == 0 {
+		return nil
+	}
+	return open.replies[0].GetReply()
 }
 
 func (leader *Leader) getProbeAddress(mount lease.Holder) *pb.Address {

@@ -84,6 +84,14 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 		for _, directory := range kind.ClearAnchorRequests.Directories {
 			state.clearAnchorRequest(directory, kind.ClearAnchorRequests.ThroughIndex)
 		}
+	case *pb.Command_CreateDraft:
+		result = state.createDraft(kind.CreateDraft)
+	case *pb.Command_FreezeFragments:
+		result = state.freezeFragments(kind.FreezeFragments)
+	case *pb.Command_ThawFragments:
+		result = state.thawFragments(kind.ThawFragments)
+	case *pb.Command_ChangeReferences:
+		result = state.changeReferences(kind.ChangeReferences)
 	default:
 		panic(fmt.Errorf("command %d of shard %d has an unknown kind: a newer version wrote it", index, shard))
 	}

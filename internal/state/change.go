@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -90,7 +91,7 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 		if !edit.isPrepared && FindObstacle(inode.Inode, edit.state.GetIntents(inode.Id), operation, edit.origin) != NoObstacle {
 			return errBusy
 		}
-		if err := edit.checkPermission(inode.Inode, operation); err != nil {
+		if err := cmp.Or(edit.checkMutable(inode.Inode, operation), edit.checkPermission(inode.Inode, operation)); err != nil {
 			return err
 		}
 		if err := edit.applyOperation(inode, operation); err != nil {
@@ -138,6 +139,10 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 		return edit.adoptExtents(inode.Inode, kind.AdoptExtents)
 	case *pb.Operation_ReplaceSlices:
 		return edit.replaceSlices(inode.Inode, kind.ReplaceSlices)
+	case *pb.Operation_PublishDraft:
+		return edit.publishDraft(inode.Inode, kind.PublishDraft)
+	case *pb.Operation_SetCopies:
+		return edit.setCopies(inode.Inode, kind.SetCopies)
 	case *pb.Operation_Purge:
 		edit.purgeOrphan(inode)
 	default:
@@ -175,6 +180,9 @@ func (edit *change) purgeOrphan(inode *changedInode) {
 	edit.addWrite(func() {
 		state := edit.state
 		state.store.Delete(makeKey(tableOrphan, inode.Id))
+		if inode.Seal != nil {
+			state.store.Delete(makeKey(tableIncompleteCopy, inode.Id))
+		}
 		if inode.Epoch == 1 {
 			return // No other site has a pointer.
 		}

@@ -12,6 +12,9 @@ const maxTransferBytes = 1 << 20
 
 // IsMovable reports whether inode may be handed to destination now.
 func IsMovable(inode *pb.Inode, intents []*pb.Intent, destination uint32) bool {
+	if IsFrozen(inode) || inode.IsDraft || inode.Seal != nil {
+		return false
+	}
 	if writer := inode.Writer; writer != nil && (writer.Site != destination || fragment.IsDirectory(inode.Id)) {
 		return false // The IDs that a directory's writer reserved must be created at their home.
 	}

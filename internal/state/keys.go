@@ -25,6 +25,15 @@ const (
 	tableOrphan        = 'z' // fragment
 )
 
+// The tables of sealed trees.
+const (
+	tableIncompleteCopy   = 'C' // sealed root
+	tableExtentHolder     = 'E' // extent, holder: an index of tableReference
+	tableFreeze           = 'F' // draft, fragment
+	tableReference        = 'H' // holder, extent -> Reference
+	tablePendingReference = 'Q' // holder, extent -> Reference
+)
+
 // Kinds of rows in tableFragment. rowInode sorts last, so a transfer installs a complete fragment.
 const (
 	rowContent = 'c'
@@ -41,6 +50,7 @@ const (
 	counterOutboxTrimmed
 	counterReceived
 	counterPulledMoves
+	counterLastSealedTree
 )
 
 const (

@@ -31,8 +31,11 @@ func (edit *change) createInode(id uint64, create *pb.CreateInode) error {
 	}
 	inode := NewInode(id, create.Inode, edit.timeNs)
 	if len(create.InlineContent) > 0 {
-		inode.Size = uint64(len(create.InlineContent))
+		inode.Size = max(inode.Size, uint64(len(create.InlineContent)))
 		edit.setContent(inode, create.InlineContent)
+	}
+	if create.KeepsTimes {
+		inode.AtimeNs, inode.MtimeNs = create.Inode.AtimeNs, create.Inode.MtimeNs
 	}
 	if create.AcquireWrite {
 		edit.grantWriteLease(inode)
@@ -66,7 +69,7 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 		return syscall.ENOTDIR
 	case operation.Fence != 0 && !edit.isReservedBy(directory, operation.Fence, entry.Child):
 		return errFenced
-	case IsOrphan(directory):
+	case IsOrphan(directory) && !edit.mayFillDraft(directory):
 		return syscall.ENOENT
 	case current.Child != operation.ExpectedChild && operation.NamesCreated:
 		return syscall.EEXIST
@@ -128,7 +131,7 @@ func (edit *change) changeLink(inode *pb.Inode, operation *pb.ChangeLink) error 
 		edit.addLinks(inode, added)
 	}
 	if IsOrphan(inode) {
-		if inode.EntryCount > 0 {
+		if inode.IsDetached = inode.EntryCount > 0; inode.IsDetached && !operation.DetachesTree {
 			return syscall.ENOTEMPTY
 		}
 		edit.addWrite(func() { edit.state.setFlag(makeKey(tableOrphan, inode.Id), true) })

@@ -19,6 +19,8 @@ const (
 	WriterObstacle
 	// PinObstacle is a path pin that has not been revoked.
 	PinObstacle
+	// FreezeObstacle is a freeze whose draft is not known to be decided.
+	FreezeObstacle
 )
 
 // FindObstacle returns what keeps operation of origin from being applied to inode.
@@ -26,6 +28,8 @@ func FindObstacle(inode *pb.Inode, intents []*pb.Intent, operation *pb.Operation
 	switch {
 	case FindConflict(intents, operation) != nil:
 		return IntentObstacle
+	case isHeldBack(inode, operation):
+		return FreezeObstacle
 	case inode.Writer != nil && inode.Writer.Mount != origin.GetMount() && needsCommittedState(operation):
 		return WriterObstacle
 	case inode.PinSites != 0 && inode.PinClock > operation.RevokedPinClock && RevokesPins(operation):
@@ -51,7 +55,7 @@ func isDirectoryRemoval(operation *pb.Operation) bool {
 // IsLeased reports whether operation changes state that read leases cover.
 func IsLeased(operation *pb.Operation) bool {
 	switch operation.Kind.(type) {
-	case *pb.Operation_SetLock, *pb.Operation_SetPin, *pb.Operation_CheckParent:
+	case *pb.Operation_SetLock, *pb.Operation_SetPin, *pb.Operation_CheckParent, *pb.Operation_SetCopies:
 		return false
 	}
 	return true

@@ -33,6 +33,8 @@ func (edit *change) checkPermission(inode *pb.Inode, operation *pb.Operation) er
 		return caller.checkXattrChange(inode, kind.SetXattr)
 	case *pb.Operation_AcquireWrite, *pb.Operation_SetHold:
 		return caller.checkOwnerOrWriter(inode)
+	case *pb.Operation_SetCopies:
+		return caller.checkUnseal(inode)
 	}
 	return nil // A commit needs the write lease. Locks are advisory.
 }
@@ -52,7 +54,17 @@ func (caller squashedCaller) checkOwnerOrWriter(inode *pb.Inode) error {
 	return caller.checkAccess(inode, permission.Write)
 }
 
+func (caller squashedCaller) checkUnseal(root *pb.Inode) error {
+	if !MayUnseal(caller.Credentials, root) {
+		return syscall.EPERM
+	}
+	return nil
+}
+
 func (caller squashedCaller) checkCreation(inode *pb.Inode) error {
+	if inode.Uid != caller.Uid || slices.ContainsFunc(inode.Xattrs, func(xattr *pb.Xattr) bool { return !strings.HasPrefix(string(xattr.Name), "user.") }) {
+		return syscall.EPERM
+	}
 	if fileType := inode.Mode & syscall.S_IFMT; fileType == syscall.S_IFCHR || fileType == syscall.S_IFBLK {
 		return syscall.EPERM
 	}
@@ -83,6 +95,8 @@ func (caller squashedCaller) checkLinkChange(inode *pb.Inode, change *pb.ChangeL
 	switch {
 	case !isOwner && slices.Contains(caller.Owned, inode.Id):
 		return syscall.EPERM
+	case change.DetachesTree && inode.Seal != nil:
+		return caller.checkUnseal(inode)
 	case change.Removed == nil: // The rule of Linux's fs.protected_hardlinks.
 		if !isOwner && (inode.Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0 || caller.checkAccess(inode, permission.Read|permission.Write) != nil) {
 			return syscall.EPERM

@@ -13,7 +13,7 @@ import (
 
 // Location is where one fragment is owned.
 type Location struct {
-	// Inode has the epoch, the hold and the last move.
+	// Inode has the epoch, the hold and the last move. In a sealed tree it is that of the root, with the seal.
 	Inode     *pb.Inode
 	OwnerSite uint32
 	// Placement is the owner's reason why the fragment is staying or moving.
@@ -47,13 +47,19 @@ func addStoredBytes(bytesBySite map[uint32]uint64, grant *pb.Grant) {
 
 // Locate returns the location of id. It does not count as use.
 func (volume *Volume) Locate(ctx context.Context, id uint64) (Location, error) {
-	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{id}, ExplainPlacement: true})
+	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{getFragmentID(id)}, ExplainPlacement: true})
 	if err != nil {
 		return Location{}, err
 	}
 	grant := reply.Grants[0]
 	location := Location{Inode: grant.Inode, Placement: reply.Placement, OwnerSite: grant.OwnerSite, BytesBySite: map[uint32]uint64{}}
-	addStoredBytes(location.BytesBySite, grant)
+	if addStoredBytes(location.BytesBySite, grant); fragment.IsSealed(id) {
+		view, err := volume.readView(ctx, id, session.Query{})
+		if err != nil {
+			return Location{}, err
+		}
+		addSealedBytes(location.BytesBySite, &pb.Grant{Inode: view.Inode, OwnerSite: grant.OwnerSite}, grant.Inode.Seal)
+	}
 	if location.Replicas, err = volume.config.Connection.GetAdminClient().ListReplicaNames(ctx, grant.OwnerSite, fragment.GetShard(id)); err != nil {
 		return Location{}, fmt.Errorf("list the replicas at %s: %w: %w", volume.config.Connection.GetConfig().GetSiteName(grant.OwnerSite), syscall.EHOSTUNREACH, err)
 	}
@@ -72,6 +78,14 @@ func (volume *Volume) LocateTree(ctx context.Context, subtree Subtree) (Distribu
 			distribution.addFragment(grant)
 			walk.markDone(1, grant.Inode.Size)
 		}
+		return nil
+	}
+	walk.visitSealed = func(_ context.Context, node *pb.Grant, seal *pb.Seal) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		distribution.FragmentsBySite[node.OwnerSite]++
+		addSealedBytes(distribution.BytesBySite, node, seal)
+		walk.markDone(1, node.Inode.Size)
 		return nil
 	}
 	return distribution, walk.visitAll(ctx)

@@ -59,7 +59,7 @@ func (volume *Volume) viewInode(ctx context.Context, id uint64, query session.Qu
 			return err
 		}
 	}
-	view, err := volume.session.Read(ctx, id, query)
+	view, err := volume.readView(ctx, id, query)
 	if err == nil {
 		consume(view, &emptyBuffer)
 	}
@@ -81,7 +81,7 @@ func (volume *Volume) GetAttributes(ctx context.Context, id uint64) (Attributes,
 
 // GetCachedAttributes returns the attributes of id if that needs no request and no write lease exists.
 func (volume *Volume) GetCachedAttributes(id uint64) (attributes Attributes, isCached bool) {
-	view, isCached := volume.session.Peek(id, session.Query{})
+	view, isCached := volume.peekView(id, session.Query{})
 	if !isCached || view.Inode.Writer != nil {
 		return Attributes{}, false
 	}
@@ -101,6 +101,9 @@ func (volume *Volume) getResultAttributes(ctx context.Context, reply *pb.Reply, 
 
 // SetAttributes is chmod, chown, truncate and utimens.
 func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetAttributes) (Attributes, error) {
+	if fragment.IsSealed(id) {
+		return Attributes{}, syscall.EROFS
+	}
 	if change.Size != nil {
 		change = change.CloneVT()
 		change.Cleared = volume.getClearedPrivileges(ctx, caller)

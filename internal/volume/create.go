@@ -41,7 +41,7 @@ func (volume *Volume) Create(ctx context.Context, caller *pb.Credentials, direct
 		volume.getFileWriter(handle.state).adoptFirstLease()
 		entry.Attributes = buildAttributes(session.View{Inode: grant.Inode}, new(filebuffer.Buffer))
 	} else if entry.Attributes, err = volume.getResultAttributes(ctx, reply, reply.Created); err != nil {
-		volume.states.closeState(handle.state)
+		handle.closeState()
 		return Entry{}, nil, err
 	}
 	return entry, handle, nil

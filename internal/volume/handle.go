@@ -37,7 +37,17 @@ func isWritable(flags int) bool { return flags&syscall.O_ACCMODE != syscall.O_RD
 
 func (volume *Volume) newHandle(caller *pb.Credentials, file uint64, flags int) *Handle {
 	state := volume.states.openState(file)
+	if isWritable(flags) {
+		state.writableCount.Add(1)
+	}
 	return &Handle{volume: volume, state: state, caller: caller, flags: flags, earlierStoreLoss: state.storeLoss.Load()}
+}
+
+func (handle *Handle) closeState() {
+	if isWritable(handle.flags) {
+		handle.state.writableCount.Add(-1)
+	}
+	handle.volume.states.closeState(handle.state)
 }
 
 // Open opens a regular file with the open(2) flags, of which it uses the access mode, O_TRUNC and
@@ -45,6 +55,9 @@ func (volume *Volume) newHandle(caller *pb.Credentials, file uint64, flags int) 
 func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uint64, flags int) (*Handle, Attributes, error) {
 	if fragment.IsDirectory(file) {
 		return nil, Attributes{}, syscall.EISDIR
+	}
+	if fragment.IsSealed(file) && (isWritable(flags) || flags&syscall.O_TRUNC != 0) {
+		return nil, Attributes{}, syscall.EROFS
 	}
 	handle := volume.newHandle(caller, file, flags)
 	var err error
@@ -60,7 +73,7 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 		err = syscall.EINVAL
 	}
 	if err != nil {
-		volume.states.closeState(handle.state)
+		handle.closeState()
 		return nil, Attributes{}, err
 	}
 	_ = handle.checkLocks(view.Inode) // A new handle relies on no lock.
@@ -196,6 +209,6 @@ func (handle *Handle) Release(context.Context) error {
 	}
 	err := handle.saveWrites()
 	_ = handle.volume.releaseLocks(handle.state, func(_ lockOwner, holder *Handle) bool { return holder == handle })
-	handle.volume.states.closeState(handle.state)
+	handle.closeState()
 	return err
 }

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ func (volume *Volume) HoldTree(ctx context.Context, caller *pb.Credentials, subt
 			return err
 		}
 	}
-	if err := volume.checkTreePermission(ctx, subtree); err != nil {
+	if err := cmp.Or(checkMovable(subtree), volume.checkTreePermission(ctx, subtree)); err != nil {
 		return err
 	}
 	change := &holdChange{volume: volume, caller: caller, site: site, previousSites: map[uint64]uint32{}}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/session"
 	"github.com/guhl-pictures/roamfs/internal/state"
@@ -43,6 +44,9 @@ func (file *inodeState) getLockTable() *lockTable {
 // pid. A conflict is EAGAIN or, with wait, blocks until ctx ends (EINTR). Waiters get the lock in
 // their order of arrival at the file's owner.
 func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) error {
+	if fragment.IsSealed(handle.state.id) {
+		return checkSealedLock(lock)
+	}
 	if err := handle.volume.commitCreates(handle.state.id); err != nil {
 		return err
 	}
@@ -175,6 +179,9 @@ func (volume *Volume) releaseLocks(file *inodeState, isSelected func(lockOwner, 
 
 // FindConflictingLock is F_GETLK. It returns nil if lock could be taken. The pid of another mount's lock is 0.
 func (handle *Handle) FindConflictingLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
+	if fragment.IsSealed(handle.state.id) {
+		return nil, nil
+	}
 	volume := handle.volume
 	requested := lock.CloneVT()
 	requested.Mount = volume.session.GetMountID()

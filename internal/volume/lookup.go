@@ -52,7 +52,7 @@ func (volume *Volume) findEntry(ctx context.Context, name Name, isUncached bool)
 			return session.View{}, err
 		}
 	}
-	return volume.session.Read(ctx, name.Directory, session.Query{Name: name.Name, Uncached: isUncached})
+	return volume.readView(ctx, name.Directory, session.Query{Name: name.Name, Uncached: isUncached})
 }
 
 // ListDirectory returns a snapshot of directory.
@@ -61,8 +61,10 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 	if err != nil {
 		return Listing{}, err
 	}
-	volume.observeListing(view)
-	volume.ahead.addCredit(listingCredit)
+	if !fragment.IsSealed(directory) {
+		volume.observeListing(view)
+		volume.ahead.addCredit(listingCredit)
+	}
 	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon, IsSealed: fragment.IsSealed(directory)}
 	if links := view.Inode.Links; len(links) > 0 {
 		listing.Parent = links[0].Directory
@@ -78,5 +80,5 @@ func (volume *Volume) readListing(ctx context.Context, directory uint64, query s
 		return session.View{}, err
 	}
 	query.List = true
-	return volume.session.Read(ctx, directory, query)
+	return volume.readView(ctx, directory, query)
 }

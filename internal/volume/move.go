@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ const (
 // It moves nothing unless subtree.Permit accepts all of it.
 // It fails with ENOSPC if site lacks the space.
 func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {
-	if err := volume.validateSite(site); err != nil {
+	if err := cmp.Or(volume.validateSite(site), checkMovable(subtree)); err != nil {
 		return err
 	}
 	if err := volume.checkTreePermission(ctx, subtree); err != nil {

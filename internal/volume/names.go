@@ -3,8 +3,11 @@ package volume
 import (
 	"context"
 	"sync"
+	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/permission"
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
@@ -22,11 +25,14 @@ func validateName(name Name) error {
 	return nil
 }
 
-// lockNames validates names and locks all of them at once.
+// lockNames checks that names can be changed, and locks all of them at once.
 func (locks *nameLocks) lockNames(ctx context.Context, names ...Name) (unlock func(), err error) {
 	for _, name := range names {
 		if err := validateName(name); err != nil {
 			return nil, err
+		}
+		if fragment.IsSealed(name.Directory) {
+			return nil, syscall.EROFS
 		}
 	}
 	unlocked := make(chan struct{})
@@ -59,6 +65,19 @@ func (locks *nameLocks) tryLock(names []Name, unlocked chan struct{}) chan struc
 	}
 	for _, name := range names {
 		locks.held[name] = unlocked
+	}
+	return nil
+}
+
+// CheckNameChange checks that caller may add, remove or replace the name of child, which may be zero, in directory.
+func CheckNameChange(caller *pb.Credentials, directory, child Attributes) error {
+	switch uid := caller.GetUid(); {
+	case !fragment.IsDirectory(directory.ID):
+		return syscall.ENOTDIR
+	case !permission.IsGranted(caller, permission.Write|permission.Search, directory.Mode, directory.UID, directory.GID):
+		return syscall.EACCES
+	case directory.Mode&syscall.S_ISVTX != 0 && child.ID != 0 && uid != 0 && uid != directory.UID && uid != child.UID:
+		return syscall.EPERM
 	}
 	return nil
 }

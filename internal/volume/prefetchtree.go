@@ -50,6 +50,7 @@ type treePrefetch struct {
 func (volume *Volume) PrefetchTree(ctx context.Context, subtree Subtree) error {
 	run := &treePrefetch{walk: &walk{volume: volume, subtree: subtree}, extents: volume.config.Connection.GetExtentClient().NewWarmSet()}
 	run.visit = run.warmGrants
+	run.visitSealed = func(ctx context.Context, node *pb.Grant, _ *pb.Seal) error { return run.warmExtents(ctx, node.Inode) }
 	if err := run.visitAll(ctx); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
@@ -14,13 +15,16 @@ func (volume *Volume) AcquireReadLease(ctx context.Context, file uint64) error {
 	if err := volume.commitCreates(file); err != nil {
 		return err
 	}
-	_, err := volume.session.Read(ctx, file, session.Query{Content: true, Uncached: true, NeedsLease: true})
+	_, err := volume.readView(ctx, file, session.Query{Content: true, Uncached: true, NeedsLease: true})
 	return err
 }
 
 // GetLeaseHorizon returns the time until which another mount's change of file is preceded by a call of
 // the Invalidator, or 0. It never waits for a request, and it keeps the lease renewed.
 func (volume *Volume) GetLeaseHorizon(file uint64) clock.Instant {
+	if fragment.IsSealed(file) {
+		return getSealedHorizon()
+	}
 	authority := file
 	if writer := volume.states.findState(file).fileWriter.Load(); writer != nil {
 		writer.mutex.Lock()

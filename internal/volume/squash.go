@@ -50,7 +50,7 @@ func (volume *Volume) readPermittedLinks(ctx context.Context, caller *pb.Credent
 	if !permission.IsGranted(caller, access, attributes.Mode, attributes.UID, attributes.GID) {
 		return nil, syscall.EACCES
 	}
-	return view.Inode.Links, nil
+	return volume.getLinks(ctx, view)
 }
 
 // claimOwnership returns caller with Credentials.owned set for the children of entries, under root

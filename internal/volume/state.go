@@ -21,6 +21,8 @@ type inodeState struct {
 	id uint64
 	// The stripe's mutex guards referenceCount and openCount.
 	referenceCount, openCount int
+	// writableCount counts the handles that are open for writing.
+	writableCount atomic.Int32
 
 	// storeLoss is the cause of the latest loss of stores into a mapping, or nil.
 	storeLoss atomic.Pointer[error]

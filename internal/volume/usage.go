@@ -70,7 +70,7 @@ func (counter *usageCounter) markOpened(file uint64) bool {
 
 // countOpen also reports whether file was opened recently.
 func (volume *Volume) countOpen(file session.View, isWrite bool) (isRecent bool) {
-	if isRecent = volume.usage.markOpened(file.Inode.Id); len(file.Inode.Links) == 0 {
+	if isRecent = volume.usage.markOpened(file.Inode.Id); len(file.Inode.Links) == 0 || fragment.IsSealed(file.Inode.Id) {
 		return isRecent
 	}
 	var counts usageCounts

@@ -75,6 +75,9 @@ type Volume struct {
 	lostCreates lostCreates
 	// releases has the key of each write lease that is being released on request.
 	releases sync.Map
+	trees    treeCache
+	// drafts has the ID of each draft that a call is working on.
+	drafts sync.Map
 
 	dirtyBytes         atomic.Int64
 	lastExtentSequence atomic.Uint64
@@ -154,6 +157,9 @@ func (volume *Volume) Close(ctx context.Context) error {
 // GetSite returns the number of the mount's site.
 func (volume *Volume) GetSite() uint32 { return volume.config.Connection.GetIdentity().Site }
 
+// GetMountID returns the random ID of the mount.
+func (volume *Volume) GetMountID() uint64 { return volume.session.GetMountID() }
+
 // GetConnection returns Config.Connection, which has the cluster file and the admin client.
 func (volume *Volume) GetConnection() *session.Connection { return volume.config.Connection }
 
@@ -210,6 +216,9 @@ func (volume *Volume) convertExtentError(ctx context.Context, file uint64, err e
 
 // sendMutation sends mutation after it has removed what that changes from the caches below.
 func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (*pb.Reply, error) {
+	if err := checkUnsealed(mutation); err != nil {
+		return nil, err
+	}
 	return volume.session.Mutate(ctx, mutation, func(affected []uint64) {
 		var names []Name
 		// The name of a buffered create has been visible since that create returned.

@@ -49,6 +49,8 @@ type walk struct {
 	isListed func(directory *pb.Inode) bool
 	// visit gets batches of fragments of one shard and one owner. It must call markDone for each fragment.
 	visit func(ctx context.Context, grants []*pb.Grant) error
+	// visitSealed is visit for one node of a sealed tree. If it is nil, the walk skips those trees.
+	visitSealed func(ctx context.Context, node *pb.Grant, seal *pb.Seal) error
 
 	group *errgroup.Group
 	// mutex guards progress, linkedFiles and the calls of Subtree.Report.
@@ -59,14 +61,19 @@ type walk struct {
 }
 
 func (walk *walk) visitAll(ctx context.Context) error {
-	root, err := walk.volume.inspectFragment(ctx, walk.subtree.Root)
+	root, err := walk.volume.inspectFragment(ctx, getFragmentID(walk.subtree.Root))
 	if err != nil {
 		return err
 	}
 	walk.linkedFiles = map[uint64]bool{}
 	walk.group, ctx = errgroup.WithContext(ctx)
 	walk.group.SetLimit(maxWalkConcurrency)
-	walk.group.Go(func() error { return walk.processBatch(ctx, []*pb.Grant{root}) })
+	walk.group.Go(func() error {
+		if fragment.IsSealed(walk.subtree.Root) {
+			return walk.processSealed(ctx, root, walk.subtree.Root)
+		}
+		return walk.processBatch(ctx, []*pb.Grant{root})
+	})
 	return walk.group.Wait()
 }
 
@@ -94,13 +101,28 @@ func (walk *walk) startTask(task func() error) error {
 	return run()
 }
 
+func (walk *walk) checkPermission(inode *pb.Inode) error {
+	if permit := walk.subtree.Permit; permit != nil {
+		if err := permit(inode.Mode, inode.Uid, inode.Gid); err != nil {
+			return fmt.Errorf("%q: %w", walk.volume.formatInodePath(inode), err)
+		}
+	}
+	return nil
+}
+
 func (walk *walk) processBatch(ctx context.Context, grants []*pb.Grant) error {
-	grants = walk.addToTotals(grants)
+	isSealed := func(grant *pb.Grant) bool { return fragment.IsSealed(grant.Inode.Id) }
 	for _, grant := range grants {
-		if permit := walk.subtree.Permit; permit != nil {
-			if err := permit(grant.Inode.Mode, grant.Inode.Uid, grant.Inode.Gid); err != nil {
-				return fmt.Errorf("%q: %w", walk.volume.formatInodePath(grant.Inode), err)
+		if isSealed(grant) {
+			if err := walk.startTask(func() error { return walk.processSealed(ctx, grant, grant.Inode.Id) }); err != nil {
+				return err
 			}
+		}
+	}
+	grants = walk.addToTotals(slices.DeleteFunc(grants, isSealed))
+	for _, grant := range grants {
+		if err := walk.checkPermission(grant.Inode); err != nil {
+			return err
 		}
 	}
 	for _, grant := range grants {

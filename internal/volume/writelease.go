@@ -132,6 +132,9 @@ func (volume *Volume) sendCommit(id uint64, commit *pb.CommitWrite) (*pb.Reply, 
 // startRelease answers an owner's request to release a write lease. The owner repeats the request
 // until it succeeds, so failures need no handling here.
 func (volume *Volume) startRelease(id, fence uint64) {
+	if volume.isHoldingDraft(id) {
+		return
+	}
 	key := [2]uint64{id, fence}
 	if _, isRunning := volume.releases.LoadOrStore(key, nil); isRunning {
 		return
