@@ -26,11 +26,19 @@ func newProgressPrinter(command *cobra.Command) func(volume.Progress) {
 	}
 }
 
-// invokeWithProgress calls method and writes its progress. At the end it writes outcome or, with --json, the totals.
+// invokeWithProgress calls method under runWithProgress.
 func invokeWithProgress[Parameters any](command *cobra.Command, method control.Method[Parameters, struct{}], path string, parameters Parameters, outcome string) error {
+	return runWithProgress(command, fmt.Sprintf("%q %s", path, outcome), func(report func(volume.Progress)) error {
+		_, err := method.Invoke(command.Context(), path, parameters, report)
+		return err
+	})
+}
+
+// runWithProgress writes the progress of operation. At the end it writes outcome or, with --json, the totals.
+func runWithProgress(command *cobra.Command, outcome string, operation func(report func(volume.Progress)) error) error {
 	var latest volume.Progress
 	start, printProgress := time.Now(), newProgressPrinter(command)
-	_, err := method.Invoke(command.Context(), path, parameters, func(progress volume.Progress) {
+	err := operation(func(progress volume.Progress) {
 		latest = progress
 		printProgress(progress)
 	})
@@ -44,6 +52,6 @@ func invokeWithProgress[Parameters any](command *cobra.Command, method control.M
 	if latest.TotalFragments > 0 {
 		outcome += fmt.Sprintf(" (%s, %s, %.1f s)", english.Plural(int(latest.TotalFragments), "fragment", ""), humanize.IBytes(latest.TotalBytes), seconds)
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "%q %s\n", path, outcome)
+	fmt.Fprintln(command.ErrOrStderr(), outcome)
 	return nil
 }

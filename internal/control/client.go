@@ -43,8 +43,12 @@ func (err remoteError) Error() string { return err.message }
 func (err remoteError) Unwrap() error { return err.errno }
 
 func followRedirects(ctx context.Context, path string, message request, report func(volume.Progress)) (json.RawMessage, error) {
+	finder, err := newMountFinder()
+	if err != nil {
+		return nil, err
+	}
 	for range fragment.MaxSymlinkCount {
-		mount, relativePath, err := findMount(path)
+		mount, relativePath, err := finder.findMount(path)
 		if err != nil {
 			return nil, err
 		}
@@ -60,12 +64,17 @@ func followRedirects(ctx context.Context, path string, message request, report f
 		case final.Redirect == nil:
 			return final.Result, nil
 		}
-		path = string(final.Redirect)
-		if rest, isRelative := strings.CutPrefix(path, ".."); isRelative {
-			path = filepath.Dir(mount.Mountpoint) + "/" + rest
-		}
+		path = getRedirectPath(mount, final.Redirect)
 	}
 	return nil, syscall.ELOOP
+}
+
+// getRedirectPath returns the absolute path of a response.Redirect from mount.
+func getRedirectPath(mount *mountinfo.Info, redirect []byte) string {
+	if rest, isRelative := strings.CutPrefix(string(redirect), ".."); isRelative {
+		return filepath.Dir(mount.Mountpoint) + "/" + rest
+	}
+	return string(redirect)
 }
 
 // exchangeMessages sends message and returns the final response.

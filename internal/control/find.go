@@ -17,17 +17,21 @@ import (
 
 var errOutsideMount = errors.New("not inside a roamfs mount")
 
+// mountFinder is a snapshot of the visible mounts, by mount point.
+type mountFinder map[string]*mountinfo.Info
+
+func newMountFinder() (mountFinder, error) {
+	mounts, err := mountinfo.GetMounts(nil)
+	finder := mountFinder{}
+	for _, mount := range mounts {
+		finder[mount.Mountpoint] = mount // A later mount covers an earlier one.
+	}
+	return finder, err
+}
+
 // findMount returns the roamfs mount that path enters, and the rest of path. It follows symbolic
 // links before the mount point, and makes no system call on the mount point or below it.
-func findMount(path string) (*mountinfo.Info, string, error) {
-	mounts, err := mountinfo.GetMounts(nil)
-	if err != nil {
-		return nil, "", err
-	}
-	visibleMounts := map[string]*mountinfo.Info{}
-	for _, mount := range mounts {
-		visibleMounts[mount.Mountpoint] = mount // A later mount covers an earlier one.
-	}
+func (finder mountFinder) findMount(path string) (*mountinfo.Info, string, error) {
 	if !filepath.IsAbs(path) {
 		workingDirectory, err := unix.Getwd() // os.Getwd would call stat.
 		if err != nil {
@@ -39,7 +43,7 @@ func findMount(path string) (*mountinfo.Info, string, error) {
 	for symlinkCount := 0; len(names) > 0; {
 		next := filepath.Join(current, names[0])
 		names = names[1:]
-		if mount := visibleMounts[next]; mount != nil && mount.FSType == fileSystemType {
+		if mount := finder[next]; mount != nil && mount.FSType == fileSystemType {
 			return mount, strings.Join(names, "/"), nil
 		}
 		target, err := os.Readlink(next)

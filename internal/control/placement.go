@@ -2,27 +2,21 @@ package control
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
-	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/permission"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
-// maxBackgroundCount limits the prefetches that outlive their commands.
-const maxBackgroundCount = 16
-
 // The methods that inspect and change placement. All name sites as the cluster file does.
 const (
-	Locate     Method[struct{}, Location]           = "locate"
-	LocateTree Method[struct{}, Distribution]       = "locate_tree"
-	Move       Method[MoveParameters, struct{}]     = "move"
-	Hold       Method[HoldParameters, struct{}]     = "hold"
-	Prefetch   Method[PrefetchParameters, struct{}] = "prefetch"
+	Locate     Method[struct{}, Location]       = "locate"
+	LocateTree Method[struct{}, Distribution]   = "locate_tree"
+	Move       Method[MoveParameters, struct{}] = "move"
+	Hold       Method[HoldParameters, struct{}] = "hold"
 )
 
 // Location is where one file or directory is owned, and why.
@@ -68,11 +62,6 @@ type HoldParameters struct {
 	Site string `json:"site"`
 }
 
-// PrefetchParameters are those of Prefetch. Without Wait, it continues after the call.
-type PrefetchParameters struct {
-	Wait bool `json:"wait"`
-}
-
 type placement struct {
 	server *Server
 	volume *volume.Volume
@@ -97,6 +86,8 @@ func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volu
 	Register(server, Seal, methods.sealTree)
 	Register(server, Unseal, methods.unsealTree)
 	Register(server, canonicalize, methods.canonicalizePath)
+	Register(server, checkPaths, methods.checkPaths)
+	Register(server, prefetchPaths, methods.prefetchPaths)
 	return func() { _ = methods.background.Wait() }
 }
 
@@ -171,24 +162,4 @@ func (methods *placement) holdTree(ctx context.Context, call *Call, parameters H
 		return none, err
 	}
 	return none, methods.volume.HoldTree(ctx, call.Caller, subtree, site)
-}
-
-func (methods *placement) prefetchTree(ctx context.Context, call *Call, parameters PrefetchParameters) (none struct{}, err error) {
-	subtree, err := call.resolveTree(ctx, permission.Read)
-	if err != nil {
-		return none, err
-	}
-	if parameters.Wait {
-		return none, methods.volume.PrefetchTree(ctx, subtree)
-	}
-	isStarted := methods.background.TryGo(func() error {
-		if err := methods.volume.PrefetchTree(methods.lifetime, subtree); err != nil && methods.lifetime.Err() == nil {
-			methods.server.logger.Warn("prefetch failed", "path", call.path, "root", fragment.Format(subtree.Root), "error", err)
-		}
-		return nil
-	})
-	if !isStarted {
-		return none, fmt.Errorf("the mount already runs %d prefetches in the background: use --wait", maxBackgroundCount)
-	}
-	return none, nil
 }

@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	maxRequestBytes    = 4 << 20
+	// maxRequestBytes has room for about 150,000 paths.
+	maxRequestBytes    = 32 << 20
 	maxConnectionCount = 256
 	// socketTimeout limits the time to receive a request and to send one response.
 	socketTimeout       = 10 * time.Second

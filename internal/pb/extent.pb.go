@@ -90,6 +90,65 @@ func (ExtentCode) EnumDescriptor() ([]byte, []int) {
 	return file_extent_proto_rawDescGZIP(), []int{0}
 }
 
+// CacheQueue is the eviction queue of a CacheChunk.
+type CacheQueue int32
+
+const (
+	// The chunk has been evicted. Its row only remembers read_blocks.
+	CacheQueue_CACHE_QUEUE_GHOST CacheQueue = 0
+	// The chunk was fetched on a guess, and no block has been read.
+	CacheQueue_CACHE_QUEUE_GUESS CacheQueue = 1
+	// The chunk has blocks that were fetched ahead of a reader.
+	CacheQueue_CACHE_QUEUE_AHEAD     CacheQueue = 2
+	CacheQueue_CACHE_QUEUE_READ_ONCE CacheQueue = 3
+	CacheQueue_CACHE_QUEUE_REUSED    CacheQueue = 4
+)
+
+// Enum value maps for CacheQueue.
+var (
+	CacheQueue_name = map[int32]string{
+		0: "CACHE_QUEUE_GHOST",
+		1: "CACHE_QUEUE_GUESS",
+		2: "CACHE_QUEUE_AHEAD",
+		3: "CACHE_QUEUE_READ_ONCE",
+		4: "CACHE_QUEUE_REUSED",
+	}
+	CacheQueue_value = map[string]int32{
+		"CACHE_QUEUE_GHOST":     0,
+		"CACHE_QUEUE_GUESS":     1,
+		"CACHE_QUEUE_AHEAD":     2,
+		"CACHE_QUEUE_READ_ONCE": 3,
+		"CACHE_QUEUE_REUSED":    4,
+	}
+)
+
+func (x CacheQueue) Enum() *CacheQueue {
+	p := new(CacheQueue)
+	*p = x
+	return p
+}
+
+func (x CacheQueue) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CacheQueue) Descriptor() protoreflect.EnumDescriptor {
+	return file_extent_proto_enumTypes[1].Descriptor()
+}
+
+func (CacheQueue) Type() protoreflect.EnumType {
+	return &file_extent_proto_enumTypes[1]
+}
+
+func (x CacheQueue) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CacheQueue.Descriptor instead.
+func (CacheQueue) EnumDescriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{1}
+}
+
 // An ExtentRequest without a kind is a ping.
 type ExtentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -446,7 +505,9 @@ type ExtentRead struct {
 	Class      Class                  `protobuf:"varint,4,opt,name=class,proto3,enum=roamfs.Class" json:"class,omitempty"`
 	// is_hedge states that another node is still serving the same read. The receiver answers only
 	// from its own disk.
-	IsHedge       bool `protobuf:"varint,5,opt,name=is_hedge,json=isHedge,proto3" json:"is_hedge,omitempty"`
+	IsHedge bool `protobuf:"varint,5,opt,name=is_hedge,json=isHedge,proto3" json:"is_hedge,omitempty"`
+	// is_explicit states that a user has asked for a warm, so its blocks are cached like reused ones.
+	IsExplicit    bool `protobuf:"varint,6,opt,name=is_explicit,json=isExplicit,proto3" json:"is_explicit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +573,13 @@ func (x *ExtentRead) GetClass() Class {
 func (x *ExtentRead) GetIsHedge() bool {
 	if x != nil {
 		return x.IsHedge
+	}
+	return false
+}
+
+func (x *ExtentRead) GetIsExplicit() bool {
+	if x != nil {
+		return x.IsExplicit
 	}
 	return false
 }
@@ -770,6 +838,8 @@ type ExtentResponse struct {
 	// cache_node and cache_limit_bytes answer warm: the receiver, and the most that its cache can hold now.
 	CacheNode       uint32 `protobuf:"varint,8,opt,name=cache_node,json=cacheNode,proto3" json:"cache_node,omitempty"`
 	CacheLimitBytes int64  `protobuf:"varint,9,opt,name=cache_limit_bytes,json=cacheLimitBytes,proto3" json:"cache_limit_bytes,omitempty"`
+	// is_refused answers warm: some blocks were not fetched, because the cache has no space for them.
+	IsRefused bool `protobuf:"varint,10,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	// checksums and data answer read and read_stored.
 	Checksums     []uint32 `protobuf:"fixed32,14,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	Data          []byte   `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
@@ -870,6 +940,13 @@ func (x *ExtentResponse) GetCacheLimitBytes() int64 {
 	return 0
 }
 
+func (x *ExtentResponse) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
 func (x *ExtentResponse) GetChecksums() []uint32 {
 	if x != nil {
 		return x.Checksums
@@ -950,7 +1027,9 @@ type ExtentReplica struct {
 	// A demoted replica is evictable cache.
 	IsDemoted bool `protobuf:"varint,7,opt,name=is_demoted,json=isDemoted,proto3" json:"is_demoted,omitempty"`
 	// A damaged replica has a block that failed its checksum.
-	IsDamaged     bool `protobuf:"varint,8,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	IsDamaged bool `protobuf:"varint,8,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// is_reused selects the eviction queue of the demoted replicas that have been read since their demotion.
+	IsReused      bool `protobuf:"varint,9,opt,name=is_reused,json=isReused,proto3" json:"is_reused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1120,13 @@ func (x *ExtentReplica) GetIsDamaged() bool {
 	return false
 }
 
+func (x *ExtentReplica) GetIsReused() bool {
+	if x != nil {
+		return x.IsReused
+	}
+	return false
+}
+
 // ExtentLogEntry is an entry of a shard log or of the eviction queue.
 type ExtentLogEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1100,9 +1186,11 @@ type ExtentStoreState struct {
 	LastSegment  uint64                 `protobuf:"varint,1,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
 	LastSequence uint64                 `protobuf:"varint,2,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// replica_count and replica_bytes exclude demoted replicas.
-	ReplicaCount  int64 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	ReplicaBytes  int64 `protobuf:"varint,4,opt,name=replica_bytes,json=replicaBytes,proto3" json:"replica_bytes,omitempty"`
-	DemotedBytes  int64 `protobuf:"varint,5,opt,name=demoted_bytes,json=demotedBytes,proto3" json:"demoted_bytes,omitempty"`
+	ReplicaCount int64 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaBytes int64 `protobuf:"varint,4,opt,name=replica_bytes,json=replicaBytes,proto3" json:"replica_bytes,omitempty"`
+	DemotedBytes int64 `protobuf:"varint,5,opt,name=demoted_bytes,json=demotedBytes,proto3" json:"demoted_bytes,omitempty"`
+	// reused_bytes is the part of demoted_bytes that has is_reused.
+	ReusedBytes   int64 `protobuf:"varint,6,opt,name=reused_bytes,json=reusedBytes,proto3" json:"reused_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1256,13 @@ func (x *ExtentStoreState) GetReplicaBytes() int64 {
 func (x *ExtentStoreState) GetDemotedBytes() int64 {
 	if x != nil {
 		return x.DemotedBytes
+	}
+	return 0
+}
+
+func (x *ExtentStoreState) GetReusedBytes() int64 {
+	if x != nil {
+		return x.ReusedBytes
 	}
 	return 0
 }
@@ -1243,6 +1338,172 @@ func (x *ExtentStoreIdentity) GetAncestors() []*ExtentLogCursor {
 	return nil
 }
 
+// CacheChunk is the index row of up to 16 consecutive blocks in a site cache. Its block sets are bit masks.
+type CacheChunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// position is the chunk's offset in the concatenated segment files, and length its size when it is complete.
+	Position      uint64   `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Length        uint32   `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Checksums     []uint32 `protobuf:"fixed32,3,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	PresentBlocks uint32   `protobuf:"varint,4,opt,name=present_blocks,json=presentBlocks,proto3" json:"present_blocks,omitempty"`
+	// unread_blocks await a read. read_blocks have had one, possibly before an eviction.
+	UnreadBlocks uint32     `protobuf:"varint,5,opt,name=unread_blocks,json=unreadBlocks,proto3" json:"unread_blocks,omitempty"`
+	ReadBlocks   uint32     `protobuf:"varint,6,opt,name=read_blocks,json=readBlocks,proto3" json:"read_blocks,omitempty"`
+	Queue        CacheQueue `protobuf:"varint,7,opt,name=queue,proto3,enum=roamfs.CacheQueue" json:"queue,omitempty"`
+	// time_ns is the last use, and the chunk's key in its queue.
+	TimeNs        uint64 `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheChunk) Reset() {
+	*x = CacheChunk{}
+	mi := &file_extent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheChunk) ProtoMessage() {}
+
+func (x *CacheChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_extent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheChunk.ProtoReflect.Descriptor instead.
+func (*CacheChunk) Descriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CacheChunk) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *CacheChunk) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *CacheChunk) GetChecksums() []uint32 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *CacheChunk) GetPresentBlocks() uint32 {
+	if x != nil {
+		return x.PresentBlocks
+	}
+	return 0
+}
+
+func (x *CacheChunk) GetUnreadBlocks() uint32 {
+	if x != nil {
+		return x.UnreadBlocks
+	}
+	return 0
+}
+
+func (x *CacheChunk) GetReadBlocks() uint32 {
+	if x != nil {
+		return x.ReadBlocks
+	}
+	return 0
+}
+
+func (x *CacheChunk) GetQueue() CacheQueue {
+	if x != nil {
+		return x.Queue
+	}
+	return CacheQueue_CACHE_QUEUE_GHOST
+}
+
+func (x *CacheChunk) GetTimeNs() uint64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+// CacheState holds the counters of a site cache. Every index batch rewrites it.
+type CacheState struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	EndPosition uint64                 `protobuf:"varint,1,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	LastTimeNs  uint64                 `protobuf:"varint,2,opt,name=last_time_ns,json=lastTimeNs,proto3" json:"last_time_ns,omitempty"`
+	// queue_bytes is indexed by CacheQueue.
+	QueueBytes    []int64 `protobuf:"varint,3,rep,packed,name=queue_bytes,json=queueBytes,proto3" json:"queue_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheState) Reset() {
+	*x = CacheState{}
+	mi := &file_extent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheState) ProtoMessage() {}
+
+func (x *CacheState) ProtoReflect() protoreflect.Message {
+	mi := &file_extent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheState.ProtoReflect.Descriptor instead.
+func (*CacheState) Descriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CacheState) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+func (x *CacheState) GetLastTimeNs() uint64 {
+	if x != nil {
+		return x.LastTimeNs
+	}
+	return 0
+}
+
+func (x *CacheState) GetQueueBytes() []int64 {
+	if x != nil {
+		return x.QueueBytes
+	}
+	return nil
+}
+
 var File_extent_proto protoreflect.FileDescriptor
 
 const file_extent_proto_rawDesc = "" +
@@ -1271,7 +1532,7 @@ const file_extent_proto_rawDesc = "" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12#\n" +
 	"\x05class\x18\x03 \x01(\x0e2\r.roamfs.ClassR\x05class\x12)\n" +
-	"\x10headroom_percent\x18\x04 \x01(\rR\x0fheadroomPercent\"\xb2\x01\n" +
+	"\x10headroom_percent\x18\x04 \x01(\rR\x0fheadroomPercent\"\xd3\x01\n" +
 	"\n" +
 	"ExtentRead\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x1f\n" +
@@ -1279,7 +1540,9 @@ const file_extent_proto_rawDesc = "" +
 	"firstBlock\x12\x1b\n" +
 	"\tend_block\x18\x03 \x01(\rR\bendBlock\x12#\n" +
 	"\x05class\x18\x04 \x01(\x0e2\r.roamfs.ClassR\x05class\x12\x19\n" +
-	"\bis_hedge\x18\x05 \x01(\bR\aisHedge\":\n" +
+	"\bis_hedge\x18\x05 \x01(\bR\aisHedge\x12\x1f\n" +
+	"\vis_explicit\x18\x06 \x01(\bR\n" +
+	"isExplicit\":\n" +
 	"\vExtentBatch\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\"j\n" +
 	"\x0eExtentListLogs\x121\n" +
@@ -1296,7 +1559,7 @@ const file_extent_proto_rawDesc = "" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12 \n" +
 	"\fis_caught_up\x18\x05 \x01(\bR\n" +
-	"isCaughtUp\"\x8e\x03\n" +
+	"isCaughtUp\"\xad\x03\n" +
 	"\x0eExtentResponse\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.roamfs.ExtentCodeR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x129\n" +
@@ -1310,12 +1573,15 @@ const file_extent_proto_rawDesc = "" +
 	"silence_ns\x18\a \x01(\x03R\tsilenceNs\x12\x1d\n" +
 	"\n" +
 	"cache_node\x18\b \x01(\rR\tcacheNode\x12*\n" +
-	"\x11cache_limit_bytes\x18\t \x01(\x03R\x0fcacheLimitBytes\x12\x1c\n" +
+	"\x11cache_limit_bytes\x18\t \x01(\x03R\x0fcacheLimitBytes\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\n" +
+	" \x01(\bR\tisRefused\x12\x1c\n" +
 	"\tchecksums\x18\x0e \x03(\aR\tchecksums\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04data\"]\n" +
 	"\x12ExtentRecordHeader\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
-	"\tchecksums\x18\x02 \x03(\aR\tchecksums\"\x96\x02\n" +
+	"\tchecksums\x18\x02 \x03(\aR\tchecksums\"\xb3\x02\n" +
 	"\rExtentReplica\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12\x18\n" +
@@ -1326,22 +1592,42 @@ const file_extent_proto_rawDesc = "" +
 	"\n" +
 	"is_demoted\x18\a \x01(\bR\tisDemoted\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\b \x01(\bR\tisDamaged\"T\n" +
+	"is_damaged\x18\b \x01(\bR\tisDamaged\x12\x1b\n" +
+	"\tis_reused\x18\t \x01(\bR\bisReused\"T\n" +
 	"\x0eExtentLogEntry\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\"\xc9\x01\n" +
+	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\"\xec\x01\n" +
 	"\x10ExtentStoreState\x12!\n" +
 	"\flast_segment\x18\x01 \x01(\x04R\vlastSegment\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\x03R\freplicaCount\x12#\n" +
 	"\rreplica_bytes\x18\x04 \x01(\x03R\freplicaBytes\x12#\n" +
-	"\rdemoted_bytes\x18\x05 \x01(\x03R\fdemotedBytes\"\xb6\x01\n" +
+	"\rdemoted_bytes\x18\x05 \x01(\x03R\fdemotedBytes\x12!\n" +
+	"\freused_bytes\x18\x06 \x01(\x03R\vreusedBytes\"\xb6\x01\n" +
 	"\x13ExtentStoreIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x125\n" +
-	"\tancestors\x18\x04 \x03(\v2\x17.roamfs.ExtentLogCursorR\tancestors*\xdc\x01\n" +
+	"\tancestors\x18\x04 \x03(\v2\x17.roamfs.ExtentLogCursorR\tancestors\"\x8e\x02\n" +
+	"\n" +
+	"CacheChunk\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\x12\x1c\n" +
+	"\tchecksums\x18\x03 \x03(\aR\tchecksums\x12%\n" +
+	"\x0epresent_blocks\x18\x04 \x01(\rR\rpresentBlocks\x12#\n" +
+	"\runread_blocks\x18\x05 \x01(\rR\funreadBlocks\x12\x1f\n" +
+	"\vread_blocks\x18\x06 \x01(\rR\n" +
+	"readBlocks\x12(\n" +
+	"\x05queue\x18\a \x01(\x0e2\x12.roamfs.CacheQueueR\x05queue\x12\x17\n" +
+	"\atime_ns\x18\b \x01(\x04R\x06timeNs\"r\n" +
+	"\n" +
+	"CacheState\x12!\n" +
+	"\fend_position\x18\x01 \x01(\x04R\vendPosition\x12 \n" +
+	"\flast_time_ns\x18\x02 \x01(\x04R\n" +
+	"lastTimeNs\x12\x1f\n" +
+	"\vqueue_bytes\x18\x03 \x03(\x03R\n" +
+	"queueBytes*\xdc\x01\n" +
 	"\n" +
 	"ExtentCode\x12\x12\n" +
 	"\x0eEXTENT_CODE_OK\x10\x00\x12\x19\n" +
@@ -1351,7 +1637,14 @@ const file_extent_proto_rawDesc = "" +
 	"\x13EXTENT_CODE_CORRUPT\x10\x04\x12\x17\n" +
 	"\x13EXTENT_CODE_INVALID\x10\x05\x12\x19\n" +
 	"\x15EXTENT_CODE_STALE_MAP\x10\x06\x12\x1b\n" +
-	"\x17EXTENT_CODE_UNAVAILABLE\x10\aB-Z+github.com/guhl-pictures/roamfs/internal/pbb\x06proto3"
+	"\x17EXTENT_CODE_UNAVAILABLE\x10\a*\x84\x01\n" +
+	"\n" +
+	"CacheQueue\x12\x15\n" +
+	"\x11CACHE_QUEUE_GHOST\x10\x00\x12\x15\n" +
+	"\x11CACHE_QUEUE_GUESS\x10\x01\x12\x15\n" +
+	"\x11CACHE_QUEUE_AHEAD\x10\x02\x12\x19\n" +
+	"\x15CACHE_QUEUE_READ_ONCE\x10\x03\x12\x16\n" +
+	"\x12CACHE_QUEUE_REUSED\x10\x04B-Z+github.com/guhl-pictures/roamfs/internal/pbb\x06proto3"
 
 var (
 	file_extent_proto_rawDescOnce sync.Once
@@ -1365,59 +1658,63 @@ func file_extent_proto_rawDescGZIP() []byte {
 	return file_extent_proto_rawDescData
 }
 
-var file_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_extent_proto_goTypes = []any{
 	(ExtentCode)(0),             // 0: roamfs.ExtentCode
-	(*ExtentRequest)(nil),       // 1: roamfs.ExtentRequest
-	(*ExtentReplicaSet)(nil),    // 2: roamfs.ExtentReplicaSet
-	(*ExtentPut)(nil),           // 3: roamfs.ExtentPut
-	(*ExtentRead)(nil),          // 4: roamfs.ExtentRead
-	(*ExtentBatch)(nil),         // 5: roamfs.ExtentBatch
-	(*ExtentListLogs)(nil),      // 6: roamfs.ExtentListLogs
-	(*ExtentLogCursor)(nil),     // 7: roamfs.ExtentLogCursor
-	(*ExtentLogPage)(nil),       // 8: roamfs.ExtentLogPage
-	(*ExtentResponse)(nil),      // 9: roamfs.ExtentResponse
-	(*ExtentRecordHeader)(nil),  // 10: roamfs.ExtentRecordHeader
-	(*ExtentReplica)(nil),       // 11: roamfs.ExtentReplica
-	(*ExtentLogEntry)(nil),      // 12: roamfs.ExtentLogEntry
-	(*ExtentStoreState)(nil),    // 13: roamfs.ExtentStoreState
-	(*ExtentStoreIdentity)(nil), // 14: roamfs.ExtentStoreIdentity
-	(*ExtentClaim)(nil),         // 15: roamfs.ExtentClaim
-	(Class)(0),                  // 16: roamfs.Class
-	(*Extent)(nil),              // 17: roamfs.Extent
+	(CacheQueue)(0),             // 1: roamfs.CacheQueue
+	(*ExtentRequest)(nil),       // 2: roamfs.ExtentRequest
+	(*ExtentReplicaSet)(nil),    // 3: roamfs.ExtentReplicaSet
+	(*ExtentPut)(nil),           // 4: roamfs.ExtentPut
+	(*ExtentRead)(nil),          // 5: roamfs.ExtentRead
+	(*ExtentBatch)(nil),         // 6: roamfs.ExtentBatch
+	(*ExtentListLogs)(nil),      // 7: roamfs.ExtentListLogs
+	(*ExtentLogCursor)(nil),     // 8: roamfs.ExtentLogCursor
+	(*ExtentLogPage)(nil),       // 9: roamfs.ExtentLogPage
+	(*ExtentResponse)(nil),      // 10: roamfs.ExtentResponse
+	(*ExtentRecordHeader)(nil),  // 11: roamfs.ExtentRecordHeader
+	(*ExtentReplica)(nil),       // 12: roamfs.ExtentReplica
+	(*ExtentLogEntry)(nil),      // 13: roamfs.ExtentLogEntry
+	(*ExtentStoreState)(nil),    // 14: roamfs.ExtentStoreState
+	(*ExtentStoreIdentity)(nil), // 15: roamfs.ExtentStoreIdentity
+	(*CacheChunk)(nil),          // 16: roamfs.CacheChunk
+	(*CacheState)(nil),          // 17: roamfs.CacheState
+	(*ExtentClaim)(nil),         // 18: roamfs.ExtentClaim
+	(Class)(0),                  // 19: roamfs.Class
+	(*Extent)(nil),              // 20: roamfs.Extent
 }
 var file_extent_proto_depIdxs = []int32{
-	3,  // 0: roamfs.ExtentRequest.put:type_name -> roamfs.ExtentPut
-	4,  // 1: roamfs.ExtentRequest.read:type_name -> roamfs.ExtentRead
-	4,  // 2: roamfs.ExtentRequest.warm:type_name -> roamfs.ExtentRead
-	5,  // 3: roamfs.ExtentRequest.touch:type_name -> roamfs.ExtentBatch
-	5,  // 4: roamfs.ExtentRequest.inspect:type_name -> roamfs.ExtentBatch
-	6,  // 5: roamfs.ExtentRequest.list_logs:type_name -> roamfs.ExtentListLogs
-	4,  // 6: roamfs.ExtentRequest.read_stored:type_name -> roamfs.ExtentRead
-	4,  // 7: roamfs.ExtentRequest.locate:type_name -> roamfs.ExtentRead
-	5,  // 8: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
-	2,  // 9: roamfs.ExtentRequest.replica_set:type_name -> roamfs.ExtentReplicaSet
-	15, // 10: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
-	16, // 11: roamfs.ExtentPut.class:type_name -> roamfs.Class
-	17, // 12: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
-	16, // 13: roamfs.ExtentRead.class:type_name -> roamfs.Class
-	15, // 14: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
-	7,  // 15: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
-	15, // 16: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
-	7,  // 17: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
+	4,  // 0: roamfs.ExtentRequest.put:type_name -> roamfs.ExtentPut
+	5,  // 1: roamfs.ExtentRequest.read:type_name -> roamfs.ExtentRead
+	5,  // 2: roamfs.ExtentRequest.warm:type_name -> roamfs.ExtentRead
+	6,  // 3: roamfs.ExtentRequest.touch:type_name -> roamfs.ExtentBatch
+	6,  // 4: roamfs.ExtentRequest.inspect:type_name -> roamfs.ExtentBatch
+	7,  // 5: roamfs.ExtentRequest.list_logs:type_name -> roamfs.ExtentListLogs
+	5,  // 6: roamfs.ExtentRequest.read_stored:type_name -> roamfs.ExtentRead
+	5,  // 7: roamfs.ExtentRequest.locate:type_name -> roamfs.ExtentRead
+	6,  // 8: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
+	3,  // 9: roamfs.ExtentRequest.replica_set:type_name -> roamfs.ExtentReplicaSet
+	18, // 10: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
+	19, // 11: roamfs.ExtentPut.class:type_name -> roamfs.Class
+	20, // 12: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
+	19, // 13: roamfs.ExtentRead.class:type_name -> roamfs.Class
+	18, // 14: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
+	8,  // 15: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
+	18, // 16: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
+	8,  // 17: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
 	0,  // 18: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
-	2,  // 19: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
-	8,  // 20: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
-	15, // 21: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
-	15, // 22: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
-	15, // 23: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
-	7,  // 24: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	3,  // 19: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
+	9,  // 20: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
+	18, // 21: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
+	18, // 22: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
+	18, // 23: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
+	8,  // 24: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
+	1,  // 25: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_extent_proto_init() }
@@ -1443,8 +1740,8 @@ func file_extent_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_extent_proto_rawDesc), len(file_extent_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   14,
+			NumEnums:      2,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,8 @@ const (
 )
 
 const (
+	// maxPrefetchTaskCount keeps 64 MiB in flight with the smallest extents.
+	maxPrefetchTaskCount = 1024
 	// minMetadataCacheBytes fits into every metadata cache.
 	minMetadataCacheBytes = 1 << 20
 	// Files that change lose their leases, so 1/changedMetadataDivisor of the metadata may be missing afterwards.
@@ -48,10 +50,15 @@ type treePrefetch struct {
 // PrefetchTree copies subtree into the caches of the mount's site. It skips files that are being written.
 // It fails with extent.ErrCacheTooSmall unless the copy is still there at its end.
 func (volume *Volume) PrefetchTree(ctx context.Context, subtree Subtree) error {
+	return volume.runPrefetch(ctx, subtree, func(walk *walk) error { return walk.visitAll(ctx) })
+}
+
+// runPrefetch copies the fragments that runWalk visits.
+func (volume *Volume) runPrefetch(ctx context.Context, subtree Subtree, runWalk func(*walk) error) error {
 	run := &treePrefetch{walk: &walk{volume: volume, subtree: subtree}, extents: volume.config.Connection.GetExtentClient().NewWarmSet()}
-	run.visit = run.warmGrants
+	run.visit, run.maxTaskCount = run.warmGrants, maxPrefetchTaskCount
 	run.visitSealed = func(ctx context.Context, node *pb.Grant, _ *pb.Seal) error { return run.warmExtents(ctx, node.Inode) }
-	if err := run.visitAll(ctx); err != nil {
+	if err := runWalk(run.walk); err != nil {
 		return err
 	}
 	if err := run.verifyMetadata(ctx); err != nil {

@@ -26,13 +26,13 @@ func checkMovable(subtree Subtree) error {
 	return nil
 }
 
-// processSealed passes id and the nodes below it to walk.visitSealed, with the grant of their root.
-func (walk *walk) processSealed(ctx context.Context, root *pb.Grant, id uint64) error {
+// processSealed passes ids and the nodes below them to walk.visitSealed, with the grant of their root.
+func (walk *walk) processSealed(ctx context.Context, root *pb.Grant, ids ...uint64) error {
 	if walk.visitSealed == nil {
 		return nil
 	}
 	tree, err := walk.volume.loadTree(ctx, root.Inode.Id)
-	for remaining := []uint64{id}; len(remaining) > 0 && err == nil; remaining = remaining[1:] {
+	for remaining := ids; len(remaining) > 0 && err == nil; remaining = remaining[1:] {
 		var node *sealedtree.Node
 		if node, err = tree.GetNode(remaining[0]); err != nil {
 			break
@@ -43,6 +43,9 @@ func (walk *walk) processSealed(ctx context.Context, root *pb.Grant, id uint64) 
 		}
 		if err = walk.checkPermission(grant.Inode); err == nil {
 			err = walk.visitSealed(ctx, grant, root.Inode.Seal)
+		}
+		if walk.isListed != nil && !walk.isListed(node.Inode) {
+			continue
 		}
 		for _, entry := range node.Entries {
 			remaining = append(remaining, entry.Child)

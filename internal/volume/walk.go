@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,14 @@ type Progress struct {
 	DoneFragments, TotalFragments, DoneBytes, TotalBytes uint64
 }
 
+// Add returns the sum of two operations' progress.
+func (progress Progress) Add(other Progress) Progress {
+	return Progress{
+		progress.DoneFragments + other.DoneFragments, progress.TotalFragments + other.TotalFragments,
+		progress.DoneBytes + other.DoneBytes, progress.TotalBytes + other.TotalBytes,
+	}
+}
+
 // walk visits the fragments of a subtree concurrently. It is not atomic: it skips what is removed
 // meanwhile, and may miss what is added or renamed.
 type walk struct {
@@ -51,6 +60,8 @@ type walk struct {
 	visit func(ctx context.Context, grants []*pb.Grant) error
 	// visitSealed is visit for one node of a sealed tree. If it is nil, the walk skips those trees.
 	visitSealed func(ctx context.Context, node *pb.Grant, seal *pb.Seal) error
+	// maxTaskCount, if not 0, replaces maxWalkConcurrency.
+	maxTaskCount int
 
 	group *errgroup.Group
 	// mutex guards progress, linkedFiles and the calls of Subtree.Report.
@@ -65,15 +76,20 @@ func (walk *walk) visitAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	walk.linkedFiles = map[uint64]bool{}
-	walk.group, ctx = errgroup.WithContext(ctx)
-	walk.group.SetLimit(maxWalkConcurrency)
-	walk.group.Go(func() error {
+	return walk.runTasks(ctx, func(ctx context.Context) error {
 		if fragment.IsSealed(walk.subtree.Root) {
 			return walk.processSealed(ctx, root, walk.subtree.Root)
 		}
 		return walk.processBatch(ctx, []*pb.Grant{root})
 	})
+}
+
+// runTasks waits for first and for the tasks that it starts.
+func (walk *walk) runTasks(ctx context.Context, first func(context.Context) error) error {
+	walk.linkedFiles = map[uint64]bool{}
+	walk.group, ctx = errgroup.WithContext(ctx)
+	walk.group.SetLimit(cmp.Or(walk.maxTaskCount, maxWalkConcurrency))
+	walk.group.Go(func() error { return first(ctx) })
 	return walk.group.Wait()
 }
 
@@ -148,10 +164,19 @@ func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) err
 	if err != nil {
 		return err
 	}
+	children := make([]uint64, len(listing.Entries))
+	for index, entry := range listing.Entries {
+		children[index] = entry.Child
+	}
+	return walk.processFragments(ctx, children)
+}
+
+// processFragments starts a task for each batch of ids.
+func (walk *walk) processFragments(ctx context.Context, ids []uint64) error {
 	byShard := map[uint32][]uint64{}
-	for _, entry := range listing.Entries {
-		shard := fragment.GetShard(entry.Child)
-		byShard[shard] = append(byShard[shard], entry.Child)
+	for _, id := range ids {
+		shard := fragment.GetShard(id)
+		byShard[shard] = append(byShard[shard], id)
 	}
 	for _, children := range byShard {
 		for batch := range slices.Chunk(children, maxBatchSize) {
