@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	farmTaskCount = 8
+	frameLength   = 256 * kibibyte
+	// renderDuration is the pause of a task between its frames.
+	renderDuration     = 2 * time.Second
+	maxListingDuration = 400 * time.Millisecond
+)
+
+func appendLine(path, line string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(file, line)
+	return errors.Join(err, file.Close())
+}
+
+// renderFrames writes frames and log lines into directory until ctx ends, and counts the frames.
+func renderFrames(ctx context.Context, directory string, task int, frameCount *atomic.Int64) (err error) {
+	next := time.Now().Add(renderDuration * time.Duration(task) / farmTaskCount)
+	for frame := task; err == nil && sleepUntil(ctx, next); frame += farmTaskCount {
+		name := fmt.Sprintf("frame%d.exr", frame)
+		err = errors.Join(os.WriteFile(directory+"/"+name, make([]byte, frameLength), 0o644),
+			appendLine(fmt.Sprintf("%s/task%d.log", directory, task), name), appendLine(directory+"/render.log", name))
+		frameCount.Add(1)
+		next = time.Now().Add(renderDuration)
+	}
+	return err
+}
+
+// measureFarmListing runs ls -l at sourceSite, on a directory of that site into which destinationSite renders.
+func (r publishRun) measureFarmListing(ctx context.Context) error {
+	directory := r.getPath(sourceSite, 1, "shot/render")
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	rendering, stopRendering := context.WithCancel(ctx)
+	var farm errgroup.Group
+	var frameCount atomic.Int64
+	for task := range farmTaskCount {
+		farm.Go(func() error {
+			return renderFrames(rendering, r.getPath(destinationSite, 1+task%2, "shot/render"), task, &frameCount)
+		})
+	}
+	time.Sleep(renderDuration)
+	listings, err := r.repeatTimed(ctx, func(int) error { return nil }, func(int) error {
+		minCount := int(frameCount.Load())
+		output, err := exec.CommandContext(ctx, "ls", "-l", directory).Output()
+		if count := strings.Count(string(output), ".exr\n"); err == nil && count < minCount {
+			err = fmt.Errorf("ls -l %q shows %d frames, expected at least %d", directory, count, minCount)
+		}
+		return err
+	})
+	stopRendering()
+	r.addMedianTarget("farm: ls -l", listings, maxListingDuration)
+	return errors.Join(err, farm.Wait())
+}
+
+// measureFirstStat changes a path at sourceSite right after destinationSite has used it.
+func (r publishRun) measureFirstStat(ctx context.Context) error {
+	getMode := func(index int) fs.FileMode { return 0o750 | fs.FileMode(index%2) }
+	changeMode := func(path string, index int) error { return os.Chmod(path, getMode(index)) }
+	hasMode := func(info fs.FileInfo, index int) bool { return info.Mode().Perm() == getMode(index) }
+	createFile := func(path string) error { return os.WriteFile(path, nil, 0o644) }
+	r.Duration = max(r.Duration/3, publishPeriod)
+	for _, kind := range []struct {
+		name      string
+		create    func(path string) error
+		change    func(path string, index int) error
+		isChanged func(info fs.FileInfo, index int) bool
+	}{
+		{"write", createFile, func(path string, _ int) error { return appendLine(path, "") }, func(info fs.FileInfo, _ int) bool { return info.Size() == 1 }},
+		{"chmod of a file", createFile, changeMode, hasMode},
+		{"chmod of a directory", func(path string) error { return os.Mkdir(path, 0o755) }, changeMode, hasMode},
+	} {
+		getPath := func(site string, index int) string { return r.getPath(site, 1, fmt.Sprint(kind.name, index)) }
+		stats, err := r.repeatTimed(ctx, func(index int) error {
+			createErr := kind.create(getPath(sourceSite, index))
+			_, statErr := os.Stat(getPath(destinationSite, index))
+			return errors.Join(createErr, statErr, kind.change(getPath(sourceSite, index), index))
+		}, func(index int) error {
+			info, err := os.Stat(getPath(destinationSite, index))
+			if err == nil && !kind.isChanged(info, index) {
+				err = fmt.Errorf("stat of %q lacks the %s: mode %s, size %d", info.Name(), kind.name, info.Mode(), info.Size())
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		r.addMedianTarget("stat: the first after a "+kind.name, stats, r.Link.RTT+localAllowance)
+	}
+	return nil
+}
