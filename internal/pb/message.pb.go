@@ -1505,9 +1505,10 @@ type Grant struct {
 	// path_stamp, if not 0, is a peer shard's lease on a directory's permissions and parent link, which
 	// survives changes of its entries. Recalls name it by fragment.GetPathKey.
 	PathStamp uint64 `protobuf:"varint,70,opt,name=path_stamp,json=pathStamp,proto3" json:"path_stamp,omitempty"`
-	// name_stamp, if not 0, is such a lease on the absence of the only element of entries. Recalls name
+	// name_stamp, if not 0, is such a lease on the absence of missing_name. Recalls name
 	// it by fragment.GetNameKey.
-	NameStamp uint64 `protobuf:"varint,71,opt,name=name_stamp,json=nameStamp,proto3" json:"name_stamp,omitempty"`
+	NameStamp   uint64 `protobuf:"varint,71,opt,name=name_stamp,json=nameStamp,proto3" json:"name_stamp,omitempty"`
+	MissingName []byte `protobuf:"bytes,73,opt,name=missing_name,json=missingName,proto3" json:"missing_name,omitempty"`
 	// is_path_only states that those leases answered. The permissions, the parent link and a missing name
 	// are current. The times and counts may not be, and an entry with a child is current only if that
 	// child has the link.
@@ -1621,6 +1622,13 @@ func (x *Grant) GetNameStamp() uint64 {
 		return x.NameStamp
 	}
 	return 0
+}
+
+func (x *Grant) GetMissingName() []byte {
+	if x != nil {
+		return x.MissingName
+	}
+	return nil
 }
 
 func (x *Grant) GetIsPathOnly() bool {
@@ -4473,7 +4481,7 @@ const file_message_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\x06R\x05files\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12\x1f\n" +
 	"\vmax_content\x18\x03 \x01(\rR\n" +
-	"maxContent\"\xa6\x03\n" +
+	"maxContent\"\xc9\x03\n" +
 	"\x05Grant\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1d\n" +
@@ -4488,7 +4496,8 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"path_stamp\x18F \x01(\x04R\tpathStamp\x12\x1d\n" +
 	"\n" +
-	"name_stamp\x18G \x01(\x04R\tnameStamp\x12 \n" +
+	"name_stamp\x18G \x01(\x04R\tnameStamp\x12!\n" +
+	"\fmissing_name\x18I \x01(\fR\vmissingName\x12 \n" +
 	"\fis_path_only\x18H \x01(\bR\n" +
 	"isPathOnlyB\x11\n" +
 	"\x0f_inline_content\"\xe5\x04\n" +
