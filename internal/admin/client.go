@@ -51,7 +51,7 @@ func (client *Client) GetConfig() *cluster.Config { return client.config.Load() 
 // Call sends request and returns its response.
 func (client *Client) Call(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
 	response, err := client.call(ctx, request)
-	if siteMap := response.GetMap(); len(siteMap.GetAddedNodes())+len(siteMap.GetRemovedNodes()) > 0 {
+	if siteMap := response.GetMap(); len(siteMap.GetAddedNodes())+len(siteMap.GetRemovedNodes()) > 0 || siteMap.GetRemovedSites() != 0 {
 		client.MergeMap(siteMap)
 	}
 	return response, err
@@ -72,7 +72,7 @@ func (client *Client) sendQuery(ctx context.Context, site uint32, query pb.Admin
 	return client.Call(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_Query{Query: query}})
 }
 
-// MergeMap applies the added and removed nodes of siteMap to the result of GetConfig.
+// MergeMap applies the added and removed nodes and sites of siteMap to the result of GetConfig.
 func (client *Client) MergeMap(siteMap *pb.SiteMap) {
 	for {
 		config := client.GetConfig()

@@ -60,6 +60,11 @@ func (client *Client) AddSite(ctx context.Context, site *cluster.Site) error {
 	return client.changeOtherSites(ctx, site.Number, buildAddition(site, site.Nodes...))
 }
 
+// AnnounceSite is AddSite for the one site receiver.
+func (client *Client) AnnounceSite(ctx context.Context, receiver uint32, site *cluster.Site) error {
+	return client.changeMembership(ctx, receiver, buildAddition(site, site.Nodes...))
+}
+
 // DrainNode moves all replicas off node and returns when it has none. It calls reportProgress with
 // each new count. The site continues if ctx ends.
 func (client *Client) DrainNode(ctx context.Context, site, node uint32, reportProgress func(replicaCount int)) error {

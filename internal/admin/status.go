@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/health"
@@ -94,18 +93,7 @@ type LinkStatus struct {
 
 // GetStatus asks all sites at once. A site that does not answer is reported as unreachable.
 func (client *Client) GetStatus(ctx context.Context) *Status {
-	status := &Status{Cluster: client.GetConfig().Name, Links: []LinkStatus{}}
-	// An answer can reveal sites that the cluster file lacks.
-	for len(status.Sites) < len(client.GetConfig().Sites) {
-		var group sync.WaitGroup
-		newSites := client.GetConfig().Sites[len(status.Sites):]
-		siteStatuses := make([]SiteStatus, len(newSites))
-		for index, site := range newSites {
-			group.Go(func() { siteStatuses[index] = client.GetSiteStatus(ctx, site.Number) })
-		}
-		group.Wait()
-		status.Sites = append(status.Sites, siteStatuses...)
-	}
+	status := &Status{Cluster: client.GetConfig().Name, Sites: client.listSiteStatuses(ctx), Links: []LinkStatus{}}
 	for _, site := range status.Sites {
 		status.Links = append(status.Links, site.links...)
 		status.MovesInFlight += site.MovesInFlight

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
 	"github.com/guhl-pictures/roamfs/internal/fsck"
+	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 const fsckProgressInterval = 2 * time.Second
@@ -17,6 +19,7 @@ const fsckProgressInterval = 2 * time.Second
 func newFsckCommand() *cobra.Command {
 	var options adminOptions
 	var auditOptions fsck.Options
+	var isRepair bool
 	command := &cobra.Command{
 		Use:   "fsck PATH",
 		Short: "Audit ownership, names, replicas and checksums from the stored state",
@@ -24,8 +27,12 @@ func newFsckCommand() *cobra.Command {
 PATH, ask each site directly, which also works while the sites are cut off from each other.
 
 The command fails if it finds damage or cannot reach a site or shard. Fragments in transfer and
-missing replicas are reported, but are not damage: the cluster resolves both by itself.`,
+missing replicas are reported, but are not damage: the cluster resolves both by itself.
+
+After "site remove", --repair first lists what was lost and frees those names. It gives what has
+survived below a lost directory a path again. It may be repeated, and needs all remaining sites.`,
 		Example: `  roamfs fsck /mnt/show
+  roamfs fsck /mnt/show --repair
   roamfs fsck --cluster cluster.toml --cert admin.pem --skip-data --json`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -37,16 +44,27 @@ missing replicas are reported, but are not damage: the cluster resolves both by 
 				}
 			}
 			return options.runWithClient(command, arguments, func(client *admin.Client) error {
-				report, err := fsck.Run(command.Context(), client, auditOptions)
+				var repair *fsck.RepairReport
+				var err error
+				if isRepair {
+					repair, err = fsck.Repair(command.Context(), client, &pb.Credentials{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())})
+				}
+				var report *fsck.Report
+				if err == nil {
+					report, err = fsck.Run(command.Context(), client, auditOptions)
+				}
 				if err != nil {
+					writeRepairReport(command.ErrOrStderr(), repair) // A repetition does not list these again.
 					return err
 				}
+				report.Repair = repair
 				return errors.Join(printTableOrJSON(command, report, writeFsckReport), report.GetError())
 			})
 		},
 	}
 	options.addFlags(command)
 	command.Flags().BoolVar(&auditOptions.SkipData, "skip-data", false, "check that the replicas of file data exist, without reading them")
+	command.Flags().BoolVar(&isRepair, "repair", false, `after "site remove", list what was lost and free those names`)
 	addJSONFlag(command)
 	return command
 }
@@ -56,10 +74,36 @@ func writeFsckReport(table io.Writer, report *fsck.Report) {
 		report.Fragments, report.Extents, report.InTransfer, report.UnderReplicated)
 	fmt.Fprintf(table, "multiple owners\t%d\nno owner\t%d\ndangling entries\t%d\ncorrupt\t%d\n",
 		report.MultipleOwners, report.NoOwner, report.DanglingEntries, report.Corrupt)
+	if report.IncompleteFiles > 0 {
+		fmt.Fprintf(table, "incomplete files\t%d\n", report.IncompleteFiles)
+	}
+	writeRepairReport(table, report.Repair)
 	for _, description := range report.Unreachable {
 		fmt.Fprintln(table, "not audited:", description)
 	}
 	for _, detail := range report.Details {
 		fmt.Fprintln(table, detail)
+	}
+}
+
+// writeRepairReport writes nothing if report is nil.
+func writeRepairReport(output io.Writer, report *fsck.RepairReport) {
+	if report == nil {
+		return
+	}
+	for _, list := range []struct {
+		label string
+		paths []string
+	}{
+		{"lost", report.Lost},
+		{"restored from its copy", report.Restored},
+		{"rebuilt without its lost entries", report.Rebuilt},
+		{"recovered as it was before its handoff", report.Reclaimed},
+		{"named again", report.Relinked},
+		{"incomplete", report.Incomplete},
+	} {
+		for _, path := range list.paths {
+			fmt.Fprintf(output, "%s: %q\n", list.label, path)
+		}
 	}
 }

@@ -77,7 +77,7 @@ func newNodeAddCommand() *cobra.Command {
 		if site == nil {
 			return fmt.Errorf("--site must name a site of %q, not %q", change.path, siteName)
 		}
-		node := cluster.Node{Number: getNextNodeNumber(change.config), Name: name, Address: addDefaultPort(address), IsAdded: true}
+		node := cluster.Node{Number: change.config.GetNextNodeNumber(), Name: name, Address: addDefaultPort(address), IsAdded: true}
 		if wanAddress != "" {
 			node.WANAddress = addDefaultPort(wanAddress)
 		}
@@ -157,7 +157,7 @@ func newSiteCommand() *cobra.Command {
 		Short:   "Add a site to a running cluster",
 		Long:    "Add a site that owns nothing yet. Its nodes are named NAME-1, NAME-2 and so on." + membershipHelp,
 		Example: example,
-	}, addSite))
+	}, addSite), newSiteRemoveCommand())
 }
 
 func addSite(change *membershipChange, argument string) error {
@@ -188,23 +188,13 @@ func parseSite(config *cluster.Config, argument string) (cluster.Site, error) {
 	if !ok {
 		return cluster.Site{}, fmt.Errorf("site %q must have the form NAME=HOST[:PORT][,HOST[:PORT]...]", argument)
 	}
-	site := cluster.Site{Number: slices.Max(append(config.GetSiteNumbers(), 0)) + 1, Name: name}
+	site := cluster.Site{Number: config.GetNextSiteNumber(), Name: name}
 	for index, address := range strings.Split(addresses, ",") {
 		site.Nodes = append(site.Nodes, cluster.Node{
-			Number: getNextNodeNumber(config) + uint32(index), Name: fmt.Sprintf("%s-%d", name, index+1), Address: addDefaultPort(strings.TrimSpace(address)),
+			Number: config.GetNextNodeNumber() + uint32(index), Name: fmt.Sprintf("%s-%d", name, index+1), Address: addDefaultPort(strings.TrimSpace(address)),
 		})
 	}
 	return site, nil
-}
-
-func getNextNodeNumber(config *cluster.Config) uint32 {
-	var highest uint32
-	for _, site := range config.Sites {
-		for _, node := range site.Nodes {
-			highest = max(highest, node.Number)
-		}
-	}
-	return highest + 1
 }
 
 func addDefaultPort(address string) string {

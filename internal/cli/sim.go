@@ -22,6 +22,7 @@ func newSimCommand() *cobra.Command {
 		newSimHealCommand(),
 		newSimNodeCommand(),
 		newSimMountCommand(),
+		newSimSiteCommand(),
 		newSimSuperviseCommand(),
 	)
 	command.PersistentFlags().String("dir", ".roamfs-sim", "directory that holds all of the simulation's state")

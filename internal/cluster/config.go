@@ -51,6 +51,8 @@ type Config struct {
 	// RevokedSerials are the hexadecimal serial numbers of the certificates that are refused.
 	RevokedSerials []string `toml:"revoked_serials"`
 	Sites          []Site   `toml:"sites"`
+	// RemovedSites were declared lost. They reserve their site and node numbers, but not their names.
+	RemovedSites []Site `toml:"removed_sites"`
 }
 
 // Site is a group of nodes on one LAN.
@@ -153,6 +155,9 @@ func findElement[T any](elements []T, matches func(T) bool) *T {
 func (c *Config) GetSiteName(number uint32) string {
 	if site := c.GetSite(number); site != nil {
 		return site.Name
+	}
+	if site := c.GetRemovedSite(number); site != nil && site.Name != "" {
+		return site.Name + " (removed)"
 	}
 	return fmt.Sprintf("site %d", number)
 }

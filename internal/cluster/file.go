@@ -89,12 +89,21 @@ func (c *Config) Format() []byte {
 	if c.Placement != "" {
 		fmt.Fprintf(&content, "\n# When fragments move: %q, or %q for measurements only.\nplacement = %q\n", PlacementByDemand, PlacementOnAccess, c.Placement)
 	}
-	for _, site := range c.Sites {
-		fmt.Fprintf(&content, "\n[[sites]]\nnumber = %d\nname = %q\n", site.Number, site.Name)
+	writeSites(&content, "sites", c.Sites)
+	if len(c.RemovedSites) > 0 {
+		content.WriteString("\n# These sites were removed. Keep their tables: their numbers must not be used again.\n")
+	}
+	writeSites(&content, "removed_sites", c.RemovedSites)
+	return content.Bytes()
+}
+
+func writeSites(content *bytes.Buffer, table string, sites []Site) {
+	for _, site := range sites {
+		fmt.Fprintf(content, "\n[[%s]]\nnumber = %d\nname = %q\n", table, site.Number, site.Name)
 		for _, node := range site.Nodes {
-			fmt.Fprintf(&content, "\n  [[sites.nodes]]\n  number = %d\n  name = %q\n  address = %q\n", node.Number, node.Name, node.Address)
+			fmt.Fprintf(content, "\n  [[%s.nodes]]\n  number = %d\n  name = %q\n  address = %q\n", table, node.Number, node.Name, node.Address)
 			if node.WANAddress != "" {
-				fmt.Fprintf(&content, "  wan_address = %q\n", node.WANAddress)
+				fmt.Fprintf(content, "  wan_address = %q\n", node.WANAddress)
 			}
 			if node.IsAdded {
 				content.WriteString("  added = true\n")
@@ -104,5 +113,4 @@ func (c *Config) Format() []byte {
 			}
 		}
 	}
-	return content.Bytes()
 }

@@ -43,7 +43,12 @@ func (c *Config) Validate() error {
 			return err
 		}
 	}
-	if c.GetSite(RootSite) == nil {
+	for index, site := range c.RemovedSites {
+		if err := checkRemovedSite(fmt.Sprintf("removed_sites[%d]", index), site, used); err != nil {
+			return err
+		}
+	}
+	if c.GetSite(RootSite) == nil && c.GetRemovedSite(RootSite) == nil {
 		return tomlfile.NewFieldError("sites", "no site has number %d, which creates the root directory", RootSite)
 	}
 	return nil

@@ -33,6 +33,8 @@ type ServiceConfig struct {
 	ShardCount uint32
 	// Sites returns the numbers of all sites of the cluster.
 	Sites func() []uint32
+	// IsSiteRemoved, if not nil, reports whether a site was declared lost.
+	IsSiteRemoved func(site uint32) bool
 	// Shards must not return a map that is older than one it returned before a restart.
 	Shards  ShardMap
 	LAN     LAN

@@ -74,7 +74,10 @@ func (service *Service) callSite(ctx context.Context, site uint32, priority *gat
 // receiveFromAnySite makes one attempt to set the result of active. Extent.site costs one round
 // trip. Only if it fails are the other sites asked, and its error is returned if they fail too.
 func (service *Service) receiveFromAnySite(ctx context.Context, active *fetch) error {
-	sourceErr := service.receiveFromSite(ctx, active.extent.Site, active)
+	sourceErr := service.checkRemoval(active.extent.Site)
+	if sourceErr == nil {
+		sourceErr = service.receiveFromSite(ctx, active.extent.Site, active)
+	}
 	if sourceErr == nil || errors.Is(sourceErr, ErrInvalid) || ctx.Err() != nil {
 		return sourceErr
 	}
@@ -84,6 +87,14 @@ func (service *Service) receiveFromAnySite(ctx context.Context, active *fetch) e
 	}
 	if err := service.receiveFromSite(ctx, site, active); err != nil {
 		return newUnavailableError(sourceErr, err)
+	}
+	return nil
+}
+
+// checkRemoval fails with ErrNotFound if site was removed from the cluster.
+func (service *Service) checkRemoval(site uint32) error {
+	if isRemoved := service.config.IsSiteRemoved; isRemoved != nil && isRemoved(site) {
+		return &codedError{ErrNotFound, fmt.Sprintf("the extent was lost with site %d, which was removed, and no other site has a copy", site)}
 	}
 	return nil
 }

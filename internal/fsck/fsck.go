@@ -10,6 +10,7 @@
 //     one page per site and concurrent shard.
 //   - Nothing is called missing while a replica that may have it has not answered.
 //   - The audit changes nothing, except that a node repairs a corrupt extent that it reads.
+//   - A Recovery changes only what such an audit has confirmed, in steps that are atomic and may be repeated.
 //
 // A fragment that moves during the scan may be counted, and have its extents checked, zero times.
 package fsck
@@ -20,10 +21,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -52,6 +55,10 @@ type Report struct {
 	Corrupt int `json:"corrupt"`
 	// Extents counts the references of files to extents.
 	Extents int `json:"extents"`
+	// IncompleteFiles counts the files with extents that only a removed site had. It is not damage.
+	IncompleteFiles int `json:"incomplete_files"`
+	// Repair is present after a repair.
+	Repair *RepairReport `json:"repair,omitempty"`
 	// Unreachable names what could not be audited.
 	Unreachable []string `json:"unreachable,omitempty"`
 	// Details describes the first findings.
@@ -82,6 +89,11 @@ type audit struct {
 	client  *admin.Client
 	options Options
 	sites   []admin.SiteStatus
+	// removedSites is a bit set.
+	removedSites uint32
+	sleep        func(context.Context, time.Duration) error
+	// damage is nil unless the audit is for a repair. It then checks no replicas.
+	damage *damageList
 
 	mutex  sync.Mutex
 	report Report
@@ -100,22 +112,33 @@ type siteShard struct{ site, shard uint32 }
 
 // Run audits the cluster. It fails only if ctx ends; see Report.GetError.
 func Run(ctx context.Context, client *admin.Client, options Options) (*Report, error) {
-	audit := &audit{
-		client: client, options: options, sites: client.GetStatus(ctx).Sites, suspects: []suspect{ownerSuspect(fragment.RootID)},
+	audit := newAudit(client, client.GetStatus(ctx).Sites)
+	audit.options = options
+	audit.checkSites()
+	return audit.scanCluster(ctx)
+}
+
+func newAudit(client *admin.Client, sites []admin.SiteStatus) *audit {
+	return &audit{
+		client: client, sites: sites, removedSites: client.GetConfig().GetRemovedSiteMask(), sleep: clock.SleepFor,
+		suspects:      []suspect{ownerSuspect(fragment.RootID)},
 		isUnreachable: map[siteShard]bool{}, edgeBalances: map[edge]int{}, isReported: map[string]bool{}, parents: parentMap{},
 	}
-	audit.checkSites()
+}
+
+func (audit *audit) scanCluster(ctx context.Context) (*Report, error) {
 	var group errgroup.Group
 	group.SetLimit(concurrentShardCount)
-	shardCount, finishedCount := client.GetConfig().ShardCount, 0
+	shardCount, finishedCount := audit.client.GetConfig().ShardCount, 0
 	for shard := range shardCount {
 		group.Go(func() error {
-			audit.scanShard(ctx, shard)
-			audit.compareReplicas(ctx, shard)
+			if audit.scanShard(ctx, shard); audit.damage == nil {
+				audit.compareReplicas(ctx, shard)
+			}
 			audit.mutex.Lock()
 			defer audit.mutex.Unlock()
-			if finishedCount++; options.ReportProgress != nil {
-				options.ReportProgress(finishedCount, int(shardCount), audit.report.Fragments)
+			if finishedCount++; audit.options.ReportProgress != nil {
+				audit.options.ReportProgress(finishedCount, int(shardCount), audit.report.Fragments)
 			}
 			return ctx.Err()
 		})

@@ -1,6 +1,7 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -29,8 +29,10 @@ type lookupKey struct {
 type reading struct {
 	fragments map[lookupKey]observation
 	// replicas lacks the extents whose site did not answer.
-	replicas    map[extentID]*pb.FsckReplicaCounts
-	getSiteName func(uint32) string
+	replicas     map[extentID]*pb.FsckReplicaCounts
+	getSiteName  func(uint32) string
+	removedSites uint32
+	isForRepair  bool
 }
 
 // suspect is something that looked damaged in the scan.
@@ -44,7 +46,7 @@ type suspect interface {
 func (audit *audit) recheckSuspects(ctx context.Context, suspects []suspect) {
 	previous := make([]finding, len(suspects))
 	for round, delay := range recheckDelays {
-		if len(suspects) == 0 || clock.SleepFor(ctx, delay) != nil {
+		if len(suspects) == 0 || audit.sleep(ctx, delay) != nil {
 			return
 		}
 		current, remainingCount := audit.readSuspects(ctx, suspects), 0
@@ -55,6 +57,7 @@ func (audit *audit) recheckSuspects(ctx context.Context, suspects []suspect) {
 			}
 			if round == len(recheckDelays)-1 && *found == previous[index] {
 				audit.addFinding(found)
+				audit.damage.addSuspect(candidate, found, current)
 			}
 			suspects[remainingCount], previous[remainingCount] = candidate, *found
 			remainingCount++
@@ -66,7 +69,7 @@ func (audit *audit) recheckSuspects(ctx context.Context, suspects []suspect) {
 // readSuspects reads the replicas of extents before their files, so that a file which still names
 // an extent named it when the replicas were counted.
 func (audit *audit) readSuspects(ctx context.Context, suspects []suspect) *reading {
-	current := &reading{fragments: map[lookupKey]observation{}, getSiteName: audit.client.GetSiteName}
+	current := &reading{fragments: map[lookupKey]observation{}, getSiteName: audit.client.GetSiteName, removedSites: audit.removedSites, isForRepair: audit.damage != nil}
 	var extents []extentSuspect
 	keysByShard := map[uint32][]lookupKey{}
 	for _, candidate := range suspects {
@@ -183,12 +186,30 @@ func (current *reading) judgeOwners(key lookupKey) *finding {
 		return nil
 	}
 	found.kind, found.detail = noOwner, "has no owner"
-	if destination := sites.findLastDestination(); destination != 0 {
+	if destination := sites.findLastDestination(); destination != 0 && !current.isLost(key) {
 		found.detail += ", and was last handed to " + current.getSiteName(destination)
-	} else if key.fragment != fragment.RootID {
+	} else if key.fragment != fragment.RootID || current.isForRepair {
 		return nil
 	}
 	return found
+}
+
+// isLost reports whether the last owner of the fragment was a removed site. A remaining site that has had it
+// since would have its rows, a newer pointer, or the tombstone of its deletion.
+func (current *reading) isLost(key lookupKey) bool {
+	sites, home := current.fragments[key], fragment.GetHome(key.fragment)
+	if !sites.isSettled() || len(sites.listOwners()) > 0 || sites.isDeleted(key.fragment) {
+		return false
+	}
+	return current.removedSites&(1<<cmp.Or(sites.findLastDestination(), home)) != 0
+}
+
+// isDeleted reports whether a site has the tombstone of id, which no site owns, or its home has no pointer.
+func (sites observation) isDeleted(id uint64) bool {
+	return slices.ContainsFunc(sites, func(stored siteRecord) bool {
+		pointer := stored.record.GetPointer()
+		return pointer != nil && pointer.Site == 0 || pointer == nil && stored.site == fragment.GetHome(id)
+	})
 }
 
 // edge is a name, which its directory stores as an entry and its child as a parent link.
@@ -231,6 +252,12 @@ func (name edge) findDamage(current *reading) *finding {
 	}
 	if hasLink {
 		found.detail = fmt.Sprintf("is a link of %s, but has no such entry", fragment.Format(name.child))
+	}
+	if current.isLost(keys[0]) || current.isLost(keys[1]) {
+		found.detail += ": that was lost with a removed site, and --repair frees or restores the name"
+	}
+	if hasLink && current.isForRepair {
+		found.evidence = "" // The transaction that repairs a link checks it, so a busy child need not wait.
 	}
 	return found
 }

@@ -49,6 +49,7 @@ func lookUpKey(view state.View, key *pb.FsckKey, transfers []*pb.FsckTransfer) *
 		}
 	}
 	record.Transfers, record.Pointer, record.HasIntent = transfers, view.GetPointer(key.Fragment), len(view.GetIntents(key.Fragment)) > 0
+	record.Pin = view.GetPin(key.Fragment).GetInode()
 	return record
 }
 
@@ -75,7 +76,7 @@ func scanRecords(view state.View, read *pb.FsckRead, transfers map[uint64][]*pb.
 }
 
 func buildRecord(inode *pb.Inode) *pb.FsckRecord {
-	record := &pb.FsckRecord{Fragment: inode.Id, Epoch: inode.Epoch, Version: inode.Version, Links: inode.Links}
+	record := &pb.FsckRecord{Fragment: inode.Id, Epoch: inode.Epoch, Version: inode.Version, Links: inode.Links, Mode: inode.Mode, Uid: inode.Uid, Seal: summarizeSeal(inode.Seal)}
 	isListed := map[extentID]bool{}
 	for _, slice := range inode.Slices {
 		if id := getExtentID(slice.Extent); !isListed[id] {
@@ -84,6 +85,14 @@ func buildRecord(inode *pb.Inode) *pb.FsckRecord {
 		}
 	}
 	return record
+}
+
+// summarizeSeal returns seal, which may be nil, without its manifest.
+func summarizeSeal(seal *pb.Seal) *pb.Seal {
+	if seal != nil {
+		seal.InlineManifest, seal.ManifestExtents = nil, nil
+	}
+	return seal
 }
 
 // findDamage returns how the rows of one fragment contradict each other, or "".

@@ -132,6 +132,13 @@ func (audit *audit) checkFragment(id uint64, sites observation, extents []extent
 	for _, link := range record.Links {
 		audit.countEdgeLocked(edge{directory: link.Directory, name: string(link.Name), child: id}, -1)
 	}
+	if isIncomplete(record, audit.removedSites) {
+		audit.report.IncompleteFiles++
+		audit.damage.addIncompleteFile(record)
+	}
+	if audit.damage != nil {
+		return extents
+	}
 	for _, extent := range record.Extents {
 		extents = append(extents, extentSuspect{file: id, extent: extent.CloneVT()})
 	}

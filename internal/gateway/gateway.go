@@ -105,14 +105,18 @@ func New(endpoint *transport.Endpoint, config *cluster.Config, logger *slog.Logg
 	return g
 }
 
-// SetCluster applies a changed list of sites, nodes or addresses. A site is never removed.
+// SetCluster applies a changed list of sites, nodes or addresses. A site ends only by Config.RemovedSites.
 func (g *Gateway) SetCluster(config *cluster.Config) {
 	g.names.Store(config)
 	g.clusterMutex.Lock()
 	defer g.clusterMutex.Unlock()
 	links := map[uint32]*link{}
 	for site, existing := range g.getLinks() {
-		links[site] = existing
+		if config.GetRemovedSite(site) == nil {
+			links[site] = existing
+		} else {
+			defer existing.closeSessions()
+		}
 	}
 	for _, site := range config.GetSiteNumbers() {
 		if site == g.site {

@@ -63,7 +63,7 @@ func (node *Node) routeAdminRequest(ctx context.Context, request *pb.AdminReques
 // callRemoteSite repeats interrupted calls, which is safe because every admin request is idempotent.
 func (node *Node) callRemoteSite(ctx context.Context, request *pb.AdminRequest) ([]byte, error) {
 	class := pb.Class_CLASS_PREFETCH
-	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); isQuery || request.GetReportHistory() != nil {
+	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); isQuery || request.GetReportHistory() != nil || request.GetRecoverShard() != nil {
 		class = pb.Class_CLASS_DEMAND
 	}
 	for {
@@ -101,6 +101,8 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 			return node.inspectAtVoters(ctx, kind.InspectExtents), nil
 		}
 		return node.inspectLocally(ctx, kind.InspectExtents)
+	case *pb.AdminRequest_RecoverShard:
+		return node.recoverShard(ctx, kind.RecoverShard)
 	case *pb.AdminRequest_DigestShard:
 		return node.digestShard(kind.DigestShard)
 	default:

@@ -171,6 +171,9 @@ func (admission *siteAdmission) describeSuspension() string {
 	if isServing(state) {
 		return ""
 	}
+	if state.ObjectingSites&(1<<node.site) != 0 {
+		return fmt.Sprintf("%s was removed from the cluster: it can return only as a new site, with empty disks", node.getSiteName(node.site))
+	}
 	for _, site := range node.listOtherSites() {
 		if state.ObjectingSites&(1<<site) != 0 {
 			return fmt.Sprintf("the disks of %s are outdated: they were emptied or restored from a backup, and %s has seen a later state",

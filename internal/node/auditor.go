@@ -98,18 +98,20 @@ func (auditor *auditor) requestVerdicts(ctx context.Context, items []auditItem) 
 		return nil, err
 	}
 	defer auditor.slots.Release(1)
-	requestID, replies := auditor.addRequest()
-	defer auditor.removeRequest(requestID)
-
 	file, audit := items[0].claim.File, &pb.AuditExtents{Site: auditor.from.Site}
 	for _, item := range items {
 		audit.Claims = append(audit.Claims, item.claim)
 	}
-	message := &pb.Message{
-		From: auditor.from, To: &pb.Address{Site: auditor.from.Site, Shard: fragment.GetShard(file)},
-		RequestId: requestID, Class: pb.Class_CLASS_PREFETCH, Fragment: file, Body: &pb.Message_AuditExtents{AuditExtents: audit},
-	}
-	for range auditTimeout / auditResendInterval {
+	message := &pb.Message{Class: pb.Class_CLASS_PREFETCH, Fragment: file, Body: &pb.Message_AuditExtents{AuditExtents: audit}}
+	return auditor.callShard(ctx, fragment.GetShard(file), message, auditTimeout)
+}
+
+// callShard addresses message to shard at this site, and repeats it until it has the reply.
+func (auditor *auditor) callShard(ctx context.Context, shard uint32, message *pb.Message, timeout time.Duration) (*pb.Reply, error) {
+	requestID, replies := auditor.addRequest()
+	defer auditor.removeRequest(requestID)
+	message.From, message.To, message.RequestId = auditor.from, &pb.Address{Site: auditor.from.Site, Shard: shard}, requestID
+	for range timeout / auditResendInterval {
 		auditor.sendMessage(message)
 		select {
 		case reply := <-replies:
@@ -119,7 +121,7 @@ func (auditor *auditor) requestVerdicts(ctx context.Context, items []auditItem) 
 		case <-time.After(auditResendInterval):
 		}
 	}
-	return nil, fmt.Errorf("no reply about %s within %v", fragment.Format(file), auditTimeout)
+	return nil, fmt.Errorf("no reply from shard %d within %v", shard, timeout)
 }
 
 func (auditor *auditor) addRequest() (uint64, chan *pb.Reply) {

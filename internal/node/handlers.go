@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/state"
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
@@ -34,6 +36,9 @@ func (node *Node) registerHandlers() {
 	node.endpoint.HandleCalls(transport.ServiceExtent, pki.RoleNode|pki.RoleMount, node.extents.HandleCall)
 	node.endpoint.HandleCalls(transport.ServiceAdmin, pki.AllRoles, func(ctx context.Context, conn *transport.Conn, request []byte) (transport.Payload, error) {
 		if conn.GetPeerIdentity().Role != pki.RoleAdmin {
+			if node.isSiteRemoved(conn.GetPeerIdentity().Site) {
+				return transport.NewPayload(state.Encode(&pb.AdminResponse{IsCallerRemoved: true})), nil
+			}
 			if err := node.checkSameSite(conn); err != nil {
 				return transport.Payload{}, err
 			}

@@ -197,7 +197,7 @@ func (node *Node) openExtents(config *Config) (err error) {
 	node.extents, err = extent.OpenService(extent.ServiceConfig{
 		Directory: filepath.Join(config.DataDirectory, extentDirectoryName),
 		Site:      node.site, Node: node.number, ShardCount: config.Cluster.ShardCount,
-		Sites:  func() []uint32 { return node.getConfig().GetSiteNumbers() },
+		Sites: func() []uint32 { return node.getConfig().GetSiteNumbers() }, IsSiteRemoved: node.isSiteRemoved,
 		Shards: extent.NewShardMap(node.watcher, node.announcer.updateAll),
 		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, IsCaughtUp: node.learners.isCaughtUp,
 		Intervals:     extent.Intervals{Scrub: config.Cluster.GetScrubPause()},

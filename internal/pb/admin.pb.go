@@ -95,6 +95,7 @@ type AdminRequest struct {
 	//	*AdminRequest_InspectExtents
 	//	*AdminRequest_DigestShard
 	//	*AdminRequest_ReportHistory
+	//	*AdminRequest_RecoverShard
 	Kind          isAdminRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -205,6 +206,15 @@ func (x *AdminRequest) GetReportHistory() *SiteReport {
 	return nil
 }
 
+func (x *AdminRequest) GetRecoverShard() *ShardRecovery {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_RecoverShard); ok {
+			return x.RecoverShard
+		}
+	}
+	return nil
+}
+
 type isAdminRequest_Kind interface {
 	isAdminRequest_Kind()
 }
@@ -235,6 +245,10 @@ type AdminRequest_ReportHistory struct {
 	ReportHistory *SiteReport `protobuf:"bytes,16,opt,name=report_history,json=reportHistory,proto3,oneof"`
 }
 
+type AdminRequest_RecoverShard struct {
+	RecoverShard *ShardRecovery `protobuf:"bytes,17,opt,name=recover_shard,json=recoverShard,proto3,oneof"`
+}
+
 func (*AdminRequest_Query) isAdminRequest_Kind() {}
 
 func (*AdminRequest_ChangeMembership) isAdminRequest_Kind() {}
@@ -246,6 +260,61 @@ func (*AdminRequest_InspectExtents) isAdminRequest_Kind() {}
 func (*AdminRequest_DigestShard) isAdminRequest_Kind() {}
 
 func (*AdminRequest_ReportHistory) isAdminRequest_Kind() {}
+
+func (*AdminRequest_RecoverShard) isAdminRequest_Kind() {}
+
+// ShardRecovery is refused unless the site map has the removed sites that recover names.
+type ShardRecovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Recover       *Recover               `protobuf:"bytes,2,opt,name=recover,proto3" json:"recover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardRecovery) Reset() {
+	*x = ShardRecovery{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRecovery) ProtoMessage() {}
+
+func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRecovery.ProtoReflect.Descriptor instead.
+func (*ShardRecovery) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ShardRecovery) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardRecovery) GetRecover() *Recover {
+	if x != nil {
+		return x.Recover
+	}
+	return nil
+}
 
 type AdminResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -259,14 +328,17 @@ type AdminResponse struct {
 	ReplicaCounts []*FsckReplicaCounts `protobuf:"bytes,6,rep,name=replica_counts,json=replicaCounts,proto3" json:"replica_counts,omitempty"`
 	Digest        *FsckDigest          `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
 	// recorded_position is the latest position of the reporting site that this site has stored.
-	RecordedPosition *SitePosition `protobuf:"bytes,16,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	RecordedPosition *SitePosition  `protobuf:"bytes,16,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"`
+	Recovery         *RecoveryReply `protobuf:"bytes,17,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// is_caller_removed is the only answer to a certificate of a removed site.
+	IsCallerRemoved bool `protobuf:"varint,18,opt,name=is_caller_removed,json=isCallerRemoved,proto3" json:"is_caller_removed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +350,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +363,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AdminResponse) GetCapacity() *Capacity {
@@ -350,6 +422,20 @@ func (x *AdminResponse) GetRecordedPosition() *SitePosition {
 	return nil
 }
 
+func (x *AdminResponse) GetRecovery() *RecoveryReply {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetIsCallerRemoved() bool {
+	if x != nil {
+		return x.IsCallerRemoved
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -378,7 +464,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +476,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +489,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeStatus) GetNode() uint32 {
@@ -515,7 +601,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +613,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +626,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -574,7 +660,7 @@ type LeaderStatus struct {
 
 func (x *LeaderStatus) Reset() {
 	*x = LeaderStatus{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +672,7 @@ func (x *LeaderStatus) String() string {
 func (*LeaderStatus) ProtoMessage() {}
 
 func (x *LeaderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +685,7 @@ func (x *LeaderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderStatus.ProtoReflect.Descriptor instead.
 func (*LeaderStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaderStatus) GetGroup() uint32 {
@@ -663,7 +749,7 @@ type MobilityStatus struct {
 
 func (x *MobilityStatus) Reset() {
 	*x = MobilityStatus{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +761,7 @@ func (x *MobilityStatus) String() string {
 func (*MobilityStatus) ProtoMessage() {}
 
 func (x *MobilityStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +774,7 @@ func (x *MobilityStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MobilityStatus.ProtoReflect.Descriptor instead.
 func (*MobilityStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MobilityStatus) GetMovesStaging() uint64 {
@@ -779,7 +865,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +877,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +890,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkStatus) GetPeerSite() uint32 {
@@ -861,7 +947,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x06roamfs\x1a\n" +
-	"fsck.proto\x1a\fhealth.proto\x1a\rsitemap.proto\"\x88\x03\n" +
+	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xc6\x03\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
@@ -871,8 +957,12 @@ const file_admin_proto_rawDesc = "" +
 	"read_shard\x18\x05 \x01(\v2\x10.roamfs.FsckReadH\x00R\treadShard\x12>\n" +
 	"\x0finspect_extents\x18\x06 \x01(\v2\x13.roamfs.FsckInspectH\x00R\x0einspectExtents\x12#\n" +
 	"\fdigest_shard\x18\a \x01(\rH\x00R\vdigestShard\x12;\n" +
-	"\x0ereport_history\x18\x10 \x01(\v2\x12.roamfs.SiteReportH\x00R\rreportHistoryB\x06\n" +
-	"\x04kind\"\x85\x03\n" +
+	"\x0ereport_history\x18\x10 \x01(\v2\x12.roamfs.SiteReportH\x00R\rreportHistory\x12<\n" +
+	"\rrecover_shard\x18\x11 \x01(\v2\x15.roamfs.ShardRecoveryH\x00R\frecoverShardB\x06\n" +
+	"\x04kind\"P\n" +
+	"\rShardRecovery\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
+	"\arecover\x18\x02 \x01(\v2\x0f.roamfs.RecoverR\arecover\"\xe4\x03\n" +
 	"\rAdminResponse\x12,\n" +
 	"\bcapacity\x18\x01 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x12!\n" +
 	"\x03map\x18\x02 \x01(\v2\x0f.roamfs.SiteMapR\x03map\x12(\n" +
@@ -881,7 +971,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x04page\x18\x05 \x01(\v2\x10.roamfs.FsckPageR\x04page\x12@\n" +
 	"\x0ereplica_counts\x18\x06 \x03(\v2\x19.roamfs.FsckReplicaCountsR\rreplicaCounts\x12*\n" +
 	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\x12A\n" +
-	"\x11recorded_position\x18\x10 \x01(\v2\x14.roamfs.SitePositionR\x10recordedPosition\"\x94\x04\n" +
+	"\x11recorded_position\x18\x10 \x01(\v2\x14.roamfs.SitePositionR\x10recordedPosition\x121\n" +
+	"\brecovery\x18\x11 \x01(\v2\x15.roamfs.RecoveryReplyR\brecovery\x12*\n" +
+	"\x11is_caller_removed\x18\x12 \x01(\bR\x0fisCallerRemoved\"\x94\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -959,52 +1051,58 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_admin_proto_goTypes = []any{
 	(AdminQuery)(0),           // 0: roamfs.AdminQuery
 	(*AdminRequest)(nil),      // 1: roamfs.AdminRequest
-	(*AdminResponse)(nil),     // 2: roamfs.AdminResponse
-	(*NodeStatus)(nil),        // 3: roamfs.NodeStatus
-	(*ReplicaStatus)(nil),     // 4: roamfs.ReplicaStatus
-	(*LeaderStatus)(nil),      // 5: roamfs.LeaderStatus
-	(*MobilityStatus)(nil),    // 6: roamfs.MobilityStatus
-	(*LinkStatus)(nil),        // 7: roamfs.LinkStatus
-	(*MembershipChange)(nil),  // 8: roamfs.MembershipChange
-	(*FsckRead)(nil),          // 9: roamfs.FsckRead
-	(*FsckInspect)(nil),       // 10: roamfs.FsckInspect
-	(*SiteReport)(nil),        // 11: roamfs.SiteReport
-	(*Capacity)(nil),          // 12: roamfs.Capacity
-	(*SiteMap)(nil),           // 13: roamfs.SiteMap
-	(*FsckPage)(nil),          // 14: roamfs.FsckPage
-	(*FsckReplicaCounts)(nil), // 15: roamfs.FsckReplicaCounts
-	(*FsckDigest)(nil),        // 16: roamfs.FsckDigest
-	(*SitePosition)(nil),      // 17: roamfs.SitePosition
-	(*Degradation)(nil),       // 18: roamfs.Degradation
+	(*ShardRecovery)(nil),     // 2: roamfs.ShardRecovery
+	(*AdminResponse)(nil),     // 3: roamfs.AdminResponse
+	(*NodeStatus)(nil),        // 4: roamfs.NodeStatus
+	(*ReplicaStatus)(nil),     // 5: roamfs.ReplicaStatus
+	(*LeaderStatus)(nil),      // 6: roamfs.LeaderStatus
+	(*MobilityStatus)(nil),    // 7: roamfs.MobilityStatus
+	(*LinkStatus)(nil),        // 8: roamfs.LinkStatus
+	(*MembershipChange)(nil),  // 9: roamfs.MembershipChange
+	(*FsckRead)(nil),          // 10: roamfs.FsckRead
+	(*FsckInspect)(nil),       // 11: roamfs.FsckInspect
+	(*SiteReport)(nil),        // 12: roamfs.SiteReport
+	(*Recover)(nil),           // 13: roamfs.Recover
+	(*Capacity)(nil),          // 14: roamfs.Capacity
+	(*SiteMap)(nil),           // 15: roamfs.SiteMap
+	(*FsckPage)(nil),          // 16: roamfs.FsckPage
+	(*FsckReplicaCounts)(nil), // 17: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),        // 18: roamfs.FsckDigest
+	(*SitePosition)(nil),      // 19: roamfs.SitePosition
+	(*RecoveryReply)(nil),     // 20: roamfs.RecoveryReply
+	(*Degradation)(nil),       // 21: roamfs.Degradation
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
-	8,  // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
-	9,  // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
-	10, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
-	11, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
-	12, // 5: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
-	13, // 6: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
-	3,  // 7: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
-	14, // 8: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
-	15, // 9: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
-	16, // 10: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
-	17, // 11: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
-	12, // 12: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
-	5,  // 13: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	7,  // 14: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
-	4,  // 15: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
-	18, // 16: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
-	6,  // 17: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	9,  // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
+	10, // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
+	11, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
+	12, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
+	2,  // 5: roamfs.AdminRequest.recover_shard:type_name -> roamfs.ShardRecovery
+	13, // 6: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
+	14, // 7: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
+	15, // 8: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
+	4,  // 9: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
+	16, // 10: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
+	17, // 11: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
+	18, // 12: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
+	19, // 13: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
+	20, // 14: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
+	14, // 15: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	6,  // 16: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
+	8,  // 17: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	5,  // 18: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
+	21, // 19: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
+	7,  // 20: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1014,6 +1112,7 @@ func file_admin_proto_init() {
 	}
 	file_fsck_proto_init()
 	file_health_proto_init()
+	file_recovery_proto_init()
 	file_sitemap_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{
 		(*AdminRequest_Query)(nil),
@@ -1022,6 +1121,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_InspectExtents)(nil),
 		(*AdminRequest_DigestShard)(nil),
 		(*AdminRequest_ReportHistory)(nil),
+		(*AdminRequest_RecoverShard)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1029,7 +1129,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

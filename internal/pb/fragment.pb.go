@@ -785,7 +785,9 @@ type Extent struct {
 	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// claim_file, if not 0, is the fragment that the extent was first stored for. Each other fragment
 	// that uses it needs a Reference.
-	ClaimFile     uint64 `protobuf:"fixed64,6,opt,name=claim_file,json=claimFile,proto3" json:"claim_file,omitempty"`
+	ClaimFile uint64 `protobuf:"fixed64,6,opt,name=claim_file,json=claimFile,proto3" json:"claim_file,omitempty"`
+	// is_lost states that site was removed and no other site had a copy. Handoffs leave the extent out.
+	IsLost        bool `protobuf:"varint,70,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +862,13 @@ func (x *Extent) GetClaimFile() uint64 {
 		return x.ClaimFile
 	}
 	return 0
+}
+
+func (x *Extent) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
 }
 
 // Slice maps length bytes of a file to a range of an extent.
@@ -1294,6 +1303,7 @@ type Operation struct {
 	//	*Operation_Purge
 	//	*Operation_ReplaceSlices
 	//	*Operation_PublishDraft
+	//	*Operation_DetachSites
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// revoked_pin_clock states that every path pin up to this pin_clock has been revoked.
 	RevokedPinClock uint64 `protobuf:"varint,32,opt,name=revoked_pin_clock,json=revokedPinClock,proto3" json:"revoked_pin_clock,omitempty"`
@@ -1506,6 +1516,15 @@ func (x *Operation) GetPublishDraft() *PublishDraft {
 	return nil
 }
 
+func (x *Operation) GetDetachSites() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_DetachSites); ok {
+			return x.DetachSites
+		}
+	}
+	return 0
+}
+
 func (x *Operation) GetRevokedPinClock() uint64 {
 	if x != nil {
 		return x.RevokedPinClock
@@ -1615,6 +1634,12 @@ type Operation_PublishDraft struct {
 	PublishDraft *PublishDraft `protobuf:"bytes,51,opt,name=publish_draft,json=publishDraft,proto3,oneof"`
 }
 
+type Operation_DetachSites struct {
+	// detach_sites is a bit set of removed sites. It ends their write lease, locks and hold, marks
+	// their extents as lost, and revokes all path pins.
+	DetachSites uint32 `protobuf:"fixed32,70,opt,name=detach_sites,json=detachSites,proto3,oneof"`
+}
+
 func (*Operation_SetAttributes) isOperation_Kind() {}
 
 func (*Operation_SetXattr) isOperation_Kind() {}
@@ -1648,6 +1673,8 @@ func (*Operation_Purge) isOperation_Kind() {}
 func (*Operation_ReplaceSlices) isOperation_Kind() {}
 
 func (*Operation_PublishDraft) isOperation_Kind() {}
+
+func (*Operation_DetachSites) isOperation_Kind() {}
 
 type SetAttributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2818,7 +2845,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\tfile_type\x18\x03 \x01(\rR\bfileType\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb4\x01\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
@@ -2826,7 +2853,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x04 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"claim_file\x18\x06 \x01(\x06R\tclaimFile\"\x8d\x01\n" +
+	"claim_file\x18\x06 \x01(\x06R\tclaimFile\x12\x17\n" +
+	"\ais_lost\x18F \x01(\bR\x06isLost\"\x8d\x01\n" +
 	"\x05Slice\x12\x1f\n" +
 	"\vfile_offset\x18\x01 \x01(\x04R\n" +
 	"fileOffset\x12\x16\n" +
@@ -2863,7 +2891,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xee\b\n" +
+	"sourceSite\"\x93\t\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -2885,7 +2913,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\radopt_extents\x18\x16 \x01(\v2\x14.roamfs.AdoptExtentsH\x00R\fadoptExtents\x12%\n" +
 	"\x05purge\x18\x17 \x01(\v2\r.roamfs.PurgeH\x00R\x05purge\x12>\n" +
 	"\x0ereplace_slices\x18\x1e \x01(\v2\x15.roamfs.ReplaceSlicesH\x00R\rreplaceSlices\x12;\n" +
-	"\rpublish_draft\x183 \x01(\v2\x14.roamfs.PublishDraftH\x00R\fpublishDraft\x12*\n" +
+	"\rpublish_draft\x183 \x01(\v2\x14.roamfs.PublishDraftH\x00R\fpublishDraft\x12#\n" +
+	"\fdetach_sites\x18F \x01(\aH\x00R\vdetachSites\x12*\n" +
 	"\x11revoked_pin_clock\x18  \x01(\x04R\x0frevokedPinClock\x12#\n" +
 	"\ris_unforeseen\x18! \x01(\bR\fisUnforeseen\x12!\n" +
 	"\frequire_lock\x18( \x01(\bR\vrequireLock\x12\x1f\n" +
@@ -3102,6 +3131,7 @@ func file_fragment_proto_init() {
 		(*Operation_Purge)(nil),
 		(*Operation_ReplaceSlices)(nil),
 		(*Operation_PublishDraft)(nil),
+		(*Operation_DetachSites)(nil),
 	}
 	file_fragment_proto_msgTypes[14].OneofWrappers = []any{}
 	file_fragment_proto_msgTypes[19].OneofWrappers = []any{}

@@ -252,6 +252,7 @@ func (m *Extent) CloneVT() *Extent {
 	r.Site = m.Site
 	r.Epoch = m.Epoch
 	r.ClaimFile = m.ClaimFile
+	r.IsLost = m.IsLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -545,6 +546,15 @@ func (m *Operation_PublishDraft) CloneVT() isOperation_Kind {
 	}
 	r := new(Operation_PublishDraft)
 	r.PublishDraft = m.PublishDraft.CloneVT()
+	return r
+}
+
+func (m *Operation_DetachSites) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_DetachSites)(nil)
+	}
+	r := new(Operation_DetachSites)
+	r.DetachSites = m.DetachSites
 	return r
 }
 
@@ -1596,6 +1606,18 @@ func (m *Extent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLost {
+		i--
+		if m.IsLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ClaimFile != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClaimFile))
@@ -2485,6 +2507,21 @@ func (m *Operation_PublishDraft) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0x9a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Operation_DetachSites) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_DetachSites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 4
+	binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.DetachSites))
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0xb5
 	return len(dAtA) - i, nil
 }
 func (m *SetAttributes) MarshalVT() (dAtA []byte, err error) {
@@ -3753,6 +3790,9 @@ func (m *Extent) SizeVT() (n int) {
 	if m.ClaimFile != 0 {
 		n += 9
 	}
+	if m.IsLost {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4157,6 +4197,15 @@ func (m *Operation_PublishDraft) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *Operation_DetachSites) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 6
 	return n
 }
 func (m *SetAttributes) SizeVT() (n int) {
@@ -6151,6 +6200,26 @@ func (m *Extent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClaimFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7753,6 +7822,17 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Draft = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DetachSites", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Kind = &Operation_DetachSites{DetachSites: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11522,6 +11602,26 @@ func (m *Extent) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClaimFile = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13128,6 +13228,17 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Draft = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 70:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DetachSites", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Kind = &Operation_DetachSites{DetachSites: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

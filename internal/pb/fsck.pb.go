@@ -235,7 +235,12 @@ type FsckRecord struct {
 	Pointer   *Pointer `protobuf:"bytes,9,opt,name=pointer,proto3" json:"pointer,omitempty"`
 	HasIntent bool     `protobuf:"varint,10,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
 	// seal lacks its manifest.
-	Seal          *Seal `protobuf:"bytes,20,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal *Seal `protobuf:"bytes,20,opt,name=seal,proto3" json:"seal,omitempty"`
+	// mode and uid are absent unless the site owns the fragment.
+	Mode uint32 `protobuf:"varint,70,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid  uint32 `protobuf:"varint,71,opt,name=uid,proto3" json:"uid,omitempty"`
+	// pin is the site's path pin. It is set only in answer to a key.
+	Pin           *Inode `protobuf:"bytes,72,opt,name=pin,proto3" json:"pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +348,27 @@ func (x *FsckRecord) GetHasIntent() bool {
 func (x *FsckRecord) GetSeal() *Seal {
 	if x != nil {
 		return x.Seal
+	}
+	return nil
+}
+
+func (x *FsckRecord) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *FsckRecord) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *FsckRecord) GetPin() *Inode {
+	if x != nil {
+		return x.Pin
 	}
 	return nil
 }
@@ -600,7 +626,7 @@ const file_fsck_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\n" +
 	" \x03(\v2\x11.roamfs.ReferenceR\n" +
-	"references\"\x8d\x03\n" +
+	"references\"\xd4\x03\n" +
 	"\n" +
 	"FsckRecord\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
@@ -615,7 +641,10 @@ const file_fsck_proto_rawDesc = "" +
 	"\n" +
 	"has_intent\x18\n" +
 	" \x01(\bR\thasIntent\x12 \n" +
-	"\x04seal\x18\x14 \x01(\v2\f.roamfs.SealR\x04seal\"U\n" +
+	"\x04seal\x18\x14 \x01(\v2\f.roamfs.SealR\x04seal\x12\x12\n" +
+	"\x04mode\x18F \x01(\rR\x04mode\x12\x10\n" +
+	"\x03uid\x18G \x01(\rR\x03uid\x12\x1f\n" +
+	"\x03pin\x18H \x01(\v2\r.roamfs.InodeR\x03pin\"U\n" +
 	"\fFsckTransfer\x12)\n" +
 	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"R\n" +
@@ -660,7 +689,8 @@ var file_fsck_proto_goTypes = []any{
 	(*Extent)(nil),            // 11: roamfs.Extent
 	(*Pointer)(nil),           // 12: roamfs.Pointer
 	(*Seal)(nil),              // 13: roamfs.Seal
-	(*ExtentClaim)(nil),       // 14: roamfs.ExtentClaim
+	(*Inode)(nil),             // 14: roamfs.Inode
+	(*ExtentClaim)(nil),       // 15: roamfs.ExtentClaim
 }
 var file_fsck_proto_depIdxs = []int32{
 	1,  // 0: roamfs.FsckRead.keys:type_name -> roamfs.FsckKey
@@ -673,12 +703,13 @@ var file_fsck_proto_depIdxs = []int32{
 	4,  // 7: roamfs.FsckRecord.transfers:type_name -> roamfs.FsckTransfer
 	12, // 8: roamfs.FsckRecord.pointer:type_name -> roamfs.Pointer
 	13, // 9: roamfs.FsckRecord.seal:type_name -> roamfs.Seal
-	14, // 10: roamfs.FsckInspect.claims:type_name -> roamfs.ExtentClaim
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 10: roamfs.FsckRecord.pin:type_name -> roamfs.Inode
+	15, // 11: roamfs.FsckInspect.claims:type_name -> roamfs.ExtentClaim
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fsck_proto_init() }

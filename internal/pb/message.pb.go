@@ -334,6 +334,7 @@ type Message struct {
 	//	*Message_Push
 	//	*Message_FindReferences
 	//	*Message_TreeRequest
+	//	*Message_Recover
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -664,6 +665,15 @@ func (x *Message) GetTreeRequest() *TreeRequest {
 	return nil
 }
 
+func (x *Message) GetRecover() *Recover {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -772,6 +782,11 @@ type Message_TreeRequest struct {
 	TreeRequest *TreeRequest `protobuf:"bytes,60,opt,name=tree_request,json=treeRequest,proto3,oneof"`
 }
 
+type Message_Recover struct {
+	// Request of a node for an administrator.
+	Recover *Recover `protobuf:"bytes,70,opt,name=recover,proto3,oneof"`
+}
+
 func (*Message_Reply) isMessage_Body() {}
 
 func (*Message_Read) isMessage_Body() {}
@@ -822,6 +837,8 @@ func (*Message_FindReferences) isMessage_Body() {}
 
 func (*Message_TreeRequest) isMessage_Body() {}
 
+func (*Message_Recover) isMessage_Body() {}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=roamfs.Code" json:"code,omitempty"`
@@ -867,7 +884,10 @@ type Reply struct {
 	// handoff_cursors answers the Heartbeat of a peer.
 	HandoffCursors *HandoffCursors `protobuf:"bytes,40,opt,name=handoff_cursors,json=handoffCursors,proto3" json:"handoff_cursors,omitempty"`
 	// tree answers TreeRequest.
-	Tree          *TreeReply `protobuf:"bytes,60,opt,name=tree,proto3" json:"tree,omitempty"`
+	Tree     *TreeReply     `protobuf:"bytes,60,opt,name=tree,proto3" json:"tree,omitempty"`
+	Recovery *RecoveryReply `protobuf:"bytes,70,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// repaired_sites answers the Heartbeat of a peer. It has the sites of each finished Recover.
+	RepairedSites uint32 `protobuf:"fixed32,71,opt,name=repaired_sites,json=repairedSites,proto3" json:"repaired_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,6 +1081,20 @@ func (x *Reply) GetTree() *TreeReply {
 		return x.Tree
 	}
 	return nil
+}
+
+func (x *Reply) GetRecovery() *RecoveryReply {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Reply) GetRepairedSites() uint32 {
+	if x != nil {
+		return x.RepairedSites
+	}
+	return 0
 }
 
 // HandoffCursors are the sender's durable positions in its handoffs with the receiver.
@@ -4368,13 +4402,13 @@ var File_message_proto protoreflect.FileDescriptor
 
 const file_message_proto_rawDesc = "" +
 	"\n" +
-	"\rmessage.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\n" +
+	"\rmessage.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\x0erecovery.proto\x1a\n" +
 	"seal.proto\"]\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\x88\f\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xb5\f\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -4416,8 +4450,9 @@ const file_message_proto_rawDesc = "" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04push\x12A\n" +
 	"\x0ffind_references\x180 \x01(\v2\x16.roamfs.FindReferencesH\x00R\x0efindReferences\x128\n" +
-	"\ftree_request\x18< \x01(\v2\x13.roamfs.TreeRequestH\x00R\vtreeRequestB\x06\n" +
-	"\x04body\"\xc2\x06\n" +
+	"\ftree_request\x18< \x01(\v2\x13.roamfs.TreeRequestH\x00R\vtreeRequest\x12+\n" +
+	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
+	"\x04body\"\x9c\a\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -4444,7 +4479,9 @@ const file_message_proto_rawDesc = "" +
 	"\tplacement\x18\x1e \x01(\tR\tplacement\x12'\n" +
 	"\x05space\x18\x1f \x01(\v2\x11.roamfs.SiteSpaceR\x05space\x12?\n" +
 	"\x0fhandoff_cursors\x18( \x01(\v2\x16.roamfs.HandoffCursorsR\x0ehandoffCursors\x12%\n" +
-	"\x04tree\x18< \x01(\v2\x11.roamfs.TreeReplyR\x04tree\"F\n" +
+	"\x04tree\x18< \x01(\v2\x11.roamfs.TreeReplyR\x04tree\x121\n" +
+	"\brecovery\x18F \x01(\v2\x15.roamfs.RecoveryReplyR\brecovery\x12%\n" +
+	"\x0erepaired_sites\x18G \x01(\aR\rrepairedSites\"F\n" +
 	"\x0eHandoffCursors\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
@@ -4791,19 +4828,21 @@ var file_message_proto_goTypes = []any{
 	(*ChildLink)(nil),      // 48: roamfs.ChildLink
 	(*Pointer)(nil),        // 49: roamfs.Pointer
 	(*SetPin)(nil),         // 50: roamfs.SetPin
-	(*TreeReply)(nil),      // 51: roamfs.TreeReply
-	(*Inode)(nil),          // 52: roamfs.Inode
-	(*Entry)(nil),          // 53: roamfs.Entry
-	(*Operation)(nil),      // 54: roamfs.Operation
-	(*CommitWrite)(nil),    // 55: roamfs.CommitWrite
-	(*SetAttributes)(nil),  // 56: roamfs.SetAttributes
-	(*Seal)(nil),           // 57: roamfs.Seal
-	(*FreezeTree)(nil),     // 58: roamfs.FreezeTree
-	(*AddReferences)(nil),  // 59: roamfs.AddReferences
-	(*DetachChildren)(nil), // 60: roamfs.DetachChildren
-	(*Lock)(nil),           // 61: roamfs.Lock
-	(*Extent)(nil),         // 62: roamfs.Extent
-	(*ParentLink)(nil),     // 63: roamfs.ParentLink
+	(*Recover)(nil),        // 51: roamfs.Recover
+	(*TreeReply)(nil),      // 52: roamfs.TreeReply
+	(*RecoveryReply)(nil),  // 53: roamfs.RecoveryReply
+	(*Inode)(nil),          // 54: roamfs.Inode
+	(*Entry)(nil),          // 55: roamfs.Entry
+	(*Operation)(nil),      // 56: roamfs.Operation
+	(*CommitWrite)(nil),    // 57: roamfs.CommitWrite
+	(*SetAttributes)(nil),  // 58: roamfs.SetAttributes
+	(*Seal)(nil),           // 59: roamfs.Seal
+	(*FreezeTree)(nil),     // 60: roamfs.FreezeTree
+	(*AddReferences)(nil),  // 61: roamfs.AddReferences
+	(*DetachChildren)(nil), // 62: roamfs.DetachChildren
+	(*Lock)(nil),           // 63: roamfs.Lock
+	(*Extent)(nil),         // 64: roamfs.Extent
+	(*ParentLink)(nil),     // 65: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
@@ -4835,69 +4874,71 @@ var file_message_proto_depIdxs = []int32{
 	9,  // 26: roamfs.Message.push:type_name -> roamfs.Push
 	29, // 27: roamfs.Message.find_references:type_name -> roamfs.FindReferences
 	17, // 28: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	1,  // 29: roamfs.Reply.code:type_name -> roamfs.Code
-	49, // 30: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	11, // 31: roamfs.Reply.grants:type_name -> roamfs.Grant
-	24, // 32: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,  // 33: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	49, // 34: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	48, // 35: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	7,  // 36: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	6,  // 37: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	51, // 38: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	52, // 39: roamfs.Grant.inode:type_name -> roamfs.Inode
-	53, // 40: roamfs.Grant.entries:type_name -> roamfs.Entry
-	14, // 41: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	21, // 42: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	13, // 43: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	21, // 44: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	21, // 45: roamfs.Mutation.released:type_name -> roamfs.LeaseStamp
-	15, // 46: roamfs.Mutation.create:type_name -> roamfs.Create
-	18, // 47: roamfs.Mutation.link:type_name -> roamfs.Link
-	19, // 48: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	20, // 49: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	54, // 50: roamfs.Mutation.update:type_name -> roamfs.Operation
-	16, // 51: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	55, // 52: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	56, // 53: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	52, // 54: roamfs.Create.template:type_name -> roamfs.Inode
-	57, // 55: roamfs.Publish.seal:type_name -> roamfs.Seal
-	14, // 56: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	52, // 57: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	58, // 58: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	59, // 59: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	60, // 60: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	53, // 61: roamfs.Link.entry:type_name -> roamfs.Entry
-	53, // 62: roamfs.Remove.entry:type_name -> roamfs.Entry
-	53, // 63: roamfs.Rename.source:type_name -> roamfs.Entry
-	53, // 64: roamfs.Rename.target:type_name -> roamfs.Entry
-	23, // 65: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	25, // 66: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	21, // 67: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	21, // 68: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	21, // 69: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	61, // 70: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	54, // 71: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	61, // 72: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	34, // 73: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	62, // 74: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14, // 75: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13, // 76: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	35, // 77: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	36, // 78: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	54, // 79: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	21, // 80: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	35, // 81: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	35, // 82: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	34, // 83: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	43, // 84: roamfs.Transfer.rows:type_name -> roamfs.Row
-	63, // 85: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	53, // 86: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	51, // 29: roamfs.Message.recover:type_name -> roamfs.Recover
+	1,  // 30: roamfs.Reply.code:type_name -> roamfs.Code
+	49, // 31: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	11, // 32: roamfs.Reply.grants:type_name -> roamfs.Grant
+	24, // 33: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,  // 34: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	49, // 35: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	48, // 36: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	7,  // 37: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	6,  // 38: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	52, // 39: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	53, // 40: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	54, // 41: roamfs.Grant.inode:type_name -> roamfs.Inode
+	55, // 42: roamfs.Grant.entries:type_name -> roamfs.Entry
+	14, // 43: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	21, // 44: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	13, // 45: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	21, // 46: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
+	21, // 47: roamfs.Mutation.released:type_name -> roamfs.LeaseStamp
+	15, // 48: roamfs.Mutation.create:type_name -> roamfs.Create
+	18, // 49: roamfs.Mutation.link:type_name -> roamfs.Link
+	19, // 50: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	20, // 51: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	56, // 52: roamfs.Mutation.update:type_name -> roamfs.Operation
+	16, // 53: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	57, // 54: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	58, // 55: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	54, // 56: roamfs.Create.template:type_name -> roamfs.Inode
+	59, // 57: roamfs.Publish.seal:type_name -> roamfs.Seal
+	14, // 58: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	54, // 59: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	60, // 60: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	61, // 61: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	62, // 62: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	55, // 63: roamfs.Link.entry:type_name -> roamfs.Entry
+	55, // 64: roamfs.Remove.entry:type_name -> roamfs.Entry
+	55, // 65: roamfs.Rename.source:type_name -> roamfs.Entry
+	55, // 66: roamfs.Rename.target:type_name -> roamfs.Entry
+	23, // 67: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	25, // 68: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	21, // 69: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	21, // 70: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	21, // 71: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	63, // 72: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	56, // 73: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	63, // 74: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	34, // 75: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	64, // 76: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	14, // 77: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	13, // 78: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	35, // 79: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	36, // 80: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	56, // 81: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	21, // 82: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	35, // 83: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	35, // 84: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	34, // 85: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	43, // 86: roamfs.Transfer.rows:type_name -> roamfs.Row
+	65, // 87: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	55, // 88: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -4906,6 +4947,7 @@ func file_message_proto_init() {
 		return
 	}
 	file_fragment_proto_init()
+	file_recovery_proto_init()
 	file_seal_proto_init()
 	file_message_proto_msgTypes[1].OneofWrappers = []any{
 		(*Message_Reply)(nil),
@@ -4933,6 +4975,7 @@ func file_message_proto_init() {
 		(*Message_Push)(nil),
 		(*Message_FindReferences)(nil),
 		(*Message_TreeRequest)(nil),
+		(*Message_Recover)(nil),
 	}
 	file_message_proto_msgTypes[8].OneofWrappers = []any{}
 	file_message_proto_msgTypes[9].OneofWrappers = []any{

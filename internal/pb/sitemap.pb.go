@@ -90,8 +90,10 @@ type SiteMap struct {
 	MapGroup *ReplicaSet `protobuf:"bytes,5,opt,name=map_group,json=mapGroup,proto3" json:"map_group,omitempty"`
 	// added_nodes and removed_nodes list the nodes of all sites that joined or left the running
 	// cluster, for processes whose cluster file is older than that change.
-	AddedNodes    []*AddedNode `protobuf:"bytes,6,rep,name=added_nodes,json=addedNodes,proto3" json:"added_nodes,omitempty"`
-	RemovedNodes  []uint32     `protobuf:"varint,7,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	AddedNodes   []*AddedNode `protobuf:"bytes,6,rep,name=added_nodes,json=addedNodes,proto3" json:"added_nodes,omitempty"`
+	RemovedNodes []uint32     `protobuf:"varint,7,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// removed_sites has bit N set if site N was declared lost.
+	RemovedSites  uint32 `protobuf:"fixed32,8,opt,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *SiteMap) GetRemovedNodes() []uint32 {
 		return x.RemovedNodes
 	}
 	return nil
+}
+
+func (x *SiteMap) GetRemovedSites() uint32 {
+	if x != nil {
+		return x.RemovedSites
+	}
+	return 0
 }
 
 type SiteNode struct {
@@ -393,8 +402,10 @@ type MembershipChange struct {
 	DrainedNode     uint32       `protobuf:"varint,2,opt,name=drained_node,json=drainedNode,proto3" json:"drained_node,omitempty"`
 	ReactivatedNode uint32       `protobuf:"varint,3,opt,name=reactivated_node,json=reactivatedNode,proto3" json:"reactivated_node,omitempty"`
 	RemovedNode     uint32       `protobuf:"varint,4,opt,name=removed_node,json=removedNode,proto3" json:"removed_node,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// removed_sites adds to SiteMap.removed_sites.
+	RemovedSites  uint32 `protobuf:"fixed32,5,opt,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipChange) Reset() {
@@ -451,6 +462,13 @@ func (x *MembershipChange) GetReactivatedNode() uint32 {
 func (x *MembershipChange) GetRemovedNode() uint32 {
 	if x != nil {
 		return x.RemovedNode
+	}
+	return 0
+}
+
+func (x *MembershipChange) GetRemovedSites() uint32 {
+	if x != nil {
+		return x.RemovedSites
 	}
 	return 0
 }
@@ -674,7 +692,8 @@ type SiteAdmission struct {
 	IsAdmitted bool                   `protobuf:"varint,1,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
 	// confirmed_sites has bit N set if site N has found that these disks lack nothing that it has seen.
 	ConfirmedSites uint32 `protobuf:"fixed32,2,opt,name=confirmed_sites,json=confirmedSites,proto3" json:"confirmed_sites,omitempty"`
-	// objecting_sites has bit N set if site N has seen a state that these disks lack.
+	// objecting_sites has bit N set if site N has seen a state that these disks lack. The site's own
+	// bit means that it was removed from the cluster.
 	ObjectingSites uint32 `protobuf:"fixed32,3,opt,name=objecting_sites,json=objectingSites,proto3" json:"objecting_sites,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1224,7 +1243,7 @@ var File_sitemap_proto protoreflect.FileDescriptor
 
 const file_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"\rsitemap.proto\x12\x06roamfs\x1a\fhealth.proto\"\x95\x02\n" +
+	"\rsitemap.proto\x12\x06roamfs\x1a\fhealth.proto\"\xba\x02\n" +
 	"\aSiteMap\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
@@ -1233,7 +1252,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"\tmap_group\x18\x05 \x01(\v2\x12.roamfs.ReplicaSetR\bmapGroup\x122\n" +
 	"\vadded_nodes\x18\x06 \x03(\v2\x11.roamfs.AddedNodeR\n" +
 	"addedNodes\x12#\n" +
-	"\rremoved_nodes\x18\a \x03(\rR\fremovedNodes\"O\n" +
+	"\rremoved_nodes\x18\a \x03(\rR\fremovedNodes\x12#\n" +
+	"\rremoved_sites\x18\b \x01(\aR\fremovedSites\"O\n" +
 	"\bSiteNode\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.roamfs.SiteNodeStateR\x05state\"\xa3\x01\n" +
@@ -1250,13 +1270,14 @@ const file_sitemap_proto_rawDesc = "" +
 	"\x06voters\x18\x01 \x03(\rR\x06voters\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\rR\alearner\x12%\n" +
 	"\x0ereplaced_voter\x18\x03 \x01(\rR\rreplacedVoter\x12'\n" +
-	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\"\xb7\x01\n" +
+	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\"\xdc\x01\n" +
 	"\x10MembershipChange\x122\n" +
 	"\vadded_nodes\x18\x01 \x03(\v2\x11.roamfs.AddedNodeR\n" +
 	"addedNodes\x12!\n" +
 	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
-	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\"\xdb\x04\n" +
+	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\x12#\n" +
+	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\"\xdb\x04\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +

@@ -29,6 +29,7 @@ func (m *SiteMap) CloneVT() *SiteMap {
 	r.Site = m.Site
 	r.Version = m.Version
 	r.MapGroup = m.MapGroup.CloneVT()
+	r.RemovedSites = m.RemovedSites
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*SiteNode, len(rhs))
 		for k, v := range rhs {
@@ -138,6 +139,7 @@ func (m *MembershipChange) CloneVT() *MembershipChange {
 	r.DrainedNode = m.DrainedNode
 	r.ReactivatedNode = m.ReactivatedNode
 	r.RemovedNode = m.RemovedNode
+	r.RemovedSites = m.RemovedSites
 	if rhs := m.AddedNodes; rhs != nil {
 		tmpContainer := make([]*AddedNode, len(rhs))
 		for k, v := range rhs {
@@ -445,6 +447,12 @@ func (m *SiteMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovedSites != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RemovedSites))
+		i--
+		dAtA[i] = 0x45
+	}
 	if len(m.RemovedNodes) > 0 {
 		var pksize2 int
 		for _, num := range m.RemovedNodes {
@@ -735,6 +743,12 @@ func (m *MembershipChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovedSites != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RemovedSites))
+		i--
+		dAtA[i] = 0x2d
 	}
 	if m.RemovedNode != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovedNode))
@@ -1472,6 +1486,9 @@ func (m *SiteMap) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.RemovedSites != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1570,6 +1587,9 @@ func (m *MembershipChange) SizeVT() (n int) {
 	}
 	if m.RemovedNode != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovedNode))
+	}
+	if m.RemovedSites != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2122,6 +2142,16 @@ func (m *SiteMap) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedNodes", wireType)
 			}
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedSites", wireType)
+			}
+			m.RemovedSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2754,6 +2784,16 @@ func (m *MembershipChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedSites", wireType)
+			}
+			m.RemovedSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4454,6 +4494,16 @@ func (m *SiteMap) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedNodes", wireType)
 			}
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedSites", wireType)
+			}
+			m.RemovedSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5102,6 +5152,16 @@ func (m *MembershipChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedSites", wireType)
+			}
+			m.RemovedSites = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedSites = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

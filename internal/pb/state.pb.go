@@ -45,6 +45,7 @@ type Command struct {
 	//	*Command_FreezeFragments
 	//	*Command_ThawFragments
 	//	*Command_ChangeReferences
+	//	*Command_Recover
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -249,6 +250,15 @@ func (x *Command) GetChangeReferences() *ChangeReferences {
 	return nil
 }
 
+func (x *Command) GetRecover() *Recover {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -326,6 +336,10 @@ type Command_ChangeReferences struct {
 	ChangeReferences *ChangeReferences `protobuf:"bytes,33,opt,name=change_references,json=changeReferences,proto3,oneof"`
 }
 
+type Command_Recover struct {
+	Recover *Recover `protobuf:"bytes,70,opt,name=recover,proto3,oneof"`
+}
+
 func (*Command_CreateRoot) isCommand_Kind() {}
 
 func (*Command_Execute) isCommand_Kind() {}
@@ -361,6 +375,8 @@ func (*Command_FreezeFragments) isCommand_Kind() {}
 func (*Command_ThawFragments) isCommand_Kind() {}
 
 func (*Command_ChangeReferences) isCommand_Kind() {}
+
+func (*Command_Recover) isCommand_Kind() {}
 
 type CreateDraft struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1336,11 +1352,13 @@ func (x *ReleaseCandidate) GetReason() string {
 }
 
 type Install struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SourceSite    uint32                 `protobuf:"varint,1,opt,name=source_site,json=sourceSite,proto3" json:"source_site,omitempty"`
-	Deliver       *Deliver               `protobuf:"bytes,2,opt,name=deliver,proto3" json:"deliver,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SourceSite uint32                 `protobuf:"varint,1,opt,name=source_site,json=sourceSite,proto3" json:"source_site,omitempty"`
+	Deliver    *Deliver               `protobuf:"bytes,2,opt,name=deliver,proto3" json:"deliver,omitempty"`
+	// records_partial notes a fragment whose last rows are still to come, so that they can be discarded.
+	RecordsPartial bool `protobuf:"varint,3,opt,name=records_partial,json=recordsPartial,proto3" json:"records_partial,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Install) Reset() {
@@ -1385,6 +1403,13 @@ func (x *Install) GetDeliver() *Deliver {
 		return x.Deliver
 	}
 	return nil
+}
+
+func (x *Install) GetRecordsPartial() bool {
+	if x != nil {
+		return x.RecordsPartial
+	}
+	return false
 }
 
 type TrimOutbox struct {
@@ -1640,8 +1665,8 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\n" +
-	"seal.proto\"\x95\b\n" +
+	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0erecovery.proto\x1a\n" +
+	"seal.proto\"\xc2\b\n" +
 	"\aCommand\x125\n" +
 	"\vcreate_root\x18\x01 \x01(\v2\x12.roamfs.CreateRootH\x00R\n" +
 	"createRoot\x12+\n" +
@@ -1664,7 +1689,8 @@ const file_state_proto_rawDesc = "" +
 	"\fcreate_draft\x18\x1e \x01(\v2\x13.roamfs.CreateDraftH\x00R\vcreateDraft\x12D\n" +
 	"\x10freeze_fragments\x18\x1f \x01(\v2\x17.roamfs.FreezeFragmentsH\x00R\x0ffreezeFragments\x12>\n" +
 	"\x0ethaw_fragments\x18  \x01(\v2\x15.roamfs.ThawFragmentsH\x00R\rthawFragments\x12G\n" +
-	"\x11change_references\x18! \x01(\v2\x18.roamfs.ChangeReferencesH\x00R\x10changeReferencesB\x06\n" +
+	"\x11change_references\x18! \x01(\v2\x18.roamfs.ChangeReferencesH\x00R\x10changeReferences\x12+\n" +
+	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
 	"\x04kind\"y\n" +
 	"\vCreateDraft\x12&\n" +
 	"\x06origin\x18\x01 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
@@ -1735,11 +1761,12 @@ const file_state_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
 	"\x06staged\x18\x03 \x03(\v2\x0e.roamfs.ExtentR\x06staged\x12%\n" +
 	"\x0ereversal_count\x18\x04 \x01(\rR\rreversalCount\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"U\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"~\n" +
 	"\aInstall\x12\x1f\n" +
 	"\vsource_site\x18\x01 \x01(\rR\n" +
 	"sourceSite\x12)\n" +
-	"\adeliver\x18\x02 \x01(\v2\x0f.roamfs.DeliverR\adeliver\"b\n" +
+	"\adeliver\x18\x02 \x01(\v2\x0f.roamfs.DeliverR\adeliver\x12'\n" +
+	"\x0frecords_partial\x18\x03 \x01(\bR\x0erecordsPartial\"b\n" +
 	"\n" +
 	"TrimOutbox\x12)\n" +
 	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x12)\n" +
@@ -1800,16 +1827,17 @@ var file_state_proto_goTypes = []any{
 	(*TransactionID)(nil),       // 24: roamfs.TransactionID
 	(*Inode)(nil),               // 25: roamfs.Inode
 	(*RevokePin)(nil),           // 26: roamfs.RevokePin
-	(*Origin)(nil),              // 27: roamfs.Origin
-	(*FreezeTree)(nil),          // 28: roamfs.FreezeTree
-	(*Credentials)(nil),         // 29: roamfs.Credentials
-	(*Reference)(nil),           // 30: roamfs.Reference
-	(*Operation)(nil),           // 31: roamfs.Operation
-	(*Abandoned)(nil),           // 32: roamfs.Abandoned
-	(Code)(0),                   // 33: roamfs.Code
-	(*Extent)(nil),              // 34: roamfs.Extent
-	(*Deliver)(nil),             // 35: roamfs.Deliver
-	(*Pointer)(nil),             // 36: roamfs.Pointer
+	(*Recover)(nil),             // 27: roamfs.Recover
+	(*Origin)(nil),              // 28: roamfs.Origin
+	(*FreezeTree)(nil),          // 29: roamfs.FreezeTree
+	(*Credentials)(nil),         // 30: roamfs.Credentials
+	(*Reference)(nil),           // 31: roamfs.Reference
+	(*Operation)(nil),           // 32: roamfs.Operation
+	(*Abandoned)(nil),           // 33: roamfs.Abandoned
+	(Code)(0),                   // 34: roamfs.Code
+	(*Extent)(nil),              // 35: roamfs.Extent
+	(*Deliver)(nil),             // 36: roamfs.Deliver
+	(*Pointer)(nil),             // 37: roamfs.Pointer
 }
 var file_state_proto_depIdxs = []int32{
 	7,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
@@ -1830,34 +1858,35 @@ var file_state_proto_depIdxs = []int32{
 	2,  // 15: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
 	3,  // 16: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
 	4,  // 17: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	27, // 18: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	25, // 19: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	28, // 20: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	29, // 21: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	30, // 22: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	30, // 23: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	30, // 24: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	27, // 25: roamfs.Execute.origin:type_name -> roamfs.Origin
-	31, // 26: roamfs.Execute.operations:type_name -> roamfs.Operation
-	9,  // 27: roamfs.Execute.decision:type_name -> roamfs.Decision
-	14, // 28: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	24, // 29: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
-	10, // 30: roamfs.Decision.participants:type_name -> roamfs.Participant
-	22, // 31: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	11, // 32: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	14, // 33: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	32, // 34: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	33, // 35: roamfs.Outcome.code:type_name -> roamfs.Code
-	16, // 36: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	34, // 37: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	35, // 38: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	36, // 39: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	25, // 40: roamfs.Pin.inode:type_name -> roamfs.Inode
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	27, // 18: roamfs.Command.recover:type_name -> roamfs.Recover
+	28, // 19: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	25, // 20: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	29, // 21: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	30, // 22: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	31, // 23: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	31, // 24: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	31, // 25: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	28, // 26: roamfs.Execute.origin:type_name -> roamfs.Origin
+	32, // 27: roamfs.Execute.operations:type_name -> roamfs.Operation
+	9,  // 28: roamfs.Execute.decision:type_name -> roamfs.Decision
+	14, // 29: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	24, // 30: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
+	10, // 31: roamfs.Decision.participants:type_name -> roamfs.Participant
+	22, // 32: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	11, // 33: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	14, // 34: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	33, // 35: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	34, // 36: roamfs.Outcome.code:type_name -> roamfs.Code
+	16, // 37: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	35, // 38: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	36, // 39: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	37, // 40: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	25, // 41: roamfs.Pin.inode:type_name -> roamfs.Inode
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1867,6 +1896,7 @@ func file_state_proto_init() {
 	}
 	file_fragment_proto_init()
 	file_message_proto_init()
+	file_recovery_proto_init()
 	file_seal_proto_init()
 	file_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_CreateRoot)(nil),
@@ -1887,6 +1917,7 @@ func file_state_proto_init() {
 		(*Command_FreezeFragments)(nil),
 		(*Command_ThawFragments)(nil),
 		(*Command_ChangeReferences)(nil),
+		(*Command_Recover)(nil),
 	}
 	file_state_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}

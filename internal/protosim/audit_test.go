@@ -44,7 +44,12 @@ func (sim *simulation) listOwners(shard uint32, ids []uint64) map[uint64][]owner
 
 // findOwner returns the site that has the Inode row of id, or 0.
 func (sim *simulation) findOwner(id uint64) uint32 {
-	return uint32(1 + slices.IndexFunc(sim.sites, func(site *site) bool { return site.getGroup(id).view.IsOwned(id) }))
+	for _, site := range sim.sites {
+		if site.getGroup(id).view.IsOwned(id) {
+			return site.number
+		}
+	}
+	return 0
 }
 
 // checkOwners checks that each of ids has one owner unless it was unlinked, and that its extents are stored.
@@ -60,6 +65,9 @@ func (sim *simulation) checkOwners(shard uint32, ids []uint64) {
 		for _, owner := range owners[id] {
 			for _, slice := range owner.inode.Slices {
 				extent := slice.Extent
+				if sim.isLostExtent(extent) {
+					continue
+				}
 				if sim.extents.getReplica(extent.Site, extent) == nil || slice.FileOffset < fragment.AttachedLength && extent.Site != owner.site {
 					sim.reportViolation("%s at site %d references the missing or detached extent %v", fragment.Format(id), owner.site, extent)
 				}
@@ -68,7 +76,7 @@ func (sim *simulation) checkOwners(shard uint32, ids []uint64) {
 		// The model learns of a deletion after this check, at the same instant.
 		if len(owners[id]) == 0 {
 			sim.loop.Schedule(0, func() {
-				if sim.model.isLinked(id) && len(sim.listOwners(shard, []uint64{id})[id]) == 0 {
+				if sim.model.lostSiteCount == len(sim.lostSites) && sim.model.isLinked(id) && len(sim.listOwners(shard, []uint64{id})[id]) == 0 {
 					sim.reportViolation("%s has no owner", fragment.Format(id))
 				}
 			})

@@ -75,6 +75,12 @@ func (model *extentModel) stageExtents(site *site, claims []*pb.ExtentClaim, don
 				err = site.stageError
 			case site.isFull:
 				err = syscall.ENOSPC
+			case sim.isLostExtent(claim.Extent):
+				if slices.ContainsFunc(model.listKeys(), func(key replicaKey) bool { return key.id == fragment.GetExtentID(claim.Extent) }) {
+					model.storeReplica(site.number, claim)
+				} else {
+					err = errors.New("extent lost")
+				}
 			case sim.network.isCut(site.number, source) || sim.network.isCut(source, site.number) || !sim.getSite(source).hasQuorum():
 				isWaiting = true
 			case model.getReplica(source, claim.Extent) == nil:

@@ -22,6 +22,8 @@ type model struct {
 	mutations map[mutationID]*mutationRecord
 	// lastApplied has the latest mutation of each mount and subject that took effect.
 	lastApplied map[mountSubject]*mutationRecord
+	// lostSiteCount counts the lost sites whose fragments the model no longer has.
+	lostSiteCount int
 }
 
 type modelFragment struct {

@@ -35,7 +35,7 @@ func (mount *mount) readCached(id uint64, asked query) (result view, isCached bo
 	mount.sim.model.checkView(mount, id, mount.sim.takeTick(), asked, result)
 	mount.checkVersion(result.inode, mount.returnedVersions[id])
 	for _, slice := range result.inode.GetSlices() {
-		if extents := &mount.sim.extents; extents.getReplica(slice.Extent.Site, slice.Extent) == nil && extents.getReplica(mount.site.number, slice.Extent) == nil {
+		if extents := &mount.sim.extents; !mount.sim.isLostExtent(slice.Extent) && extents.getReplica(slice.Extent.Site, slice.Extent) == nil && extents.getReplica(mount.site.number, slice.Extent) == nil {
 			mount.sim.reportViolation("mount %d has a lease on %s but cannot read its extent %v", mount.id, fragment.Format(id), slice.Extent)
 		}
 	}

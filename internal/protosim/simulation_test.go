@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -31,9 +32,11 @@ type simulation struct {
 	topology
 	loop   *raftsim.Loop
 	random *rand.Rand
-	// sites is indexed by site number minus 1.
-	sites   []*site
-	network network
+	// sites is sorted by number, and lacks lostSites.
+	sites, lostSites []*site
+	// isRecovering suspends the model, which knows nothing of repairs.
+	isRecovering bool
+	network      network
 	// mounts has the mounts that have not crashed.
 	mounts  []*mount
 	model   *model
@@ -93,7 +96,14 @@ func (sim *simulation) stopTasks() {
 	}
 }
 
-func (sim *simulation) getSite(number uint32) *site { return sim.sites[number-1] }
+func (sim *simulation) getSite(number uint32) *site {
+	for _, sites := range [][]*site{sim.sites, sim.lostSites} {
+		if index := slices.IndexFunc(sites, func(site *site) bool { return site.number == number }); index >= 0 {
+			return sites[index]
+		}
+	}
+	return nil
+}
 
 // reportViolation ends the run.
 func (sim *simulation) reportViolation(format string, arguments ...any) {

@@ -131,7 +131,7 @@ func (leader *Leader) serveDeliver(source uint32, deliver *pb.Deliver) *pb.Reply
 		return makeErrno(syscall.EINVAL)
 	}
 	if deliver.FirstSequence+uint64(len(deliver.Transfers)) > leader.view.GetReceived(source)+1 {
-		result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source, Deliver: deliver}}})
+		result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source, Deliver: deliver, RecordsPartial: true}}})
 		for _, id := range result.Fragments {
 			leader.cache.Forget(id)
 			leader.hints.Remove(id)

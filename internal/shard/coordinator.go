@@ -59,7 +59,7 @@ func (leader *Leader) partitionOperations(run *execution) (local []*pb.Operation
 		switch {
 		case isLocal:
 			local = append(local, operation)
-		case run.origin == nil:
+		case run.origin == nil && !run.isAtomic:
 			// The shard's own operations are independent, and the fragment has left.
 		case index >= 0:
 			participants[index].operations = append(participants[index].operations, operation)
@@ -73,12 +73,16 @@ func (leader *Leader) partitionOperations(run *execution) (local []*pb.Operation
 // chooseHome places a file in its directory's shard, and a directory in a pseudo-random shard of
 // the site that creates it.
 func (leader *Leader) chooseHome(template *pb.Inode, origin *pb.Origin) *pb.Address {
-	if template.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+	if template.Mode&syscall.S_IFMT != syscall.S_IFDIR || origin == nil {
 		return leader.getOwnAddress()
 	}
 	const goldenRatio = 0x9e3779b97f4a7c15
 	hash := (origin.Mount + origin.Sequence) * goldenRatio >> 32
-	return &pb.Address{Site: cmp.Or(template.HoldSite, origin.Site), Shard: uint32(hash * uint64(leader.config.ShardCount) >> 32)}
+	site := template.HoldSite
+	if site == 0 || leader.isRemoved(site) {
+		site = origin.Site
+	}
+	return &pb.Address{Site: site, Shard: uint32(hash * uint64(leader.config.ShardCount) >> 32)}
 }
 
 // coordinateTransaction makes one attempt at a transaction. command holds the local operations.
@@ -152,7 +156,7 @@ func (leader *Leader) resolveParticipants(decision *pb.Decision, isCommitted boo
 			resolve.Stamp = part.Stamp
 		}
 		address := &pb.Address{Site: part.Site, Shard: fragment.GetShard(part.Fragment)}
-		if leader.callShard(address, &pb.Message{Body: &pb.Message_Resolve{Resolve: resolve}}).Code != pb.Code_CODE_OK {
+		if leader.callShard(address, &pb.Message{Body: &pb.Message_Resolve{Resolve: resolve}}).Code != pb.Code_CODE_OK && !leader.isRemoved(part.Site) {
 			isConfirmed = false
 		}
 	})
@@ -170,7 +174,9 @@ func (leader *Leader) completeTransaction(decision *pb.Decision) {
 // recoverTransactions resumes the decisions and the intents that no task is working on.
 func (leader *Leader) recoverTransactions() {
 	for _, decision := range leader.view.ListDecisions(maxRecoveredDecisions) {
-		isReachable := !slices.ContainsFunc(decision.Participants, func(part *pb.Participant) bool { return leader.isUnreachable(part.Site) })
+		isReachable := !slices.ContainsFunc(decision.Participants, func(part *pb.Participant) bool {
+			return leader.isUnreachable(part.Site) && !leader.isRemoved(part.Site)
+		})
 		if key := getTransactionKey(decision.Transaction); isReachable && !leader.active[key] {
 			leader.active[key] = true
 			leader.scheduler.Go(func() { leader.completeTransaction(decision) })

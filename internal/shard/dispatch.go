@@ -115,6 +115,8 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 		return leader.serveFindChildren(body.FindChildren)
 	case *pb.Message_FindReferences:
 		return leader.serveFindReferences(body.FindReferences)
+	case *pb.Message_Recover:
+		return leader.serveRecover(body.Recover)
 	case *pb.Message_Probe:
 		return leader.relayProbe(body.Probe)
 	}

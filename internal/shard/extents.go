@@ -181,7 +181,7 @@ func (leader *Leader) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site
 		if fragment.GetExtentID(slice.Extent) != id {
 			continue
 		}
-		if slice.Extent.Site == site {
+		if slice.Extent.Site == site || leader.isRemoved(slice.Extent.Site) {
 			return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 		}
 		verdict = pb.ExtentVerdict_EXTENT_VERDICT_CACHE

@@ -108,7 +108,10 @@ func (leader *Leader) thawDraft(draft uint64) (failure *pb.Reply) {
 	if len(leader.view.ListFrozen(draft, 1)) == 0 {
 		return nil
 	}
-	reply := leader.callShard(leader.getLocalAddress(draft), makeTreeMessage(draft, &pb.TreeRequest{Kind: &pb.TreeRequest_QueryDraft{QueryDraft: true}}))
+	reply := makeCode(pb.Code_CODE_GONE)
+	if !leader.isRemoved(fragment.GetHome(draft)) { // A draft never leaves its home.
+		reply = leader.callShard(leader.getLocalAddress(draft), makeTreeMessage(draft, &pb.TreeRequest{Kind: &pb.TreeRequest_QueryDraft{QueryDraft: true}}))
+	}
 	// A sealed root is deleted only when its tree has no name, so a write to the one that it replaced may be lost.
 	if reply.Code != pb.Code_CODE_OK && reply.Code != pb.Code_CODE_GONE {
 		return reply

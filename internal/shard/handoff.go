@@ -41,6 +41,9 @@ type move struct {
 // startMoves starts to hand the owned fragments of candidates to peer, and returns the attempts that
 // are now in flight for them.
 func (leader *Leader) startMoves(peer *peer, candidates []*pb.ReleaseCandidate) []*move {
+	if peer == nil {
+		return nil // Its site has been removed meanwhile.
+	}
 	var all, started []*move
 	for _, candidate := range candidates {
 		attempt := leader.moves[candidate.Fragment]

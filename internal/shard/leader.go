@@ -133,6 +133,7 @@ type Leader struct {
 	proxy
 	transactions
 	anchors
+	removals
 	sealing
 	demand  *placement.Tracker
 	usage   usageBuffer
@@ -176,6 +177,7 @@ func NewLeader(config Config, env Environment) *Leader {
 		holder := lease.Holder{Site: site, Mount: mount}
 		leader.roster[holder], leader.unreset[holder] = true, leader.getEarlierLeaseEnd(holder)
 	})
+	leader.loadRemovals()
 	leader.SetSites(config.Sites)
 	leader.scheduler.Go(leader.createRoot)
 	leader.scheduler.Go(leader.recoverLeases)

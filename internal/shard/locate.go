@@ -38,6 +38,9 @@ func (leader *Leader) locateFragment(id uint64) *pb.Pointer {
 		pointer = &pb.Pointer{Fragment: id, Site: home, Epoch: 1}
 	}
 	if known, found := leader.hints.Get(id); found && known.pointer.Epoch > pointer.Epoch {
+		if known.pointer.Site == leader.config.Site && leader.isRemoved(known.pointer.SourceSite) {
+			return &pb.Pointer{Fragment: id, Site: known.pointer.SourceSite, Epoch: known.pointer.Epoch + 1} // It will never arrive.
+		}
 		return known.pointer
 	}
 	return pointer
@@ -142,6 +145,8 @@ type search struct {
 	isBroadcast bool
 	// asked and declined have a bit for each site that got the request, and that is not the owner.
 	asked, declined uint32
+	// newest is the pointer with the highest epoch in the replies.
+	newest *pb.Pointer
 	// hopCount is the longest chain of WAN hops that has ended in a reply. replyHopCounts has that
 	// length for the reply of each site that was asked directly.
 	hopCount       uint8
@@ -158,6 +163,7 @@ func (leader *Leader) callOwner(request *pb.Message) (reply *pb.Reply, ownerSite
 	open := leader.openCall(&pb.Message{Class: max(request.Class, pb.Class_CLASS_DEMAND), Fragment: id, Body: request.Body})
 	defer leader.closeCall(open)
 	var progress search
+	repairedSites := leader.repairedSites // A site that declined before the repair may own the fragment now.
 	for !leader.view.IsOwned(id) {
 		pointer := leader.locateFragment(id)
 		if pointer.Site == 0 {
@@ -170,8 +176,8 @@ func (leader *Leader) callOwner(request *pb.Message) (reply *pb.Reply, ownerSite
 			}
 			continue
 		}
-		if leader.isUnreachable(pointer.Site) && leader.hasSearchFailed(pointer, &progress) {
-			return makeRefusal("%s owns %s: %s", leader.formatSites(pointer.Site), fragment.Format(id), leader.describeSilence(pointer.Site)), 0
+		if failure := leader.checkSearch(pointer, repairedSites, &progress); failure != nil {
+			return failure, 0
 		}
 		leader.sendCopies(open, pointer, &progress)
 		message := leader.receiveNext(open)
@@ -179,7 +185,9 @@ func (leader *Leader) callOwner(request *pb.Message) (reply *pb.Reply, ownerSite
 			continue
 		}
 		reply := message.GetReply()
-		leader.learnPointer(reply.Pointer)
+		if leader.learnPointer(reply.Pointer); reply.Pointer.GetEpoch() > progress.newest.GetEpoch() {
+			progress.newest = reply.Pointer
+		}
 		hopCount := cmp.Or(progress.replyHopCounts[message.From.Site], directHopCount+1)
 		if reply.Code != pb.Code_CODE_NOT_OWNER {
 			leader.status.RequestsByExtraHops[min(hopCount-directHopCount, maxCountedHops)]++
@@ -219,6 +227,22 @@ func (leader *Leader) sendCopies(open *call, pointer *pb.Pointer, progress *sear
 		message.Expected, message.MayForward = pointer, isFirst && !progress.isBroadcast
 		leader.sendOneWay(leader.getPeerAddress(peer.site), message)
 	}
+}
+
+// checkSearch fails if no reachable site owns the fragment of pointer.
+func (leader *Leader) checkSearch(pointer *pb.Pointer, repairedSites uint32, progress *search) (failure *pb.Reply) {
+	id := pointer.Fragment
+	switch isRepaired := repairedSites&(1<<pointer.Site) != 0; {
+	case isRepaired && leader.isLost(id, repairedSites, progress):
+		return makeCode(pb.Code_CODE_GONE)
+	case isRepaired && !leader.hasPeer(leader.isUnreachable), !leader.isUnreachable(pointer.Site), !leader.hasSearchFailed(pointer, progress):
+		return nil
+	case isRepaired:
+		return makeRefusal("no reachable site owns %s, which %s once owned", fragment.Format(id), leader.formatSites(pointer.Site))
+	case leader.isRemoved(pointer.Site):
+		return makeRefusal("%s owned %s: run \"roamfs fsck --repair\"", leader.formatSites(pointer.Site), fragment.Format(id))
+	}
+	return makeRefusal("%s owns %s: %s", leader.formatSites(pointer.Site), fragment.Format(id), leader.describeSilence(pointer.Site))
 }
 
 // hasSearchFailed reports whether every reachable peer has recently declined to own the fragment.

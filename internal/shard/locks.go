@@ -16,6 +16,7 @@ const (
 	lockUpdatePointers
 	lockGatherExtents
 	lockCompactFiles
+	lockAdoptRepairs
 	lockCopyPending
 	lockCompleteCopies
 	// Locks on one subject.

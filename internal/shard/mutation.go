@@ -30,6 +30,8 @@ type execution struct {
 	keptElsewhere []*pb.LeaseStamp
 	// changedPathSites is the bit set of the sites that must anchor their paths again after the operations.
 	changedPathSites uint32
+	// isAtomic makes operations without an origin one transaction.
+	isAtomic bool
 }
 
 func (leader *Leader) serveMutation(request *pb.Message, mutation *pb.Mutation) *pb.Reply {

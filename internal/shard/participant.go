@@ -78,7 +78,7 @@ func (leader *Leader) getDoubt(id uint64, intent *pb.Intent) *doubt {
 				Body: &pb.Message_QueryDecision{QueryDecision: &pb.QueryDecision{Transaction: transaction, Fragment: id}},
 			})
 			started.isUnanswered = reply.Code == pb.Code_CODE_UNREACHABLE && !leader.isUnreachable(transaction.Site)
-			if reply.Code == pb.Code_CODE_OK {
+			if reply.Code == pb.Code_CODE_OK || leader.isRemoved(transaction.Site) {
 				leader.serveResolve(&pb.Resolve{Transaction: transaction, Fragment: id, Stamp: reply.Sequence})
 			}
 		}

@@ -48,7 +48,7 @@ type peer struct {
 func (leader *Leader) SetSites(sites []uint32) {
 	now := leader.env.Now()
 	for _, site := range sites {
-		if site == leader.config.Site || leader.getPeer(site) != nil {
+		if site == leader.config.Site || leader.getPeer(site) != nil || leader.isRemoved(site) {
 			continue
 		}
 		silence := max(electionAllowance, leader.config.GetSiteSilence(site))
@@ -84,6 +84,9 @@ func (leader *Leader) isSuspect(site uint32) bool { return leader.getSilence(sit
 // isCutOff reports whether path pins answer for site. Their times are old, so a failover, in which only
 // the shard is silent, must not count.
 func (leader *Leader) isCutOff(site uint32) bool {
+	if leader.isRepaired(site) {
+		return leader.hasPeer(leader.isCutOff) // Any of them may own what a pointer places at site.
+	}
 	return leader.isUnreachable(site) ||
 		leader.isSuspect(site) && (leader.getPeer(site).wasCutOff || leader.config.GetSiteSilence(site) >= suspicionTimeout)
 }
@@ -152,6 +155,7 @@ func (leader *Leader) receiveHeartbeatReply(message *pb.Message) {
 		peer.roundTripTime = sample
 	}
 	leader.acceptReply(peer.site, reply)
+	leader.adoptRepairedSites(reply.RepairedSites)
 	leader.startChannel(peer)
 	if reply.Sequence > peer.pulledMoves {
 		leader.startExclusive(lockKey{lockPullMoves, uint64(peer.site), 0}, func() { leader.pullMoves(peer, reply.Sequence) })

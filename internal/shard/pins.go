@@ -75,7 +75,7 @@ func (leader *Leader) revokePins(operations []*pb.Operation) (unmark func(), fai
 
 // checkPinSites fails if one of the sites in the bit set siteMask, which pin directory, is unreachable.
 func (leader *Leader) checkPinSites(directory uint64, siteMask uint32) (failure *pb.Reply) {
-	for _, site := range fragment.ListSites(siteMask) {
+	for _, site := range fragment.ListSites(siteMask &^ leader.removedSites) {
 		if leader.isUnreachable(site) {
 			return makeRefusal("%s owns fragments below %s: %s", leader.formatSites(site), fragment.Format(directory), leader.describeSilence(site))
 		}
@@ -88,7 +88,7 @@ func (leader *Leader) revokeSitePins(directory *pb.Inode, siteMask uint32) (fail
 	if failure := leader.checkPinSites(directory.Id, siteMask); failure != nil {
 		return failure
 	}
-	sites := fragment.ListSites(siteMask)
+	sites := fragment.ListSites(siteMask &^ leader.removedSites)
 	revoke := &pb.RevokePin{Directory: directory.Id, PinClock: directory.PinClock}
 	leader.scheduler.RunAll(len(sites), func(index int) {
 		if reply := leader.callShard(leader.getPeerAddress(sites[index]), &pb.Message{Body: &pb.Message_RevokePin{RevokePin: revoke}}); reply.Code != pb.Code_CODE_OK {
@@ -201,8 +201,9 @@ func (leader *Leader) listUnusedPins(directories []uint64) []uint64 {
 	}
 	children, isComplete := leader.findChildren(leader.listShards(), &pb.FindChildren{Links: links})
 	return slices.DeleteFunc(directories, func(directory uint64) bool {
+		ownerSite := leader.locateFragment(directory).Site
 		return !isComplete || fragment.IsSealed(directory) || leader.isLocked(lockKey{lockPin, directory, 0}) ||
-			leader.isSuspect(leader.locateFragment(directory).Site) && leader.locateFragment(directory).Site != 0 ||
+			leader.isSuspect(ownerSite) && ownerSite != 0 && !leader.isRepaired(ownerSite) ||
 			slices.ContainsFunc(children, func(child *pb.ChildLink) bool { return child.Directory == directory })
 	})
 }

@@ -62,8 +62,8 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	if holder.Mount == 0 && read.PushBytes > 0 {
 		leader.startPush(grant, read, holder.Site)
 	}
-	if holder.Mount == 0 && grant.Stamp == 0 && fragment.IsDirectory(id) && request.Class < pb.Class_CLASS_PREFETCH {
-		leader.startExclusive(lockKey{lockDelayedPush, id, uint64(holder.Site)}, func() { leader.pushAfterMutations(id, leader.getPeer(holder.Site)) })
+	if peer := leader.getPeer(holder.Site); peer != nil && grant.Stamp == 0 && fragment.IsDirectory(id) && request.Class < pb.Class_CLASS_PREFETCH {
+		leader.startExclusive(lockKey{lockDelayedPush, id, uint64(holder.Site)}, func() { leader.pushAfterMutations(id, peer) })
 	}
 	return leader.attachSession(reply, session, request)
 }

@@ -31,6 +31,9 @@ func (leader *Leader) pullMoves(peer *peer, end uint64) {
 			return
 		}
 		for index, move := range reply.Moves {
+			if leader.isRemoved(peer.site) {
+				return
+			}
 			if leader.learnPointer(move); (index+1)%maxMovesPerStep == 0 {
 				leader.scheduler.Sleep(stepPause)
 			}

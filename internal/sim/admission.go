@@ -11,31 +11,37 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/transport"
 )
 
-// waitForAdmission returns when each site serves or is outdated. An earlier cut would keep a new site from starting.
-func (s *supervisor) waitForAdmission(ctx context.Context) (hasOutdatedSite bool, err error) {
+func (s *supervisor) runWithAdminClient(run func(*admin.Client) error) error {
 	config, err := cluster.Load(s.directory.getPrivatePath(adminClusterFileName))
 	if err != nil {
-		return false, err
+		return err
 	}
 	credentials, err := pki.LoadCredentials(s.directory.getPrivatePath(adminCertificateName))
 	if err != nil {
-		return false, err
+		return err
 	}
 	endpoint := transport.NewEndpoint(credentials, slog.Default())
 	defer endpoint.Close()
-	client := admin.NewClient(endpoint, config)
+	return run(admin.NewClient(endpoint, config))
+}
+
+// waitForAdmission returns when each site serves or is outdated. An earlier cut would keep a new site from starting.
+func (s *supervisor) waitForAdmission(ctx context.Context) (hasOutdatedSite bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
 	defer cancel()
-	for _, site := range config.Sites {
-		var status admin.SiteStatus
-		err := pollUntil(ctx, func() (bool, error) {
-			status = client.GetSiteStatus(ctx, site.Number)
-			return status.IsOutdated || status.IsReachable && status.Suspension == "", nil
-		})
-		if err != nil {
-			return false, fmt.Errorf("site %s does not serve: %s%s: %w", site.Name, status.Error, status.Suspension, err)
+	err = s.runWithAdminClient(func(client *admin.Client) error {
+		for _, site := range client.GetConfig().Sites {
+			var status admin.SiteStatus
+			err := pollUntil(ctx, func() (bool, error) {
+				status = client.GetSiteStatus(ctx, site.Number)
+				return status.IsOutdated || status.IsReachable && status.Suspension == "", nil
+			})
+			if err != nil {
+				return fmt.Errorf("site %s does not serve: %s%s: %w", site.Name, status.Error, status.Suspension, err)
+			}
+			hasOutdatedSite = hasOutdatedSite || status.IsOutdated
 		}
-		hasOutdatedSite = hasOutdatedSite || status.IsOutdated
-	}
-	return hasOutdatedSite, nil
+		return nil
+	})
+	return hasOutdatedSite, err
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/rpc"
 	"net/rpc/jsonrpc"
-	"os"
 	"slices"
 	"time"
 )
@@ -177,7 +176,7 @@ func (c controlService) applyAction(p *process, action Action) error {
 	case action == ActionStart && run == nil:
 		return c.restartProcess(p)
 	case action == ActionWipe && run == nil && p.kind == KindNode:
-		return errors.Join(os.RemoveAll(p.getPath()), os.Mkdir(p.getPath(), 0o755))
+		return p.wipeDisk()
 	case action == ActionKill && run != nil:
 		return run.killProcess()
 	case action == ActionPause && run != nil:

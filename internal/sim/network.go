@@ -58,6 +58,8 @@ type network struct {
 	links []siteLink
 	// lan has no delay and no bandwidth limit. It carries traffic only with Topology.HasLANFaults.
 	lan *wan.Link
+	// routes has the results of ensureRoute, by source and target.
+	routes map[[2]*process]string
 }
 
 func newNetwork(topology *Topology) (*network, error) {
@@ -65,7 +67,7 @@ func newNetwork(topology *Topology) (*network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reserve loopback addresses: %w", err)
 	}
-	n := &network{addresses: addresses, emulator: wan.NewEmulator(addresses.getHost(0, 1)), lan: wan.NewLink(wan.Shape{})}
+	n := &network{addresses: addresses, emulator: wan.NewEmulator(addresses.getHost(0, 1)), lan: wan.NewLink(wan.Shape{}), routes: map[[2]*process]string{}}
 	names := topology.GetSiteNames()
 	for index, a := range names {
 		for _, b := range names[index+1:] {
@@ -96,7 +98,15 @@ func (l siteLink) getDirections(fromSite string) (outbound, inbound *wan.Directi
 	return &l.BToA, &l.AToB
 }
 
-// addRoute returns the address at which source reaches the node target through the emulator.
+// ensureRoute returns the address at which source reaches the node target through the emulator.
+func (n *network) ensureRoute(source, target *process) (address string, err error) {
+	key := [2]*process{source, target}
+	if n.routes[key] == "" {
+		n.routes[key], err = n.addRoute(source, target)
+	}
+	return n.routes[key], err
+}
+
 func (n *network) addRoute(source, target *process) (string, error) {
 	outbound, inbound := n.getLink(source.site, target.site).getDirections(source.site)
 	return n.emulator.AddRoute(wan.Route{

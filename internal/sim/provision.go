@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/atomicfile"
 	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/pki"
 	"github.com/guhl-pictures/roamfs/internal/simhook"
@@ -39,17 +41,30 @@ func (s *supervisor) defineProcesses() {
 	}
 }
 
-// writeProcessFiles gives every process a new certificate, a clock offset of 0 and a cluster file.
-// The processes of a site share their routes, unless each must be isolable.
-func (s *supervisor) writeProcessFiles() error {
+// writeProcessFiles gives every process a clock offset of 0, a certificate and a cluster file.
+func (s *supervisor) writeProcessFiles() (err error) {
+	for _, p := range s.processes {
+		if p.syncDelayNs, err = simhook.CreateFile(p.getSyncDelayPath()); err != nil {
+			return err
+		}
+		if p.clockOffsetNs, err = simhook.CreateFile(p.getClockPath()); err != nil {
+			return err
+		}
+	}
+	return s.writeIdentityFiles()
+}
+
+// writeIdentityFiles gives every process a new certificate and a cluster file. The processes of a site
+// share their routes, unless each must be isolable.
+func (s *supervisor) writeIdentityFiles() error {
 	authority, err := s.loadOrCreateAuthority()
 	if err != nil {
 		return err
 	}
-	var clusterFile []byte
+	var config *cluster.Config
 	for index, p := range s.processes {
 		if s.topology.HasLANFaults || index == 0 || s.processes[index-1].site != p.site {
-			if clusterFile, err = s.buildClusterFile(p); err != nil {
+			if config, err = s.buildClusterConfig(p); err != nil {
 				return err
 			}
 		}
@@ -57,14 +72,8 @@ func (s *supervisor) writeProcessFiles() error {
 		if err != nil {
 			return err
 		}
-		if p.syncDelayNs, err = simhook.CreateFile(p.getSyncDelayPath()); err != nil {
-			return err
-		}
-		if p.clockOffsetNs, err = simhook.CreateFile(p.getClockPath()); err != nil {
-			return err
-		}
 		// Every start writes these files again, so they need no fsync.
-		err = errors.Join(os.WriteFile(p.getClusterPath(), clusterFile, 0o600), os.WriteFile(p.getCertificatePath(), bundle, 0o600))
+		err = errors.Join(os.WriteFile(p.getClusterPath(), config.Format(), 0o600), os.WriteFile(p.getCertificatePath(), bundle, 0o600))
 		if err != nil {
 			return err
 		}
@@ -72,9 +81,9 @@ func (s *supervisor) writeProcessFiles() error {
 	return s.writeAdminFiles(authority)
 }
 
-// writeAdminFiles writes a cluster file with the nodes' own addresses, which no cut affects.
+// writeAdminFiles writes a cluster file with the nodes' own addresses, which no cut affects. The next start reads it.
 func (s *supervisor) writeAdminFiles(authority *pki.Authority) error {
-	clusterFile, err := s.buildClusterFile(nil)
+	config, err := s.buildClusterConfig(nil)
 	if err != nil {
 		return err
 	}
@@ -82,7 +91,7 @@ func (s *supervisor) writeAdminFiles(authority *pki.Authority) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.WriteFile(s.directory.getPrivatePath(adminClusterFileName), clusterFile, 0o600),
+	return errors.Join(atomicfile.ReplaceContent(s.directory.getPrivatePath(adminClusterFileName), config.Format()),
 		os.WriteFile(s.directory.getPrivatePath(adminCertificateName), bundle, 0o600))
 }
 
@@ -98,25 +107,29 @@ func (s *supervisor) loadOrCreateAuthority() (*pki.Authority, error) {
 	return authority, authority.Save(path)
 }
 
-// buildClusterFile adds the routes from source and returns a cluster file with their addresses.
-// A nil source has no routes.
-func (s *supervisor) buildClusterFile(source *process) ([]byte, error) {
-	config := cluster.Config{
+// buildClusterConfig adds the routes from source and returns a cluster file with their addresses.
+// A nil source has no routes. The file of a removed site does not know of that removal.
+func (s *supervisor) buildClusterConfig(source *process) (*cluster.Config, error) {
+	config := &cluster.Config{
 		Name: clusterName, ShardCount: s.topology.ShardCount, ReplacementTimeout: s.topology.ReplacementTimeout, Placement: s.topology.Placement,
 		ScrubPause: s.topology.ScrubPause,
 	}
-	for index, site := range s.topology.Sites {
-		config.Sites = append(config.Sites, cluster.Site{Number: uint32(index + 1), Name: site.Name})
-	}
+	config.RemovedSites = slices.DeleteFunc(slices.Clone(s.removedSites), func(site cluster.Site) bool { return source != nil && site.Number == source.identity.Site })
 	for _, target := range s.getProcesses(KindNode) {
+		if config.GetRemovedSite(target.identity.Site) != nil {
+			continue
+		}
+		if config.GetSite(target.identity.Site) == nil {
+			config.Sites = append(config.Sites, cluster.Site{Number: target.identity.Site, Name: target.site})
+		}
 		node := cluster.Node{Number: target.identity.Node, Name: target.id, Address: target.address}
 		var err error
 		switch {
 		case source == nil:
 		case target.site != source.site:
-			node.WANAddress, err = s.network.addRoute(source, target)
+			node.WANAddress, err = s.network.ensureRoute(source, target)
 		case s.topology.HasLANFaults && target != source:
-			node.Address, err = s.network.addRoute(source, target)
+			node.Address, err = s.network.ensureRoute(source, target)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%w (the emulator needs a socket per site and node, and with --lan-faults per process and node)", err)
@@ -124,5 +137,5 @@ func (s *supervisor) buildClusterFile(source *process) ([]byte, error) {
 		site := config.GetSite(target.identity.Site)
 		site.Nodes = append(site.Nodes, node)
 	}
-	return config.Format(), config.Validate()
+	return config, config.Validate()
 }

@@ -90,7 +90,7 @@ func (s *supervisor) buildStatus() Status {
 		status.Sites = append(status.Sites, SiteStatus{Name: name, Mounts: []ProcessStatus{}})
 	}
 	for _, p := range s.processes {
-		site := &status.Sites[p.identity.Site-1]
+		site := &status.Sites[s.topology.findSite(p.site)]
 		if p.kind == KindNode {
 			site.Nodes = append(site.Nodes, p.getStatus())
 		} else {

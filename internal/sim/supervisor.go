@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/simhook"
 )
 
@@ -53,6 +54,8 @@ type supervisor struct {
 	network    *network
 	// processes is ordered by site and does not change after defineProcesses.
 	processes []*process
+	// removedSites are those of the administrator's cluster file. Their processes start only on request.
+	removedSites []cluster.Site
 	// shutdownMutex is held for reading by each action on a process, and for writing by shutdown.
 	shutdownMutex sync.RWMutex
 }
@@ -103,11 +106,18 @@ func (s *supervisor) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	s.defineProcesses()
+	if _, err := s.loadMembership(); err != nil {
+		return err
+	}
 	if err := s.writeProcessFiles(); err != nil {
 		return err
 	}
-	// Mounts start last, so that a node's failure is reported as such.
-	if err := s.startProcesses(ctx, s.getProcesses(KindNode), checkStarted); err != nil {
+	return s.startMembers(ctx, s.getMembers(KindNode), s.getMembers(KindMount))
+}
+
+// startMembers starts the mounts last, so that a node's failure is reported as such.
+func (s *supervisor) startMembers(ctx context.Context, nodes, mounts []*process) error {
+	if err := s.startProcesses(ctx, nodes, checkStarted); err != nil {
 		return err
 	}
 	hasOutdatedSite, err := s.waitForAdmission(ctx)
@@ -115,9 +125,14 @@ func (s *supervisor) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	if hasOutdatedSite {
-		return s.startProcesses(ctx, s.getProcesses(KindMount), checkStarted)
+		return s.startProcesses(ctx, mounts, checkStarted)
 	}
-	return s.startProcesses(ctx, s.getProcesses(KindMount), checkReadable)
+	return s.startProcesses(ctx, mounts, func(mount *process) error {
+		if err := checkReadable(mount); len(s.removedSites) == 0 || !errors.Is(err, syscall.EHOSTUNREACH) {
+			return err
+		}
+		return nil // The root may be lost, and its repair needs a mount.
+	})
 }
 
 // claimDirectory takes the lock, which it keeps until the process exits, and removes the mounts of

@@ -41,6 +41,9 @@ func decodeCommitted[Message interface{ UnmarshalVT([]byte) error }](encoded []b
 func ApplyChange(current *pb.SiteMap, change *pb.MembershipChange) (*pb.SiteMap, error) {
 	next := current.CloneVT()
 	next.Version++
+	if next.RemovedSites |= change.RemovedSites; next.RemovedSites&(1<<next.Site|1) != 0 {
+		return nil, fmt.Errorf("site %d cannot remove itself or site 0", next.Site)
+	}
 	for _, added := range change.AddedNodes {
 		if err := addNode(next, added); err != nil {
 			return nil, err
@@ -62,6 +65,9 @@ func ApplyChange(current *pb.SiteMap, change *pb.MembershipChange) (*pb.SiteMap,
 }
 
 func addNode(siteMap *pb.SiteMap, added *pb.AddedNode) error {
+	if siteMap.RemovedSites&(1<<added.Site) != 0 {
+		return fmt.Errorf("site number %d belonged to a removed site and cannot be reused", added.Site)
+	}
 	if slices.Contains(siteMap.RemovedNodes, added.Number) {
 		return fmt.Errorf("node number %d belonged to a removed node and cannot be reused", added.Number)
 	}

@@ -71,12 +71,12 @@ func sortNodes(siteMap *pb.SiteMap) {
 }
 
 // MergeConfig returns config with the nodes and sites that were added to the running cluster, and
-// without the removed nodes. For a node that is in both, config's addresses are kept.
+// without the removed ones. For a node that is in both, config's addresses are kept.
 func MergeConfig(config *cluster.Config, siteMap *pb.SiteMap) *cluster.Config {
 	merged := *config
 	merged.Sites = slices.Clone(config.Sites)
 	for _, added := range siteMap.AddedNodes {
-		if node, _ := merged.GetNode(added.Number); node != nil {
+		if node, _ := merged.GetNode(added.Number); node != nil || merged.GetRemovedSite(added.Site) != nil {
 			continue
 		}
 		if merged.GetSite(added.Site) == nil {
@@ -86,6 +86,7 @@ func MergeConfig(config *cluster.Config, siteMap *pb.SiteMap) *cluster.Config {
 		site.Nodes = append(slices.Clip(site.Nodes),
 			cluster.Node{Number: added.Number, Name: added.Name, Address: added.Address, WANAddress: added.WanAddress})
 	}
+	merged.RemoveSites(siteMap.RemovedSites)
 	for index := range merged.Sites {
 		site := &merged.Sites[index]
 		site.Nodes = slices.DeleteFunc(slices.Clone(site.Nodes), func(node cluster.Node) bool {

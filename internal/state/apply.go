@@ -92,6 +92,8 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 		result = state.thawFragments(kind.ThawFragments)
 	case *pb.Command_ChangeReferences:
 		result = state.changeReferences(kind.ChangeReferences)
+	case *pb.Command_Recover:
+		result = state.applyRecover(kind.Recover)
 	default:
 		panic(fmt.Errorf("command %d of shard %d has an unknown kind: a newer version wrote it", index, shard))
 	}

@@ -143,6 +143,8 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 		return edit.publishDraft(inode.Inode, kind.PublishDraft)
 	case *pb.Operation_SetCopies:
 		return edit.setCopies(inode.Inode, kind.SetCopies)
+	case *pb.Operation_DetachSites:
+		edit.detachSites(inode.Inode, kind.DetachSites)
 	case *pb.Operation_Purge:
 		edit.purgeOrphan(inode)
 	default:

@@ -24,6 +24,9 @@ func IsMovable(inode *pb.Inode, intents []*pb.Intent, destination uint32) bool {
 // applyRelease is the only decision point of a handoff.
 func (state *machine) applyRelease(command *pb.Release) *Result {
 	result, destination := new(Result), command.DestinationSite
+	if state.isRemoved(destination) {
+		return result
+	}
 	transfer, transferBytes := new(pb.Transfer), 0
 	for _, candidate := range command.Candidates {
 		inode := state.GetInode(candidate.Fragment)
@@ -83,16 +86,24 @@ func (state *machine) appendTransfer(destination uint32, transfer *pb.Transfer) 
 	state.store.Set(makeKey(tableOutbox, uint64(destination), sequence), Encode(transfer))
 }
 
-// applyInstall consumes the elements of a peer's outbox that follow the receive cursor. It cannot fail.
+// applyInstall consumes the elements of a peer's outbox that follow the receive cursor. It cannot fail,
+// but installs nothing from a removed site: another site may have restored those fragments.
 func (state *machine) applyInstall(command *pb.Install) *Result {
 	result := new(Result)
+	if state.isRemoved(command.SourceSite) {
+		return result
+	}
 	received := state.GetReceived(command.SourceSite)
 	for index, encoded := range command.Deliver.Transfers {
 		if command.Deliver.FirstSequence+uint64(index) != received+1 {
 			continue
 		}
 		received++
-		for _, row := range decodeRow[pb.Transfer](encoded).Rows {
+		transfer := decodeRow[pb.Transfer](encoded)
+		if command.RecordsPartial {
+			state.recordPartialFragment(command.SourceSite, transfer)
+		}
+		for _, row := range transfer.Rows {
 			state.store.Set(row.Key, row.Value)
 			if row.Key[rowKindIndex] == rowInode {
 				inode := decodeRow[pb.Inode](row.Value)

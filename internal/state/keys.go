@@ -53,6 +53,13 @@ const (
 	counterLastSealedTree
 )
 
+// Counters of the recovery from the loss of a site.
+const (
+	counterRemovedSites = iota + 64
+	counterRepairedSites
+	counterPartialFragment
+)
+
 const (
 	numberLength = 8
 	// rowKindIndex is the position of the row kind in a key of tableFragment.

@@ -22,6 +22,9 @@ func (state *machine) appendMove(pointer *pb.Pointer) {
 // updatePointers changes only pointers that exist: a missing one at the home means deletion, and a
 // late move record must not revive it. The moves of one fragment are in epoch order, so the last wins.
 func (state *machine) updatePointers(command *pb.UpdatePointers) {
+	if state.isRemoved(command.PeerSite) {
+		return
+	}
 	for index, stored := range state.GetPointers(command.Moves) {
 		switch move := command.Moves[index]; {
 		case stored == nil || stored.Epoch >= move.Epoch:

@@ -80,9 +80,9 @@ func ListDetachedExtents(fileSlices []*pb.Slice, site uint32) []*pb.Extent {
 	return ListForeignExtents(fragment.ClipSlices(fileSlices, 0, fragment.AttachedLength), site)
 }
 
-// ListForeignExtents returns the extents of fileSlices that site does not own.
+// ListForeignExtents returns the extents of fileSlices that site does not own and could copy.
 func ListForeignExtents(fileSlices []*pb.Slice, site uint32) []*pb.Extent {
-	isOwned := func(slice *pb.Slice) bool { return slice.Extent.Site == site }
+	isOwned := func(slice *pb.Slice) bool { return slice.Extent.Site == site || slice.Extent.IsLost }
 	return fragment.ListExtents(slices.DeleteFunc(slices.Clone(fileSlices), isOwned))
 }
 
@@ -98,7 +98,7 @@ func RelocateExtents(file uint64, fileSlices []*pb.Slice, extents []*pb.Extent, 
 		if slice.Extent.Site != site && isListed[fragment.GetExtentID(slice.Extent)] {
 			previous = append(previous, slice)
 			fileSlices[index] = slice.CloneVT()
-			fileSlices[index].Extent.Site = site
+			fileSlices[index].Extent.Site, fileSlices[index].Extent.IsLost = site, false
 			fileSlices[index].Extent.Epoch++
 		}
 	}

@@ -1,0 +1,192 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/guhl-pictures/roamfs/internal/sim"
+	"github.com/guhl-pictures/roamfs/internal/sim/operator"
+	"github.com/guhl-pictures/roamfs/test/harness"
+)
+
+// repairOutput is the field repair of "fsck --repair --json".
+type repairOutput struct {
+	Lost, Restored, Rebuilt, Reclaimed, Relinked, Incomplete []string
+}
+
+func startRecoveryCluster(t *testing.T, nodeCount uint32) *harness.Cluster {
+	topology := buildTopology(3, 1)
+	topology.ShardCount = 4
+	topology.SetNodeCount(nodeCount)
+	topology.SetRTT(0)
+	return harness.StartCluster(t, topology)
+}
+
+func removeSite(t *testing.T, cluster *harness.Cluster, name string) error {
+	status := cluster.ReadStatus()
+	_, err := harness.Program.RunCommand(t.Context(), "site", "remove", name, "--cluster", status.AdminClusterPath, "--cert", status.AdminCertificatePath)
+	return err
+}
+
+func requireRepair(t *testing.T, cluster *harness.Cluster, mountID string, expected repairOutput) {
+	t.Helper()
+	output, err := operator.RunJSON[struct{ Repair repairOutput }](t.Context(), harness.Program, "fsck", cluster.GetPath(mountID), "--repair")
+	harness.RequireNoError(t, err)
+	if difference := cmp.Diff(expected, output.Repair, cmp.Comparer(slices.Equal[[]string])); difference != "" {
+		t.Fatalf("the repair differs (-expected +actual):\n%s", difference)
+	}
+}
+
+// buildRecoveryContent returns more bytes than fit inline, except for the name "small".
+func buildRecoveryContent(path string) []byte {
+	if filepath.Base(path) == "small" {
+		return []byte(path)
+	}
+	return bytes.Repeat([]byte(path+"\n"), 200_000/len(path))
+}
+
+func writeRecoveryFiles(t *testing.T, cluster *harness.Cluster, mountID string, paths ...string) {
+	t.Helper()
+	for _, path := range paths {
+		absolutePath := cluster.GetPath(mountID, path)
+		harness.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(absolutePath), 0o750), os.WriteFile(absolutePath, buildRecoveryContent(path), 0o644)))
+	}
+}
+
+func checkRecoveryFiles(cluster *harness.Cluster, mountID string, paths ...string) (err error) {
+	for _, path := range paths {
+		err = errors.Join(err, harness.CheckContent(cluster.GetPath(mountID, path), buildRecoveryContent(path)))
+	}
+	return err
+}
+
+// This is the procedure of docs/backup.md.
+func TestDestroyedSiteIsRecoveredFromSealedCopies(t *testing.T) {
+	cluster := startRecoveryCluster(t, 3)
+	london := func(path string) string { return cluster.GetPath("london-1", path) }
+	tokyo := func(path string) string { return cluster.GetPath("tokyo-1", path) }
+	harness.RequireNoError(t, errors.Join(os.Mkdir(cluster.GetPath("vancouver-1", "shows"), 0o755), os.Mkdir(london("backups"), 0o755)))
+	published := []string{"shows/london/published/small", "shows/london/published/maps/large"}
+	writeRecoveryFiles(t, cluster, "london-1", slices.Concat(published, []string{"shows/london/work/small", "shows/london/work/large", "shows/london/shot/large", "shows/notes", "shows/uncopied/small"})...)
+	cluster.RunCommand("move", london("shows/notes"), "--to", "london", "--wait")
+	cluster.RunCommand("move", london("shows/london/shot"), "--to", "tokyo", "--wait")
+	cluster.RunCommand("seal", london("shows/london/published"), "--copy-at", "tokyo", "--wait")
+	cluster.RunCommand("seal", london("shows/london/work"), "--as", london("backups/monday"), "--copy-at", "tokyo", "--wait")
+	cluster.RunCommand("seal", london("shows/uncopied"))
+	locked, err := os.OpenFile(london("shows/london/shot/large"), os.O_RDWR, 0)
+	harness.RequireNoError(t, err)
+	defer locked.Close()
+	harness.RequireNoError(t, syscall.Flock(int(locked.Fd()), syscall.LOCK_EX))
+
+	if err := removeSite(t, cluster, "london"); err == nil || !strings.Contains(err.Error(), `site "london" is still reachable`) {
+		t.Fatalf("the removal of a running site gave %v", err)
+	}
+	cluster.RunSimCommand("site", "destroy", "london")
+	harness.RequireNoError(t, errors.Join(removeSite(t, cluster, "london"), removeSite(t, cluster, "london")))
+	// London had a pin on this directory, and a lock on this file.
+	harness.RequireNoError(t, os.Chmod(tokyo("shows"), 0o775))
+	relocked, err := os.Open(tokyo("shows/london/shot/large"))
+	harness.RequireNoError(t, err)
+	harness.RequireNoError(t, errors.Join(syscall.Flock(int(relocked.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), relocked.Close()))
+
+	requireRepair(t, cluster, "tokyo-1", repairOutput{
+		Lost: []string{"/shows/notes", "/shows/uncopied"}, Rebuilt: []string{"/backups", "/shows/london"},
+		Restored: []string{"/backups/monday", "/shows/london/published"},
+	})
+	requireRepair(t, cluster, "vancouver-1", repairOutput{})
+	cluster.RequireCleanAudit("vancouver-1")
+	if info, err := os.Stat(tokyo("shows/london")); err != nil || info.Mode().Perm() != 0o750 {
+		t.Errorf("the rebuilt directory has %v and error %v, expected mode 0750", info, err)
+	}
+	if _, err := os.Stat(tokyo("shows/london/work")); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the lost directory gives %v, expected ENOENT", err)
+	}
+	writeRecoveryFiles(t, cluster, "tokyo-1", "shows/notes")
+
+	cluster.RunSimCommand("site", "add", "london")
+	harness.RequireNoError(t, os.CopyFS(london("shows/london/work"), os.DirFS(london("backups/monday"))))
+	cluster.RunCommand("move", london("shows/london/shot"), "--to", "london", "--wait")
+	cluster.RunCommand("unseal", london("shows/london/published"))
+	cluster.RunSimCommand("down")
+	cluster.RunSimCommand("up", "--detach")
+	for _, mountID := range []string{"vancouver-1", "tokyo-1", "london-1"} {
+		harness.RequireNoError(t, checkRecoveryFiles(cluster, mountID, slices.Concat(published, []string{"shows/london/work/small", "shows/london/work/large", "shows/london/shot/large", "shows/notes"})...))
+	}
+	harness.RequireNoError(t, errors.Join(os.RemoveAll(tokyo("shows/london")), os.Rename(tokyo("backups"), tokyo("archive"))))
+	cluster.RequireCleanAudit("london-1")
+}
+
+func TestLostRootIsRebuiltAndItsSiteCannotReturn(t *testing.T) {
+	cluster := startRecoveryCluster(t, 1)
+	writeRecoveryFiles(t, cluster, "vancouver-1", "lost/small", "a/b/kept/small", "a/b/large")
+	writeRecoveryFiles(t, cluster, "london-1", "london/large")
+	cluster.RunCommand("move", cluster.GetPath("tokyo-1", "a/b/kept"), "--to", "tokyo", "--wait")
+	cluster.RunCommand("move", cluster.GetPath("london-1", "a/b/large"), "--to", "london", "--wait")
+	harness.RequireNoError(t, cluster.ControlProcess(sim.KindNode, "vancouver-1", sim.ActionKill))
+	harness.RequireNoError(t, removeSite(t, cluster, "vancouver"))
+	cluster.RunSimCommand("down")
+	cluster.RunSimCommand("up", "--detach")
+
+	requireRepair(t, cluster, "london-1", repairOutput{Rebuilt: []string{"/", "/a", "/a/b"}})
+	cluster.RunSimCommand("node", "start", "vancouver-1")
+	cluster.RunSimCommand("mount", "start", "vancouver-1")
+	const cause = "vancouver was removed from the cluster"
+	harness.WaitUntil(t, "the removed site stops serving", func() error {
+		log, err := os.ReadFile(filepath.Join(cluster.Directory.GetLogDirectory(), "node-vancouver-1.log"))
+		if _, readErr := os.ReadFile(cluster.GetPath("vancouver-1", "lost/small")); !strings.Contains(string(log), cause) || !errors.Is(readErr, syscall.EHOSTUNREACH) {
+			return errors.Join(err, fmt.Errorf("a read gives %w, or the log lacks %q", readErr, cause))
+		}
+		return nil
+	})
+	writeRecoveryFiles(t, cluster, "tokyo-1", "lost")
+	for _, mountID := range []string{"tokyo-1", "london-1"} {
+		harness.RequireNoError(t, checkRecoveryFiles(cluster, mountID, "lost", "a/b/kept/small", "a/b/large", "london/large"))
+	}
+	harness.RequireNoError(t, os.RemoveAll(cluster.GetPath("london-1", "a")))
+	cluster.RequireCleanAudit("tokyo-1")
+}
+
+// A commit copies only the extents of a file's first 256 MiB to its owner, and leaves the others at the writer's site.
+func TestExtentsOfRemovedSiteAreListedAndNeverReadAsZeros(t *testing.T) {
+	const offset = 300 << 20
+	cluster, content := startRecoveryCluster(t, 1), buildRecoveryContent("large")
+	for _, name := range []string{"cached", "large"} {
+		harness.RequireNoError(t, os.WriteFile(cluster.GetPath("vancouver-1", name), content, 0o644))
+		cluster.RunCommand("hold", cluster.GetPath("vancouver-1", name), "--at", "vancouver")
+		file, err := os.OpenFile(cluster.GetPath("london-1", name), os.O_WRONLY, 0)
+		harness.RequireNoError(t, err)
+		_, err = file.WriteAt(content, offset)
+		harness.RequireNoError(t, errors.Join(err, file.Close()))
+	}
+	checkRange := func(mountID, name string, offset int64) error {
+		file, err := os.Open(cluster.GetPath(mountID, name))
+		harness.RequireNoError(t, err)
+		defer file.Close()
+		actual := make([]byte, len(content))
+		if _, err = file.ReadAt(actual, offset); err == nil && !bytes.Equal(actual, content) {
+			t.Fatalf("%s has other bytes at offset %d", name, offset)
+		}
+		return err
+	}
+	cluster.RunCommand("prefetch", cluster.GetPath("tokyo-1", "cached"), "--wait")
+	cluster.RunSimCommand("site", "destroy", "london")
+	harness.RequireNoError(t, removeSite(t, cluster, "london"))
+
+	requireRepair(t, cluster, "tokyo-1", repairOutput{Incomplete: []string{"/large"}})
+	cluster.RunCommand("move", cluster.GetPath("tokyo-1", "large"), "--to", "tokyo", "--wait")
+	harness.RequireNoError(t, errors.Join(checkRange("vancouver-1", "cached", offset), checkRange("vancouver-1", "large", 0)))
+	if err := checkRange("vancouver-1", "large", offset); !errors.Is(err, syscall.EIO) {
+		t.Errorf("a read of the lost extent gives %v, expected EIO", err)
+	}
+	cluster.RequireCleanAudit("tokyo-1")
+}
