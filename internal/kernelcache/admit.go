@@ -32,7 +32,7 @@ func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.At
 	for wait := cache.beginLeaseWait(0); ; {
 		grant := cache.BeginGrant()
 		attributes, err := fetch()
-		if err != nil {
+		if err != nil || attributes.IsSealed || attributes.ID == 0 {
 			return grant, err
 		}
 		switch err = grant.admitAttributes(ctx, &attributes, use, thread, wait.start); {

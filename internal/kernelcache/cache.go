@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/time/rate"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 )
@@ -29,10 +28,9 @@ type Notifier interface {
 // Cache is the record of one mount's kernel caches. It is safe for concurrent use. Its size is
 // bounded by the kernel's inode cache.
 type Cache struct {
-	kernel      Notifier
-	backend     Backend
-	logger      *slog.Logger
-	refusalLogs rate.Sometimes
+	kernel  Notifier
+	backend Backend
+	logger  *slog.Logger
 	// invalidationCount orders invalidations against the start of each Grant.
 	invalidationCount atomic.Uint64
 	isDisabled        atomic.Bool
@@ -73,6 +71,8 @@ type node struct {
 	// parentNodeID is the directory under which the kernel knows a directory.
 	parentNodeID uint64
 	directoryState
+	// missingNames has the negative dentries of a sealed directory.
+	missingNames map[string]struct{}
 
 	pages pageState
 }
@@ -96,7 +96,7 @@ func (moment instant) getRemainingTime() time.Duration { return time.Duration(mo
 
 // New returns the record of a new mount, whose kernel has only the root.
 func New(kernel Notifier, logger *slog.Logger) *Cache {
-	cache := &Cache{kernel: kernel, logger: logger, refusalLogs: rate.Sometimes{Interval: time.Second}}
+	cache := &Cache{kernel: kernel, logger: logger}
 	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
 	return cache
 }

@@ -2,7 +2,7 @@
 // records what the kernel may hold, chooses the timeouts of replies, and implements
 // volume.Invalidator. journal/kernel-cache.md and journal/kernel-pages.md have the measurements behind it.
 //
-// Invariants:
+// Invariants, except for sealed trees, which the kernel caches without a timeout (sealed.go):
 //   - A timeout ends ReplyMargin before the lease horizon, so a paused process serves nothing stale.
 //     The kernel counts a timeout from when it processes the reply; one that was written too late
 //     for the margin is revoked at once.

@@ -45,9 +45,6 @@ func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, r
 		}
 		if err != nil {
 			cache.updateNode(file, func(node *node) { node.pages.removeFill(current) })
-			cache.refusalLogs.Do(func() {
-				cache.logger.Warn("cannot read a page: a mapping of it gets SIGBUS, and sendfile fails", "file", fragment.Format(file), "offset", offset, "error", err)
-			})
 		}
 		return length, err
 	}

@@ -53,6 +53,9 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 
 // AddAttributes records that the reply carries the attributes of nodeID, and returns their timeout.
 func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) (timeout time.Duration) {
+	if attributes.IsSealed {
+		return UnlimitedTimeout
+	}
 	grant.cache.updateNode(nodeID, func(node *node) {
 		if !grant.recordSize(nodeID, &node.pages, attributes.Size) {
 			return

@@ -22,6 +22,9 @@ func (cache *Cache) InvalidateFragments(fragments []uint64) {
 	var waits errgroup.Group
 	waits.SetLimit(maxWaitCount)
 	for _, id := range fragments {
+		if fragment.IsSealed(id) {
+			continue
+		}
 		cache.rejectGrants(cache.getStripe(id))
 		for _, nodeID := range cache.listNodeIDs(id) {
 			cache.invalidateNode(nodeID, &waits)
@@ -76,19 +79,29 @@ func (cache *Cache) Disable() {
 func (cache *Cache) invalidateAll() { cache.invalidateMatching(func(uint64) bool { return true }) }
 
 func (cache *Cache) invalidateMatching(matches func(id uint64) bool) {
-	var fragments []uint64
+	for index := range cache.stripes {
+		cache.rejectGrants(&cache.stripes[index])
+	}
+	fragments := cache.selectNodeIDs(matches)
+	for index, nodeID := range fragments {
+		fragments[index] = cache.GetFragmentID(nodeID)
+	}
+	cache.InvalidateFragments(fragments)
+}
+
+// selectNodeIDs returns all that the kernel may have for the matching fragments.
+func (cache *Cache) selectNodeIDs(matches func(id uint64) bool) (nodeIDs []uint64) {
 	for index := range cache.stripes {
 		stripe := &cache.stripes[index]
-		cache.rejectGrants(stripe)
 		stripe.mutex.Lock()
 		for nodeID := range stripe.nodes {
-			if id := cache.GetFragmentID(nodeID); matches(id) {
-				fragments = append(fragments, id)
+			if matches(cache.GetFragmentID(nodeID)) {
+				nodeIDs = append(nodeIDs, nodeID)
 			}
 		}
 		stripe.mutex.Unlock()
 	}
-	cache.InvalidateFragments(fragments)
+	return nodeIDs
 }
 
 // rejectGrants keeps each Grant that has begun from giving further timeouts in stripe.

@@ -40,6 +40,12 @@ type nameRecord struct {
 // AddLookup records that the reply to caller's LOOKUP resolves name to child, which is 0 for a
 // missing name. It follows AddInode, and returns the name's timeout.
 func (grant *Grant) AddLookup(name Name, child uint64, horizon clock.Instant, caller Caller) (timeout time.Duration) {
+	if grant.cache.isSealedName(name) {
+		if child == 0 {
+			grant.cache.recordMissingName(name)
+		}
+		return UnlimitedTimeout
+	}
 	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
 		timeout = grant.addNameLocked(directory, name, child, horizon)
 		if record, isRecorded := directory.names[name.Name]; timeout == 0 && isRecorded {
@@ -54,6 +60,9 @@ func (grant *Grant) AddLookup(name Name, child uint64, horizon clock.Instant, ca
 
 // AddListedName records that the reply to a READDIRPLUS has name, and returns the name's timeout.
 func (grant *Grant) AddListedName(name Name, child uint64, horizon clock.Instant) (timeout time.Duration) {
+	if grant.cache.isSealedName(name) {
+		return UnlimitedTimeout
+	}
 	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) { timeout = grant.addNameLocked(directory, name, child, horizon) })
 	return timeout
 }

@@ -57,8 +57,8 @@ func (pages *pageState) isOutdated(attributes *volume.Attributes) bool {
 
 // HandleKind describes a new handle.
 type HandleKind struct {
-	// IsAppendOnly states that the handle can neither read nor write at the kernel's file size.
-	IsAppendOnly bool
+	// NeedsNoLease states that the file is sealed, or that the handle can neither read nor write at the kernel's file size.
+	NeedsNoLease bool
 	// IsTruncated states that the kernel drops all pages and sets its size to 0 after the reply.
 	IsTruncated bool
 	// IsCreated states that the reply has the attributes, which the kernel applies in any case.
@@ -73,7 +73,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 	pages := cache.updatePages(file, func(node *node) {
 		node.openCount++
 		isContended = attributes.Horizon == 0 || node.contendedUntil != 0 && getNow() < node.contendedUntil
-		if isFinished = kind.IsAppendOnly; isFinished {
+		if isFinished = kind.NeedsNoLease; isFinished {
 			return
 		}
 		pages := &node.pages
@@ -113,7 +113,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 // Release is the inverse of Open.
 func (cache *Cache) Release(file uint64, kind HandleKind) {
 	cache.updateNode(file, func(node *node) {
-		if node.openCount--; !kind.IsAppendOnly {
+		if node.openCount--; !kind.NeedsNoLease {
 			node.pages.userCount--
 		}
 	})

@@ -93,28 +93,40 @@ func (cache *Cache) ListReferenced(orphans []uint64) []uint64 {
 	known := slices.DeleteFunc(slices.Clone(orphans), cache.isForgotten)
 	for _, id := range known {
 		for _, nodeID := range cache.listNodeIDs(id) {
-			for _, name := range cache.dentries.listNames(nodeID) {
-				cache.dropDentry(ctx, name, nodeID)
-			}
+			cache.dropDentries(ctx, nodeID)
 		}
 	}
 	if len(known) > 0 {
 		time.Sleep(forgetDelay)
 	}
-	return slices.DeleteFunc(known, cache.isForgotten)
+	referenced := slices.DeleteFunc(known, cache.isForgotten)
+	for _, id := range referenced {
+		if fragment.IsSealedRoot(id) {
+			cache.dropSealedNames(ctx, id)
+		}
+	}
+	return referenced
 }
 
-func (cache *Cache) dropDentry(ctx context.Context, name Name, nodeID uint64) {
+func (cache *Cache) dropDentries(ctx context.Context, nodeID uint64) {
+	for _, name := range cache.dentries.listNames(nodeID) {
+		cache.dropDentry(ctx, name, nodeID)
+	}
+}
+
+// dropDentry reports whether name resolved to nodeID, which is 0 for a missing name, and was dropped.
+func (cache *Cache) dropDentry(ctx context.Context, name Name, nodeID uint64) bool {
 	table := &cache.dentries
 	isUnlocked := cache.getStripe(name.DirectoryNodeID).lockerCount.Load() == 0 || cache.waitForUnlock(ctx, name.DirectoryNodeID, func() {})
 	if !isUnlocked || table.getNodeID(name) != nodeID || !cache.checkNotification(cache.kernel.InvalidateName(name.DirectoryNodeID, name.Name, false)) {
-		return
+		return false
 	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if table.nodeIDs[name] == nodeID {
 		table.setLocked(name, 0)
 	}
+	return true
 }
 
 func (cache *Cache) isForgotten(id uint64) bool {

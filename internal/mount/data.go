@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
@@ -25,8 +26,19 @@ func (fs *fileSystem) readFile(request request) error {
 		}
 		return handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
 	}
-	length, err := fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle.Read), buffer, input.Offset)
-	request.TruncateOutput(length)
+	var err error
+	if fragment.IsSealed(request.id) {
+		err = handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
+	} else {
+		var length int
+		length, err = fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle.Read), buffer, input.Offset)
+		request.TruncateOutput(length)
+	}
+	if err != nil {
+		fs.refusalLogs.Do(func() {
+			fs.logger.Warn("cannot read a page: a mapping of it gets SIGBUS, and sendfile fails", "file", fragment.Format(request.id), "offset", input.Offset, "error", err)
+		})
+	}
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -26,7 +27,11 @@ type openDirectory struct {
 
 func (fs *fileSystem) openDirectory(request request) error {
 	handle, directory := fs.directories.addHandle(request.Unique)
-	fusedev.NewOutput[fuse.OpenOut](request.Request).Fh, directory.openedAt = handle, clock.Now()
+	output := fusedev.NewOutput[fuse.OpenOut](request.Request)
+	output.Fh, directory.openedAt = handle, clock.Now()
+	if fragment.IsSealed(request.id) && !fragment.IsSealedRoot(request.id) { // A rename changes the ".." of a root.
+		output.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
+	}
 	return nil
 }
 

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -19,6 +21,8 @@ type fileSystem struct {
 	device  *fusedev.Device
 	cache   *kernelcache.Cache
 	logger  *slog.Logger
+	// refusalLogs limits the warnings about failed page reads.
+	refusalLogs rate.Sometimes
 	// readPolicy is the policy of read-only handles.
 	readPolicy    cachePolicy
 	files         handleTable[openFile]
@@ -89,7 +93,7 @@ var operations = [fusedev.OpcodeCount]struct {
 
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	fs := &fileSystem{
-		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger,
+		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger, refusalLogs: rate.Sometimes{Interval: time.Second},
 		retries:     retryTracker{retries: map[uint32]retry{}},
 		truncations: newTruncationFilter(), mappings: writeback.New(mount.device, writeback.DefaultLimits),
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(),

@@ -91,7 +91,7 @@ func (backend *memoryBackend) checkConnection(id uint64) error {
 }
 
 func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
-	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, UID: uint32(syscall.Getuid()), LinkCount: 1, Horizon: backend.getHorizonLocked(id)}
+	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, UID: uint32(syscall.Getuid()), LinkCount: 1, Horizon: backend.getHorizonLocked(id), IsSealed: fragment.IsSealed(id)}
 	if file := backend.files[id]; file != nil {
 		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|file.mode, uint64(len(file.data)), file.version
 	}
@@ -149,6 +149,9 @@ func (backend *memoryBackend) ListDirectory(_ context.Context, directory uint64)
 	defer backend.mutex.Unlock()
 	listing := volume.Listing{Parent: directory, Horizon: backend.getHorizonLocked(directory)}
 	for name, id := range backend.names {
+		if fragment.IsSealed(directory) && fragment.IsDirectory(id) {
+			continue
+		}
 		listing.Entries = append(listing.Entries, &pb.Entry{Name: []byte(name), Child: id, FileType: syscall.S_IFREG})
 	}
 	return listing, nil

@@ -74,10 +74,13 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
 	number, file := fs.files.addHandle(request.Unique)
 	*file = openFile{handle: handle, kind: kernelcache.HandleKind{
-		IsAppendOnly: flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND,
+		NeedsNoLease: attributes.IsSealed || flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND,
 		IsTruncated:  flags&syscall.O_TRUNC != 0 && request.Opcode == fusedev.OpOpen, IsCreated: request.Opcode == fusedev.OpCreate,
 	}}
 	isContended := grant.Open(attributes, file.kind)
+	if attributes.IsSealed { // It has no writers and no recorded locks.
+		return fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
+	}
 	if file.mayStore = flags&syscall.O_ACCMODE == syscall.O_RDWR; file.mayStore {
 		fs.mappings.AddHandle(attributes.ID)
 	}
