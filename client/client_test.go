@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -264,18 +265,31 @@ func TestPlacementOperations(t *testing.T) {
 	requireError(t, far.Move(ctx, "shot", "nowhere", nil), syscall.EINVAL)
 }
 
-func TestSustainedUseMovesOwnership(t *testing.T) {
+func TestWorkMovesTheShotButNotItsLibraryOrSharedParent(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 2})
 	near, far := dialSite(t, cluster, 1), dialSite(t, cluster, 2)
-	requireSuccess(t, near.MkdirAll(t.Context(), "shot/scene", 0o755))
-	requireSuccess(t, near.WriteFile(t.Context(), "shot/scene/file", []byte("content"), 0o644))
-	cluster.WaitUntil("the reader's site owns the file and its ancestors", func() bool {
-		requireContent(t, far, "shot/scene/file", []byte("content"))
-		distribution, err := near.LocateTree(t.Context(), "shot")
+	const unused, scene, cache, asset = "show/shots/other/file", "show/shots/shot/lighting/file", "show/shots/shot/caches/v1/file", "show/library/asset/file"
+	for _, file := range []string{unused, scene, cache, asset} {
+		requireSuccess(t, near.MkdirAll(t.Context(), path.Dir(file), 0o755))
+		requireSuccess(t, near.WriteFile(t.Context(), file, []byte("content"), 0o644))
+	}
+	countMoved := func(root string) uint64 {
+		distribution, err := near.LocateTree(t.Context(), root)
 		requireSuccess(t, err)
-		return distribution.FragmentsBySite["site2"] == 3
+		return distribution.FragmentsBySite["site2"]
+	}
+	requireSuccess(t, far.WriteFile(t.Context(), scene, []byte("content"), 0o644))
+	const shotFragmentCount = 6
+	cluster.WaitUntil("the site that saved owns the whole shot", func() bool {
+		for _, file := range []string{asset, scene, cache} {
+			requireContent(t, far, file, []byte("content"))
+		}
+		return countMoved("show/shots/shot") == shotFragmentCount
 	})
+	if count := countMoved("show"); count != shotFragmentCount {
+		t.Errorf("%d fragments have moved, expected the shot's %d", count, shotFragmentCount)
+	}
 }
 
 func TestRevokedNodeIsRefused(t *testing.T) {

@@ -185,7 +185,9 @@ func TestWhereExplainsPlacement(t *testing.T) {
 	}
 	readUntilExplained("staying: its owner is the main user of its directory; locked at vancouver", local)
 	readUntilExplained("staying: its directory is shared by vancouver, tokyo", local, remote)
-	readUntilExplained("staying: tokyo is the main user of its directory, with writes or repeated reads for", remote)
+	readUntilExplained("staying: tokyo is the main user of its directory, but only reads it", remote)
+	harness.RequireNoError(t, os.Mkdir(cluster.GetPath("tokyo-1", "shot/renders"), 0o755))
+	readUntilExplained("staying: tokyo is the main user of its directory, and has worked in it for", remote)
 	harness.RequireNoError(t, locked.Close())
 	readUntilExplained("the site dominated the use of its directory", remote)
 	expectTexts(t, string(cluster.RunCommand("hold", local, "--at", "tokyo", "--json")), `"fragments": 1`)

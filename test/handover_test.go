@@ -67,6 +67,7 @@ func TestPrefetchCopiesAndHoldKeepsOwnership(t *testing.T) {
 	if byteCount := countWANBytes(cluster) - startBytes; byteCount > written.Bytes/20 {
 		t.Errorf("the read after the prefetch moved %d bytes over the link, for a shot of %d", byteCount, written.Bytes)
 	}
+	harness.RequireNoError(t, os.WriteFile(destination+"/scene.usda", nil, 0o644))
 	sustainedUse := buildWorkload(shotbench.Hot, destination)
 	sustainedUse.Duration, sustainedUse.Rate = 6*sustainedUse.Duration, 1000
 	cluster.RunWorkload(sustainedUse)

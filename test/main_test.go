@@ -43,11 +43,12 @@ func buildWorkload(command string, directories ...string) shotbench.Options {
 
 func listShotFiles() []string { return shotbench.ListShotFiles(shotSeed, shotFileCount) }
 
-// useShotUntilOwned reads the shot through the site's first mount until the site owns all its files
-// and the directories that contain them.
+// useShotUntilOwned saves a file in the shot through the site's first mount, and reads the shot until the
+// site owns all its files and the directories that contain them.
 func useShotUntilOwned(t *testing.T, cluster *harness.Cluster, site string) {
 	t.Helper()
 	shot := cluster.GetPath(sim.FormatProcessID(site, 1), shotPath)
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(shot, "scene.usda"), nil, 0o644))
 	harness.WaitUntil(t, site+" owns the shot's bytes", func() error {
 		cluster.RunWorkload(buildWorkload(shotbench.Read, shot))
 		location, err := harness.Program.LocateSubtree(t.Context(), shot)

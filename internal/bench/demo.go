@@ -35,7 +35,7 @@ func (l Launcher) RunDemo(ctx context.Context, options ShotOptions, output io.Wr
 		}{
 			{sourceSite + " writes a shot", demo.writeShot},
 			{fmt.Sprintf("%s loads it over a link of %s and %g Mbit/s", destinationSite, options.Link.RTT, options.Link.Mbit), demo.loadShot},
-			{destinationSite + " keeps using it, and ownership follows", demo.takeOverShot},
+			{destinationSite + " saves in it and keeps using it, and ownership follows", demo.takeOverShot},
 			{destinationSite + " is cut off from all other sites", demo.cutDestination},
 			{"The links heal", demo.healLinks},
 		} {

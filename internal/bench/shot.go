@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/shotbench"
@@ -114,9 +116,13 @@ func (e *environment) getLinkBytes() (int64, error) {
 	return link.BytesAToB + link.BytesBToA, nil
 }
 
-// useShotUntilOwned loads the shot repeatedly at the destination until that site owns all its bytes.
+// useShotUntilOwned saves a scene in the shot at the destination, and loads the shot repeatedly until that
+// site owns all its bytes.
 func (r shotRun) useShotUntilOwned(ctx context.Context) error {
 	load := step{"sustained use", shotbench.Read, r.getShot(), destinationSite, 1}
+	if err := os.WriteFile(filepath.Join(r.getPath(load.site, load.mountIndex, load.shot.name), "scene.usda"), []byte("#usda 1.0\n"), 0o644); err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(ownershipTimeout); ; time.Sleep(useInterval) {
 		location, err := r.Program.LocateSubtree(ctx, r.getPath(load.site, load.mountIndex, load.shot.name))
 		if err != nil || location.HasAllBytesAt(destinationSite) {

@@ -1147,6 +1147,10 @@ type MoveRecord struct {
 	// reversal_count is the number of recent automatic moves, this one included.
 	ReversalCount uint32 `protobuf:"varint,3,opt,name=reversal_count,json=reversalCount,proto3" json:"reversal_count,omitempty"`
 	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// is_loan states that the fragment came without its extents, and will return to source_site.
+	IsLoan bool `protobuf:"varint,5,opt,name=is_loan,json=isLoan,proto3" json:"is_loan,omitempty"`
+	// before_loan is the record that the return restores.
+	BeforeLoan    *MoveRecord `protobuf:"bytes,6,opt,name=before_loan,json=beforeLoan,proto3" json:"before_loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1207,6 +1211,20 @@ func (x *MoveRecord) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *MoveRecord) GetIsLoan() bool {
+	if x != nil {
+		return x.IsLoan
+	}
+	return false
+}
+
+func (x *MoveRecord) GetBeforeLoan() *MoveRecord {
+	if x != nil {
+		return x.BeforeLoan
+	}
+	return nil
 }
 
 // Pointer is a location of a fragment. Of two pointers, the one with the higher epoch is newer.
@@ -2878,14 +2896,17 @@ const file_fragment_proto_rawDesc = "" +
 	"\x05start\x18\x05 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x12\x19\n" +
 	"\bis_flock\x18\a \x01(\bR\aisFlock\x12\x10\n" +
-	"\x03pid\x18\b \x01(\rR\x03pid\"\x85\x01\n" +
+	"\x03pid\x18\b \x01(\rR\x03pid\"\xd3\x01\n" +
 	"\n" +
 	"MoveRecord\x12\x1f\n" +
 	"\vsource_site\x18\x01 \x01(\rR\n" +
 	"sourceSite\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12%\n" +
 	"\x0ereversal_count\x18\x03 \x01(\rR\rreversalCount\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"p\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x17\n" +
+	"\ais_loan\x18\x05 \x01(\bR\x06isLoan\x123\n" +
+	"\vbefore_loan\x18\x06 \x01(\v2\x12.roamfs.MoveRecordR\n" +
+	"beforeLoan\"p\n" +
 	"\aPointer\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
@@ -3071,41 +3092,42 @@ var file_fragment_proto_depIdxs = []int32{
 	3,  // 9: roamfs.Seal.shares:type_name -> roamfs.SealShare
 	8,  // 10: roamfs.Slice.extent:type_name -> roamfs.Extent
 	0,  // 11: roamfs.Lock.type:type_name -> roamfs.LockType
-	15, // 12: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	17, // 13: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	18, // 14: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	19, // 15: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
-	11, // 16: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	21, // 17: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	26, // 18: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	22, // 19: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	23, // 20: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	24, // 21: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	27, // 22: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	28, // 23: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	29, // 24: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	30, // 25: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	32, // 26: roamfs.Operation.purge:type_name -> roamfs.Purge
-	31, // 27: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	25, // 28: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	16, // 29: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	16, // 30: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	20, // 31: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	9,  // 32: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	1,  // 33: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	6,  // 34: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	5,  // 35: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	5,  // 36: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	5,  // 37: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	2,  // 38: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	8,  // 39: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	9,  // 40: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	8,  // 41: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	12, // 12: roamfs.MoveRecord.before_loan:type_name -> roamfs.MoveRecord
+	15, // 13: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	17, // 14: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	18, // 15: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	19, // 16: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	11, // 17: roamfs.Operation.set_lock:type_name -> roamfs.Lock
+	21, // 18: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	26, // 19: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	22, // 20: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	23, // 21: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	24, // 22: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	27, // 23: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	28, // 24: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	29, // 25: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	30, // 26: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	32, // 27: roamfs.Operation.purge:type_name -> roamfs.Purge
+	31, // 28: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	25, // 29: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	16, // 30: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	16, // 31: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	20, // 32: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	9,  // 33: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	1,  // 34: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	6,  // 35: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	5,  // 36: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	5,  // 37: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	5,  // 38: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	2,  // 39: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	8,  // 40: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	9,  // 41: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	8,  // 42: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }

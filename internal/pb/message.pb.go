@@ -2846,20 +2846,23 @@ func (x *Heartbeat) GetClose() bool {
 	return false
 }
 
-// Usage counts the opens of files in or below one directory since the previous report. It is sent
-// to the shard of each fragment that it is about: the opened file, and each of its ancestors.
+// Usage counts the use of one directory since the previous report. It is sent to the shard of each
+// fragment that it is about: the opened file, and each of its ancestors.
 type Usage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// owner_site owns the fragments that this record is about.
 	OwnerSite uint32 `protobuf:"varint,2,opt,name=owner_site,json=ownerSite,proto3" json:"owner_site,omitempty"`
-	// first_reads counts opens of files that the mount had not opened recently.
-	FirstReads    uint32 `protobuf:"varint,3,opt,name=first_reads,json=firstReads,proto3" json:"first_reads,omitempty"`
-	RepeatedReads uint32 `protobuf:"varint,4,opt,name=repeated_reads,json=repeatedReads,proto3" json:"repeated_reads,omitempty"`
-	// writes counts opens for writing, creates, renames and removals.
-	Writes        uint32 `protobuf:"varint,5,opt,name=writes,proto3" json:"writes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// passive_uses counts the reads and removals that move nothing.
+	PassiveUses uint32 `protobuf:"varint,3,opt,name=passive_uses,json=passiveUses,proto3" json:"passive_uses,omitempty"`
+	// work_reads counts repeated opens in a tree that the mount has changed recently.
+	WorkReads uint32 `protobuf:"varint,4,opt,name=work_reads,json=workReads,proto3" json:"work_reads,omitempty"`
+	// writes counts opens for writing, and the creates and renames of files.
+	Writes uint32 `protobuf:"varint,5,opt,name=writes,proto3" json:"writes,omitempty"`
+	// descendant_uses counts all use of the directories below.
+	DescendantUses uint32 `protobuf:"varint,6,opt,name=descendant_uses,json=descendantUses,proto3" json:"descendant_uses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -2906,16 +2909,16 @@ func (x *Usage) GetOwnerSite() uint32 {
 	return 0
 }
 
-func (x *Usage) GetFirstReads() uint32 {
+func (x *Usage) GetPassiveUses() uint32 {
 	if x != nil {
-		return x.FirstReads
+		return x.PassiveUses
 	}
 	return 0
 }
 
-func (x *Usage) GetRepeatedReads() uint32 {
+func (x *Usage) GetWorkReads() uint32 {
 	if x != nil {
-		return x.RepeatedReads
+		return x.WorkReads
 	}
 	return 0
 }
@@ -2923,6 +2926,13 @@ func (x *Usage) GetRepeatedReads() uint32 {
 func (x *Usage) GetWrites() uint32 {
 	if x != nil {
 		return x.Writes
+	}
+	return 0
+}
+
+func (x *Usage) GetDescendantUses() uint32 {
+	if x != nil {
+		return x.DescendantUses
 	}
 	return 0
 }
@@ -3376,7 +3386,10 @@ type Move struct {
 	Fragments       []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
 	DestinationSite uint32                 `protobuf:"varint,2,opt,name=destination_site,json=destinationSite,proto3" json:"destination_site,omitempty"`
 	// wait delays the reply until the handoffs have finished or were cancelled.
-	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	// is_loan asks for the fragments without their extents, for a short time. The owner may omit any of
+	// them. It answers EBUSY if another site is changing one of their directories.
+	IsLoan        bool `protobuf:"varint,4,opt,name=is_loan,json=isLoan,proto3" json:"is_loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3428,6 +3441,13 @@ func (x *Move) GetDestinationSite() uint32 {
 func (x *Move) GetWait() bool {
 	if x != nil {
 		return x.Wait
+	}
+	return false
+}
+
+func (x *Move) GetIsLoan() bool {
+	if x != nil {
+		return x.IsLoan
 	}
 	return false
 }
@@ -4630,15 +4650,16 @@ const file_message_proto_rawDesc = "" +
 	"\asession\x18\x03 \x01(\x04R\asession\"F\n" +
 	"\tHeartbeat\x12#\n" +
 	"\x05usage\x18\x01 \x03(\v2\r.roamfs.UsageR\x05usage\x12\x14\n" +
-	"\x05close\x18\x02 \x01(\bR\x05close\"\xa4\x01\n" +
+	"\x05close\x18\x02 \x01(\bR\x05close\"\xc7\x01\n" +
 	"\x05Usage\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
-	"owner_site\x18\x02 \x01(\rR\townerSite\x12\x1f\n" +
-	"\vfirst_reads\x18\x03 \x01(\rR\n" +
-	"firstReads\x12%\n" +
-	"\x0erepeated_reads\x18\x04 \x01(\rR\rrepeatedReads\x12\x16\n" +
-	"\x06writes\x18\x05 \x01(\rR\x06writes\"\x82\x01\n" +
+	"owner_site\x18\x02 \x01(\rR\townerSite\x12!\n" +
+	"\fpassive_uses\x18\x03 \x01(\rR\vpassiveUses\x12\x1d\n" +
+	"\n" +
+	"work_reads\x18\x04 \x01(\rR\tworkReads\x12\x16\n" +
+	"\x06writes\x18\x05 \x01(\rR\x06writes\x12'\n" +
+	"\x0fdescendant_uses\x18\x06 \x01(\rR\x0edescendantUses\"\x82\x01\n" +
 	"\aRenewal\x12\x1c\n" +
 	"\n" +
 	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12+\n" +
@@ -4671,11 +4692,12 @@ const file_message_proto_rawDesc = "" +
 	"\x11explain_placement\x18\x03 \x01(\bR\x10explainPlacement\x12<\n" +
 	"\x10tested_operation\x18\x04 \x01(\v2\x11.roamfs.OperationR\x0ftestedOperation\x12/\n" +
 	"\fawaited_lock\x18\n" +
-	" \x01(\v2\f.roamfs.LockR\vawaitedLock\"c\n" +
+	" \x01(\v2\f.roamfs.LockR\vawaitedLock\"|\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"\x0f\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x17\n" +
+	"\ais_loan\x18\x04 \x01(\bR\x06isLoan\"\x0f\n" +
 	"\rExpectRemoval\"O\n" +
 	"\fAuditExtents\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\x12\x12\n" +

@@ -989,9 +989,10 @@ func (m *Usage) CloneVT() *Usage {
 	r := new(Usage)
 	r.Directory = m.Directory
 	r.OwnerSite = m.OwnerSite
-	r.FirstReads = m.FirstReads
-	r.RepeatedReads = m.RepeatedReads
+	r.PassiveUses = m.PassiveUses
+	r.WorkReads = m.WorkReads
 	r.Writes = m.Writes
+	r.DescendantUses = m.DescendantUses
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1175,6 +1176,7 @@ func (m *Move) CloneVT() *Move {
 	r := new(Move)
 	r.DestinationSite = m.DestinationSite
 	r.Wait = m.Wait
+	r.IsLoan = m.IsLoan
 	if rhs := m.Fragments; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -4377,18 +4379,23 @@ func (m *Usage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DescendantUses != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DescendantUses))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Writes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Writes))
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.RepeatedReads != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepeatedReads))
+	if m.WorkReads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkReads))
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.FirstReads != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstReads))
+	if m.PassiveUses != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassiveUses))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -4840,6 +4847,16 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLoan {
+		i--
+		if m.IsLoan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Wait {
 		i--
@@ -6987,14 +7004,17 @@ func (m *Usage) SizeVT() (n int) {
 	if m.OwnerSite != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwnerSite))
 	}
-	if m.FirstReads != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstReads))
+	if m.PassiveUses != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassiveUses))
 	}
-	if m.RepeatedReads != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepeatedReads))
+	if m.WorkReads != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkReads))
 	}
 	if m.Writes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Writes))
+	}
+	if m.DescendantUses != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DescendantUses))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7161,6 +7181,9 @@ func (m *Move) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DestinationSite))
 	}
 	if m.Wait {
+		n += 2
+	}
+	if m.IsLoan {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -13488,9 +13511,9 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstReads", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PassiveUses", wireType)
 			}
-			m.FirstReads = 0
+			m.PassiveUses = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13500,16 +13523,16 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FirstReads |= uint32(b&0x7F) << shift
+				m.PassiveUses |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedReads", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkReads", wireType)
 			}
-			m.RepeatedReads = 0
+			m.WorkReads = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13519,7 +13542,7 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RepeatedReads |= uint32(b&0x7F) << shift
+				m.WorkReads |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13539,6 +13562,25 @@ func (m *Usage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Writes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DescendantUses", wireType)
+			}
+			m.DescendantUses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DescendantUses |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14594,6 +14636,26 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Wait = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22445,9 +22507,9 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstReads", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PassiveUses", wireType)
 			}
-			m.FirstReads = 0
+			m.PassiveUses = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -22457,16 +22519,16 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FirstReads |= uint32(b&0x7F) << shift
+				m.PassiveUses |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepeatedReads", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkReads", wireType)
 			}
-			m.RepeatedReads = 0
+			m.WorkReads = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -22476,7 +22538,7 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RepeatedReads |= uint32(b&0x7F) << shift
+				m.WorkReads |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22496,6 +22558,25 @@ func (m *Usage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Writes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DescendantUses", wireType)
+			}
+			m.DescendantUses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DescendantUses |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -23551,6 +23632,26 @@ func (m *Move) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Wait = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLoan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLoan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1282,6 +1282,9 @@ type ReleaseCandidate struct {
 	Staged        []*Extent `protobuf:"bytes,3,rep,name=staged,proto3" json:"staged,omitempty"`
 	ReversalCount uint32    `protobuf:"varint,4,opt,name=reversal_count,json=reversalCount,proto3" json:"reversal_count,omitempty"`
 	Reason        string    `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	// starts_loan leaves the extents where they are. ends_loan returns the fragment to its lender.
+	StartsLoan    bool `protobuf:"varint,6,opt,name=starts_loan,json=startsLoan,proto3" json:"starts_loan,omitempty"`
+	EndsLoan      bool `protobuf:"varint,7,opt,name=ends_loan,json=endsLoan,proto3" json:"ends_loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,6 +1352,20 @@ func (x *ReleaseCandidate) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *ReleaseCandidate) GetStartsLoan() bool {
+	if x != nil {
+		return x.StartsLoan
+	}
+	return false
+}
+
+func (x *ReleaseCandidate) GetEndsLoan() bool {
+	if x != nil {
+		return x.EndsLoan
+	}
+	return false
 }
 
 type Install struct {
@@ -1755,13 +1772,16 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x18.roamfs.ReleaseCandidateR\n" +
 	"candidates\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xab\x01\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xe9\x01\n" +
 	"\x10ReleaseCandidate\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
 	"\x06staged\x18\x03 \x03(\v2\x0e.roamfs.ExtentR\x06staged\x12%\n" +
 	"\x0ereversal_count\x18\x04 \x01(\rR\rreversalCount\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"~\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1f\n" +
+	"\vstarts_loan\x18\x06 \x01(\bR\n" +
+	"startsLoan\x12\x1b\n" +
+	"\tends_loan\x18\a \x01(\bR\bendsLoan\"~\n" +
 	"\aInstall\x12\x1f\n" +
 	"\vsource_site\x18\x01 \x01(\rR\n" +
 	"sourceSite\x12)\n" +

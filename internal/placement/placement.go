@@ -2,9 +2,9 @@
 // time, so a trace can be replayed against it.
 //
 // Use is counted per directory and site. A site dominates a directory while it has nearly all of
-// the decaying score. A fragment moves once the dominant site's writes and repeated reads span the
-// fragment's dwell time, which each automatic move multiplies. First reads defend a site's share
-// but move nothing, so a scan leaves ownership alone.
+// the decaying score. A fragment moves once the dominant site's work spans the fragment's dwell time,
+// which each automatic move multiplies. Work is writing, and repeated reading in a tree that the reader
+// has changed. All other use defends a site's share but moves nothing, so libraries and shared parents stay.
 //
 // The package also decides whether a move fits, and which bytes of a file move into new extents.
 package placement
@@ -45,6 +45,8 @@ type Demand struct {
 	Directory uint64
 	Site      uint32
 	Duration  time.Duration
+	// HasWork is false while Site has only read Directory or walked through it.
+	HasWork bool
 	// longestInterrupted is the longest earlier demand of Site that another site's use ended.
 	longestInterrupted time.Duration
 }
@@ -74,6 +76,8 @@ type directoryUse struct {
 	// which are 0 before the first.
 	dominantSite           uint32
 	demandStart, demandEnd clock.Instant
+	// dominanceStart is when dominantSite began to dominate, by any kind of use.
+	dominanceStart clock.Instant
 	// reportedDuration is the least Demand.Duration that Observe returns.
 	reportedDuration time.Duration
 }
@@ -92,11 +96,14 @@ func (tracker *Tracker) Observe(site uint32, usage *pb.Usage, now clock.Instant)
 		use = &directoryUse{updatedAt: now}
 		tracker.directories.Add(usage.Directory, use)
 	}
-	sustainedCount := float64(usage.RepeatedReads) + float64(usage.Writes)
-	dominantSite := use.addScore(site, math.Sqrt(sustainedCount+float64(usage.FirstReads)), now)
+	sustainedCount := float64(usage.WorkReads) + float64(usage.Writes)
+	dominantSite := use.addScore(site, math.Sqrt(sustainedCount+float64(usage.PassiveUses)+float64(usage.DescendantUses)), now)
 	if dominantSite != use.dominantSite && use.dominantSite != 0 {
 		previous := use.getScore(use.dominantSite)
 		previous.longestInterrupted = max(previous.longestInterrupted, use.demandEnd.Sub(use.demandStart))
+	}
+	if dominantSite != use.dominantSite {
+		use.dominanceStart = now
 	}
 	if dominantSite != use.dominantSite || now.Sub(use.demandEnd) > maxDemandGap {
 		use.dominantSite, use.demandStart, use.demandEnd, use.reportedDuration = dominantSite, 0, 0, BaseDwell
@@ -115,7 +122,7 @@ func (use *directoryUse) getDemand(directory uint64) Demand {
 	if use.dominantSite == 0 {
 		return Demand{Directory: directory}
 	}
-	return Demand{directory, use.dominantSite, use.demandEnd.Sub(use.demandStart), use.getScore(use.dominantSite).longestInterrupted}
+	return Demand{directory, use.dominantSite, use.demandEnd.Sub(use.demandStart), use.demandEnd != 0, use.getScore(use.dominantSite).longestInterrupted}
 }
 
 // getScore adds site if it has no score yet.
@@ -171,6 +178,14 @@ func (tracker *Tracker) IsUnusedByOthers(directory uint64, site uint32, now cloc
 	return !found || !slices.ContainsFunc(use.scores, func(entry siteScore) bool {
 		return entry.site != site && entry.score*use.getDecay(now) >= 1
 	})
+}
+
+// GetDominance returns for how long site had dominated directory at its last use, or 0.
+func (tracker *Tracker) GetDominance(directory uint64, site uint32) time.Duration {
+	if use, found := tracker.directories.Peek(directory); found && use.dominantSite == site {
+		return use.updatedAt.Sub(use.dominanceStart)
+	}
+	return 0
 }
 
 // HasUsed reports whether site has reported any use of directory, however long ago, that the tracker retains.

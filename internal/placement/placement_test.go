@@ -43,7 +43,7 @@ func useIf(isUsed bool, usage *pb.Usage) *pb.Usage {
 
 func TestSustainedUseMovesAfterTheDwellTime(t *testing.T) {
 	moves, _ := replayTrace(time.Minute, func(site uint32, _ time.Duration) *pb.Usage {
-		return useIf(site == 2, &pb.Usage{RepeatedReads: 10})
+		return useIf(site == 2, &pb.Usage{WorkReads: 10})
 	})
 	if len(moves) != 1 || moves[0] != BaseDwell+reportInterval {
 		t.Fatalf("moves at %v", moves)
@@ -59,9 +59,9 @@ func TestOccasionalSavesMoveAnIdleFragment(t *testing.T) {
 	}
 }
 
-func TestScanMovesNothing(t *testing.T) {
+func TestReadsAndPathWalksMoveNothing(t *testing.T) {
 	moves, _ := replayTrace(time.Hour, func(site uint32, _ time.Duration) *pb.Usage {
-		return useIf(site == 2, &pb.Usage{FirstReads: 1000})
+		return useIf(site == 2, &pb.Usage{PassiveUses: 1000, DescendantUses: 1000})
 	})
 	if len(moves) != 0 {
 		t.Fatalf("moves at %v", moves)

@@ -33,7 +33,7 @@ func TestFirstChangeRecallsThePrefetchedFilesOfItsDirectory(t *testing.T) {
 			far.runTask(func() {
 				far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Read{Read: &pb.Read{ExtraBytes: 1 << 20}}})
 				if isUsed {
-					usage := &pb.Usage{Directory: directory, OwnerSite: 1, FirstReads: 1}
+					usage := &pb.Usage{Directory: directory, OwnerSite: 1, PassiveUses: 1}
 					far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: []*pb.Usage{usage}}}})
 				}
 			})

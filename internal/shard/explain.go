@@ -57,11 +57,12 @@ func (leader *Leader) explainDemand(inode *pb.Inode) string {
 		return "its directory is shared by " + leader.formatSites(sites...)
 	case demand.Site == leader.config.Site:
 		return "its owner is the main user of its directory"
+	case !demand.HasWork:
+		return leader.formatSites(demand.Site) + " is the main user of its directory, but only reads it or walks through it"
 	}
-	wallTime := leader.env.GetWallTime()
-	dwell, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
-	explanation := fmt.Sprintf("%s is the main user of its directory, with writes or repeated reads for %s of a waiting time of %s",
-		leader.formatSites(demand.Site), getCountedDemand(demand, inode, wallTime).Truncate(time.Second), demand.ExtendDwell(dwell).Round(time.Second))
+	dwell, reversalCount := placement.GetDwell(inode.LastMove, leader.env.GetWallTime())
+	explanation := fmt.Sprintf("%s is the main user of its directory, and has worked in it for %s of a waiting time of %s", leader.formatSites(demand.Site),
+		min(demand.Duration, leader.getTimeSinceMove(inode)).Truncate(time.Second), demand.ExtendDwell(dwell).Round(time.Second))
 	if reversalCount > 1 {
 		explanation += ", which recent moves have lengthened"
 	}

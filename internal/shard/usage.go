@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -27,13 +25,12 @@ type usageBuffer struct {
 	// bySite has the sums by owner site and directory. The element for this site has all use: a
 	// mount still names the previous owner of a fragment that moved here under its lease.
 	bySite map[uint32]map[uint64]*pb.Usage
-	// firstReaders has the first mount that read each directory. For the site, the first reads of
-	// other mounts are repeated reads.
-	firstReaders *simplelru.LRU[uint64, uint64]
+	// checkedParents has the directories that followDescendants has examined within demandRecheckInterval.
+	checkedParents map[uint64]bool
 }
 
 func newUsageBuffer() usageBuffer {
-	return usageBuffer{bySite: map[uint32]map[uint64]*pb.Usage{}, firstReaders: newLRU[uint64, uint64](maxRecentCount)}
+	return usageBuffer{bySite: map[uint32]map[uint64]*pb.Usage{}, checkedParents: map[uint64]bool{}}
 }
 
 func addSaturating(sum *uint32, value uint32) {
@@ -52,8 +49,9 @@ func (buffer *usageBuffer) addUsage(site uint32, usage *pb.Usage) {
 		sums[usage.Directory] = &pb.Usage{Directory: usage.Directory}
 	}
 	sum := sums[usage.Directory]
-	addSaturating(&sum.FirstReads, usage.FirstReads)
-	addSaturating(&sum.RepeatedReads, usage.RepeatedReads)
+	addSaturating(&sum.PassiveUses, usage.PassiveUses)
+	addSaturating(&sum.WorkReads, usage.WorkReads)
+	addSaturating(&sum.DescendantUses, usage.DescendantUses)
 	addSaturating(&sum.Writes, usage.Writes)
 }
 
@@ -73,12 +71,6 @@ func (leader *Leader) receiveUsage(holder lease.Holder, report []*pb.Usage) {
 		return
 	}
 	for _, usage := range report {
-		if first, found := leader.usage.firstReaders.Get(usage.Directory); !found {
-			leader.usage.firstReaders.Add(usage.Directory, holder.Mount)
-		} else if first != holder.Mount {
-			addSaturating(&usage.RepeatedReads, usage.FirstReads)
-			usage.FirstReads = 0
-		}
 		leader.usage.addUsage(leader.config.Site, usage)
 		if leader.getPeer(usage.OwnerSite) != nil {
 			leader.usage.addUsage(usage.OwnerSite, usage)
@@ -99,8 +91,36 @@ func (leader *Leader) observeUsage(site uint32, report []*pb.Usage) {
 	for _, usage := range report {
 		if demand, isDue := leader.demand.Observe(site, usage, leader.env.Now()); isDue && site != leader.config.Site {
 			leader.followDemand(demand)
+		} else if site != leader.config.Site && usage.DescendantUses > 0 {
+			leader.followDescendants(usage.Directory, site)
 		}
 	}
+}
+
+// followDescendants moves a directory that site only walks through, once no other site owns anything below it.
+func (leader *Leader) followDescendants(directory uint64, site uint32) {
+	dominance := leader.demand.GetDominance(directory, site)
+	if dominance < placement.BaseDwell || directory == fragment.RootID || leader.usage.checkedParents[directory] {
+		return
+	}
+	inode := leader.view.GetInode(directory)
+	dwell, reversalCount := placement.GetDwell(inode.GetLastMove(), leader.env.GetWallTime())
+	if inode.GetPinSites() != 1<<site || inode.HoldSite != 0 || dominance < dwell || leader.getTimeSinceMove(inode) < dwell {
+		return
+	}
+	leader.usage.checkedParents[directory] = true
+	leader.scheduler.Go(func() {
+		defer delete(leader.usage.checkedParents, directory)
+		children, isComplete := leader.findChildren(leader.listShards(), &pb.FindChildren{Links: []*pb.ParentLink{{Directory: directory}}})
+		if isComplete && len(children) == 0 {
+			leader.startMoves(leader.getPeer(site), []*pb.ReleaseCandidate{{Fragment: directory, ReversalCount: reversalCount, Reason: "the site owns everything below it"}})
+		}
+		leader.scheduler.Sleep(demandRecheckInterval)
+	})
+}
+
+func (leader *Leader) getTimeSinceMove(inode *pb.Inode) time.Duration {
+	return time.Duration(leader.env.GetWallTime() - inode.GetLastMove().GetTimeNs()).Abs()
 }
 
 // followDemand moves a directory and its files, as far as this shard owns them and their dwell
@@ -130,7 +150,7 @@ func (leader *Leader) followDemand(demand placement.Demand) {
 			continue
 		}
 		dwell, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
-		remaining := demand.ExtendDwell(dwell) - getCountedDemand(demand, inode, wallTime)
+		remaining := demand.ExtendDwell(dwell) - min(demand.Duration, leader.getTimeSinceMove(inode))
 		if remaining <= 0 {
 			candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, ReversalCount: reversalCount, Reason: reason})
 			byteCount += countMovedBytes(inode, demand.Site)
@@ -147,11 +167,6 @@ func (leader *Leader) followDemand(demand placement.Demand) {
 	leader.startMoves(leader.getPeer(demand.Site), candidates)
 }
 
-// getCountedDemand omits the demand from before inode arrived.
-func getCountedDemand(demand placement.Demand, inode *pb.Inode, wallTime int64) time.Duration {
-	return min(demand.Duration, time.Duration(wallTime-inode.LastMove.GetTimeNs()).Abs())
-}
-
 // moveToWriter hands a file to the site that has just written its first extents, which saves
 // copying them. It reports whether the file has left.
 func (leader *Leader) moveToWriter(file uint64, site uint32) bool {
@@ -159,9 +174,8 @@ func (leader *Leader) moveToWriter(file uint64, site uint32) bool {
 	if inode == nil || peer == nil || inode.HoldSite != 0 || len(inode.Slices) > 0 {
 		return false
 	}
-	wallTime := leader.env.GetWallTime()
-	dwell, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
-	if time.Duration(wallTime-inode.LastMove.GetTimeNs()) < dwell {
+	dwell, reversalCount := placement.GetDwell(inode.LastMove, leader.env.GetWallTime())
+	if leader.getTimeSinceMove(inode) < dwell {
 		return false
 	}
 	attempts := leader.startMoves(peer, []*pb.ReleaseCandidate{{Fragment: file, ReversalCount: reversalCount, Reason: "the site wrote its content"}})

@@ -62,7 +62,7 @@ func (volume *Volume) sendCreate(ctx context.Context, caller *pb.Credentials, cr
 
 // finishAddition counts the addition of name, and returns its Entry without attributes.
 func (volume *Volume) finishAddition(name Name, child uint64) Entry {
-	volume.countDirectoryWrite(name.Directory)
+	volume.countEntryChange(name.Directory, child)
 	if view, isCached := volume.session.Peek(name.Directory, session.Query{Name: name.Name}); isCached && view.Entry.GetChild() == child {
 		return Entry{Horizon: view.Horizon}
 	}

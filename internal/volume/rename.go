@@ -66,7 +66,7 @@ func (volume *Volume) mutateRemoving(ctx context.Context, mutation *pb.Mutation,
 	}
 	_, err := volume.sendMutation(ctx, mutation)
 	if err == nil {
-		volume.countDirectoryWrite(fragment.ListAffected(mutation)[0])
+		volume.countEntryChange(fragment.ListAffected(mutation)[0], mutation.GetRename().GetSource().GetChild())
 	}
 	return err
 }

@@ -25,6 +25,7 @@ type usageCounter struct {
 	// its latest open in the low bits. A collision makes a repeated open count as a first one.
 	recentFiles []atomic.Uint64
 	reportCount atomic.Uint64
+	workTrees   workTrees
 }
 
 type usageStripe struct {
@@ -39,11 +40,14 @@ type usageKey struct {
 	shard, ownerSite uint32
 }
 
-type usageCounts struct{ firstReads, repeatedReads, writes uint32 }
+// usageCounts has the counts of a pb.Usage, before repeatedReads are classified as work or passive use.
+type usageCounts struct{ passiveUses, repeatedReads, writes, descendantUses uint32 }
 
 func addCounts(sums map[usageKey]usageCounts, key usageKey, counts usageCounts) {
 	sum := sums[key]
-	sums[key] = usageCounts{sum.firstReads + counts.firstReads, sum.repeatedReads + counts.repeatedReads, sum.writes + counts.writes}
+	sums[key] = usageCounts{
+		sum.passiveUses + counts.passiveUses, sum.repeatedReads + counts.repeatedReads, sum.writes + counts.writes, sum.descendantUses + counts.descendantUses,
+	}
 }
 
 // recordUse counts the use of the fragment id, which is directory or a file in it.
@@ -80,51 +84,97 @@ func (volume *Volume) countOpen(file session.View, isWrite bool) (isRecent bool)
 	case isRecent:
 		counts.repeatedReads = 1
 	default:
-		counts.firstReads = 1
+		counts.passiveUses = 1
 		volume.recordFirstOpen(file.Inode.Links[0].Directory)
 	}
 	volume.usage.recordUse(file.Inode.Id, file.Inode.Links[0].Directory, file.OwnerSite, counts)
 	return isRecent
 }
 
+// countDirectoryWrite counts the creation or renaming of a file in directory.
 func (volume *Volume) countDirectoryWrite(directory uint64) {
 	_, ownerSite := volume.session.GetRetained(directory)
 	volume.usage.recordUse(directory, directory, ownerSite, usageCounts{writes: 1})
 }
 
-// reportUsage moves the counts into the next heartbeats. Each count also goes to the directory's
-// ancestors except the root, so that a path follows the files below it.
-func (volume *Volume) reportUsage() {
-	volume.usage.reportCount.Add(1)
-	direct := map[usageKey]usageCounts{}
-	for index := range volume.usage.stripes {
-		stripe := &volume.usage.stripes[index]
+// countEntryChange counts the change of an entry of directory. added is its new child, or 0. A new
+// subdirectory is no reason to move a shared parent, nor a removal to move the bytes of the other files.
+func (volume *Volume) countEntryChange(directory, added uint64) {
+	if added != 0 && !fragment.IsDirectory(added) {
+		volume.countDirectoryWrite(directory)
+		return
+	}
+	inode, ownerSite := volume.session.GetRetained(directory)
+	volume.usage.recordUse(directory, directory, ownerSite, usageCounts{passiveUses: 1})
+	if added != 0 {
+		volume.usage.workTrees.addTree(directory, volume.getSourceSite(inode, ownerSite))
+	}
+}
+
+// getSourceSite returns the site that owns inode, or that it came from. It returns 0 for one that has always been here.
+func (volume *Volume) getSourceSite(inode *pb.Inode, ownerSite uint32) uint32 {
+	if ownerSite != volume.GetSite() {
+		return ownerSite
+	}
+	return inode.GetLastMove().GetSourceSite()
+}
+
+func (counter *usageCounter) takeCounts() map[usageKey]usageCounts {
+	sums := map[usageKey]usageCounts{}
+	for index := range counter.stripes {
+		stripe := &counter.stripes[index]
 		stripe.mutex.Lock()
 		counted := stripe.counts
 		stripe.counts = nil
 		stripe.mutex.Unlock()
 		for key, counts := range counted {
-			addCounts(direct, key, counts)
+			addCounts(sums, key, counts)
 		}
 	}
-	report := map[usageKey]usageCounts{}
-	for key, counts := range direct {
-		addCounts(report, key, counts)
-		for id, depth := key.directory, 0; id != fragment.RootID && depth < session.MaxPathDepth; depth++ {
-			inode, ownerSite := volume.session.GetRetained(id)
-			if len(inode.GetLinks()) == 0 {
-				break
+	return sums
+}
+
+// listPath returns the keys of directory and its ancestors except the root, as far as they are cached.
+func (volume *Volume) listPath(directory uint64) (path []usageKey) {
+	for id := directory; id != fragment.RootID && len(path) < session.MaxPathDepth; {
+		inode, ownerSite := volume.session.GetRetained(id)
+		if len(inode.GetLinks()) == 0 {
+			break
+		}
+		path, id = append(path, usageKey{id, fragment.GetShard(id), ownerSite}), inode.Links[0].Directory
+	}
+	return path
+}
+
+// reportUsage moves the counts into the next heartbeats. Each count also goes to the directory's
+// ancestors, where it defends the site's share.
+func (volume *Volume) reportUsage() {
+	volume.usage.reportCount.Add(1)
+	trees, report := &volume.usage.workTrees, map[usageKey]usageCounts{}
+	for key, counts := range volume.usage.takeCounts() {
+		path := volume.listPath(key.directory)
+		if counts.writes > 0 {
+			sourceSite := volume.getSourceSite(volume.session.GetRetained(key.directory))
+			for _, top := range path[:min(len(path), workTreeHeight)] {
+				trees.addTree(top.directory, sourceSite)
 			}
-			if ancestor := (usageKey{id, fragment.GetShard(id), ownerSite}); ancestor != key {
+		}
+		if counts.repeatedReads > 0 && !trees.containsPath(path, key.ownerSite) {
+			counts.passiveUses, counts.repeatedReads = counts.passiveUses+counts.repeatedReads, 0
+		}
+		addCounts(report, key, counts)
+		for _, ancestor := range path {
+			if ancestor.directory != key.directory {
+				addCounts(report, ancestor, usageCounts{descendantUses: counts.passiveUses + counts.repeatedReads + counts.writes})
+			} else if ancestor != key {
 				addCounts(report, ancestor, counts)
 			}
-			id = inode.Links[0].Directory
 		}
 	}
 	for key, counts := range report {
 		volume.session.AddUsage(key.shard, &pb.Usage{
 			Directory: key.directory, OwnerSite: key.ownerSite,
-			FirstReads: counts.firstReads, RepeatedReads: counts.repeatedReads, Writes: counts.writes,
+			PassiveUses: counts.passiveUses, WorkReads: counts.repeatedReads, Writes: counts.writes, DescendantUses: counts.descendantUses,
 		})
 	}
 }
