@@ -48,9 +48,12 @@ func listShotFiles() []string { return shotbench.ListShotFiles(shotSeed, shotFil
 func useShotUntilOwned(t *testing.T, cluster *harness.Cluster, site string) {
 	t.Helper()
 	shot := cluster.GetPath(sim.FormatProcessID(site, 1), shotPath)
-	harness.RequireNoError(t, os.WriteFile(filepath.Join(shot, "scene.usda"), nil, 0o644))
-	harness.WaitUntil(t, site+" owns the shot's bytes", func() error {
+	saveAndLoad := func() {
+		harness.RequireNoError(t, os.WriteFile(filepath.Join(shot, "scene.usda"), nil, 0o644))
 		cluster.RunWorkload(buildWorkload(shotbench.Read, shot))
+	}
+	harness.WaitUntil(t, site+" owns the shot's bytes", func() error {
+		saveAndLoad()
 		location, err := harness.Program.LocateSubtree(t.Context(), shot)
 		harness.RequireNoError(t, err)
 		if !location.HasAllBytesAt(site) {
@@ -58,12 +61,12 @@ func useShotUntilOwned(t *testing.T, cluster *harness.Cluster, site string) {
 		}
 		return nil
 	})
-	pendingPaths := map[string]bool{}
+	pendingPaths := map[string]bool{".": true}
 	for _, file := range listShotFiles() {
 		pendingPaths[file], pendingPaths[filepath.Dir(file)] = true, true
 	}
 	harness.WaitUntil(t, site+" owns each file and its directory", func() error {
-		cluster.RunWorkload(buildWorkload(shotbench.Read, shot))
+		saveAndLoad()
 		for path := range pendingPaths {
 			if err := cluster.CheckOwner(filepath.Join(shot, path), site); err != nil {
 				return err

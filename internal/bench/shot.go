@@ -116,20 +116,20 @@ func (e *environment) getLinkBytes() (int64, error) {
 	return link.BytesAToB + link.BytesBToA, nil
 }
 
-// useShotUntilOwned saves a scene in the shot at the destination, and loads the shot repeatedly until that
-// site owns all its bytes.
+// useShotUntilOwned saves a scene and loads the shot at the destination, repeatedly, until that site owns all its bytes.
 func (r shotRun) useShotUntilOwned(ctx context.Context) error {
 	load := step{"sustained use", shotbench.Read, r.getShot(), destinationSite, 1}
-	if err := os.WriteFile(filepath.Join(r.getPath(load.site, load.mountIndex, load.shot.name), "scene.usda"), []byte("#usda 1.0\n"), 0o644); err != nil {
-		return err
-	}
+	root := r.getPath(load.site, load.mountIndex, load.shot.name)
 	for deadline := time.Now().Add(ownershipTimeout); ; time.Sleep(useInterval) {
-		location, err := r.Program.LocateSubtree(ctx, r.getPath(load.site, load.mountIndex, load.shot.name))
+		location, err := r.Program.LocateSubtree(ctx, root)
 		if err != nil || location.HasAllBytesAt(destinationSite) {
 			return err
 		}
 		if time.Now().After(deadline) {
 			return fmt.Errorf("after %s of use at %s, the shot's bytes are still owned as %v", ownershipTimeout, destinationSite, location.BytesBySite)
+		}
+		if err := os.WriteFile(filepath.Join(root, "scene.usda"), []byte("#usda 1.0\n"), 0o644); err != nil {
+			return err
 		}
 		if _, err := r.measurePhase(ctx, load); err != nil {
 			return err

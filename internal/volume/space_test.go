@@ -98,6 +98,8 @@ func TestReadsDoNotMoveWhatDoesNotFit(t *testing.T) {
 	cluster, large, small := startSmallSite(t, func(config *node.Config) { config.CapacityBytes = 10 << 20 })
 	shot := large.makeDirectory("shot")
 	files := large.saveFiles(shot, 12, 1<<20)
+	_, err := small.MakeNode(t.Context(), nil, small.lookUpName(fragment.RootID, "shot").ID, "renders", syscall.S_IFDIR|0o755, 0)
+	requireErrno(t, err, 0)
 	cluster.WaitUntil("the owner refuses the move", func() bool {
 		for index, file := range files {
 			small.requireContent(file, generateBytes(byte(index), 1<<20))
