@@ -1,6 +1,7 @@
 package diskio
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -25,7 +26,8 @@ func OpenDatabase(directory string, options *pebble.Options, name string, logger
 	}
 	options.FS = FailureHandler(func(error) { time.Sleep(databaseRetryDelay) }).WrapFileSystem(options.FS)
 	options.Logger = pebbleLogger{logger, name}
-	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) { logger.Error(name, "error", err) }}
+	options.EventListener = cmp.Or(options.EventListener, &pebble.EventListener{})
+	options.EventListener.BackgroundError = func(err error) { logger.Error(name, "error", err) }
 	options.Experimental.CompactionScheduler = compaction.NewScheduler()
 	return pebble.Open(directory, options)
 }

@@ -126,18 +126,20 @@ func (client *Client) readBlocks(ctx context.Context, extent *pb.Extent, blocks 
 }
 
 // Warm copies a range into the site cache and returns the number of bytes that crossed the WAN
-// because of this call. It does nothing for an extent of the client's own site.
+// because of this call. It does nothing for an extent of the client's own site, and skips the blocks
+// for which the cache has no space in class.
 func (client *Client) Warm(ctx context.Context, claim *pb.ExtentClaim, offset, length uint32, class pb.Class) (wanBytes int64, err error) {
-	reply, err := client.sendWarm(ctx, claim.GetExtent(), offset, length, class)
+	reply, err := client.sendWarm(ctx, claim.GetExtent(), offset, length, class, false)
 	return reply.GetWanBytes(), err
 }
 
 // sendWarm returns no response if it fails or the range needs no cache.
-func (client *Client) sendWarm(ctx context.Context, extent *pb.Extent, offset, length uint32, class pb.Class) (*pb.ExtentResponse, error) {
+func (client *Client) sendWarm(ctx context.Context, extent *pb.Extent, offset, length uint32, class pb.Class, isExplicit bool) (*pb.ExtentResponse, error) {
 	if err := validateByteRange(extent, offset, int64(length)); err != nil || length == 0 || extent.Site == client.config.Site {
 		return nil, err
 	}
 	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Warm{Warm: newRead(extent, block.GetCoveringRange(offset, length), class)}}
+	request.GetWarm().IsExplicit = isExplicit
 	received, err := client.callCacheNode(ctx, request, request.GetWarm())
 	if err != nil {
 		return nil, fmt.Errorf("warm extent %v of site %d: %w", block.GetID(extent), extent.Site, err)

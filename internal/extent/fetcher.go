@@ -9,7 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/gateway"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -27,13 +29,18 @@ const (
 // fetcher obtains the blocks that the node has no good replica of, and fills the site cache.
 //
 // A block is in at most one fetch that can be joined. A fetch leaves the table only after its blocks
-// are in the cache, so a later request finds them in one of the two.
+// are in the cache, so a later request finds them in one of the two. A fetch that no reader waits for
+// reserves its space in the cache before it crosses the WAN.
 type fetcher struct {
 	service *Service
 	// budgets has one element per class, so a demand read never waits for the budget of a prefetch.
 	budgets [pb.Class_CLASS_SPECULATIVE + 1]*semaphore.Weighted
 	// uncachedBytes bounds the blocks that have been served but not yet written to the cache.
 	uncachedBytes *semaphore.Weighted
+	// admissions has, by purpose, the queue of the fetches that need space in the cache.
+	admissions [cache.Explicit + 1]*semaphore.Weighted
+	// lastRead is the clock.Instant of the latest readBlocks.
+	lastRead atomic.Int64
 
 	mutex   sync.Mutex
 	fetches map[block.ID][]*fetch
@@ -47,6 +54,11 @@ type fetch struct {
 	cancel   context.CancelFunc
 	// waiterCount is guarded by fetcher.mutex. The fetch is cancelled if it drops to 0 before isReceived is closed.
 	waiterCount int
+	// purpose is the strongest one of the waiters, and readBlocks covers the blocks that readers have asked
+	// for. A change of them calls restartAdmission. All three are guarded by fetcher.mutex.
+	restartAdmission context.CancelFunc
+	purpose          cache.Purpose
+	readBlocks       block.Range
 
 	// run, isFromWAN and err are set before isReceived is closed.
 	run        block.Run
@@ -70,14 +82,16 @@ func newFetcher(service *Service) *fetcher {
 	for class := range created.budgets {
 		created.budgets[class] = semaphore.NewWeighted(maxFetchBytes)
 	}
+	for purpose := range created.admissions {
+		created.admissions[purpose] = semaphore.NewWeighted(1)
+	}
 	return created
 }
 
 // readBlocks fills run. It returns as soon as the bytes have arrived, before they are cached.
 func (fetcher *fetcher) readBlocks(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class) error {
-	service := fetcher.service
-	if service.cache.Read(extent, run) {
-		service.counters.cacheHitBytes.Add(int64(len(run.Data)))
+	fetcher.lastRead.Store(int64(clock.Now()))
+	if fetcher.readCache(extent, run) {
 		return nil
 	}
 	return fetcher.runWithBudget(ctx, extent, run.GetRange(), class, func() error {
@@ -85,8 +99,17 @@ func (fetcher *fetcher) readBlocks(ctx context.Context, extent *pb.Extent, run b
 	})
 }
 
+func (fetcher *fetcher) readCache(extent *pb.Extent, run block.Run) (isHit bool) {
+	service := fetcher.service
+	if isHit = service.cache.Read(extent, run); isHit {
+		service.cache.RecordUse(extent, run.GetRange(), cache.Read)
+		service.counters.cacheHitBytes.Add(int64(len(run.Data)))
+	}
+	return isHit
+}
+
 func (fetcher *fetcher) fillRun(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class, useCache bool) error {
-	return fetcher.visitPieces(ctx, fetcher.planPieces(extent, run.GetRange(), class, useCache), func(ctx context.Context, part piece) error {
+	return fetcher.visitPieces(ctx, fetcher.planPieces(extent, run.GetRange(), class, cache.Read, useCache), func(ctx context.Context, part piece) error {
 		target := run.Slice(part.blocks)
 		if part.fetch != nil {
 			err := part.fetch.waitFor(ctx, part.fetch.isReceived)
@@ -95,33 +118,11 @@ func (fetcher *fetcher) fillRun(ctx context.Context, extent *pb.Extent, run bloc
 			}
 			return err
 		}
-		if !fetcher.service.cache.Read(extent, target) {
+		if !fetcher.readCache(extent, target) {
 			return fetcher.fillRun(ctx, extent, target, class, false)
 		}
-		fetcher.service.counters.cacheHitBytes.Add(int64(len(target.Data)))
 		return nil
 	})
-}
-
-// warmBlocks returns once blocks are cached, or the cache has refused them for lack of space.
-func (fetcher *fetcher) warmBlocks(ctx context.Context, extent *pb.Extent, blocks block.Range, class pb.Class) (int64, error) {
-	if !slices.Contains(fetcher.service.cache.GetPresence(block.GetID(extent), blocks), false) {
-		return 0, nil
-	}
-	var wanBytes atomic.Int64
-	err := fetcher.runWithBudget(ctx, extent, blocks, class, func() error {
-		return fetcher.visitPieces(ctx, fetcher.planPieces(extent, blocks, class, true), func(ctx context.Context, part piece) error {
-			if part.fetch == nil {
-				return nil
-			}
-			err := part.fetch.waitFor(ctx, part.fetch.isCached)
-			if err == nil && part.isInitiator && part.fetch.isFromWAN {
-				wanBytes.Add(int64(len(part.fetch.run.Data)))
-			}
-			return err
-		})
-	})
-	return wanBytes.Load(), err
 }
 
 // runWithBudget admits requests in FIFO order. A request that waits here has no fetch yet, so a
@@ -137,11 +138,10 @@ func (fetcher *fetcher) runWithBudget(ctx context.Context, extent *pb.Extent, bl
 
 // planPieces divides blocks into cached ranges and ranges of fetches, which it joins or starts. The
 // caller must pass the result to visitPieces.
-func (fetcher *fetcher) planPieces(extent *pb.Extent, blocks block.Range, class pb.Class, useCache bool) []piece {
-	id := block.GetID(extent)
+func (fetcher *fetcher) planPieces(extent *pb.Extent, blocks block.Range, class pb.Class, purpose cache.Purpose, useCache bool) []piece {
 	fetcher.mutex.Lock()
 	defer fetcher.mutex.Unlock()
-	isPresent := fetcher.service.cache.GetPresence(id, blocks)
+	isPresent := fetcher.service.cache.GetPresence(extent, blocks)
 	var pieces []piece
 	for index := blocks.First; index < blocks.End; index++ {
 		next := piece{blocks: block.Range{First: index, End: index + 1}}
@@ -161,11 +161,24 @@ func (fetcher *fetcher) planPieces(extent *pb.Extent, blocks block.Range, class 
 			part.fetch = fetcher.startFetchLocked(extent, part.blocks, class)
 		}
 		if part.fetch != nil {
-			part.fetch.waiterCount++
-			part.fetch.priority.Promote(class)
+			part.fetch.addWaiterLocked(part.blocks, class, purpose)
 		}
 	}
 	return pieces
+}
+
+func (joined *fetch) addWaiterLocked(blocks block.Range, class pb.Class, purpose cache.Purpose) {
+	joined.waiterCount++
+	joined.priority.Promote(class)
+	if joined.restartAdmission != nil && (purpose > joined.purpose || purpose == cache.Read) {
+		joined.restartAdmission()
+	}
+	joined.purpose = max(joined.purpose, purpose)
+	if previous := joined.readBlocks; purpose == cache.Read && previous.GetCount() > 0 {
+		joined.readBlocks = block.Range{First: min(previous.First, blocks.First), End: max(previous.End, blocks.End)}
+	} else if purpose == cache.Read {
+		joined.readBlocks = blocks
+	}
 }
 
 func (part piece) canAppend(next piece) bool {
@@ -209,18 +222,22 @@ func (fetcher *fetcher) startFetchLocked(extent *pb.Extent, blocks block.Range, 
 	service.workers.Go(func() {
 		defer cancel()
 		defer close(started.isCached)
-		started.err = retryUntilRefusal(ctx, func() error { return service.receiveFromAnySite(ctx, started) })
+		release, err := fetcher.admitFetch(ctx, started)
+		if started.err = err; err == nil {
+			started.err = retryUntilRefusal(ctx, func() error { return service.receiveFromAnySite(ctx, started) })
+		}
 		if started.isFromWAN {
 			service.counters.wanFetchedBytes.Add(int64(len(started.run.Data)))
 		}
-		fetcher.finishFetch(started)
+		fetcher.finishFetch(started, release)
 	})
 	return started
 }
 
 // finishFetch serves the waiters and caches the blocks. When the cache's disk is slower than the
 // WAN, waiters are served after the write, so that their budgets bound the blocks in memory.
-func (fetcher *fetcher) finishFetch(finished *fetch) {
+// release ends the reservation of admitFetch, and is nil without one.
+func (fetcher *fetcher) finishFetch(finished *fetch, release func()) {
 	weight := int64(len(finished.run.Data))
 	if finished.isFromWAN && fetcher.uncachedBytes.TryAcquire(weight) {
 		defer fetcher.uncachedBytes.Release(weight)
@@ -229,24 +246,15 @@ func (fetcher *fetcher) finishFetch(finished *fetch) {
 		defer close(finished.isReceived)
 	}
 	if finished.isFromWAN {
-		fetcher.cacheBlocks(finished.extent, finished.run)
+		fetcher.cacheBlocks(finished, release != nil)
+	}
+	if release != nil {
+		release()
 	}
 	fetcher.mutex.Lock()
-	defer fetcher.mutex.Unlock()
 	fetcher.removeFetchLocked(finished)
-}
-
-// cacheBlocks does not fail: without space, the blocks are fetched again when they are needed.
-func (fetcher *fetcher) cacheBlocks(extent *pb.Extent, run block.Run) {
-	release, err := fetcher.service.space.reserveCache(int64(len(run.Data)))
-	if err == nil {
-		defer release()
-		err = fetcher.service.cache.Write(extent, run)
-	}
-	if err != nil {
-		fetcher.service.counters.cacheFailureCount.Add(1)
-		fetcher.service.config.Logger.Debug("cannot cache extent", "extent", block.GetID(extent), "error", err)
-	}
+	fetcher.mutex.Unlock()
+	fetcher.service.cache.RecordUse(finished.extent, finished.readBlocks, cache.Read)
 }
 
 func (fetcher *fetcher) leaveFetch(left *fetch) {

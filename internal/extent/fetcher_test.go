@@ -13,7 +13,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/gateway"
-	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 func (site *testSite) warmExtent(ctx context.Context, extent testExtent) (int64, error) {
@@ -161,21 +160,6 @@ func TestOutdatedRefusalOfOneNodeFailsNoRead(t *testing.T) {
 		return nil
 	})
 	requireError(t, cluster.sites[2].readExtents(extent), nil)
-}
-
-func TestCacheEvictsLeastRecentlyUsed(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, 2, func(config *ServiceConfig) { config.CacheBytes = 3 * block.Size })
-	site, extents := cluster.sites[2], cluster.sites[1].putExtents(4, block.Size)
-	site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{1}})
-	for step, expected := range []struct{ index, wanBytes int64 }{{0, 1}, {1, 1}, {2, 1}, {0, 0}, {3, 1}, {0, 0}, {2, 0}, {1, 1}} {
-		wanBytes, err := site.warmExtent(t.Context(), extents[expected.index])
-		requireError(t, err, nil)
-		if wanBytes != expected.wanBytes*block.Size {
-			t.Fatalf("step %d fetched %d bytes, expected %d blocks", step, wanBytes, expected.wanBytes)
-		}
-	}
-	requireEqual(t, "cache bytes", site.nodes[1].getStatus().CacheBytes, 3*block.Size)
 }
 
 func TestCorruptCacheIsFetchedAgain(t *testing.T) {

@@ -63,8 +63,10 @@ func (service *Service) handleMountRequest(ctx context.Context, request *pb.Exte
 	case *pb.ExtentRequest_Read:
 		return respondWithBlocks(kind.Read, func(run block.Run) error { return service.readAnyCopy(ctx, kind.Read, run) })
 	case *pb.ExtentRequest_Warm:
-		wanBytes, err := service.handleWarm(ctx, kind.Warm)
-		return response{ExtentResponse: &pb.ExtentResponse{WanBytes: wanBytes, CacheNode: service.config.Node, CacheLimitBytes: service.space.getCacheLimit()}}, err
+		result, err := service.handleWarm(ctx, kind.Warm)
+		return response{ExtentResponse: &pb.ExtentResponse{
+			WanBytes: result.wanBytes, IsRefused: result.isRefused, CacheNode: service.config.Node, CacheLimitBytes: service.space.getCacheLimit(),
+		}}, err
 	default:
 		return response{}, fmt.Errorf("%w: a mount may not send %T", ErrInvalid, kind)
 	}
@@ -120,7 +122,7 @@ func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
 	if err := service.store.Put(&pb.ExtentClaim{Extent: extent, File: claim.File, Fence: claim.Fence}, run, options); err != nil {
 		return err
 	}
-	service.cache.Remove(block.GetID(extent))
+	service.cache.Remove(extent)
 	service.counters.writtenBytes.Add(int64(len(run.Data)))
 	return nil
 }
@@ -179,7 +181,11 @@ func respondWithBlocks(read *pb.ExtentRead, fill func(block.Run) error) (respons
 
 // readReplica fills run from this node's durable or demoted replica.
 func (service *Service) readReplica(extent *pb.Extent, run block.Run) error {
-	err := service.store.Read(extent, run)
+	return service.countReplicaRead(run, service.store.Read(extent, run))
+}
+
+// countReplicaRead returns err, the result of reading run from the store.
+func (service *Service) countReplicaRead(run block.Run, err error) error {
 	if err == nil {
 		service.counters.readBytes.Add(int64(len(run.Data)))
 	} else if errors.Is(err, ErrCorrupt) {
@@ -203,7 +209,7 @@ func (service *Service) readStoredCopy(extent *pb.Extent, run block.Run) error {
 
 // readAnyCopy fills run from this node's replica or cache, a sibling replica or another site.
 func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, run block.Run) error {
-	err := service.readReplica(read.Extent, run)
+	err := service.countReplicaRead(run, service.store.Use(read.Extent, run))
 	if err == nil || errors.Is(err, store.ErrConflict) {
 		return err
 	}
@@ -227,14 +233,17 @@ func (service *Service) readEachBlock(ctx context.Context, extent *pb.Extent, ru
 	return nil
 }
 
-func (service *Service) handleWarm(ctx context.Context, read *pb.ExtentRead) (wanBytes int64, err error) {
+func (service *Service) handleWarm(ctx context.Context, read *pb.ExtentRead) (warmResult, error) {
 	if err := validateRead(read, fragment.MaxExtentLength/block.Size); err != nil {
-		return 0, err
+		return warmResult{}, err
 	}
 	if _, err := service.store.GetReplica(block.GetID(read.Extent)); !errors.Is(err, ErrNotFound) {
-		return 0, err
+		if err == nil && read.IsExplicit {
+			err = service.store.RecordUse(block.GetID(read.Extent))
+		}
+		return warmResult{}, err
 	}
-	return service.fetcher.warmBlocks(ctx, read.Extent, getBlocks(read), read.Class)
+	return service.fetcher.warmBlocks(ctx, read)
 }
 
 // loopbackLAN is the LAN of a Service, which calls its own node without a connection.

@@ -159,7 +159,7 @@ func (node *testNode) hasReplicas(extents ...testExtent) bool {
 func (node *testNode) corruptBlock(extent testExtent, index int) {
 	test, changedCount := node.site.cluster.test, 0
 	segments, _ := filepath.Glob(filepath.Join(node.directory, "segments", "*"))
-	cached, _ := filepath.Glob(filepath.Join(node.directory, "cache", "*", "*", "*"))
+	cached, _ := filepath.Glob(filepath.Join(node.directory, "cache", "*", "segments", "*"))
 	for _, path := range append(segments, cached...) {
 		content, err := os.ReadFile(path)
 		requireError(test, err, nil)

@@ -135,18 +135,23 @@ func OpenService(config ServiceConfig) (*Service, error) {
 
 func (service *Service) openStorage() (err error) {
 	config := service.config
+	fileSystem := store.NewLocalFileSystem(config.OnWriteFailure)
 	service.store, err = store.Open(store.Config{
-		FileSystem: store.NewLocalFileSystem(config.OnWriteFailure), Directory: config.Directory, ShardCount: config.ShardCount,
+		FileSystem: fileSystem, Directory: config.Directory, ShardCount: config.ShardCount,
 		Logger: config.Logger, OnFatalError: config.OnFatalError,
 	})
 	if err != nil {
 		return err
 	}
-	if service.cache, err = cache.Open(filepath.Join(config.Directory, "cache"), config.Logger); err == nil {
-		service.space, err = newSpaceManager(config, service.store, service.cache)
-	}
+	service.cache, err = cache.Open(cache.Config{
+		IndexFileSystem: fileSystem, Directory: filepath.Join(config.Directory, "cache"), Demoted: service.store,
+		Logger: config.Logger, OnFatalError: config.OnFatalError,
+	})
 	if err != nil {
 		return errors.Join(fmt.Errorf("open site cache in %q: %w", config.Directory, err), service.store.Close())
+	}
+	if service.space, err = newSpaceManager(config, service.store, service.cache); err != nil {
+		return errors.Join(err, service.cache.Close(), service.store.Close())
 	}
 	return nil
 }
@@ -156,8 +161,7 @@ func (service *Service) Close() error {
 	service.cancel()
 	service.closeMutex.Lock()
 	service.workers.Wait()
-	service.cache.Close()
-	return service.store.Close()
+	return errors.Join(service.cache.Close(), service.store.Close())
 }
 
 // runUnlessClosed runs operation with a context that Close cancels.
@@ -186,7 +190,7 @@ func (service *Service) startTask(name string, pause time.Duration, task func(co
 }
 
 func (service *Service) maintainStorage(context.Context) error {
-	return errors.Join(service.store.Checkpoint(), service.store.Reclaim(), service.space.enforceLimits())
+	return errors.Join(service.store.Checkpoint(), service.cache.Checkpoint(), service.space.enforceLimits())
 }
 
 func (service *Service) getShard(extent *pb.Extent) uint32 {

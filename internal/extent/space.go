@@ -10,8 +10,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/extent/store"
+	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 const (
@@ -60,7 +62,7 @@ func getFileSystemBytes(directory string) (totalBytes, freeBytes int64, err erro
 }
 
 func (space *spaceManager) getEvictableBytes() int64 {
-	return space.cache.GetByteCount() + space.store.GetState().DemotedBytes
+	return space.cache.GetByteCount()
 }
 
 // getCacheLimit returns the most evictable bytes that the replicas leave space for.
@@ -131,12 +133,23 @@ func (space *spaceManager) makeSpace(byteCount int64) error {
 	return space.evictWhile(getExcessBytes)
 }
 
-// reserveCache is reserveReplica for evictable bytes.
-func (space *spaceManager) reserveCache(byteCount int64) (release func(), err error) {
-	if err := space.evictWhile(func() (int64, error) { return space.getEvictableBytes() + byteCount - space.cacheLimitBytes, nil }); err != nil {
-		return nil, err
+// reserveCache makes space for length more evictable bytes, or returns cache.ErrRefused. Their write needs reserveReplica too.
+func (space *spaceManager) reserveCache(length int64, purpose cache.Purpose) (release func(), err error) {
+	return space.cache.Reserve(cache.GetDiskBytes(length), purpose, space.getCacheLimit())
+}
+
+// writeCache adds run to the cache, which has reserved its space.
+func (space *spaceManager) writeCache(extent *pb.Extent, run block.Run, purpose cache.Purpose) error {
+	release, err := space.reserveReplica(int64(len(run.Data)), 0)
+	if err != nil {
+		return err
 	}
-	return space.reserveReplica(byteCount, 0)
+	defer release()
+	return space.cache.Write(extent, run, purpose)
+}
+
+func (space *spaceManager) reclaimSpace() error {
+	return errors.Join(space.store.Reclaim(), space.cache.Reclaim())
 }
 
 // evictWhile evicts until getExcessBytes is not positive, or returns ErrNoSpace.
@@ -146,26 +159,21 @@ func (space *spaceManager) evictWhile(getExcessBytes func() (int64, error)) erro
 	}
 	space.evictionMutex.Lock()
 	defer space.evictionMutex.Unlock()
-	if err := space.store.Reclaim(); err != nil {
-		return err
-	}
 	for {
+		if err := space.reclaimSpace(); err != nil {
+			return err
+		}
 		excessBytes, err := getExcessBytes()
 		if err != nil || excessBytes <= 0 {
 			return err
 		}
-		cachedBytes, demotedBytes := space.cache.GetByteCount(), space.store.GetState().DemotedBytes
-		if cachedBytes+demotedBytes == 0 {
+		evictableBytes := space.getEvictableBytes()
+		if evictableBytes == 0 {
 			return fmt.Errorf("%w: %q is %d bytes short of its capacity of %d bytes or its reserve of %d free bytes",
 				ErrNoSpace, space.directory, excessBytes, space.capacityBytes, space.reserveBytes)
 		}
-		// Evicting from the larger of the two keeps each from displacing the other.
-		if cachedBytes >= demotedBytes {
-			space.cache.Evict(excessBytes)
-			continue
-		}
-		// Each eviction of demoted replicas needs fsyncs, so it frees more than the excess.
-		if err := space.store.EvictDemoted(excessBytes + min(space.cacheLimitBytes/64, 64<<20)); err != nil {
+		// Reclaiming demoted replicas needs fsyncs, so each pass frees more than the excess.
+		if err := space.cache.Trim(max(0, evictableBytes-excessBytes-min(evictableBytes/64, 64<<20))); err != nil {
 			return err
 		}
 	}
@@ -173,10 +181,10 @@ func (space *spaceManager) evictWhile(getExcessBytes func() (int64, error)) erro
 
 // enforceLimits evicts after demotions, or growth of other files, have exceeded a limit.
 func (space *spaceManager) enforceLimits() error {
-	release, err := space.reserveCache(0)
-	if err == nil {
-		release()
-	} else if !errors.Is(err, ErrNoSpace) {
+	if err := errors.Join(space.cache.Trim(space.cacheLimitBytes), space.reclaimSpace()); err != nil {
+		return err
+	}
+	if err := space.makeSpace(0); err != nil && !errors.Is(err, ErrNoSpace) {
 		return err
 	}
 	return space.measureSpace()

@@ -26,7 +26,7 @@ type Status struct {
 	WrittenBytes, ReadBytes int64
 	// CacheHitBytes were served from cached blocks, and WANFetchedBytes were received from other sites.
 	CacheHitBytes, WANFetchedBytes int64
-	// CacheFailureCount counts the fetches that could not be cached.
+	// CacheFailureCount counts the fetches that were refused for lack of space, or could not be cached.
 	CacheFailureCount int64
 	// StagedBytes were copied by Stage calls on this node.
 	StagedBytes   int64

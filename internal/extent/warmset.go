@@ -56,8 +56,8 @@ func (set *WarmSet) Verify(ctx context.Context) error {
 	for _, slice := range set.slices {
 		group.Go(func() error {
 			reply, err := set.warmSlice(ctx, slice)
-			if reply.GetWanBytes() > 0 {
-				return fmt.Errorf("%w: node %d has already evicted a part of it from its cache of %s",
+			if reply.GetWanBytes() > 0 || reply.GetIsRefused() {
+				return fmt.Errorf("%w: node %d lacks a part of it in its cache of %s",
 					ErrCacheTooSmall, reply.CacheNode, humanize.IBytes(uint64(max(0, reply.CacheLimitBytes))))
 			} else if errors.Is(err, ErrNotFound) {
 				return nil
@@ -72,5 +72,5 @@ func (set *WarmSet) warmSlice(ctx context.Context, slice *pb.Slice) (*pb.ExtentR
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return set.client.sendWarm(ctx, slice.Extent, slice.ExtentOffset, slice.Length, pb.Class_CLASS_PREFETCH)
+	return set.client.sendWarm(ctx, slice.Extent, slice.ExtentOffset, slice.Length, pb.Class_CLASS_PREFETCH, true)
 }

@@ -1,246 +1,197 @@
-// Package cache keeps blocks of other sites' extents on a node's disk.
+// Package cache keeps blocks of other sites' extents on a node's disk, and decides what the node evicts.
 //
-// Each extent is one sparse file, and whole extents are evicted in LRU order. Nothing is fsynced:
-// the index and the checksums are in memory, and a restart discards the files. Every read is
-// verified, and a failed read removes the extent.
+// The unit of the index and of eviction is a chunk: the cached blocks of one aligned MiB of an extent.
+// Chunks are appended to sparse segment files, and a Pebble index has their rows and the eviction queues.
+// So neither memory nor the time of Open follows the size of the cache.
+//
+// Invariants:
+//   - Every read is verified against checksums that cover the extent's ID and the block's index. The
+//     segments are therefore never fsynced: a row whose bytes were lost is a miss, and is removed.
+//   - Each row has one entry in one queue, whose key is the time of its last use.
+//   - Each byte of a segment belongs to a row or to a garbage row, or lies beyond CacheState.end_position.
+//   - An index that is damaged is discarded with its segments.
+//
+// journal/site-cache.md explains the design.
 package cache
 
 import (
+	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/diskio"
+	"github.com/guhl-pictures/roamfs/internal/extent/rows"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 const (
-	// maxEntryCount bounds the index, at about 250 bytes per entry and 8 per block.
-	maxEntryCount = 1 << 19
-	// directoryCount spreads file creation, which locks the directory.
-	directoryCount = 16
+	// formatName is the subdirectory of this format. Open deletes all others.
+	formatName = "format-2"
+	// damageMarkerName is a file whose presence makes Open discard the cache.
+	damageMarkerName = "damaged"
+	indexCacheBytes  = 32 << 20
+	// checkpointSpacing separates the index syncs during a fill, and so bounds what a crash loses.
+	checkpointSpacing = 50 * time.Millisecond
 )
 
-// Cache is safe for concurrent use. Its user bounds its bytes by calling Evict.
+// DemotedReplicas is the two eviction queues of the replicas that moves have left behind.
+type DemotedReplicas interface {
+	GetDemotedBytes(isReused bool) int64
+	GetOldestDemoted(isReused bool) (age time.Duration, isFound bool, err error)
+	EvictOldestDemoted(isReused bool) error
+}
+
+// Config configures a Cache.
+type Config struct {
+	Directory string
+	// IndexFileSystem reaches the same files as package os.
+	IndexFileSystem vfs.FS
+	Demoted         DemotedReplicas
+	Logger          *slog.Logger
+	// OnFatalError is called when the index is corrupt. The next Open discards it.
+	OnFatalError func(error)
+}
+
+// Cache is safe for concurrent use. No method may be called during or after Close.
 type Cache struct {
-	// directory belongs to this instance alone.
+	config Config
+	// directory is the subdirectory formatName.
 	directory string
-	logger    *slog.Logger
-	cleanup   sync.WaitGroup
-	byteCount atomic.Int64
+	index     *pebble.DB
+	// A time in the index is startTimeNs plus the monotonic time since startedAt.
+	startTimeNs uint64
+	startedAt   clock.Instant
+	// state is immutable. It is replaced after the batch that stores it is visible.
+	state atomic.Pointer[pb.CacheState]
 
-	mutex          sync.Mutex
-	entries        *simplelru.LRU[block.ID, *entry]
-	lastFileNumber uint64
+	// mutex serialises index updates, and guards the next four fields. It is never held during I/O on a segment.
+	mutex sync.Mutex
+	// queueStarts has, by queue, a time below which it has only deleted entries.
+	queueStarts   [queueCount]uint64
+	reservedBytes [purposeCount]int64
+	// garbage mirrors the garbage rows that no Reclaim has taken.
+	garbage      []segmentRange
+	garbageBytes int64
+
+	// reclaimMutex serialises Reclaim. It is locked before mutex.
+	reclaimMutex       sync.Mutex
+	hasUnsyncedUpdates atomic.Bool
+	// fills wakes the goroutine that syncs the index.
+	fills   chan struct{}
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
 }
 
-// entry is guarded by Cache.mutex, except for fileNumber, which is constant and never reused.
-type entry struct {
-	fileNumber uint64
-	blocks     []blockState
-	byteCount  int64
-}
-
-type blockState struct {
-	checksum uint32
-	// isPresent is set after the block is written to the file.
-	isPresent bool
-}
-
-// Open returns an empty cache in directory, and deletes that directory's content in the background.
-func Open(directory string, logger *slog.Logger) (*Cache, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	leftovers, err := os.ReadDir(directory)
+// Open opens the cache in config.Directory, or starts an empty one if that fails.
+func Open(config Config) (*Cache, error) {
+	cache, err := openIndex(config)
 	if err != nil {
-		return nil, err
-	}
-	cache := &Cache{logger: logger}
-	if cache.entries, err = simplelru.NewLRU[block.ID, *entry](math.MaxInt, nil); err != nil {
-		return nil, err
-	}
-	if cache.directory, err = os.MkdirTemp(directory, ""); err != nil {
-		return nil, err
-	}
-	for index := range directoryCount {
-		if err := os.Mkdir(filepath.Join(cache.directory, strconv.Itoa(index)), 0o700); err != nil {
+		config.Logger.Warn("discarding the site cache", "directory", config.Directory, "error", err)
+		if renameErr := os.Rename(filepath.Join(config.Directory, formatName), filepath.Join(config.Directory, rand.Text())); renameErr != nil {
+			return nil, errors.Join(err, renameErr)
+		}
+		if cache, err = openIndex(config); err != nil {
 			return nil, err
 		}
 	}
-	cache.cleanup.Go(func() {
-		for _, leftover := range leftovers {
-			if err := os.RemoveAll(filepath.Join(directory, leftover.Name())); err != nil {
-				logger.Warn("cannot delete the previous site cache", "error", err)
-			}
-		}
-	})
+	var ctx context.Context
+	ctx, cache.cancel = context.WithCancel(context.Background())
+	cache.workers.Go(cache.deleteOtherFormats)
+	cache.workers.Go(func() { cache.checkpointFills(ctx) })
 	return cache, nil
 }
 
-// Close waits for the deletion that Open started.
-func (cache *Cache) Close() { cache.cleanup.Wait() }
-
-// GetByteCount returns the size of the cached blocks.
-func (cache *Cache) GetByteCount() int64 { return cache.byteCount.Load() }
-
-func (cache *Cache) getPath(target *entry) string {
-	return filepath.Join(cache.directory, strconv.FormatUint(target.fileNumber%directoryCount, 10), strconv.FormatUint(target.fileNumber, 10))
-}
-
-// GetPresence reports for each block of blocks whether it is cached, and counts as a use.
-func (cache *Cache) GetPresence(id block.ID, blocks block.Range) []bool {
-	isPresent := make([]bool, blocks.GetCount())
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if found, isFound := cache.entries.Get(id); isFound && int(blocks.End) <= len(found.blocks) {
-		for position, state := range found.blocks[blocks.First:blocks.End] {
-			isPresent[position] = state.isPresent
+func openIndex(config Config) (cache *Cache, err error) {
+	cache = &Cache{config: config, directory: filepath.Join(config.Directory, formatName), fills: make(chan struct{}, 1)}
+	if err := os.MkdirAll(cache.getSegmentDirectory(), 0o700); err != nil {
+		return nil, err
+	}
+	markerPath := filepath.Join(cache.directory, damageMarkerName)
+	if cause, err := os.ReadFile(markerPath); err == nil {
+		return nil, fmt.Errorf("the index was corrupt: %s", cause)
+	}
+	var isOpen atomic.Bool
+	options := &pebble.Options{FS: config.IndexFileSystem, CacheSize: indexCacheBytes, FormatMajorVersion: pebble.FormatValueSeparation}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+		if err := errors.Join(info.Details, os.WriteFile(markerPath, []byte(info.Details.Error()), 0o600)); isOpen.Load() {
+			config.OnFatalError(fmt.Errorf("the index of the site cache is corrupt, and the next start discards it: %w", err))
 		}
+	}}
+	if cache.index, err = diskio.OpenDatabase(filepath.Join(cache.directory, "index"), options, "site cache index", config.Logger); err != nil {
+		return nil, err
 	}
-	return isPresent
+	if err := cache.recoverState(); err != nil {
+		return nil, errors.Join(err, cache.index.Close())
+	}
+	isOpen.Store(true)
+	return cache, nil
 }
 
-// Read fills and verifies run. It returns false unless all of its blocks are cached.
-func (cache *Cache) Read(extent *pb.Extent, run block.Run) bool {
-	id, blocks := block.GetID(extent), run.GetRange()
-	found := cache.copyChecksums(id, run)
-	if found == nil {
-		return false
+func (cache *Cache) recoverState() error {
+	state := &pb.CacheState{}
+	if _, err := rows.Get(cache.index, rows.MakeKey(prefixState), state); err != nil {
+		return err
 	}
-	file, err := os.Open(cache.getPath(found))
-	if err == nil {
-		defer file.Close()
-		if _, err = file.ReadAt(run.Data, blocks.GetOffset()); err == nil {
-			err = run.Verify(extent, blocks)
+	state.QueueBytes = append(state.QueueBytes, make([]int64, max(0, queueCount-len(state.QueueBytes)))...)
+	cache.state.Store(state)
+	cache.startTimeNs, cache.startedAt = max(state.LastTimeNs, uint64(clock.GetWallTime().UnixNano())), clock.Now()
+	return errors.Join(cache.loadGarbage(), cache.truncateSegments(state.EndPosition))
+}
+
+func (cache *Cache) getTimeNs() uint64 {
+	return cache.startTimeNs + uint64(clock.Now().Sub(cache.startedAt))
+}
+
+func (cache *Cache) deleteOtherFormats() {
+	entries, err := os.ReadDir(cache.config.Directory)
+	for _, entry := range entries {
+		if entry.Name() != formatName {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(cache.config.Directory, entry.Name())))
 		}
 	}
 	if err != nil {
-		// A missing file is a concurrent eviction.
-		if !errors.Is(err, fs.ErrNotExist) {
-			cache.logger.Warn("discarding an unreadable cached extent", "extent", id, "error", err)
-		}
-		cache.Remove(id)
+		cache.config.Logger.Warn("cannot delete a previous site cache", "error", err)
 	}
-	return err == nil
 }
 
-// copyChecksums fills run.Checksums. It returns nil unless all blocks of run are cached.
-func (cache *Cache) copyChecksums(id block.ID, run block.Run) *entry {
-	blocks := run.GetRange()
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	found, isFound := cache.entries.Get(id)
-	if !isFound || int(blocks.End) > len(found.blocks) {
-		return nil
-	}
-	for position, state := range found.blocks[blocks.First:blocks.End] {
-		if !state.isPresent {
-			return nil
-		}
-		run.Checksums[position] = state.checksum
-	}
-	return found
-}
-
-// Write adds verified blocks of extent.
-func (cache *Cache) Write(extent *pb.Extent, run block.Run) error {
-	id := block.GetID(extent)
-	target, evicted := cache.getOrAddEntry(extent)
-	cache.deleteFile(evicted)
-	if int(run.GetRange().End) > len(target.blocks) {
-		return fmt.Errorf("extent %v is cached with %d blocks, but has length %d", id, len(target.blocks), extent.Length)
-	}
-	file, err := os.OpenFile(cache.getPath(target), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err == nil {
-		_, err = file.WriteAt(run.Data, run.GetRange().GetOffset())
-		err = errors.Join(err, file.Close())
-	}
-	if err != nil {
-		cache.Remove(id)
-	}
-	if !cache.markPresent(target, extent, run) {
-		cache.deleteFile(target)
-	}
-	return err
-}
-
-func (cache *Cache) getOrAddEntry(extent *pb.Extent) (target, evicted *entry) {
-	id := block.GetID(extent)
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if found, isFound := cache.entries.Get(id); isFound {
-		return found, nil
-	}
-	if cache.entries.Len() == maxEntryCount {
-		_, evicted, _ = cache.entries.RemoveOldest()
-		cache.byteCount.Add(-evicted.byteCount)
-	}
-	cache.lastFileNumber++
-	target = &entry{fileNumber: cache.lastFileNumber, blocks: make([]blockState, block.GetCoveringRange(0, extent.Length).End)}
-	cache.entries.Add(id, target)
-	return target, evicted
-}
-
-// markPresent returns false if target was removed during the write.
-func (cache *Cache) markPresent(target *entry, extent *pb.Extent, run block.Run) bool {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if current, _ := cache.entries.Peek(block.GetID(extent)); current != target {
-		return false
-	}
-	for position, checksum := range run.Checksums {
-		index := run.First + uint32(position)
-		if !target.blocks[index].isPresent {
-			length := block.Range{First: index, End: index + 1}.GetLength(extent.Length)
-			target.byteCount += length
-			cache.byteCount.Add(length)
-		}
-		target.blocks[index] = blockState{checksum, true}
-	}
-	return true
-}
-
-// Remove deletes the cached blocks of id.
-func (cache *Cache) Remove(id block.ID) {
-	cache.mutex.Lock()
-	removed, isFound := cache.entries.Peek(id)
-	if isFound {
-		cache.entries.Remove(id)
-		cache.byteCount.Add(-removed.byteCount)
-	}
-	cache.mutex.Unlock()
-	cache.deleteFile(removed)
-}
-
-// Evict removes the least recently used extents until byteCount bytes are freed or none is left.
-func (cache *Cache) Evict(byteCount int64) {
-	for targetBytes := cache.GetByteCount() - byteCount; cache.GetByteCount() > targetBytes; {
-		cache.mutex.Lock()
-		id, _, isFound := cache.entries.GetOldest()
-		cache.mutex.Unlock()
-		if !isFound {
+func (cache *Cache) checkpointFills(ctx context.Context) {
+	for {
+		select {
+		case <-cache.fills:
+		case <-ctx.Done():
 			return
 		}
-		cache.Remove(id)
+		if err := cache.Checkpoint(); err != nil {
+			cache.config.Logger.Warn("cannot sync the index of the site cache", "error", err)
+		}
+		_ = clock.SleepFor(ctx, checkpointSpacing) // The select notices a cancellation.
 	}
 }
 
-// deleteFile accepts a nil entry.
-func (cache *Cache) deleteFile(removed *entry) {
-	if removed == nil {
-		return
+// Checkpoint syncs the index if it has changed. Writes start one by themselves, but reads do not.
+func (cache *Cache) Checkpoint() error {
+	if !cache.hasUnsyncedUpdates.Swap(false) {
+		return nil
 	}
-	if err := os.Remove(cache.getPath(removed)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		cache.logger.Warn("cannot delete a cached extent", "error", err)
-	}
+	return cache.index.LogData(nil, pebble.Sync)
+}
+
+// Close waits for the background work and closes the index.
+func (cache *Cache) Close() error {
+	cache.cancel()
+	cache.workers.Wait()
+	return errors.Join(cache.Checkpoint(), cache.index.Close())
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/extent/rows"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -32,7 +33,7 @@ func (store *Store) BeginAudit(claims []*pb.ExtentClaim) (*Audit, error) {
 				audit.unprotected[id] = struct{}{}
 			}
 		}
-		if update.err == nil {
+		if update.Err == nil {
 			store.audits[audit] = struct{}{}
 		}
 	})
@@ -84,25 +85,6 @@ func IsRelease(verdict pb.ExtentVerdict) bool {
 	return verdict == pb.ExtentVerdict_EXTENT_VERDICT_FREE || verdict == pb.ExtentVerdict_EXTENT_VERDICT_CACHE
 }
 
-// EvictDemoted frees and reclaims demoted replicas, oldest first, until byteCount bytes are freed,
-// none is left, or one batch is full.
-func (store *Store) EvictDemoted(byteCount int64) error {
-	err := store.updateIndex(func(update *indexUpdate) {
-		targetBytes, evictedCount := update.state.DemotedBytes-byteCount, 0
-		update.recordError(visitRows(store.index, makeKey(prefixEviction), makeKey(prefixEviction+1), func(_ []byte, entry *pb.ExtentLogEntry) bool {
-			if replica := update.getReplica(block.GetID(entry.Claim.Extent)); replica != nil {
-				update.freeReplica(replica)
-			}
-			evictedCount++
-			return update.state.DemotedBytes > targetBytes && evictedCount < maxPageLength
-		}))
-	})
-	if err != nil {
-		return err
-	}
-	return store.Reclaim()
-}
-
 // segmentGarbage is the part of a segment that no replica uses.
 type segmentGarbage struct {
 	segment uint64
@@ -140,10 +122,10 @@ func (store *Store) reclaimBatch() error {
 	return store.updateIndex(func(update *indexUpdate) {
 		for _, garbage := range segments {
 			for _, hole := range garbage.ranges {
-				update.deleteRow(makeKey(prefixGarbage, garbage.segment, uint64(hole.Offset)))
+				update.DeleteRow(rows.MakeKey(prefixGarbage, garbage.segment, uint64(hole.Offset)))
 			}
 			if garbage.isWhole {
-				update.deleteRow(makeKey(prefixLiveCount, garbage.segment))
+				update.DeleteRow(rows.MakeKey(prefixLiveCount, garbage.segment))
 			}
 		}
 	})
@@ -154,12 +136,12 @@ func (store *Store) listGarbage() ([]*segmentGarbage, error) {
 	defer snapshot.Close()
 	var segments []*segmentGarbage
 	rowCount := 0
-	err := visitRows(snapshot, makeKey(prefixGarbage), makeKey(prefixGarbage+1), func(key []byte, length *numberRow) bool {
-		if segment := getKeyValue(key, 0); len(segments) == 0 || segments[len(segments)-1].segment != segment {
+	err := rows.Visit(snapshot, rows.MakeKey(prefixGarbage), rows.MakeKey(prefixGarbage+1), func(key []byte, length *rows.Number) bool {
+		if segment := rows.GetKeyValue(key, 0); len(segments) == 0 || segments[len(segments)-1].segment != segment {
 			segments = append(segments, &segmentGarbage{segment: segment})
 		}
 		last := segments[len(segments)-1]
-		last.ranges = append(last.ranges, ByteRange{int64(getKeyValue(key, 1)), int64(*length)})
+		last.ranges = append(last.ranges, ByteRange{int64(rows.GetKeyValue(key, 1)), int64(*length)})
 		rowCount++
 		return rowCount < maxReclaimCount
 	})
@@ -167,9 +149,9 @@ func (store *Store) listGarbage() ([]*segmentGarbage, error) {
 		store.hasGarbage.Store(true)
 	}
 	for _, garbage := range segments {
-		var liveCount numberRow
-		_, liveErr := getRow(snapshot, makeKey(prefixLiveCount, garbage.segment), &liveCount)
-		isOpen, openErr := getRow(snapshot, makeKey(prefixOpenSegment, garbage.segment), new(numberRow))
+		var liveCount rows.Number
+		_, liveErr := rows.Get(snapshot, rows.MakeKey(prefixLiveCount, garbage.segment), &liveCount)
+		isOpen, openErr := rows.Get(snapshot, rows.MakeKey(prefixOpenSegment, garbage.segment), new(rows.Number))
 		garbage.isWhole = liveCount == 0 && !isOpen
 		err = errors.Join(err, liveErr, openErr)
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,9 +41,8 @@ func (localFileSystem) PunchHoles(path string, ranges []ByteRange) error {
 	}
 	defer file.Close()
 	for _, hole := range ranges {
-		err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, hole.Offset, hole.Length)
-		if err != nil {
-			return &fs.PathError{Op: "punch hole", Path: path, Err: err}
+		if err := diskio.PunchHole(file, hole.Offset, hole.Length); err != nil {
+			return err
 		}
 	}
 	return file.Sync()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/extent/rows"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -21,11 +22,11 @@ func (store *Store) ListLog(cursor *pb.ExtentLogCursor, minAge time.Duration) (*
 	if start == lastSequence {
 		return page, nil
 	}
-	err := visitRows(store.index, makeKey(prefixLog, shard, start+1), makeKey(prefixLog, shard, lastSequence+1), func(key []byte, entry *pb.ExtentLogEntry) bool {
+	err := rows.Visit(store.index, rows.MakeKey(prefixLog, shard, start+1), rows.MakeKey(prefixLog, shard, lastSequence+1), func(key []byte, entry *pb.ExtentLogEntry) bool {
 		page.HasMore = len(page.Claims) == maxPageLength
 		// The absolute value keeps a wall clock that was set back from blocking the log.
 		if page.HasMore || clock.GetWallTime().Sub(time.Unix(0, entry.TimeNs)).Abs() < minAge {
-			next.Sequence = getKeyValue(key, 1) - 1
+			next.Sequence = rows.GetKeyValue(key, 1) - 1
 			return false
 		}
 		page.Claims = append(page.Claims, entry.Claim)
@@ -50,23 +51,23 @@ func (store *Store) resolveCursor(cursor *pb.ExtentLogCursor) uint64 {
 // GetCursor returns how far this store has copied the log of shard at node.
 func (store *Store) GetCursor(shard, node uint32) (*pb.ExtentLogCursor, error) {
 	cursor := &pb.ExtentLogCursor{Shard: shard}
-	_, err := getRow(store.index, makeKey(prefixCursor, uint64(shard), uint64(node)), cursor)
+	_, err := rows.Get(store.index, rows.MakeKey(prefixCursor, uint64(shard), uint64(node)), cursor)
 	return cursor, err
 }
 
 // SetCursor records the value for GetCursor. It never outlives an earlier update in a crash.
 func (store *Store) SetCursor(node uint32, cursor *pb.ExtentLogCursor) error {
 	return store.updateIndex(func(update *indexUpdate) {
-		update.setRow(makeKey(prefixCursor, uint64(cursor.Shard), uint64(node)), cursor)
+		update.SetRow(rows.MakeKey(prefixCursor, uint64(cursor.Shard), uint64(node)), cursor)
 	})
 }
 
 // ResetCursors deletes the cursors of shard.
 func (store *Store) ResetCursors(shard uint32) error {
 	return store.updateIndex(func(update *indexUpdate) {
-		start, end := makeKey(prefixCursor, uint64(shard)), makeKey(prefixCursor, uint64(shard)+1)
-		update.recordError(visitRows(store.index, start, end, func(key []byte, _ *pb.ExtentLogCursor) bool {
-			update.deleteRow(key)
+		start, end := rows.MakeKey(prefixCursor, uint64(shard)), rows.MakeKey(prefixCursor, uint64(shard)+1)
+		update.RecordError(rows.Visit(store.index, start, end, func(key []byte, _ *pb.ExtentLogCursor) bool {
+			update.DeleteRow(key)
 			return true
 		}))
 	})
@@ -75,7 +76,7 @@ func (store *Store) ResetCursors(shard uint32) error {
 // QueueRepair records that the store lacks a good replica of claim.
 func (store *Store) QueueRepair(claim *pb.ExtentClaim) error {
 	return store.updateIndex(func(update *indexUpdate) {
-		update.setRow(makeExtentKey(prefixRepair, block.GetID(claim.Extent)), claim)
+		update.SetRow(makeExtentKey(prefixRepair, block.GetID(claim.Extent)), claim)
 	})
 }
 
@@ -83,7 +84,7 @@ func (store *Store) QueueRepair(claim *pb.ExtentClaim) error {
 func (store *Store) FinishRepair(id block.ID) error {
 	return store.updateIndex(func(update *indexUpdate) {
 		if !update.getReplica(id).GetIsDamaged() {
-			update.deleteRow(makeExtentKey(prefixRepair, id))
+			update.DeleteRow(makeExtentKey(prefixRepair, id))
 		}
 	})
 }
@@ -102,8 +103,8 @@ const (
 
 // ScanClaims returns the next maxCount claims of scan. It returns fewer at the end of a cycle.
 func (store *Store) ScanClaims(scan Scan, maxCount int) (claims []*pb.ExtentClaim, err error) {
-	positionKey, position := makeKey(prefixScan, uint64(scan)), &pb.Extent{}
-	hasPosition, err := getRow(store.index, positionKey, position)
+	positionKey, position := rows.MakeKey(prefixScan, uint64(scan)), &pb.Extent{}
+	hasPosition, err := rows.Get(store.index, positionKey, position)
 	if err != nil {
 		return nil, err
 	}
@@ -117,9 +118,9 @@ func (store *Store) ScanClaims(scan Scan, maxCount int) (claims []*pb.ExtentClai
 		return true
 	}
 	if start := block.GetID(position); scan == ScanRepair {
-		err = visitRows(store.index, makeExtentKey(prefixRepair, start), makeKey(prefixRepair+1), addClaim)
+		err = rows.Visit(store.index, makeExtentKey(prefixRepair, start), rows.MakeKey(prefixRepair+1), addClaim)
 	} else {
-		err = visitRows(store.index, makeExtentKey(prefixReplica, start), makeKey(prefixReplica+1), func(key []byte, replica *pb.ExtentReplica) bool {
+		err = rows.Visit(store.index, makeExtentKey(prefixReplica, start), rows.MakeKey(prefixReplica+1), func(key []byte, replica *pb.ExtentReplica) bool {
 			return addClaim(key, replica.Claim)
 		})
 	}
@@ -128,9 +129,9 @@ func (store *Store) ScanClaims(scan Scan, maxCount int) (claims []*pb.ExtentClai
 	}
 	return claims, store.updateIndex(func(update *indexUpdate) {
 		if next != nil {
-			update.setRow(positionKey, next)
+			update.SetRow(positionKey, next)
 		} else if hasPosition {
-			update.deleteRow(positionKey)
+			update.DeleteRow(positionKey)
 		}
 	})
 }

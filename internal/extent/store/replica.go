@@ -8,13 +8,14 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/extent/rows"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 // GetReplica returns the row of id, which may be demoted or damaged, or ErrNotFound.
 func (store *Store) GetReplica(id block.ID) (*pb.ExtentReplica, error) {
 	replica := &pb.ExtentReplica{}
-	isFound, err := getRow(store.index, makeExtentKey(prefixReplica, id), replica)
+	isFound, err := rows.Get(store.index, makeExtentKey(prefixReplica, id), replica)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +65,7 @@ func (store *Store) Touch(claims []*pb.ExtentClaim) ([]bool, error) {
 				continue
 			}
 			update.removeReplica(replica)
-			replica.Claim, replica.IsDemoted = selectClaim(replica.Claim, claim), false
+			replica.Claim, replica.IsDemoted, replica.IsReused = selectClaim(replica.Claim, claim), false, false
 			update.insertReplica(replica)
 			store.protectLocked(id)
 			isTouched[index] = true
@@ -102,6 +103,15 @@ func (store *Store) Confirm(claims []*pb.ExtentClaim) (missing []*pb.ExtentClaim
 // Read fills and verifies run, which must lie within extent. If a block fails its checksum or is
 // unreadable, it returns block.ErrCorrupt, and queues a durable replica for repair or frees a demoted one.
 func (store *Store) Read(extent *pb.Extent, run block.Run) error {
+	return store.readExtent(extent, run, false)
+}
+
+// Use is Read for a reader at this site. It postpones the eviction of a demoted replica.
+func (store *Store) Use(extent *pb.Extent, run block.Run) error {
+	return store.readExtent(extent, run, true)
+}
+
+func (store *Store) readExtent(extent *pb.Extent, run block.Run, isUse bool) error {
 	for {
 		replica, err := store.GetReplica(block.GetID(extent))
 		if err != nil {
@@ -111,6 +121,9 @@ func (store *Store) Read(extent *pb.Extent, run block.Run) error {
 			return fmt.Errorf("%w: %v has length %d, not %d", ErrConflict, block.GetID(extent), stored, extent.Length)
 		}
 		readErr := store.readReplica(replica, run)
+		if readErr == nil && isUse && replica.IsDemoted {
+			return store.RecordUse(block.GetID(extent))
+		}
 		if !errors.Is(readErr, block.ErrCorrupt) {
 			return readErr
 		}
@@ -148,8 +161,8 @@ func (store *Store) markDamaged(observed *pb.ExtentReplica) (isCurrent bool, err
 			return
 		}
 		replica.IsDamaged = true
-		update.setRow(makeExtentKey(prefixReplica, id), replica)
-		update.setRow(makeExtentKey(prefixRepair, id), replica.Claim)
+		update.SetRow(makeExtentKey(prefixReplica, id), replica)
+		update.SetRow(makeExtentKey(prefixRepair, id), replica.Claim)
 	})
 	return isCurrent, err
 }

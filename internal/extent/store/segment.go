@@ -12,6 +12,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/diskio"
 	"github.com/guhl-pictures/roamfs/internal/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/extent/rows"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -95,7 +96,7 @@ func (store *Store) createSegment() (segment uint64, file vfs.File, err error) {
 	err = store.updateIndex(func(update *indexUpdate) {
 		update.state.LastSegment++
 		segment = update.state.LastSegment
-		update.setRow(makeKey(prefixOpenSegment, segment), numberRow(0))
+		update.SetRow(rows.MakeKey(prefixOpenSegment, segment), rows.Number(0))
 	})
 	if err == nil {
 		err = store.SyncIndex()
@@ -127,7 +128,7 @@ func (store *Store) indexRecords(replicas []*pb.ExtentReplica) error {
 		}
 		last := replicas[len(replicas)-1]
 		update.addLiveCount(last.Segment, len(replicas))
-		update.setRow(makeKey(prefixOpenSegment, last.Segment), numberRow(last.RecordOffset+getRecordLength(last)))
+		update.SetRow(rows.MakeKey(prefixOpenSegment, last.Segment), rows.Number(last.RecordOffset+getRecordLength(last)))
 	})
 }
 
@@ -140,7 +141,7 @@ func (store *Store) sealSegment(segment uint64, length int64) error {
 		return err
 	}
 	return store.updateIndex(func(update *indexUpdate) {
-		update.deleteRow(makeKey(prefixOpenSegment, segment))
+		update.DeleteRow(rows.MakeKey(prefixOpenSegment, segment))
 		// An empty range also makes Reclaim check whether the segment has any replica left.
 		update.addGarbage(segment, ByteRange{length, max(0, fileLength-length)})
 	})
@@ -148,8 +149,8 @@ func (store *Store) sealSegment(segment uint64, length int64) error {
 
 func (store *Store) replayOpenSegments() error {
 	var replayErr error
-	err := visitRows(store.index, makeKey(prefixOpenSegment), makeKey(prefixOpenSegment+1), func(key []byte, indexedLength *numberRow) bool {
-		segment := getKeyValue(key, 0)
+	err := rows.Visit(store.index, rows.MakeKey(prefixOpenSegment), rows.MakeKey(prefixOpenSegment+1), func(key []byte, indexedLength *rows.Number) bool {
+		segment := rows.GetKeyValue(key, 0)
 		var length int64
 		if length, replayErr = store.replaySegment(segment, int64(*indexedLength)); replayErr == nil {
 			replayErr = store.sealSegment(segment, length)

@@ -9,7 +9,7 @@
 //   - Each open segment has an index row with the length that has been indexed. Open replays the
 //     records after that length, and then seals the segment. A sealed segment is never appended to.
 //   - The bytes of a record are deallocated only after the removal of its row is durable.
-//   - Each replica has one entry in the log of its shard, or in the eviction queue if it is demoted.
+//   - Each replica has one entry in the log of its shard, or in an eviction queue if it is demoted.
 //     Each put and touch moves the entry to the end of the log.
 //   - A verdict never applies to a replica that was put, touched or confirmed after its Audit began.
 package store
@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/guhl-pictures/roamfs/internal/diskio"
+	"github.com/guhl-pictures/roamfs/internal/extent/rows"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -70,6 +71,10 @@ type Store struct {
 	// audits is guarded by updateMutex.
 	audits map[*Audit]struct{}
 
+	// evictionStarts has, by the prefix of an eviction queue, a sequence below which it has only deleted rows.
+	// It is guarded by updateMutex.
+	evictionStarts map[byte]uint64
+
 	// reclaimMutex serialises Reclaim.
 	reclaimMutex sync.Mutex
 	// hasUnsyncedUpdates and hasGarbage keep an idle store from doing I/O.
@@ -82,7 +87,7 @@ func Open(config Config) (*Store, error) {
 	if config.SegmentBytes == 0 {
 		config.SegmentBytes = defaultSegmentBytes
 	}
-	store := &Store{config: config, audits: map[*Audit]struct{}{}}
+	store := &Store{config: config, audits: map[*Audit]struct{}{}, evictionStarts: map[byte]uint64{}}
 	if err := store.createDirectories(); err != nil {
 		return nil, fmt.Errorf("create extent store %q: %w", config.Directory, err)
 	}
@@ -130,7 +135,7 @@ func (store *Store) createDirectories() error {
 
 func (store *Store) recoverState() error {
 	state := &pb.ExtentStoreState{}
-	if _, err := getRow(store.index, []byte{prefixState}, state); err != nil {
+	if _, err := rows.Get(store.index, []byte{prefixState}, state); err != nil {
 		return err
 	}
 	store.state.Store(state)
@@ -148,7 +153,7 @@ func (store *Store) recoverState() error {
 // have been seen by other nodes, but were lost in a crash or with a newer disk, and are used again.
 func (store *Store) startIncarnation() error {
 	identity := &pb.ExtentStoreIdentity{}
-	isFound, err := getRow(store.index, []byte{prefixIdentity}, identity)
+	isFound, err := rows.Get(store.index, []byte{prefixIdentity}, identity)
 	switch {
 	case err != nil:
 		return err
@@ -164,5 +169,5 @@ func (store *Store) startIncarnation() error {
 	}
 	identity.Incarnation = rand.Uint64()
 	store.identity = identity
-	return store.updateIndex(func(update *indexUpdate) { update.setRow([]byte{prefixIdentity}, identity) })
+	return store.updateIndex(func(update *indexUpdate) { update.SetRow([]byte{prefixIdentity}, identity) })
 }

@@ -146,7 +146,7 @@ func (model *crashModel) runOperation(store *Store, sequence uint64, operation i
 		}
 		return err
 	case 3:
-		return store.EvictDemoted(1)
+		return errors.Join(store.EvictOldestDemoted(false), store.Reclaim())
 	default:
 		defer model.setDurable(sequence, true)
 		return putExtent(store, sequence)
