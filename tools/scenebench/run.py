@@ -11,8 +11,9 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -21,6 +22,10 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent
 IMPORT_STATEMENT = "import pxr.Usd, numpy, OpenImageIO"
 FRAME_COUNT = 192
 TIMEOUT_SECONDS = 900
+LINK_BYTES_PER_SECOND = 125e6
+WARM_ROUND_COUNT = 3
+# No name or attribute that the kernel has cached under a lease outlasts this pause.
+LEASE_SECONDS = 3
 Json = dict[str, Any]
 
 
@@ -55,8 +60,8 @@ class Benchmark:
         return run_command(self.program, "sim", *arguments, "--dir", self.directory / "sim")
 
     def get_root(self, mount_name: str) -> Path:
-        """Return the show's root on a mount, or on the local disk for "local"."""
-        return self.directory / ("local" if mount_name == "local" else f"sim/mnt/{mount_name}/show")
+        """Return the show's root on a mount, on the local disk for "local", or on minimalfs for "minimal"."""
+        return self.directory / (mount_name if mount_name in ("local", "minimal") else f"sim/mnt/{mount_name}/show")
 
     def get_wan_bytes(self) -> int:
         links = json.loads(self.run_sim("status", "--json"))["links"]
@@ -87,6 +92,32 @@ class Benchmark:
         if checksum != expected_checksum:
             sys.exit(f"{name}: expected checksum={expected_checksum}, got {checksum}")
 
+    def measure_import(self, name: str, environment: Path) -> Json:
+        return self.measure_case(name, lambda: run_command(environment / "image/bin/python", "-B", "-c", IMPORT_STATEMENT))
+
+    @contextmanager
+    def mount_minimal_server(self, source: Path) -> Iterator[None]:
+        """Serve source at the root named "minimal"."""
+        program = self.directory / "minimalfs"
+        run_command("go", "-C", SOURCE_DIRECTORY, "build", "-o", program, "./minimalfs")
+        self.get_root("minimal").mkdir(exist_ok=True)
+        with subprocess.Popen([program, source, self.get_root("minimal")], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as server:
+            if not server.stdout or not server.stdout.readline():
+                sys.exit(f"minimalfs did not mount source={source}")
+            yield
+
+    def compare_warm_cases(self, measure: Callable[[str, Any], object], sources: dict[str, Any]) -> None:
+        """Measure each of sources in turn, once to warm it and then WARM_ROUND_COUNT times, and record the median run."""
+        runs: dict[str, list[Json]] = {name: [] for name in sources}
+        for _ in range(1 + WARM_ROUND_COUNT):
+            for name, source in sources.items():
+                time.sleep(LEASE_SECONDS)
+                measure(name, source)
+                runs[name].append(self.results[name])
+        for name, (_, *reports) in runs.items():
+            median_report = sorted(reports, key=lambda report: report["seconds"])[len(reports) // 2]
+            self.results[name] = median_report | {"run_seconds": [report["seconds"] for report in reports]}
+
     def create_show(self, seed: int, scale: float) -> None:
         """Write the library at london and the shots at vancouver, with the programs' own write patterns."""
         for mount_name, part in (("local", "all"), ("vancouver-2", "shots"), ("london-2", "library")):
@@ -108,15 +139,42 @@ class Benchmark:
         self.measure_load("scene_sibling", "tokyo-1", 1)
 
     def measure_software(self) -> None:
-        def measure_import(name: str, environment: Path) -> None:
-            self.measure_case(name, lambda: run_command(environment / "image/bin/python", "-B", "-c", IMPORT_STATEMENT))
-
         copy_tree(self.environment, self.get_root("london-2") / "software")
-        measure_import("import_local_disk", self.environment)
-        measure_import("import_unseen", self.get_root("vancouver-1") / "software")
+        self.measure_import("import_local_disk", self.environment)
+        self.measure_import("import_unseen", self.get_root("vancouver-1") / "software")
         time.sleep(10)
-        measure_import("import_handover", self.get_root("tokyo-1") / "software")
-        measure_import("import_warm", self.get_root("tokyo-1") / "software")
+        self.measure_import("import_handover", self.get_root("tokyo-1") / "software")
+        self.measure_import("import_warm", self.get_root("tokyo-1") / "software")
+
+    def measure_roofline(self) -> None:
+        """Compare warm loads and imports with the local disk and with a minimal FUSE server."""
+        with self.mount_minimal_server(self.get_root("local")):
+            self.compare_warm_cases(lambda name, mount_name: self.measure_load(name, mount_name, 0), {
+                "roofline_scene_local_disk": "local", "roofline_scene_minimal_server": "minimal", "roofline_scene_warm": "tokyo-1",
+            })
+        if not (self.get_root("london-2") / "software").exists():
+            copy_tree(self.environment, self.get_root("london-2") / "software")
+        with self.mount_minimal_server(self.environment):
+            self.compare_warm_cases(self.measure_import, {
+                "roofline_import_local_disk": self.environment,
+                "roofline_import_minimal_server": self.get_root("minimal"),
+                "roofline_import_warm": self.get_root("tokyo-1") / "software",
+            })
+
+    def measure_sealed(self) -> None:
+        """Seal each version of the assets and of their textures, and a copy of the software that nobody has used."""
+        root, software = self.get_root("london-2"), self.get_root("tokyo-1") / "sealed-software"
+        copy_tree(self.environment, root / software.name)
+        run_command(self.program, "seal", root / software.name)
+        versions = [*root.glob("library/*/*/v[0-9]*"), *root.glob("library/*/*/textures/v[0-9]*")]
+        with ThreadPoolExecutor(16) as executor:
+            self.measure_case("seal_versions", lambda: {"count": len(list(executor.map(lambda path: run_command(self.program, "seal", path), versions)))})
+        tree_bytes = sum(path.lstat().st_size for path in self.environment.rglob("*") if not path.is_dir())
+        self.measure_import("sealed_import_unseen", software)["transfer_seconds"] = round(tree_bytes / LINK_BYTES_PER_SECOND, 1)
+        self.compare_warm_cases(self.measure_import, {"sealed_import_local_disk": self.environment, "sealed_import_warm": software})
+        self.compare_warm_cases(lambda name, mount_name: self.measure_load(name, mount_name, 0), {
+            "sealed_scene_local_disk": "local", "sealed_scene_warm": "tokyo-1",
+        })
 
     def measure_farm(self) -> None:
         """Render into a directory that vancouver created, while it follows the job and london publishes."""
@@ -145,7 +203,7 @@ class Benchmark:
 
 def run_benchmark() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("groups", nargs="+", choices=("scene", "software", "farm"))
+    parser.add_argument("groups", nargs="+", choices=("scene", "software", "farm", "roofline", "sealed"))
     parser.add_argument("--program", type=Path, required=True, help="the roamfs binary")
     parser.add_argument("--environment", type=Path, required=True, help="the directory given to setup.sh")
     parser.add_argument("--seed", type=int, default=1)
@@ -157,9 +215,8 @@ def run_benchmark() -> None:
         benchmark.run_sim("up", "--detach", "--sites", 3, "--mounts-per-site", 2)
         try:
             benchmark.create_show(arguments.seed, arguments.scale)
-            measurements = {"scene": benchmark.measure_scene, "software": benchmark.measure_software, "farm": benchmark.measure_farm}
-            for group in arguments.groups:
-                measurements[group]()
+            for group in sorted(arguments.groups, key=lambda group: group == "sealed"):  # It changes the library for good.
+                getattr(benchmark, f"measure_{group}")()
         finally:
             benchmark.run_sim("down")
     print(json.dumps(benchmark.results))
