@@ -2056,7 +2056,7 @@ type ContentChange struct {
 	// inline_content replaces the inline content.
 	InlineContent []byte `protobuf:"bytes,2,opt,name=inline_content,json=inlineContent,proto3,oneof" json:"inline_content,omitempty"`
 	// slices overlay the stored slices. It is sorted, has no overlaps, and names only extents that
-	// were stored under this fence and are durable at their site.
+	// were stored under this fence and are durable at their site, or that have a claim_file.
 	Slices        []*Slice `protobuf:"bytes,3,rep,name=slices,proto3" json:"slices,omitempty"`
 	Size          uint64   `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	MtimeNs       int64    `protobuf:"fixed64,5,opt,name=mtime_ns,json=mtimeNs,proto3" json:"mtime_ns,omitempty"`

@@ -2065,8 +2065,8 @@ type Create struct {
 	Commit *CommitWrite `protobuf:"bytes,10,opt,name=commit,proto3" json:"commit,omitempty"`
 	// attributes is applied to file after commit. It requires acquire_write, and excludes a size and slices.
 	Attributes *SetAttributes `protobuf:"bytes,11,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	// template, if present, has the owners, times, extended attributes, size and slices of the new fragment,
-	// and inline_content its inline content or the target of its link. They exclude the fields from symlink_target on.
+	// template, if present, has the owners, times, extended attributes and size of the new fragment, and inline_content
+	// its inline content or the target of its link. Of the fields from symlink_target on, only acquire_write applies.
 	Template      *Inode `protobuf:"bytes,20,opt,name=template,proto3" json:"template,omitempty"`
 	InlineContent []byte `protobuf:"bytes,21,opt,name=inline_content,json=inlineContent,proto3" json:"inline_content,omitempty"`
 	unknownFields protoimpl.UnknownFields

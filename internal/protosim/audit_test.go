@@ -126,20 +126,20 @@ func (sim *simulation) findMissingAnchor() error {
 	return nil
 }
 
-// listAnchors returns the ancestors of the fragments that site owns.
+// listAnchors returns the sealed roots that site has a copy of, their ancestors, and those of the fragments that it owns.
 func (sim *simulation) listAnchors(site *site) []uint64 {
-	var anchors []uint64
+	anchors := sim.listCopies(site.number)
 	var addParents func(id uint64)
 	addParents = func(id uint64) {
 		for _, link := range sim.model.getCurrent(id).links {
-			if !slices.Contains(anchors, link.id) {
+			if !slices.Contains(anchors, link.id) && sim.model.isReachable(link.id) {
 				anchors = append(anchors, link.id)
 				addParents(link.id)
 			}
 		}
 	}
 	for _, id := range sim.model.ids {
-		if site.getGroup(id).view.IsOwned(id) {
+		if site.getGroup(id).view.IsOwned(id) || slices.Contains(anchors, id) {
 			addParents(id)
 		}
 	}
@@ -158,9 +158,10 @@ func (sim *simulation) findPendingWork() error {
 			counts := []int{
 				len(rows.ListIntentFragments(0, 1)), len(rows.ListDecisions(1)), transferCount,
 				len(rows.ListAnchorRequests(0, 1)), len(rows.ListGatherRequests(0, 1)), group.leader.leader.GetStatus().MovesInFlight,
+				len(rows.ListFreezingDrafts(0, 1)), len(rows.ListIncompleteCopies(0, 1)), len(rows.ListPendingHolders(0, 1)),
 			}
 			if slices.Max(counts) > 0 {
-				return fmt.Errorf("shard %d of site %d has intents, decisions, transfers, anchor requests, gather requests, moves: %v", group.shard, site.number, counts)
+				return fmt.Errorf("shard %d of site %d has intents, decisions, transfers, anchor requests, gather requests, moves, freezes, copies, pending references: %v", group.shard, site.number, counts)
 			}
 		}
 	}
@@ -178,6 +179,9 @@ func (sim *simulation) findGarbage() error {
 		}
 	}
 	for _, key := range sim.extents.listKeys() {
+		if sim.isShared(key) {
+			continue
+		}
 		file := sim.extents.replicas[key].claim.File
 		owners := sim.listOwners(fragment.GetShard(file), []uint64{file})[file]
 		if len(owners) == 0 || !slices.ContainsFunc(owners[0].inode.Slices, func(slice *pb.Slice) bool {

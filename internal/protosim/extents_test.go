@@ -51,6 +51,9 @@ func (model *extentModel) getReplica(site uint32, extent *pb.Extent) *extentRepl
 func (model *extentModel) storeReplica(site uint32, claim *pb.ExtentClaim) {
 	claim = claim.CloneVT()
 	if existing := model.getReplica(site, claim.Extent); existing != nil {
+		if claim.File != existing.claim.File {
+			model.sim.reportViolation("site %d stores %v under another file too: %v", site, existing.claim, claim)
+		}
 		claim.Fence = max(claim.Fence, existing.claim.Fence)
 	}
 	model.sim.writeTrace("store extent at site %d %v", site, claim)
@@ -67,7 +70,7 @@ func (model *extentModel) stageExtents(site *site, claims []*pb.ExtentClaim, don
 		var err error
 		isWaiting := !site.hasQuorum()
 		for _, claim := range claims {
-			switch source := claim.Extent.Site; {
+			switch source := model.findSource(claim.Extent); {
 			case model.getReplica(site.number, claim.Extent) != nil:
 				model.storeReplica(site.number, claim)
 			case site.stageError != nil:
@@ -99,6 +102,16 @@ func (model *extentModel) stageExtents(site *site, claims []*pb.ExtentClaim, don
 		sim.loop.Schedule(sim.drawDuration(100*time.Millisecond), func() { done(err) })
 	}
 	sim.loop.Schedule(sim.drawDuration(100*time.Millisecond), copyMissing)
+}
+
+// findSource returns the site to copy extent from. A shared one is searched for, because its own file may have moved it.
+func (model *extentModel) findSource(extent *pb.Extent) uint32 {
+	for _, site := range model.sim.sites {
+		if extent.ClaimFile != 0 && model.getReplica(extent.Site, extent) == nil && model.getReplica(site.number, extent) != nil {
+			return site.number
+		}
+	}
+	return extent.Site
 }
 
 func (model *extentModel) getTokens(slice *pb.Slice) []uint64 {
@@ -191,6 +204,7 @@ func (model *extentModel) receiveVerdicts(message *pb.Message) {
 			model.sim.counts["freed extent"]++
 			delete(model.replicas, replicaKey{finished.site, fragment.GetExtentID(claim.Extent)})
 			model.sim.checkOwners(fragment.GetShard(claim.File), []uint64{claim.File})
+			model.sim.checkSealedExtents()
 		}
 	}
 }

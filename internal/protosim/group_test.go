@@ -73,6 +73,9 @@ func (group *group) publishCommands(index uint64) {
 		sim.noteStep()
 		sim.checkOwners(group.shard, result.Fragments)
 		sim.counts["handoff"] += min(len(command.GetRelease().GetCandidates()), len(result.Fragments))
+		if draft := command.GetCreateDraft(); draft != nil {
+			sim.model.addDraft(draft, result.Created)
+		}
 		if execute := command.GetExecute(); execute != nil && result.Code == pb.Code_CODE_OK && !result.IsDuplicate && !sim.isRecovering {
 			sim.model.applyExecute(execute, result.Created)
 		}

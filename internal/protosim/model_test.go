@@ -24,6 +24,7 @@ type model struct {
 	lastApplied map[mountSubject]*mutationRecord
 	// lostSiteCount counts the lost sites whose fragments the model no longer has.
 	lostSiteCount int
+	treeModel
 }
 
 type modelFragment struct {
@@ -83,10 +84,13 @@ type mutationRecord struct {
 	startTick, appliedTick, endTick uint64
 	created                         uint64
 	hasFailed                       bool
+	// treeSource is set in the mutations of a seal or an unseal, which keep no lease. It is the tree that they reproduce.
+	treeSource uint64
 }
 
 func newModel(sim *simulation) *model {
 	created := &model{sim: sim, fragments: map[uint64]*modelFragment{}, mutations: map[mutationID]*mutationRecord{}, lastApplied: map[mountSubject]*mutationRecord{}}
+	created.treeModel = newTreeModel()
 	created.addFragment(fragment.RootID, syscall.S_IFDIR|syscall.S_ISVTX|0o777)
 	return created
 }
@@ -142,6 +146,7 @@ func (model *model) applyExecute(command *pb.Execute, created uint64) {
 	sim := model.sim
 	if command.Origin == nil {
 		model.applyFences(command.Operations)
+		model.applyDetachments(command.Operations)
 		return
 	}
 	applied := model.mutations[mutationID{command.Origin.Mount, command.Origin.Sequence}]
@@ -163,6 +168,7 @@ func (model *model) applyExecute(command *pb.Execute, created uint64) {
 	if command.Decision != nil {
 		sim.counts["transaction"]++
 	}
+	model.checkMutable(applied.mutation)
 	model.applyMutation(applied)
 	for _, id := range fragment.ListAffected(applied.mutation) {
 		sim.checkCaches(id)
@@ -173,7 +179,7 @@ func (model *model) applyExecute(command *pb.Execute, created uint64) {
 func (model *model) applyFences(operations []*pb.Operation) {
 	for _, operation := range operations {
 		if fence := operation.GetFenceMount(); fence != nil {
-			if model.sim.counts["fence"]++; model.sim.forbidsErrors {
+			if model.sim.counts["fence"]++; model.sim.forbidsErrors && !model.isHidden[operation.Fragment] {
 				model.sim.reportViolation("live mount %d was fenced on %s", fence.Mount, fragment.Format(operation.Fragment))
 			}
 			delete(model.fragments[operation.Fragment].locks, fence.Mount)
@@ -187,6 +193,12 @@ func (model *model) applyMutation(applied *mutationRecord) {
 		model.addFragment(applied.created, kind.Create.Mode)
 		model.replaceEntry(subject{kind.Create.Directory, string(kind.Create.Name)}, 0, applied.created)
 		model.applyWrites(applied.created, applied.writes)
+		if template := kind.Create.Template; template != nil {
+			model.hideLastFragment()
+			model.applyRestore(applied.created, template.Size, kind.Create.InlineContent, nil)
+		}
+	case *pb.Mutation_Publish:
+		model.applyPublish(kind.Publish, applied.treeSource)
 	case *pb.Mutation_Link:
 		if !model.isLinked(kind.Link.Entry.Child) {
 			model.sim.reportViolation("hard link to the unlinked %s", fragment.Format(kind.Link.Entry.Child))
@@ -232,12 +244,12 @@ func (model *model) replaceEntry(name subject, expected, child uint64) {
 	}
 }
 
-// checkTree checks that id is empty or reachable from the root.
+// checkTree checks that id is empty, reachable from the root or in a detached tree.
 func (model *model) checkTree(id uint64) {
 	if !model.isLinked(id) && len(model.getCurrent(id).entries) == 0 {
 		return
 	}
-	for ancestor, depth := id, 0; ancestor != fragment.RootID; depth++ {
+	for ancestor, depth := id, 0; ancestor != fragment.RootID && !model.isDetached[ancestor]; depth++ {
 		if !model.isLinked(ancestor) || depth > len(model.ids) {
 			model.sim.reportViolation("%s is unreachable: %s is unlinked or in a cycle", fragment.Format(id), fragment.Format(ancestor))
 		}
@@ -256,6 +268,8 @@ func (model *model) applyUpdate(applied *mutationRecord, update *pb.Operation) {
 		edited.size, edited.records = 0, nil
 	case update.GetSetLock() != nil:
 		model.applyLock(id, applied.mutation.Mount, update.GetSetLock().Type)
+	case applied.treeSource != 0 && update.GetCommitWrite().GetChange() != nil:
+		model.applyRestore(id, update.GetCommitWrite().Change.Size, nil, update.GetCommitWrite().Change.Slices)
 	default:
 		model.applyWrites(id, applied.writes)
 	}

@@ -153,6 +153,10 @@ func (model *model) isFailureJustified(failed *mutationRecord, reply *pb.Reply) 
 		return false
 	case reply.Code == pb.Code_CODE_CONFLICT:
 		return mutation.GetCreate() == nil && mutation.GetUpdate() == nil
+	case errno == syscall.EBUSY:
+		return mutation.GetPublish().GetSeal() != nil
+	case errno == syscall.EROFS:
+		return slices.ContainsFunc(affected, model.isReadOnly)
 	case errno == syscall.EEXIST:
 		name := listSubjects(mutation)[0]
 		return hasMatched(name.id, func(candidate *snapshot) bool { return candidate.entries[name.name] != 0 })

@@ -118,7 +118,10 @@ func (mount *mount) buildView(grant *pb.Grant, asked query) view {
 func (mount *mount) walkPath(id uint64) (failure *pb.Reply) {
 	var links []subject
 	for model := mount.sim.model; id != fragment.RootID && model.isLinked(id); id = links[len(links)-1].id {
-		links = append(links, drawElement(mount.sim, model.getCurrent(id).links))
+		// A file can have links in a tree that a sealed one has replaced, and outside it.
+		links = append(links, drawElement(mount.sim, slices.DeleteFunc(slices.Clone(model.getCurrent(id).links), func(link subject) bool {
+			return model.isReachable(id) && !model.isReachable(link.id)
+		})))
 	}
 	for _, link := range slices.Backward(links) {
 		for _, asked := range []query{{}, {name: link.name}} {
@@ -174,6 +177,9 @@ func (mount *mount) sendMutation(record *mutationRecord) *pb.Reply {
 	mount.unresolved = append(mount.unresolved, mutation)
 	record.startTick, sim.model.mutations[mutationID{mount.id, mutation.Sequence}] = sim.takeTick(), record
 	for _, shard := range mount.shards {
+		if record.treeSource != 0 {
+			break
+		}
 		if kept := shard.cache.BeginMutation(mutation, mount.Now()); shard == mount.getShard(affected[0]) {
 			mutation.Kept = kept
 		} else {

@@ -89,7 +89,7 @@ func runPartitionAtRest(sim *simulation, load *workload) {
 	for _, site := range sim.sites {
 		user := sim.startMount(site.number, largeCacheBytes)
 		for _, id := range sim.model.ids {
-			if sim.model.isLinked(id) && sim.findOwner(id) == site.number {
+			if sim.model.isReachable(id) && sim.findOwner(id) == site.number || slices.Contains(sim.listCopies(site.number), id) {
 				user.startTask(func() { user.useByPath(id) })
 			}
 		}
@@ -101,7 +101,7 @@ func runPartitionAtRest(sim *simulation, load *workload) {
 
 func (mount *mount) useByPath(id uint64) {
 	mount.walkPath(id)
-	if mount.readFragment(id, query{list: fragment.IsDirectory(id)}); !fragment.IsDirectory(id) {
+	if mount.readFragment(id, query{list: fragment.IsDirectory(id) && !fragment.IsSealed(id)}); !fragment.IsDirectory(id) {
 		if reply := mount.saveFile(id, true); reply.Code != pb.Code_CODE_OK {
 			mount.sim.reportViolation("mount %d cannot save %s, which its site owns: %v", mount.id, fragment.Format(id), reply)
 		}

@@ -92,6 +92,7 @@ func (sim *simulation) stopTasks() {
 		}
 	}
 	for _, mount := range sim.mounts {
+		mount.isCrashed = true
 		mount.scheduler.Stop()
 	}
 }

@@ -73,7 +73,7 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 	if err != nil {
 		return nil, err
 	}
-	batches := batchReferences(makeReferences(extents, build.draft), 0, false)
+	batches := batchReferences(extents, build.draft, 0)
 	return seal, addReferences(build.cluster, append(batches, batchCopies(extents, build.draft, build.options.CopySites)...))
 }
 
@@ -110,6 +110,8 @@ func publishDraft(cluster Cluster, caller *pb.Credentials, publish *pb.Publish) 
 		return fmt.Errorf("the directory was renamed or replaced meanwhile: %w", syscall.ENOENT)
 	case errors.Is(err, syscall.EHOSTUNREACH), errors.Is(err, syscall.EINTR):
 		return fmt.Errorf("the change took effect whole or not at all: %w", err)
+	case errors.Is(err, syscall.EBUSY):
+		return fmt.Errorf("the directory that gets the tree is being sealed by another command: %w", err)
 	case errors.Is(err, syscall.EIO):
 		return fmt.Errorf("nothing has changed, because the mount was silent or took too long: %w", err)
 	}
@@ -163,43 +165,30 @@ func AdvanceCopies(cluster Cluster, root uint64) (pendingBytes uint64, err error
 }
 
 const (
-	referenceBatchLength = 512
-	// maxCopiedBatchBytes bounds the bytes that one request may have to copy.
-	maxCopiedBatchBytes     = 64 << 20
+	referenceBatchLength    = 512
 	maxConcurrentReferences = 32
 )
-
-func makeReferences(extents []*pb.Extent, holder uint64) []*pb.Reference {
-	references := make([]*pb.Reference, len(extents))
-	for index, extent := range extents {
-		references[index] = &pb.Reference{Extent: extent, Holder: holder}
-	}
-	return references
-}
 
 // batchCopies returns the requests that make each site of siteMask copy those of extents that it lacks.
 func batchCopies(extents []*pb.Extent, root uint64, siteMask uint32) (batches []*pb.AddReferences) {
 	for _, site := range fragment.ListSites(siteMask) {
 		foreign := slices.DeleteFunc(slices.Clone(extents), func(extent *pb.Extent) bool { return extent.Site == site })
-		batches = append(batches, batchReferences(makeReferences(foreign, root), site, true)...)
+		batches = append(batches, batchReferences(foreign, root, site)...)
 	}
 	return batches
 }
 
-// batchReferences groups references by shard, for site or, if that is 0, for the sites of their extents.
-func batchReferences(references []*pb.Reference, site uint32, isDeferred bool) (batches []*pb.AddReferences) {
-	open, copiedBytes := map[shardAddress]*pb.AddReferences{}, map[shardAddress]int{}
-	for _, reference := range references {
-		extent := reference.Extent
-		address := shardAddress{cmp.Or(site, extent.Site), fragment.GetShard(extent.ClaimFile)}
+// batchReferences groups the references of root by shard. They are for copySite or, if that is 0, for the sites of their extents.
+func batchReferences(extents []*pb.Extent, root uint64, copySite uint32) (batches []*pb.AddReferences) {
+	open := map[shardAddress]*pb.AddReferences{}
+	for _, extent := range extents {
+		address := shardAddress{cmp.Or(copySite, extent.Site), fragment.GetShard(extent.ClaimFile)}
 		batch := open[address]
-		if batch == nil || len(batch.References) == referenceBatchLength || copiedBytes[address] >= maxCopiedBatchBytes {
-			batch = &pb.AddReferences{Site: address.site, IsDeferred: isDeferred}
-			open[address], copiedBytes[address], batches = batch, 0, append(batches, batch)
+		if batch == nil || len(batch.References) == referenceBatchLength {
+			batch = &pb.AddReferences{Site: address.site, IsDeferred: copySite != 0}
+			open[address], batches = batch, append(batches, batch)
 		}
-		if batch.References = append(batch.References, reference); extent.Site != address.site && !isDeferred {
-			copiedBytes[address] += int(extent.Length)
-		}
+		batch.References = append(batch.References, &pb.Reference{Extent: extent, Holder: root})
 	}
 	return batches
 }

@@ -15,6 +15,8 @@ const (
 	maxConcurrentCreates = 128
 	// ownerAccess lets a caller with root squash fill a directory, whatever its final mode is.
 	ownerAccess = 0o700
+	// firstFence is the write lease that a fragment is created with.
+	firstFence = 1
 )
 
 // Remove removes name in directory, which is the sealed tree root. The caller has checked that the user may change the name.
@@ -69,17 +71,8 @@ func Unseal(cluster Cluster, caller *pb.Credentials, directory uint64, name stri
 }
 
 func (restore *restorer) fillDraft(top *pb.SealedNode) error {
-	levels, links, files, err := restore.listNames(top)
+	levels, links, err := restore.listNames(top)
 	if err != nil {
-		return err
-	}
-	// A file's extents must be at its site from its creation on.
-	var extents extentSet
-	for _, file := range files {
-		extents.addExtents(fragment.ListExtents(file.Slices)...)
-	}
-	cluster := restore.cluster
-	if err := addReferences(cluster, batchReferences(makeReferences(extents.extents, restore.created[0]), cluster.GetSite(), false)); err != nil {
 		return err
 	}
 	for _, level := range levels {
@@ -90,23 +83,16 @@ func (restore *restorer) fillDraft(top *pb.SealedNode) error {
 	if err := restore.visitNames(links, restore.linkNode); err != nil {
 		return err
 	}
-	var references []*pb.Reference
-	for _, file := range files {
-		references = append(references, makeReferences(fragment.ListExtents(restore.localizeSlices(file.Slices)), restore.getCreated(file.Id))...)
-	}
-	if err := addReferences(cluster, batchReferences(references, cluster.GetSite(), false)); err != nil {
-		return err
-	}
 	directories := slices.DeleteFunc(slices.Concat(levels...), func(name restoredName) bool { return !fragment.IsDirectory(name.entry.Child) })
 	if err := restore.visitNames(directories, func(name restoredName) error { return restore.finishDirectory(name.entry.Child, nil) }); err != nil {
 		return err
 	}
-	cluster.ReportProgress(1, 0)
+	restore.cluster.ReportProgress(1, 0)
 	return restore.finishDirectory(top.Inode.Id, top.Inode.Xattrs)
 }
 
-// listNames returns the first name of each node by depth, the other names, and the files that have slices.
-func (restore *restorer) listNames(top *pb.SealedNode) (levels [][]restoredName, links []restoredName, files []*pb.Inode, err error) {
+// listNames returns the first name of each node by depth, and the other names.
+func (restore *restorer) listNames(top *pb.SealedNode) (levels [][]restoredName, links []restoredName, err error) {
 	isListed := map[uint64]bool{}
 	for next := listEntries(top, "."); len(next) > 0; {
 		var level, children []restoredName
@@ -117,16 +103,13 @@ func (restore *restorer) listNames(top *pb.SealedNode) (levels [][]restoredName,
 			}
 			node, err := restore.tree.decodeNode(name.entry.Child)
 			if err != nil {
-				return nil, nil, nil, err
+				return nil, nil, err
 			}
 			isListed[name.entry.Child], level, children = true, append(level, name), append(children, listEntries(node, name.path)...)
-			if len(node.Inode.Slices) > 0 {
-				files = append(files, node.Inode)
-			}
 		}
 		levels, next = append(levels, level), children
 	}
-	return levels, links, files, nil
+	return levels, links, nil
 }
 
 func listEntries(directory *pb.SealedNode, directoryPath string) (names []restoredName) {
@@ -149,13 +132,6 @@ func (restore *restorer) getCreated(id uint64) uint64 {
 	return restore.created[fragment.GetSealedIndex(id)]
 }
 
-// localizeSlices returns a copy of fileSlices whose extents are at the mount's site.
-func (restore *restorer) localizeSlices(fileSlices []*pb.Slice) []*pb.Slice {
-	local := slices.Clone(fileSlices)
-	state.RelocateExtents(0, local, fragment.ListExtents(local), restore.cluster.GetSite())
-	return local
-}
-
 func (restore *restorer) createNode(name restoredName) error {
 	node, err := restore.tree.decodeNode(name.entry.Child)
 	if err == nil && node.PackedContent != nil {
@@ -165,16 +141,28 @@ func (restore *restorer) createNode(name restoredName) error {
 		return err
 	}
 	template := copyAttributes(node.Inode)
-	template.Slices = restore.localizeSlices(template.Slices)
+	template.Slices = nil
 	create := &pb.Create{
-		Directory: restore.getCreated(name.directory), Name: name.entry.Name, Mode: template.Mode, Rdev: template.Rdev, Template: template, InlineContent: node.Content,
+		Directory: restore.getCreated(name.directory), Name: name.entry.Name, Mode: template.Mode, Rdev: template.Rdev,
+		Template: template, InlineContent: node.Content, AcquireWrite: len(node.Inode.Slices) > 0,
 	}
 	if fragment.IsDirectory(name.entry.Child) {
 		create.Mode |= ownerAccess
 	}
 	reply, err := restore.cluster.Mutate(&pb.Mutation{Credentials: restore.caller, Kind: &pb.Mutation_Create{Create: create}})
 	restore.created[fragment.GetSealedIndex(name.entry.Child)] = reply.GetCreated()
+	if err == nil && create.AcquireWrite {
+		// The owner adds the file's references, and copies the extents that its site lacks.
+		commit := &pb.CommitWrite{Fence: firstFence, Release: true, Change: &pb.ContentChange{Slices: node.Inode.Slices, Size: template.Size, MtimeNs: template.MtimeNs}}
+		err = restore.updateFragment(reply.Created, &pb.Operation{Kind: &pb.Operation_CommitWrite{CommitWrite: commit}})
+	}
 	restore.cluster.ReportProgress(1, template.Size)
+	return err
+}
+
+func (restore *restorer) updateFragment(id uint64, operation *pb.Operation) error {
+	operation.Fragment = id
+	_, err := restore.cluster.Mutate(&pb.Mutation{Credentials: restore.caller, Kind: &pb.Mutation_Update{Update: operation}})
 	return err
 }
 
@@ -199,8 +187,7 @@ func (restore *restorer) finishDirectory(id uint64, xattrs []*pb.Xattr) error {
 	}
 	change := &pb.SetAttributes{Mode: new(node.Inode.Mode), AtimeNs: new(node.Inode.AtimeNs), MtimeNs: new(node.Inode.MtimeNs)}
 	for _, operation := range append(operations, &pb.Operation{Kind: &pb.Operation_SetAttributes{SetAttributes: change}}) {
-		operation.Fragment = restore.getCreated(id)
-		if _, err := restore.cluster.Mutate(&pb.Mutation{Credentials: restore.caller, Kind: &pb.Mutation_Update{Update: operation}}); err != nil {
+		if err := restore.updateFragment(restore.getCreated(id), operation); err != nil {
 			return err
 		}
 	}

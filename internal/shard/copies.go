@@ -19,6 +19,7 @@ const (
 
 // copyPendingExtents makes the extents of the pending references durable at this site. The holders take turns.
 func (leader *Leader) copyPendingExtents() {
+	defer func() { leader.copyFailures = nil }()
 	for holders := leader.view.ListPendingHolders(0, math.MaxInt); len(holders) > 0; holders = leader.view.ListPendingHolders(0, math.MaxInt) {
 		failures := map[uint64]*pb.Reply{}
 		for _, holder := range holders {
@@ -64,7 +65,11 @@ func (leader *Leader) serveCountPending(holder uint64) *pb.Reply {
 	return &pb.Reply{Tree: count}
 }
 
-// serveEnsureCopy relies on collectPins, which keeps the pin on a sealed root for as long as that has a name.
+// isPinOfCopy reports whether directory is a sealed root whose pin is valid or being renewed. That succeeds while it has a name.
+func (leader *Leader) isPinOfCopy(directory uint64) bool {
+	return fragment.IsSealed(directory) && (leader.view.GetPin(directory).GetInode() != nil || leader.view.GetAnchorRequestIndex(directory) != 0)
+}
+
 func (leader *Leader) serveEnsureCopy(root uint64) *pb.Reply {
 	if !leader.isValidID(root) {
 		return makeErrno(syscall.EINVAL)

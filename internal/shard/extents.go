@@ -56,6 +56,14 @@ func (leader *Leader) serveStage(stage *pb.Stage) *pb.Reply {
 	return replyOrSuccess(leader.stageExtents(stage.Claims, pb.Class_CLASS_MIGRATION))
 }
 
+// listUnattachedExtents returns the extents that site must stage before one of its files gets fileSlices:
+// those of other sites in the attached prefix, and those that were stored for other files.
+func listUnattachedExtents(fileSlices []*pb.Slice, site uint32) []*pb.Extent {
+	return fragment.ListExtents(slices.DeleteFunc(slices.Clone(fileSlices), func(slice *pb.Slice) bool {
+		return slice.Extent.ClaimFile == 0 && (slice.Extent.Site == site || slice.FileOffset >= fragment.AttachedLength)
+	}))
+}
+
 // attachExtents brings a file and the extents that a remote writer commits to one site: it moves an
 // idle file without extents to the writer, and otherwise copies the extents here and rewrites the
 // commit. Call unmark after the commit.
@@ -65,7 +73,7 @@ func (leader *Leader) attachExtents(run *execution) (unmark func(), failure *pb.
 	if len(commit.GetChange().GetSlices()) == 0 {
 		return func() {}, nil
 	}
-	detached := state.ListDetachedExtents(commit.Change.Slices, leader.config.Site)
+	detached := listUnattachedExtents(commit.Change.Slices, leader.config.Site)
 	unmark = leader.stagingCounts.markExtents(detached...)
 	if inode := leader.view.GetInode(file); inode != nil && inode.Writer.GetFence() != commit.Fence {
 		return unmark, nil // The commit fails, and its extents may be gone.
@@ -170,7 +178,7 @@ func (leader *Leader) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site
 		return pb.ExtentVerdict_EXTENT_VERDICT_FREE
 	case inode == nil:
 		return pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN
-	case leader.moves[file] != nil || leader.stagingCounts[id] > 0 || inode.Seal != nil || inode.IsDraft:
+	case leader.moves[file] != nil || leader.stagingCounts[id] > 0 || fragment.IsSealed(file):
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 	case inode.Writer != nil && inode.Writer.Fence == claim.Fence:
 		leader.watchIdleHolders(inode)

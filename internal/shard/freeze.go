@@ -30,7 +30,7 @@ type sealing struct {
 }
 
 func newSealing() sealing {
-	return sealing{draftRefusals: map[uint64]*pb.Reply{}, copyFailures: map[uint64]*pb.Reply{}}
+	return sealing{draftRefusals: map[uint64]*pb.Reply{}}
 }
 
 func (leader *Leader) serveTreeRequest(request *pb.Message, tree *pb.TreeRequest) *pb.Reply {
@@ -40,7 +40,7 @@ func (leader *Leader) serveTreeRequest(request *pb.Message, tree *pb.TreeRequest
 	case *pb.TreeRequest_Freeze:
 		return leader.serveRouted(request, leader.serveFreeze, leader.relayToOwner)
 	case *pb.TreeRequest_Thaw:
-		return leader.serveRouted(request, func(*pb.Message) *pb.Reply { return replyOrSuccess(leader.thawDraft(kind.Thaw)) }, leader.relayToOwner)
+		return leader.serveRouted(request, leader.serveThaw, leader.relayToOwner)
 	case *pb.TreeRequest_QueryDraft:
 		return leader.serveRouted(request, leader.serveQueryDraft, leader.relayToOwner)
 	case *pb.TreeRequest_ListWriters:
@@ -97,10 +97,21 @@ func (leader *Leader) serveQueryDraft(request *pb.Message) *pb.Reply {
 	if inode == nil || !state.IsUndecided(inode, leader.view.GetIntents(inode.Id)) {
 		return &pb.Reply{Tree: &pb.TreeReply{IsSealed: inode.GetSeal() != nil}}
 	}
+	for _, intent := range leader.view.GetIntents(inode.Id) {
+		if failure := leader.checkCoordinator(inode.Id, intent); failure != nil {
+			return failure
+		}
+	}
 	if writer := inode.Writer; writer != nil {
 		leader.startWatch(watchKey{inode.Id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, writer.Fence, lease.Duration})
 	}
 	return makeCode(pb.Code_CODE_BUSY)
+}
+
+// serveThaw does not fail, because watchDraft repeats it.
+func (leader *Leader) serveThaw(request *pb.Message) *pb.Reply {
+	leader.thawDraft(request.GetTreeRequest().GetThaw())
+	return new(pb.Reply)
 }
 
 // thawDraft ends or retires this shard's freezes of draft. It fails with CODE_BUSY while that is undecided.
@@ -137,10 +148,16 @@ func (leader *Leader) watchDraft(draft uint64) {
 	})
 }
 
-// waitForThaw waits a little for the end of the freeze of inode. Without mayWait it gives CODE_BUSY
-// instead, because the sealing mount may be waiting for the caller's intents.
-func (leader *Leader) waitForThaw(inode *pb.Inode, mayWait bool) (failure *pb.Reply) {
+// waitForThaw waits a little for the end of the freeze that holds operation back. Without mayWait it gives
+// CODE_BUSY instead, because the sealing mount may be waiting for the caller's intents.
+func (leader *Leader) waitForThaw(inode *pb.Inode, operation *pb.Operation, mayWait bool) (failure *pb.Reply) {
 	draft := inode.Freeze.Draft
+	if fragment.IsSealed(operation.Draft) { // The other draft may be waiting for the freezes of this one.
+		if failure = leader.thawDraft(draft); failure.GetCode() == pb.Code_CODE_BUSY {
+			return makeErrno(syscall.EBUSY)
+		}
+		return failure
+	}
 	leader.watchDraft(draft)
 	switch refusal := leader.draftRefusals[draft]; {
 	case refusal != nil:

@@ -172,7 +172,9 @@ func (leader *Leader) executeOwn(operations ...*pb.Operation) (*state.Result, *p
 
 func (leader *Leader) attemptExecution(run *execution) (*state.Result, *pb.Reply) {
 	local, participants := leader.partitionOperations(run)
-	if failure := leader.clearObstacles(local, run.origin, true); failure != nil {
+	if failure := leader.clearObstacles(local, run.origin, true); failure.GetCode() == pb.Code_CODE_ERRNO {
+		return leader.recordFailure(run, failure)
+	} else if failure != nil {
 		return nil, failure
 	}
 	leased := listLeasedFragments(local)
@@ -217,7 +219,7 @@ func (leader *Leader) clearObstacles(operations []*pb.Operation, origin *pb.Orig
 				failure = makeCode(pb.Code_CODE_BUSY)
 			}
 		case inode != nil && state.FindObstacle(inode, nil, operation, origin) == state.FreezeObstacle:
-			failure = leader.waitForThaw(inode, mayWaitForIntents)
+			failure = leader.waitForThaw(inode, operation, mayWaitForIntents)
 		case inode != nil && state.FindObstacle(inode, nil, operation, origin) == state.WriterObstacle:
 			leader.recallWriter(inode.Id, inode.Writer)
 		default:

@@ -119,7 +119,7 @@ func (leader *Leader) purgeOrphans(orphans []uint64, askedCreator uint64) {
 		if creator, isIdle := leader.findIdleOrphan(id); isIdle && creator == askedCreator && leader.moves[id] == nil {
 			operations = append(operations, &pb.Operation{Fragment: id, Kind: &pb.Operation_Purge{Purge: new(pb.Purge)}})
 			defer leader.orphans.purging.markFragment(id)()
-			if fragment.IsSealed(id) || fragment.IsDirectory(id) && leader.view.GetInode(id).GetIsDraft() {
+			if fragment.IsSealed(id) {
 				holders = append(holders, id)
 			}
 		}

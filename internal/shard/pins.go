@@ -190,7 +190,7 @@ func (leader *Leader) dropUnusedRevocations(directories []uint64) []uint64 {
 }
 
 // listUnusedPins returns the directories that have no child at this site, are not being pinned, and
-// whose owner is not suspect. The pin on a sealed root belongs to a copy.
+// whose owner is not suspect.
 func (leader *Leader) listUnusedPins(directories []uint64) []uint64 {
 	if len(directories) == 0 {
 		return nil
@@ -202,7 +202,7 @@ func (leader *Leader) listUnusedPins(directories []uint64) []uint64 {
 	children, isComplete := leader.findChildren(leader.listShards(), &pb.FindChildren{Links: links})
 	return slices.DeleteFunc(directories, func(directory uint64) bool {
 		ownerSite := leader.locateFragment(directory).Site
-		return !isComplete || fragment.IsSealed(directory) || leader.isLocked(lockKey{lockPin, directory, 0}) ||
+		return !isComplete || leader.isPinOfCopy(directory) || leader.isLocked(lockKey{lockPin, directory, 0}) ||
 			leader.isSuspect(ownerSite) && ownerSite != 0 && !leader.isRepaired(ownerSite) ||
 			slices.ContainsFunc(children, func(child *pb.ChildLink) bool { return child.Directory == directory })
 	})

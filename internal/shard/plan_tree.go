@@ -40,7 +40,7 @@ func planPublish(publish *pb.Publish) ([]*pb.Operation, syscall.Errno) {
 
 // planRestore is planCreate with Create.template.
 func planRestore(create *pb.Create, parent *pb.Inode) ([]*pb.Operation, syscall.Errno) {
-	template, plain := create.Template, &pb.Create{Directory: create.Directory, Name: create.Name, Mode: create.Mode, Rdev: create.Rdev}
+	template, plain := create.Template, &pb.Create{Directory: create.Directory, Name: create.Name, Mode: create.Mode, Rdev: create.Rdev, AcquireWrite: create.AcquireWrite}
 	fileType := create.Mode & syscall.S_IFMT
 	if fileType == syscall.S_IFLNK {
 		plain.SymlinkTarget = create.InlineContent
@@ -49,15 +49,15 @@ func planRestore(create *pb.Create, parent *pb.Inode) ([]*pb.Operation, syscall.
 	if errno != 0 {
 		return nil, errno
 	}
-	if fileType != syscall.S_IFREG && (len(template.Slices) > 0 || template.Size != uint64(len(plain.SymlinkTarget))) || !areValidXattrs(template.Xattrs) {
+	if fileType != syscall.S_IFREG && template.Size != uint64(len(plain.SymlinkTarget)) || !areValidXattrs(template.Xattrs) {
 		return nil, syscall.EINVAL
 	}
 	created := operations[1].GetCreateInode()
 	created.InlineContent, created.KeepsTimes = create.InlineContent, true
 	inode := created.Inode
 	inode.Mode, inode.Uid, inode.Gid, inode.AtimeNs, inode.MtimeNs = fileType|create.Mode&0o7777, template.Uid, template.Gid, template.AtimeNs, template.MtimeNs
-	inode.Xattrs, inode.Size, inode.Slices = template.Xattrs, template.Size, template.Slices
-	return operations, checkContent(&pb.ContentChange{Size: inode.Size, InlineContent: create.InlineContent, Slices: inode.Slices})
+	inode.Xattrs, inode.Size = template.Xattrs, template.Size
+	return operations, checkContent(&pb.ContentChange{Size: inode.Size, InlineContent: create.InlineContent})
 }
 
 func areValidXattrs(xattrs []*pb.Xattr) bool {

@@ -104,7 +104,7 @@ func areConflicting(prepared, operation *pb.Operation) bool {
 	switch {
 	case operation.GetSetLock() != nil || operation.GetFenceMount() != nil:
 		return false
-	case !fragment.IsDirectory(operation.Fragment) || isDirectoryRemoval(prepared) || isDirectoryRemoval(operation):
+	case !fragment.IsDirectory(operation.Fragment) || isDirectoryRemoval(prepared) || isDirectoryRemoval(operation) || prepared.GetPublishDraft() != nil:
 		return true
 	case prepared.GetCheckParent() != nil:
 		return operation.GetChangeLink() != nil
