@@ -86,9 +86,6 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			if use == SizeToKernel && pages.revocationCount == 1 && pages.waitingCount == 1 && pages.hasGrace() {
 				isCovered = true // The recall waits for the READ that needs this lookup.
 			}
-			if use == SizeToKernel && pages.writeCount > 0 {
-				isCovered = false // The write may extend a page that this size pads, or that a thread holds.
-			}
 			needsSize := use == SizeToKernel || use == SizeFromKernel && (hasUsers && !isCovered || pages.size.mayExceed(attributes.Size))
 			mayIgnore = !needsSize && node.sent.hasPermissions(attributes)
 			mayLower, isContended = isCovered && pages.size.mayExceed(attributes.Size), getNow() < node.contendedUntil

@@ -44,7 +44,6 @@ type Leases interface {
 	GetAttributes(ctx context.Context, id uint64) (volume.Attributes, error)
 	AcquireReadLease(ctx context.Context, file uint64) error
 	GetLeaseHorizon(file uint64) clock.Instant
-	PrefetchRange(ctx context.Context, file, offset uint64, length int)
 }
 
 // SetBackend must precede the first request.

@@ -17,9 +17,6 @@ import (
 // padded page while it waits for them.
 const fillOrderTimeout = 5 * time.Millisecond
 
-// prefetchLength is how much is fetched while a READ waits for the lease of a contended file.
-const prefetchLength = 1 << 20
-
 // ReadFunc is volume.Handle.Read.
 type ReadFunc func(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
 
@@ -28,8 +25,6 @@ type fill struct {
 	byteRange
 	// isCovered states that it is reading under a lease, so a recall gives it fillTimeout to finish.
 	isCovered bool
-	// hasBytes states that it has read under that lease.
-	hasBytes bool
 	// isOutdated states that a drop has left out its pages since it began to read.
 	isOutdated bool
 	// wakeup ends its wait for a lease.
@@ -41,12 +36,9 @@ type fill struct {
 func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, read ReadFunc, buffer []byte, offset uint64) (int, error) {
 	current := &fill{byteRange: byteRange{offset, offset + uint64(len(buffer))}, wakeup: make(chan struct{}, 1)}
 	cache.updateNode(file, func(node *node) { node.pages.fills = append(node.pages.fills, current) })
-	for wait, attempt := cache.beginLeaseWait(file), 0; ; attempt++ {
+	for wait := cache.beginLeaseWait(file); ; {
 		length, err := cache.attemptFill(ctx, file, thread, current, func() (int, volume.Attributes, error) { return read(ctx, buffer, offset) }, wait.start)
 		if errors.Is(err, errNotCovered) {
-			if attempt == 1 { // The file is contended. One turn among its writers must suffice for the next READs too.
-				go cache.backend.PrefetchRange(ctx, file, offset, prefetchLength)
-			}
 			if err = wait.waitForLease(ctx, current.wakeup); err == nil {
 				continue
 			}
@@ -72,7 +64,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 			return
 		}
 		isCovered = node.pages.isFinishingLookups || cache.extendCover(file, &node.pages, horizon, invalidationCount)
-		current.isCovered, current.isOutdated, current.hasBytes = isCovered, false, false
+		current.isCovered, current.isOutdated = isCovered, false
 	})
 	if isDrained {
 		return 0, nil
@@ -84,7 +76,6 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	isShort := uint64(length) < current.end-current.start
 	// The kernel pads a short reply with zeros. If it ignores the reply's size, they are data up to its own.
 	if err == nil && isShort {
-		cache.updateNode(file, func(*node) { current.hasBytes = true })
 		err = cache.lowerSize(ctx, &attributes, receivedAt, uncover)
 	}
 	if err == nil && isShort {
@@ -101,7 +92,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		case current.isOutdated || !current.isCovered:
 			err = errNotCovered
 		}
-		if current.isCovered, current.hasBytes = false, false; err != nil {
+		if current.isCovered = false; err != nil {
 			return
 		}
 		if !pages.mayExist && pages.writeCount == 0 {

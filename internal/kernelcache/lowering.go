@@ -42,11 +42,6 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 		time.Sleep(delay)
 		return errNotCovered
 	}
-	cache.updateNode(file, func(node *node) { node.pages.size.loweringCallCount++ })
-	defer cache.updateNode(file, func(node *node) { node.pages.size.loweringCallCount-- })
-	if !cache.waitForLastPage(file, attributes.Size) {
-		return errNotCovered
-	}
 	start := getNow()
 	kernelSize, err := cache.refreshKernelSize(ctx, file)
 	switch {
@@ -58,7 +53,7 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		if kernelSize > attributes.Size {
-			err = pages.recordMismatch(file)
+			err = pages.size.recordMismatch(file)
 			return
 		}
 		isUnchanged := pages.revocationCount == 0 && pages.recallCount <= invalidationCount && !pages.size.isTruncatedSince(start)
@@ -69,25 +64,10 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 	return err
 }
 
-// waitForLastPage reports whether no write is in progress, and the page that size ends in has no READ that still
-// lacks its bytes. A lookup would wait for that READ, which fails if the file is extended meanwhile.
-func (cache *Cache) waitForLastPage(file, size uint64) (isReady bool) {
-	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
-		isReady = pages.writeCount == 0 && !slices.ContainsFunc(pages.fills, func(current *fill) bool { return !current.hasBytes && current.isPaddedAt(size) })
-		if !isReady {
-			pages.wakeFills(0)
-		}
-		return !isReady
-	})
-	return isReady
-}
-
 // recordMismatch returns the error of a lookup that the kernel has ignored. It ignores all of them
 // until a truncation has dropped its pages, which waits for the READ. Only a failure of that ends the wait.
-func (pages *pageState) recordMismatch(file uint64) error {
-	size := &pages.size
-	mayBeTruncating := size.truncatedAt != 0 && pages.writeCount == 0 // A write holds the lock that a truncation needs.
-	if size.mismatchCount == 0 || !mayBeTruncating || size.isTruncatedSince(size.mismatchedAt) {
+func (size *sizeState) recordMismatch(file uint64) error {
+	if size.mismatchCount == 0 || size.isTruncatedSince(size.mismatchedAt) {
 		size.mismatchCount, size.mismatchedAt = 0, getNow()
 	}
 	if size.mismatchCount++; size.mismatchCount < minMismatchCount || getNow() < size.mismatchedAt.addDuration(mismatchTimeout) {
@@ -148,10 +128,7 @@ func (cache *Cache) finishLookups(file uint64) {
 
 // isZeroedByLookup reports whether a lookup in progress may overwrite some of filled with zeros.
 func (size *sizeState) isZeroedByLookup(filled byteRange) bool {
-	return slices.ContainsFunc(size.lookups, func(lookup *sizeLookup) bool { return filled.isPaddedAt(lookup.size) })
-}
-
-// isPaddedAt reports whether the range has the page whose rest the kernel fills with zeros if the file has size.
-func (pages byteRange) isPaddedAt(size uint64) bool {
-	return size%uint64(os.Getpagesize()) != 0 && pages.start < size && size < pages.end
+	return slices.ContainsFunc(size.lookups, func(lookup *sizeLookup) bool {
+		return lookup.size%uint64(os.Getpagesize()) != 0 && filled.start < lookup.size && lookup.size < filled.end
+	})
 }

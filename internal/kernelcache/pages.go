@@ -1,8 +1,8 @@
 package kernelcache
 
 import (
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -134,9 +134,6 @@ type WriteStart struct {
 
 // BeginWrite precedes a write that bypasses the page cache. FinishWrite must follow.
 func (cache *Cache) BeginWrite(file, kernelOffset uint64) (start WriteStart) {
-	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
-		return pages.size.loweringCallCount+len(pages.size.lookups) > 0 || slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.hasBytes })
-	})
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
 		node.pages.writeCount++
@@ -175,7 +172,7 @@ func (cache *Cache) FinishWrite(file, offset, kernelOffset uint64, length int) {
 		cache.dropRange(file, byteRange{offset, offset + uint64(length)})
 	}
 	if mustSettle {
-		cache.settleLocalGrowth(file)
+		time.Sleep(localSettleDuration)
 	}
 	cache.updateNode(file, func(node *node) {
 		if node.pages.writeCount--; length > 0 {

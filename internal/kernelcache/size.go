@@ -52,8 +52,6 @@ type sizeState struct {
 	mismatchedAt  instant
 	// lookups are those of lowerSize that were answered and have not returned.
 	lookups []*sizeLookup
-	// loweringCallCount counts the calls of lowerSize that need a lookup.
-	loweringCallCount int
 	// imposedUntil is the time by which the kernel has applied the replies that would replace even a later marker.
 	imposedUntil instant
 	markTimer    *time.Timer
@@ -257,7 +255,12 @@ func (cache *Cache) markSize(file uint64) {
 		return
 	}
 	time.Sleep(settleTime.getRemainingTime())
-	waitForReaders(readers, settleDuration)
+	for thread, repliedAt := range readers {
+		time.Sleep(repliedAt.addDuration(settleDuration).getRemainingTime())
+		for getNow() < repliedAt.addDuration(ReplyMargin) && isThreadRunnable(thread) {
+			time.Sleep(localSettleDuration)
+		}
+	}
 	var marker uint64
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
@@ -271,28 +274,6 @@ func (cache *Cache) markSize(file uint64) {
 		}
 	})
 	cache.notifySize(file, marker)
-}
-
-// waitForReaders gives each thread minDuration after its reply, and longer while it is runnable.
-func waitForReaders(readers map[uint32]instant, minDuration time.Duration) {
-	for thread, repliedAt := range readers {
-		time.Sleep(repliedAt.addDuration(minDuration).getRemainingTime())
-		for getNow() < repliedAt.addDuration(ReplyMargin) && isThreadRunnable(thread) {
-			time.Sleep(localSettleDuration)
-		}
-	}
-}
-
-// settleLocalGrowth precedes the reply to a write past the padded page of file, which has been dropped. A thread
-// that waits for a READ past the end may still hold that page, and reads the size afterwards.
-func (cache *Cache) settleLocalGrowth(file uint64) {
-	var readers map[uint32]instant
-	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
-		readers = maps.Clone(pages.size.readers)
-		return pages.wakeFills(pages.size.announced)
-	})
-	time.Sleep(localSettleDuration)
-	waitForReaders(readers, localSettleDuration)
 }
 
 // isThreadRunnable reports whether thread has or waits for a processor. Otherwise it has used its latest reply.

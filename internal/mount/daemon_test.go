@@ -49,10 +49,9 @@ func TestMain(m *testing.M) {
 // Daemon is the RPC service of the process that serves the mount.
 type Daemon struct {
 	*fusedev.Device
-	backend         *memoryBackend
-	fs              *fileSystem
-	requestCounts   [fusedev.OpcodeCount]atomic.Int64
-	failedReadCount atomic.Int64
+	backend       *memoryBackend
+	fs            *fileSystem
+	requestCounts [fusedev.OpcodeCount]atomic.Int64
 	// nextDelay applies to one reply, between computing and writing it.
 	nextDelay atomic.Pointer[ReplyDelay]
 	isDelayed chan struct{}
@@ -75,10 +74,10 @@ type ReplyDelay struct {
 	Duration time.Duration
 }
 
-// Counts are the numbers of requests by opcode, of Handle.Sync calls and of READ requests that failed.
+// Counts are the numbers of requests by opcode and of Handle.Sync calls.
 type Counts struct {
-	Requests           [fusedev.OpcodeCount]int64
-	Syncs, FailedReads int64
+	Requests [fusedev.OpcodeCount]int64
+	Syncs    int64
 }
 
 func runDaemon(mountPoint string) error {
@@ -108,9 +107,6 @@ func runDaemon(mountPoint string) error {
 			daemon.requestCounts[request.Opcode].Add(1)
 		}
 		errno := daemon.fs.serveRequest(request)
-		if request.Opcode == fusedev.OpRead && errno != 0 {
-			daemon.failedReadCount.Add(1)
-		}
 		if delay := daemon.nextDelay.Load(); delay != nil && delay.Opcode == request.Opcode && daemon.nextDelay.CompareAndSwap(delay, nil) {
 			daemon.isDelayed <- struct{}{}
 			time.Sleep(delay.Duration)
@@ -160,7 +156,7 @@ func (daemon *Daemon) TakeCounts(_ bool, counts *Counts) error {
 	for opcode := range counts.Requests {
 		counts.Requests[opcode] = daemon.requestCounts[opcode].Swap(0)
 	}
-	counts.Syncs, counts.FailedReads = daemon.backend.syncCount.Swap(0), daemon.failedReadCount.Swap(0)
+	counts.Syncs = daemon.backend.syncCount.Swap(0)
 	return nil
 }
 

@@ -78,8 +78,6 @@ func (backend *memoryBackend) AcquireReadLease(ctx context.Context, file uint64)
 	return err
 }
 
-func (*memoryBackend) PrefetchRange(context.Context, uint64, uint64, int) {}
-
 // checkConnection refuses a read of a file during a cut.
 func (backend *memoryBackend) checkConnection(id uint64) error {
 	backend.mutex.Lock()

@@ -19,11 +19,6 @@ func (volume *Volume) AcquireReadLease(ctx context.Context, file uint64) error {
 	return err
 }
 
-// PrefetchRange brings length bytes of file into the block cache, with or without a lease.
-func (volume *Volume) PrefetchRange(ctx context.Context, file, offset uint64, length int) {
-	_, _ = volume.readFile(ctx, file, make([]byte, length), offset, nil, nil) // A later read reports the error.
-}
-
 // GetLeaseHorizon returns the time until which another mount's change of file is preceded by a call of
 // the Invalidator, or 0. It never waits for a request, and it keeps the lease renewed.
 func (volume *Volume) GetLeaseHorizon(file uint64) clock.Instant {
