@@ -60,11 +60,20 @@ func (client *Client) checkNameChange(found location) error {
 }
 
 // resolvePath walks path. Only its last component may be missing.
-func (client *Client) resolvePath(ctx context.Context, path string, follows bool) (found location, err error) {
+func (client *Client) resolvePath(ctx context.Context, path string, follows bool) (location, error) {
+	found, err := client.walkPath(ctx, path, follows)
+	if err == nil && found.inode.IsPathOnly {
+		found.inode, err = client.volume.GetAttributes(ctx, found.inode.ID)
+	}
+	return found, err
+}
+
+// walkPath is resolvePath, except that the times of directories may be outdated.
+func (client *Client) walkPath(ctx context.Context, path string, follows bool) (found location, err error) {
 	if path == "" {
 		return found, syscall.ENOENT
 	}
-	root, err := client.volume.GetAttributes(ctx, fragment.RootID)
+	root, err := client.volume.GetPermissions(ctx, fragment.RootID)
 	ancestors := append(make([]volume.Attributes, 0, 16), root)
 	for symlinkCount := 0; err == nil; {
 		directory := ancestors[len(ancestors)-1]
@@ -84,7 +93,7 @@ func (client *Client) resolvePath(ctx context.Context, path string, follows bool
 		}
 		processGate.waitForAdmission() // One reply can wake thousands of calls at this component.
 		var entry volume.Entry
-		entry, err = client.volume.Lookup(ctx, directory.ID, found.name)
+		entry, err = client.volume.LookUpForWalk(ctx, directory.ID, found.name)
 		found.inode = entry.Attributes
 		switch isLast := strings.Trim(path, "/") == ""; {
 		case err != nil:

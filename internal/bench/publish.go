@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,8 +19,6 @@ const (
 	assetCount       = 20
 	assetFileCount   = 5
 	publishPeriod    = time.Second
-	siteReadRate     = 100
-	siteLatestRate   = 5
 	maxReadP99Millis = 20
 	// localAllowance is the time that a target leaves for the work within the sites.
 	localAllowance = 50 * time.Millisecond
@@ -134,13 +133,11 @@ func checkVersion(path string, minVersion, maxVersion int) error {
 	return err
 }
 
-// readUnchanged probes a missing name of an asset, as a resolver does, and reads a file of its first version.
-func readUnchanged(root string, asset, file int) error {
-	override := formatAssetPath(root, asset) + "/override.usda"
-	if _, err := os.Stat(override); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("stat of the missing %q returned %v", override, err)
+func checkMissing(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("%q is not reported as missing", path), err)
 	}
-	return checkVersion(fmt.Sprintf("%s/v1/%d.usda", formatAssetPath(root, asset), file), 1, 1)
+	return nil
 }
 
 // checkSameTime fails unless destinationSite shows the modification time that sourceSite does.
@@ -160,23 +157,36 @@ type library struct {
 	versions [assetCount]atomic.Int64
 }
 
-// startReaders has each site but sourceSite read unchanged files, and files through the latest links.
-func (r publishRun) startReaders(ctx context.Context, assets *library) (unchanged, latest []*pacedLoad) {
+// libraryRead is one kind of read, which each site but sourceSite makes rate times a second.
+type libraryRead struct {
+	name string
+	rate float64
+	// isUnchanged states that no publish changes the result.
+	isUnchanged bool
+	run         func(assetPath string, publishedVersion, file int) error
+}
+
+var libraryReads = []libraryRead{
+	{"unchanged files", 100, true, func(assetPath string, _, file int) error {
+		return checkVersion(fmt.Sprintf("%s/v1/%d.usda", assetPath, file), 1, 1)
+	}},
+	{"missing names", 50, true, func(assetPath string, _, _ int) error { return checkMissing(assetPath + "/override.usda") }},
+	{"latest files", 5, false, func(assetPath string, publishedVersion, file int) error {
+		return checkVersion(fmt.Sprintf("%s/latest/%d.usda", assetPath, file), publishedVersion, math.MaxInt)
+	}},
+}
+
+func (r publishRun) startReaders(ctx context.Context, assets *library, read libraryRead) (loads []*pacedLoad) {
 	for index, site := range r.topology.GetSiteNames()[1:] {
-		root := r.getPath(site, 1, assets.name)
-		random, latestRandom := rand.New(rand.NewPCG(r.Seed, uint64(2*index))), rand.New(rand.NewPCG(r.Seed, uint64(2*index+1)))
-		unchanged = append(unchanged, startPacedLoad(ctx, siteReadRate, func() loadOperation {
+		root, random := r.getPath(site, 1, assets.name), rand.New(rand.NewPCG(r.Seed+uint64(read.rate), uint64(index)))
+		loads = append(loads, startPacedLoad(ctx, read.rate, func() loadOperation {
 			asset, file := drawAsset(random), random.IntN(assetFileCount)
-			return func(context.Context) error { return readUnchanged(root, asset, file) }
-		}))
-		latest = append(latest, startPacedLoad(ctx, siteLatestRate, func() loadOperation {
-			asset := drawAsset(latestRandom)
 			return func(context.Context) error {
-				return checkVersion(formatAssetPath(root, asset)+"/latest/0.usda", int(assets.versions[asset].Load()), int(r.Duration/publishPeriod)+2)
+				return read.run(formatAssetPath(root, asset), int(assets.versions[asset].Load()), file)
 			}
 		}))
 	}
-	return unchanged, latest
+	return loads
 }
 
 // measurePublishes calls publish, which returns the directory that it has changed, while the other sites read.
@@ -188,22 +198,26 @@ func (r publishRun) measurePublishes(ctx context.Context, name string, publish f
 			return err
 		}
 	}
-	unchanged, latest := r.startReaders(ctx, assets)
-	loads := slices.Concat(unchanged, latest)
-	defer stopLoads(loads...)
+	var loads [][]*pacedLoad
+	for _, read := range libraryReads {
+		loads = append(loads, r.startReaders(ctx, assets, read))
+	}
 	time.Sleep(4 * settleDelay)
 	start, changed := time.Now(), name
 	publishes, err := r.repeatTimed(ctx, func(int) error { return r.checkSameTime(changed) }, func(index int) (err error) {
 		changed, err = publish(assets, index)
 		return err
 	})
-	stopLoads(loads...)
-	reads, latestReads := summarizeLoads(start, time.Now(), unchanged...), summarizeLoads(start, time.Now(), latest...)
-	r.report.Latencies[name+": unchanged file"], r.report.Latencies[name+": latest file"] = reads, latestReads
-	r.report.addPromise(name+": no read is stale", reads.Succeeded == reads.getTotal() && latestReads.Succeeded == latestReads.getTotal(),
-		"%s; through latest %s, p99 %g ms", reads.formatCounts(), latestReads.formatCounts(), latestReads.P99Millis)
-	r.report.addTarget(fmt.Sprintf("%s: p99 for unchanged files is at most %d ms", name, maxReadP99Millis), reads.P99Millis <= maxReadP99Millis,
-		"median %g ms, p99 %g ms, longest %g ms", reads.P50Millis, reads.P99Millis, reads.MaxMillis)
+	stopLoads(slices.Concat(loads...)...)
+	for index, read := range libraryReads {
+		summary, title := summarizeLoads(start, time.Now(), loads[index]...), name+": "+read.name
+		r.report.Latencies[title] = summary
+		r.report.addPromise(title+" are current", summary.Succeeded == summary.getTotal(), "%s; p99 %g ms", summary.formatCounts(), summary.P99Millis)
+		if read.isUnchanged {
+			r.report.addTarget(fmt.Sprintf("%s take at most %d ms, p99", title, maxReadP99Millis), summary.P99Millis <= maxReadP99Millis,
+				"median %g ms, p99 %g ms, longest %g ms", summary.P50Millis, summary.P99Millis, summary.MaxMillis)
+		}
+	}
 	r.addMedianTarget(name+": one publish", publishes, 2*r.Link.RTT+localAllowance)
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -46,6 +47,9 @@ type object struct {
 	lastUse clock.Instant
 	// pin is nil unless the object is a path pin.
 	pin *pb.Grant
+	// path is nil unless the object is a part of a directory: its path, or missingName.
+	path        *pathState
+	missingName string
 
 	content    []byte
 	hasContent bool
@@ -203,6 +207,9 @@ func (cache *Cache) Accept(grantorSite uint32, reply *pb.Reply) Invalidation {
 		if grant.Stamp != 0 && !grant.IsPatch && (session == nil || !cache.storeGrant(session, grant)) {
 			grant.Stamp = 0
 		}
+		if grant.PathStamp != 0 && session != nil {
+			cache.storeParts(session, grant)
+		}
 		if grant.PinStamp != 0 && session != nil {
 			cache.storePin(session, grantorSite, grant)
 		}
@@ -287,8 +294,15 @@ func (cache *Cache) updateUsage(cached *object) {
 	cache.evictObjects(cache.maxBytes, cached)
 }
 
-// Forget discards the lease and the data of id.
+// Forget discards the lease and the data of id, and of its parts.
 func (cache *Cache) Forget(id uint64) {
+	if fragment.HasParts(id) {
+		cache.deleteObject(fragment.GetPathKey(id))
+	}
+	cache.deleteObject(id)
+}
+
+func (cache *Cache) deleteObject(id uint64) {
 	cached := cache.objects[id]
 	if cached == nil {
 		return

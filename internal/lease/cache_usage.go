@@ -26,7 +26,7 @@ func (cache *Cache) evictObjects(maxBytes int, spared *object) {
 		victim := element.Value.(*object)
 		element = element.Prev()
 		if victim != spared {
-			cache.Forget(victim.inode.Id)
+			cache.deleteObject(victim.inode.Id)
 		}
 	}
 }

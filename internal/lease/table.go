@@ -53,6 +53,7 @@ type Table struct {
 	sessions map[Holder]*Session
 	// holders lists, by fragment, the sessions that have a lease or an unacknowledged recall.
 	holders    map[uint64]map[*Session]struct{}
+	parts      partIndex
 	withUnsent []*Session
 	lastNumber uint64
 	lastStamp  uint64
@@ -133,11 +134,15 @@ func (table *Table) unlinkHolder(id uint64, session *Session) {
 	}
 	if delete(table.holders[id], session); len(table.holders[id]) == 0 {
 		delete(table.holders, id)
+		table.parts.deleteKey(id)
 	}
 }
 
 // HasRecalls reports whether the session has unacknowledged recalls.
 func (session *Session) HasRecalls() bool { return len(session.recalls) > 0 }
+
+// IsRecalled reports whether the session has an unacknowledged recall of id.
+func (session *Session) IsRecalled(id uint64) bool { return session.recalls[id].stamp != 0 }
 
 // GetStamp returns the stamp of the session's lease on id, or 0.
 func (session *Session) GetStamp(id uint64) uint64 { return session.leases[id].stamp }

@@ -62,8 +62,11 @@ func (table *Table) RecallOwner(ownerSite uint32) []uint64 {
 	return slices.Sorted(maps.Keys(recalled))
 }
 
-// Drop removes the lease of session on id without a recall.
+// Drop removes the leases of session on id and on its parts without a recall.
 func (table *Table) Drop(session *Session, id uint64) {
+	for _, key := range table.ListParts(id) {
+		table.Drop(session, key)
+	}
 	if session.GetStamp(id) != 0 {
 		delete(session.leases, id)
 		table.leaseCount--

@@ -14,6 +14,8 @@ import (
 type Backend interface {
 	kernelcache.Leases
 	Lookup(ctx context.Context, directory uint64, name string) (volume.Entry, error)
+	LookUpForWalk(ctx context.Context, directory uint64, name string) (volume.Entry, error)
+	GetPermissions(ctx context.Context, id uint64) (volume.Attributes, error)
 	GetCachedAttributes(id uint64) (volume.Attributes, bool)
 	SetAttributes(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error)
 	Create(ctx context.Context, caller *pb.Credentials, directory uint64, name string, mode uint32, flags int) (volume.Entry, Handle, error)

@@ -24,7 +24,7 @@ func (fs *fileSystem) lookUpName(request request) error {
 	_, name, _ := parseName[fuse.InHeader](request)
 	var entry volume.Entry
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
-		entry, err = fs.backend.Lookup(uninterruptible, name.Directory, name.Name)
+		entry, err = fs.backend.LookUpForWalk(uninterruptible, name.Directory, name.Name)
 		return entry.Attributes, err
 	}, kernelcache.SizeUnused, request.Pid)
 	if err != nil {
@@ -200,7 +200,7 @@ func (fs *fileSystem) prepareMove(move *dentryMove) error {
 	if move.from.DirectoryNodeID == move.to.DirectoryNodeID {
 		return nil
 	}
-	entry, err := fs.backend.Lookup(uninterruptible, fs.cache.GetFragmentID(move.from.DirectoryNodeID), move.from.Name)
+	entry, err := fs.backend.LookUpForWalk(uninterruptible, fs.cache.GetFragmentID(move.from.DirectoryNodeID), move.from.Name)
 	move.child = entry.Attributes.ID
 	return err
 }

@@ -25,9 +25,9 @@ type fetchTable struct {
 }
 
 type fetchKey struct {
-	id   uint64
-	name string
-	list bool
+	id           uint64
+	name         string
+	list, isWalk bool
 }
 
 // fetch is one Read request.
@@ -114,7 +114,7 @@ func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View
 		case isSender:
 			err = shard.runFetch(ctx, id, query, current)
 		default:
-			err = current.waitForResult(ctx, fetchKey{id, query.Name, query.List})
+			err = current.waitForResult(ctx, fetchKey{id, query.Name, query.List, query.IsWalk})
 		}
 		if err != nil {
 			return View{}, err
@@ -124,12 +124,23 @@ func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View
 		}
 		if current.number > lastEarlierNumber && current.grant.GetInode().GetId() == id {
 			if view, isAnswered := buildView(current.grant, query); isAnswered {
+				shard.advanceTimes(&view)
 				return view, nil
 			}
 		}
 		if isSender && current.read.KnownDataVersion == 0 {
 			return View{}, fmt.Errorf("the reply for %s lacks the requested entries or content: %w", fragment.Format(id), syscall.EIO)
 		}
+	}
+}
+
+// advanceTimes keeps a view with IsPathOnly from being older than the session's last lease.
+func (shard *shard) advanceTimes(view *View) {
+	if !view.IsPathOnly {
+		return
+	}
+	if retained, _ := shard.session.GetRetained(view.Inode.Id); retained.GetVersion() > view.Inode.Version {
+		view.Inode = retained
 	}
 }
 
@@ -151,7 +162,7 @@ func (current *fetch) waitForResult(ctx context.Context, subject fetchKey) error
 func (shard *shard) joinFetchLocked(id uint64, query Query, isRepeated, mayWaitForMutations bool) (view View, current *fetch, isSender bool) {
 	now := clock.Now()
 	table := &shard.fetches
-	subject := fetchKey{id, query.Name, query.List}
+	subject := fetchKey{id, query.Name, query.List, query.IsWalk}
 	key := subject
 	if retained, _ := shard.cache.GetRetained(id); retained == nil && !isRepeated {
 		key = fetchKey{id: id} // The first reply is likely to answer every query.

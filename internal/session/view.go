@@ -20,6 +20,8 @@ type Query struct {
 	NeedsLease bool
 	// IsExact keeps a miss from bringing other fragments, and inline content that was not asked for.
 	IsExact bool
+	// IsWalk, without List, accepts a View with IsPathOnly.
+	IsWalk bool
 	// Link is the name that led to a file, if the caller knows it. It selects the siblings that a miss brings.
 	Link Link
 }
@@ -41,6 +43,8 @@ type View struct {
 	Content []byte
 	// IsPinned means that a path pin answered. Only the permissions and the link of Inode are then current.
 	IsPinned bool
+	// IsPathOnly is Grant.is_path_only: the times and counts of Inode may be outdated, and Entry, unless it is nil.
+	IsPathOnly bool
 	// Horizon is the end of the lease, or 0 if the view must not be cached.
 	Horizon clock.Instant
 	// IsMiss reports that the call waited for a request.
@@ -114,8 +118,10 @@ func (session *Session) Forget(id uint64) {
 
 // buildView answers query from grant, without a lease, if grant has the parts that it asks for.
 func buildView(grant *pb.Grant, query Query) (view View, isAnswered bool) {
-	view = View{Inode: grant.Inode, OwnerSite: grant.OwnerSite, Content: grant.InlineContent, IsPinned: grant.IsPinned}
+	view = View{Inode: grant.Inode, OwnerSite: grant.OwnerSite, Content: grant.InlineContent, IsPinned: grant.IsPinned, IsPathOnly: grant.IsPathOnly}
 	switch {
+	case grant.IsPathOnly && !query.IsWalk:
+		return View{}, false
 	case query.Name != "":
 		index, isListed := SearchEntries(grant.Entries, query.Name)
 		if !grant.HasAllEntries {

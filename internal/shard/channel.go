@@ -76,7 +76,7 @@ func (leader *Leader) releaseMoves(peer *peer, batch []*move) (releasedCount int
 		ids[index], command.Candidates = attempt.candidate.Fragment, append(command.Candidates, attempt.candidate)
 	}
 	destination := lease.Holder{Site: peer.site}
-	frozen := leader.freezeFragments(ids, func(uint64) *lease.Session { return leader.table.GetSession(destination) })
+	frozen := leader.freezeForHandoff(ids, peer.site)
 	frozen.recalled = nil // A handoff is not contention.
 	defer frozen.thawFragments()
 	leader.status.MovesRecalling += len(batch)

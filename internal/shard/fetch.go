@@ -103,6 +103,7 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, MaxExtraContent: original.MaxExtraContent,
 		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original.Extras), NeedsLease: original.NeedsLease,
 	}
+	read.IsWalk = original.IsWalk && mount == 0
 	extraBytes := max(original.ExtraBytes, original.SiteExtraBytes)
 	leader.trimExtras(read, int(extraBytes))
 	if inFlight := leader.fetches[id]; len(read.Extras) > 0 || len(original.Extras) == 0 && (inFlight == nil || !inFlight.hasExtras) {
@@ -156,7 +157,7 @@ func (leader *Leader) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Re
 		leader.acceptReply(site, reply)
 		leader.unleased.RecordGrant(reply.Grants[0], leader.env.Now())
 		if grant := reply.Grants[0]; leader.cache.Complete(grant, read) {
-			grant.Stamp = 0
+			grant.Stamp, grant.PathStamp, grant.NameStamp = 0, 0, 0
 			return &pb.Reply{Grants: []*pb.Grant{grant}}
 		}
 		read = read.CloneVT()

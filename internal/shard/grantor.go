@@ -299,14 +299,16 @@ type freeze struct {
 	ids    []uint64
 	thaws  []func()
 	// recalled is the part of ids that had leases.
-	recalled  []uint64
+	recalled []uint64
+	// partKeys are the parts of ids that were recalled.
+	partKeys  []uint64
+	partThaws []func()
 	startedAt clock.Instant
 	duration  time.Duration
 }
 
-// freezeFragments stops grants on ids and starts to recall their leases. getExempt returns the
-// session whose lease on a fragment is kept, or nil.
-func (leader *Leader) freezeFragments(ids []uint64, getExempt func(id uint64) *lease.Session) *freeze {
+// freezeWholeFragments is freezeFragments without the parts of directories.
+func (leader *Leader) freezeWholeFragments(ids []uint64, getExempt func(id uint64) *lease.Session) *freeze {
 	frozen := &freeze{leader: leader, ids: ids, startedAt: leader.env.Now()}
 	for _, id := range ids {
 		frozen.thaws = append(frozen.thaws, leader.frozen.markFragment(id))
@@ -328,6 +330,7 @@ func (frozen *freeze) waitForHolders(waitForEarlierTerms func()) {
 	if len(frozen.ids) > 0 {
 		waitForEarlierTerms()
 		frozen.leader.waitForRecalls(frozen.ids)
+		frozen.leader.waitForRecalls(frozen.partKeys)
 		frozen.duration = frozen.leader.env.Now().Sub(frozen.startedAt)
 	}
 }
@@ -335,6 +338,9 @@ func (frozen *freeze) waitForHolders(waitForEarlierTerms func()) {
 func (frozen *freeze) thawFragments() {
 	leader := frozen.leader
 	now := leader.env.Now()
+	for _, thaw := range frozen.partThaws {
+		thaw()
+	}
 	for index, id := range frozen.ids {
 		frozen.thaws[index]()
 		leader.changed.Notify(id)

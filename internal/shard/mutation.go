@@ -47,6 +47,7 @@ func (leader *Leader) serveMutation(request *pb.Message, mutation *pb.Mutation) 
 func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	mutation, receivedAt := request.GetMutation(), leader.env.Now()
 	defer leader.acquireLock(lockKey{lockMutation, mutation.Mount, mutation.Sequence})()
+	leader.dropReleasedLeases(request)
 	leader.recordMutator(request.Fragment, mutation.Mount)
 	defer leader.recordMutator(request.Fragment, mutation.Mount)
 	// Writers take turns, and so does a change of attributes, which a stream of writers would starve. The
@@ -179,7 +180,7 @@ func (leader *Leader) attemptExecution(run *execution) (*state.Result, *pb.Reply
 	}
 	leased := listLeasedFragments(local)
 	leader.recallGuesses(leased, run.origin)
-	frozen := leader.freezeFragments(leased, run.getExempt)
+	frozen := leader.freezeOperations(local, run.getExempt)
 	defer frozen.thawFragments()
 	unmark, failure := leader.revokePins(local)
 	defer unmark()

@@ -33,7 +33,7 @@ func (leader *Leader) servePrepare(request *pb.Message) *pb.Reply {
 	if failure := leader.clearObstacles(prepare.Operations, prepare.Origin, false); failure != nil {
 		return failure
 	}
-	frozen := leader.freezeFragments(listLeasedFragments(prepare.Operations), func(id uint64) *lease.Session { return leader.findKeepingSession(mount, id, kept) })
+	frozen := leader.freezeOperations(prepare.Operations, func(id uint64) *lease.Session { return leader.findKeepingSession(mount, id, kept) })
 	defer frozen.thawFragments()
 	unmark, failure := leader.revokePins(prepare.Operations)
 	defer unmark()

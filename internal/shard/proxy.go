@@ -50,8 +50,8 @@ func (leader *Leader) acceptReply(site uint32, reply *pb.Reply) {
 	// The sender releases a fragment to this site without a recall, so a transfer can overtake its grant.
 	mayBeOvertaken := len(reply.Grants) > 0 && leader.view.GetReceived(site) > reply.OutboxEnd
 	for _, grant := range reply.Grants {
-		if grant.Stamp != 0 && mayBeOvertaken && leader.hasMovedSince(grant.Inode) {
-			grant.Stamp = 0
+		if grant.Stamp|grant.PathStamp != 0 && mayBeOvertaken && leader.hasMovedSince(grant.Inode) {
+			grant.Stamp, grant.PathStamp = 0, 0
 		}
 		leader.changed.Notify(grant.Inode.Id)
 	}
@@ -113,6 +113,9 @@ func (leader *Leader) propagateRecalls(site uint32, session uint64, invalidation
 func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 	id, read := request.Fragment, request.GetRead()
 	leader.enrollReader(getHolder(request.From))
+	if reply := leader.readByPathLease(request); reply != nil {
+		return reply
+	}
 	if read.NeedsLease {
 		defer leader.demandLease(id)()
 		leader.waitUntilThawed(id)
@@ -237,7 +240,7 @@ func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
 		Mount: original.Mount, Site: original.Site, Sequence: original.Sequence, Floor: original.Floor, Abandoned: original.Abandoned,
 		Credentials: original.Credentials, Kind: original.Kind, KeptElsewhere: original.KeptElsewhere,
 	}
-	mutation.Kept = leader.cache.BeginMutation(mutation, leader.env.Now())
+	mutation.Kept, mutation.Released = leader.cache.BeginMutation(mutation, leader.env.Now()), leader.cache.ReleaseLeases(listChangedParts(mutation))
 	reply, site := leader.callOwner(&pb.Message{Class: request.Class, Fragment: request.Fragment, Body: &pb.Message_Mutation{Mutation: mutation}})
 	leader.waitForLeaderLease()
 	leader.cache.EndMutation(mutation, reply)

@@ -38,9 +38,10 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	leader.noticeRead(inode, mount)
 	session := leader.getSession(holder)
 	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site}
-	if state.FindLeaseConflict(intents) == nil {
+	if state.FindLeaseConflict(intents) == nil && !leader.isEarlyRefresh(request) {
 		leader.stampGrant(grant, session, mount)
 	}
+	leader.stampParts(grant, session, read.Name, intents)
 	isKnown := read.KnownDataVersion == inode.DataVersion
 	var entries []*pb.Entry
 	switch {

@@ -9,19 +9,23 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
-// Lookup resolves name in directory. A missing name is no error: Entry.Attributes.ID is then 0.
-func (volume *Volume) Lookup(ctx context.Context, directory uint64, name string) (Entry, error) {
+func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name string, isWalk bool) (Entry, error) {
 	if err := validateName(Name{directory, name}); err != nil {
 		return Entry{}, err
 	}
 	var goneChild uint64
-	for {
-		found, err := volume.findEntry(ctx, Name{directory, name}, goneChild != 0)
+	for mayGuess := true; ; mayGuess = false {
+		found, err := volume.findEntry(ctx, directory, session.Query{Name: name, Uncached: goneChild != 0, IsWalk: mayGuess})
 		child := found.Entry.GetChild()
 		if err != nil || child == 0 {
 			return Entry{Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
 		}
-		view, attributes, err := volume.readAttributes(ctx, child, session.Query{Link: session.Link{Directory: directory, Name: name}})
+		view, attributes, err := volume.readAttributes(ctx, child, session.Query{
+			Link: session.Link{Directory: directory, Name: name}, IsWalk: isWalk && fragment.IsDirectory(child),
+		})
+		if found.IsPathOnly && (err != nil || !volume.hasLink(ctx, view, Name{directory, name})) {
+			continue
+		}
 		if errors.Is(err, syscall.ESTALE) && child != goneChild {
 			goneChild = child // It was removed or replaced after its entry was read.
 			continue
@@ -41,8 +45,9 @@ func (volume *Volume) Lookup(ctx context.Context, directory uint64, name string)
 	}
 }
 
-// findEntry returns the entry of name, which may be a buffered create.
-func (volume *Volume) findEntry(ctx context.Context, name Name, isUncached bool) (session.View, error) {
+// findEntry returns the entry of query.Name, which may be a buffered create.
+func (volume *Volume) findEntry(ctx context.Context, directory uint64, query session.Query) (session.View, error) {
+	name := Name{directory, query.Name}
 	// A committed create enters the session's cache before it leaves the writer, so this order cannot miss it.
 	if writer := volume.states.findState(name.Directory).directoryWriter.Load(); writer != nil {
 		if view, isBuffered := writer.peekEntry(name.Name); isBuffered {
@@ -52,7 +57,7 @@ func (volume *Volume) findEntry(ctx context.Context, name Name, isUncached bool)
 			return session.View{}, err
 		}
 	}
-	return volume.readView(ctx, name.Directory, session.Query{Name: name.Name, Uncached: isUncached})
+	return volume.readView(ctx, directory, query)
 }
 
 // ListDirectory returns a snapshot of directory.

@@ -25,6 +25,8 @@ type Attributes struct {
 	Horizon clock.Instant
 	// BufferHorizon is, with IsBuffered, the end of the lease until which only this mount can change the file, or 0.
 	BufferHorizon clock.Instant
+	// IsPathOnly reports that the times and the link count of a directory may be outdated. Horizon is then 0.
+	IsPathOnly bool
 	// IsSealed reports that the inode is in a sealed tree. Its attributes and bytes never change, so they
 	// may be cached beyond Horizon.
 	IsSealed bool
