@@ -101,3 +101,15 @@ check_mutant lease-end-after-resumption AfterShortCut 'stale or wrong read' \
 
 check_mutant shared-ancestor-walk LinearInDepth 'anchor requests|after the faults ended' \
   shard/anchors.go 'found && walk.parent == parent' 'false && found && walk.parent == parent'
+
+check_mutant path-lease-recall RandomRuns 'stale or wrong read' \
+  shard/path_leases.go 'change.changesPath = true' ''
+
+check_mutant name-lease-recall RandomRuns 'stale or wrong read' \
+  shard/path_leases.go 'recalled = marked' ''
+
+check_mutant name-lease-of-writer PathLeasesEnd 'stale or wrong read' \
+  shard/path_leases.go 'change.changesAllNames = true' ''
+
+check_mutant path-lease-after-move PathLeasesEnd 'stale or wrong read' \
+  lease/cache.go 'cache.deleteObject(fragment.GetPathKey(id))' ''

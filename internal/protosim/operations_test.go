@@ -61,7 +61,7 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 	minVersion := mount.returnedVersions[id]
 	read := &pb.Read{
 		Name: []byte(asked.name), List: asked.list, Content: !fragment.IsDirectory(id), Uncached: asked.isUncached,
-		KnownDataVersion: cache.GetKnownDataVersion(id), NeedsLease: asked.needsLease,
+		KnownDataVersion: cache.GetKnownDataVersion(id), NeedsLease: asked.needsLease, IsWalk: asked.isWalk,
 	}
 	if !asked.isUncached && sim.drawChance(0.3) {
 		mount.addExtras(id, read)
@@ -77,7 +77,9 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 		} else if reply.Code != pb.Code_CODE_OK {
 			return view{}, reply
 		}
-		if grant := reply.Grants[0]; cache.Complete(grant, read) {
+		if grant := reply.Grants[0]; grant.IsPathOnly {
+			return mount.finishWalk(grant, asked, startTick)
+		} else if cache.Complete(grant, read) {
 			result = mount.buildView(grant, asked)
 			sim.model.checkView(mount, id, startTick, asked, result)
 			mount.checkVersion(result.inode, minVersion)
@@ -124,7 +126,7 @@ func (mount *mount) walkPath(id uint64) (failure *pb.Reply) {
 		})))
 	}
 	for _, link := range slices.Backward(links) {
-		for _, asked := range []query{{}, {name: link.name}} {
+		for _, asked := range []query{{isWalk: true}, {name: link.name, isWalk: true}} {
 			if _, failure := mount.readFragment(link.id, asked); failure != nil {
 				return failure
 			}

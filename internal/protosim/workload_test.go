@@ -105,6 +105,7 @@ func (load *workload) readRandomly(mount *mount) {
 		asked.list = fragment.IsDirectory(id) && sim.drawChance(0.6)
 	}
 	asked.needsLease = !fragment.IsDirectory(id) && !asked.isPrefetch && mount.sim.takeTick()%4 == 0
+	asked.isWalk = fragment.IsDirectory(id) && !asked.list && mount.sim.takeTick()%3 != 0
 	mount.readFragment(id, asked)
 }
 
