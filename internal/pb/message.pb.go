@@ -1246,7 +1246,9 @@ type Read struct {
 	// that the grant has a lease although mutations stream in. No recall may wait for such a read.
 	NeedsLease bool `protobuf:"varint,14,opt,name=needs_lease,json=needsLease,proto3" json:"needs_lease,omitempty"`
 	// is_walk, for a directory and without list, accepts a grant with is_path_only.
-	IsWalk        bool `protobuf:"varint,70,opt,name=is_walk,json=isWalk,proto3" json:"is_walk,omitempty"`
+	IsWalk bool `protobuf:"varint,70,opt,name=is_walk,json=isWalk,proto3" json:"is_walk,omitempty"`
+	// is_local_only fails the read with EAGAIN if it would have to wait for another site's reply.
+	IsLocalOnly   bool `protobuf:"varint,71,opt,name=is_local_only,json=isLocalOnly,proto3" json:"is_local_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1382,6 +1384,13 @@ func (x *Read) GetNeedsLease() bool {
 func (x *Read) GetIsWalk() bool {
 	if x != nil {
 		return x.IsWalk
+	}
+	return false
+}
+
+func (x *Read) GetIsLocalOnly() bool {
+	if x != nil {
+		return x.IsLocalOnly
 	}
 	return false
 }
@@ -4507,7 +4516,7 @@ const file_message_proto_rawDesc = "" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xe1\x03\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\x85\x04\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -4528,7 +4537,8 @@ const file_message_proto_rawDesc = "" +
 	"maxListing\x12\x1f\n" +
 	"\vneeds_lease\x18\x0e \x01(\bR\n" +
 	"needsLease\x12\x17\n" +
-	"\ais_walk\x18F \x01(\bR\x06isWalk\"Y\n" +
+	"\ais_walk\x18F \x01(\bR\x06isWalk\x12\"\n" +
+	"\ris_local_only\x18G \x01(\bR\visLocalOnly\"Y\n" +
 	"\x04Push\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1f\n" +

@@ -61,7 +61,7 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 	minVersion := mount.returnedVersions[id]
 	read := &pb.Read{
 		Name: []byte(asked.name), List: asked.list, Content: !fragment.IsDirectory(id), Uncached: asked.isUncached,
-		KnownDataVersion: cache.GetKnownDataVersion(id), NeedsLease: asked.needsLease, IsWalk: asked.isWalk,
+		KnownDataVersion: cache.GetKnownDataVersion(id), NeedsLease: asked.needsLease, IsWalk: asked.isWalk, IsLocalOnly: asked.isLocalOnly,
 	}
 	if !asked.isUncached && sim.drawChance(0.3) {
 		mount.addExtras(id, read)
@@ -72,7 +72,8 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 			message.Class = pb.Class_CLASS_PREFETCH
 		}
 		reply := mount.callShard(message)
-		if reply.Code == pb.Code_CODE_ERRNO && (!asked.isPrefetch || reply.Errno != uint32(syscall.EBUSY)) {
+		isDeclined := asked.isPrefetch && reply.Errno == uint32(syscall.EBUSY) || asked.isLocalOnly && reply.Errno == uint32(syscall.EAGAIN)
+		if reply.Code == pb.Code_CODE_ERRNO && !isDeclined {
 			sim.reportViolation("read of %s by mount %d failed: %v", fragment.Format(id), mount.id, reply)
 		} else if reply.Code != pb.Code_CODE_OK {
 			return view{}, reply

@@ -19,11 +19,11 @@ func (mount *mount) finishWalk(grant *pb.Grant, asked query, startTick uint64) (
 	}
 	mount.sim.counts["read by a path lease"]++
 	if result = mount.buildView(grant, asked); result.child != 0 {
-		child, _ := mount.readFragment(result.child, query{isWalk: fragment.IsDirectory(result.child)})
+		child, _ := mount.readFragment(result.child, query{isWalk: fragment.IsDirectory(result.child), isLocalOnly: true})
 		if !slices.ContainsFunc(child.inode.GetLinks(), func(link *pb.ParentLink) bool {
 			return link.Directory == directory && string(link.Name) == asked.name
 		}) {
-			mount.sim.counts["wrong guess of an entry"]++
+			mount.sim.counts["unproven guess of an entry"]++
 			asked.isWalk = false
 			return mount.readFragment(directory, asked)
 		}
@@ -44,6 +44,9 @@ func (sim *simulation) startChangingDirectory() *changingDirectory {
 	sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
 	directory := &changingDirectory{sim: sim, writer: sim.startMount(1, largeCacheBytes), reader: sim.startMount(2, largeCacheBytes)}
 	directory.id, _ = directory.writer.createPopulated("library")
+	usage := &directory.reader.getShard(directory.id).usage
+	*usage = append(*usage, &pb.Usage{Directory: directory.id, OwnerSite: 1, FirstReads: 1})
+	sim.runFor(time.Second)
 	for range 2 {
 		directory.walkNames()
 		directory.addName()
@@ -115,21 +118,23 @@ func TestPathLeasesEndBeforeWhatTheyCoverChanges(t *testing.T) {
 		"rename": func(d *changingDirectory) { d.writer.renameEntry(subject{d.id, "a"}, subject{d.id, "b"}, false) },
 		"remove": func(d *changingDirectory) { d.writer.removeEntry(subject{d.id, "a"}) },
 		"buffered creates": func(d *changingDirectory) {
-			for range 8 {
-				d.writer.createBuffered(d.id)
+			d.writer.startTask(func() { d.writer.createBuffered(d.id) })
+			for d.sim.model.getCurrent(d.id).entries["b"] == 0 {
+				d.writer.scheduler.Sleep(time.Millisecond)
 			}
 		},
 		"mode after two moves": func(d *changingDirectory) {
-			d.writer.requestMove([]uint64{d.id}, 2, true)
+			d.writer.moveFragments(2, d.id)
 			changeMode(d)
-			d.writer.requestMove([]uint64{d.id}, 1, true)
+			d.writer.moveFragments(1, d.id)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(sim *simulation) {
 				directory := sim.startChangingDirectory()
 				directory.writer.runTask(func() { change(directory) })
-				directory.reader.runTask(func() { directory.reader.readFragment(directory.id, query{name: "b", isWalk: true}) })
+				// A reader that has had no lease gets its answers from the site.
+				directory.reader = sim.startMount(2, largeCacheBytes)
 				directory.walkNames()
 			})
 		})

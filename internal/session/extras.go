@@ -96,7 +96,7 @@ func (shard *shard) buildReadLocked(id uint64, query Query, now clock.Instant) *
 	read := &pb.Read{
 		Name: []byte(query.Name), List: query.List, Content: query.Content, Uncached: query.Uncached,
 		KnownDataVersion: shard.cache.GetKnownDataVersion(id), NeedsLease: query.NeedsLease,
-		IsWalk: query.IsWalk && fragment.IsDirectory(id),
+		IsWalk: query.IsWalk, IsLocalOnly: query.IsLocalOnly,
 	}
 	if query.IsExact || query.Uncached {
 		return read

@@ -22,6 +22,8 @@ type Query struct {
 	IsExact bool
 	// IsWalk, without List, accepts a View with IsPathOnly.
 	IsWalk bool
+	// IsLocalOnly fails with EAGAIN instead of sending a request to another site.
+	IsLocalOnly bool
 	// Link is the name that led to a file, if the caller knows it. It selects the siblings that a miss brings.
 	Link Link
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
@@ -107,7 +108,7 @@ func (leader *Leader) freezeOperations(operations []*pb.Operation, getExempt fun
 }
 
 func isAddition(operation *pb.Operation) bool {
-	return operation.GetSetEntry().GetEntry().GetChild() != 0
+	return operation.GetSetEntry().GetEntry().GetFileType() != 0
 }
 
 // pushPathLeases sends the path of directory to each peer whose lease on it is being recalled. The recall follows it.
@@ -201,8 +202,10 @@ func (leader *Leader) readByPathLease(request *pb.Message) *pb.Reply {
 		return nil
 	}
 	if len(read.Name) > 0 {
-		entry := leader.findWalkedEntry(id, read.Name)
-		if entry == nil {
+		entry := leader.cache.GuessEntry(id, read.Name)
+		if leader.cache.IsMissing(id, read.Name, now) {
+			entry = &pb.Entry{Name: read.Name}
+		} else if entry == nil {
 			return nil
 		}
 		grant.Entries = []*pb.Entry{entry}
@@ -213,16 +216,18 @@ func (leader *Leader) readByPathLease(request *pb.Message) *pb.Reply {
 	return &pb.Reply{Grants: []*pb.Grant{grant}}
 }
 
-// findWalkedEntry returns a leased missing entry, a guess that the mount must verify, or nil.
-func (leader *Leader) findWalkedEntry(directory uint64, name []byte) *pb.Entry {
-	now := leader.env.Now()
-	if leader.cache.IsMissing(directory, name, now) {
-		return &pb.Entry{Name: name}
+// readLocally serves Read.is_local_only, by which a mount verifies a guessed entry. After a failure it asks
+// the owner for that entry. The reply to that brings a file, and a directory is fetched meanwhile.
+func (leader *Leader) readLocally(request *pb.Message) *pb.Reply {
+	id := request.Fragment
+	if leader.waitForLeaderLease(); leader.view.IsOwned(id) {
+		return makeCode(pb.Code_CODE_NOT_OWNER)
 	}
-	guess := leader.cache.GuessEntry(directory, name)
-	// A recalled file may have been replaced. The owner's reply has the entry and its file in one round trip.
-	if recalled, _ := leader.cache.GetRetained(guess.GetChild()); recalled != nil && !fragment.IsDirectory(recalled.Id) && !leader.cache.HasLink(recalled.Id, directory, string(name), now) {
-		return nil
+	if reply := leader.readCached(request); reply != nil {
+		return reply
 	}
-	return guess
+	if fragment.IsDirectory(id) && !leader.fetches[id].isUsableFor(request.Class) {
+		leader.startFetch(id, request.GetRead(), getReader(request), request.Class)
+	}
+	return makeErrno(syscall.EAGAIN)
 }

@@ -116,6 +116,9 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 	if reply := leader.readByPathLease(request); reply != nil {
 		return reply
 	}
+	if read.IsLocalOnly {
+		return leader.readLocally(request)
+	}
 	if read.NeedsLease {
 		defer leader.demandLease(id)()
 		leader.waitUntilThawed(id)

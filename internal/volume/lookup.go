@@ -21,7 +21,7 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 			return Entry{Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
 		}
 		view, attributes, err := volume.readAttributes(ctx, child, session.Query{
-			Link: session.Link{Directory: directory, Name: name}, IsWalk: isWalk && fragment.IsDirectory(child),
+			Link: session.Link{Directory: directory, Name: name}, IsWalk: isWalk && fragment.IsDirectory(child), IsLocalOnly: found.IsPathOnly,
 		})
 		if found.IsPathOnly && (err != nil || !volume.hasLink(ctx, view, Name{directory, name})) {
 			continue
