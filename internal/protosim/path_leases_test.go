@@ -45,7 +45,7 @@ func (sim *simulation) startChangingDirectory() *changingDirectory {
 	directory := &changingDirectory{sim: sim, writer: sim.startMount(1, largeCacheBytes), reader: sim.startMount(2, largeCacheBytes)}
 	directory.id, _ = directory.writer.createPopulated("library")
 	usage := &directory.reader.getShard(directory.id).usage
-	*usage = append(*usage, &pb.Usage{Directory: directory.id, OwnerSite: 1, FirstReads: 1})
+	*usage = append(*usage, &pb.Usage{Directory: directory.id, OwnerSite: 1, PassiveUses: 1})
 	sim.runFor(time.Second)
 	for range 2 {
 		directory.walkNames()
