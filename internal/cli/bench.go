@@ -27,6 +27,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchSharedDirectoryCommand(),
 		newBenchNodeKillCommand(),
 		newBenchInterferenceCommand(),
+		newBenchSealCommand(),
 	)
 }
 

@@ -78,6 +78,9 @@ func writeFsckReport(table io.Writer, report *fsck.Report) {
 		fmt.Fprintf(table, "incomplete files\t%d\n", report.IncompleteFiles)
 	}
 	writeRepairReport(table, report.Repair)
+	if report.SealedTrees > 0 {
+		fmt.Fprintf(table, "sealed trees\t%d\n", report.SealedTrees)
+	}
 	for _, description := range report.Unreachable {
 		fmt.Fprintln(table, "not audited:", description)
 	}

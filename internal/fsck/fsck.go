@@ -6,8 +6,8 @@
 // instant at which all of their parts held together.
 //
 // Invariants:
-//   - Memory is bounded by maxSuspectCount, by maxParentCount directories with their ancestors, and by
-//     one page per site and concurrent shard.
+//   - Memory is bounded by maxSuspectCount, by maxParentCount directories with their ancestors, by the
+//     number of sealed trees, and by one page per site and concurrent shard.
 //   - Nothing is called missing while a replica that may have it has not answered.
 //   - The audit changes nothing, except that a node repairs a corrupt extent that it reads.
 //   - A Recovery changes only what such an audit has confirmed, in steps that are atomic and may be repeated.
@@ -53,8 +53,10 @@ type Report struct {
 	// Corrupt counts contradictory fragments, cycles of directories, shards with diverged replicas,
 	// and extents that have a damaged replica or none.
 	Corrupt int `json:"corrupt"`
-	// Extents counts the references of files to extents.
+	// Extents counts the references of files, sealed trees and their copies to extents.
 	Extents int `json:"extents"`
+	// SealedTrees counts the sealed trees. Each is one of Fragments.
+	SealedTrees int `json:"sealed_trees"`
 	// IncompleteFiles counts the files with extents that only a removed site had. It is not damage.
 	IncompleteFiles int `json:"incomplete_files"`
 	// Repair is present after a repair.
@@ -104,6 +106,8 @@ type audit struct {
 	suspects     []suspect
 	// parents has the directories that were scanned and not yet searched for cycles.
 	parents parentMap
+	// seals has the sealed trees that the scan has found, unless it is for a repair.
+	seals map[uint64]*pb.Seal
 	// isReported keeps damage that several suspects lead to from being counted twice.
 	isReported map[string]bool
 }
@@ -123,6 +127,7 @@ func newAudit(client *admin.Client, sites []admin.SiteStatus) *audit {
 		client: client, sites: sites, removedSites: client.GetConfig().GetRemovedSiteMask(), sleep: clock.SleepFor,
 		suspects:      []suspect{ownerSuspect(fragment.RootID)},
 		isUnreachable: map[siteShard]bool{}, edgeBalances: map[edge]int{}, isReported: map[string]bool{}, parents: parentMap{},
+		seals: map[uint64]*pb.Seal{},
 	}
 }
 
@@ -146,6 +151,8 @@ func (audit *audit) scanCluster(ctx context.Context) (*Report, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	audit.checkSealedTrees(ctx)
+	audit.report.SealedTrees = len(audit.seals)
 	audit.recheckSuspects(ctx, audit.takeSuspects(0))
 	audit.checkCycles(ctx, 0)
 	slices.Sort(audit.report.Details)

@@ -200,12 +200,14 @@ func (fake *fakeCluster) runAfterScan(change func()) {
 	}
 }
 
+type findingTest struct {
+	fileCount int
+	prepare   func(*fakeCluster)
+	expected  Report
+}
+
 func TestFindings(t *testing.T) {
-	for name, test := range map[string]struct {
-		fileCount int
-		prepare   func(*fakeCluster)
-		expected  Report
-	}{
+	runFindingTests(t, map[string]findingTest{
 		"several pages at both sites": {6000, func(fake *fakeCluster) {
 			for index := 0; index < len(fake.files); index += 7 {
 				fake.releaseFile(fake.files[index], 1)
@@ -276,7 +278,11 @@ func TestFindings(t *testing.T) {
 		}, Report{Fragments: 1, Unreachable: []string{"site two: site is unreachable"}}},
 		"moving fragment seen at every site": {1, func(fake *fakeCluster) { fake.moveBeforeEachRead(true) }, Report{Fragments: 2, Extents: 1}},
 		"moving fragment seen at no site":    {1, func(fake *fakeCluster) { fake.moveBeforeEachRead(false) }, Report{Fragments: 1}},
-	} {
+	})
+}
+
+func runFindingTests(t *testing.T, tests map[string]findingTest) {
+	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				fake := newFakeCluster(t, test.fileCount)

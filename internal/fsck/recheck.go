@@ -241,7 +241,8 @@ func (name edge) findDamage(current *reading) *finding {
 			return link.Directory == name.directory && string(link.Name) == name.name
 		})
 	})
-	if hasEntry == hasLink {
+	// The children of a detached tree lose their links before it is deleted.
+	if hasEntry == hasLink || hasEntry && name.directory != fragment.RootID && directory.getParent() == 0 {
 		return nil
 	}
 	// Each change of the entry also changes the child's version, so a busy directory hides nothing.

@@ -35,7 +35,7 @@ func (candidate extentSuspect) listKeys() []lookupKey { return []lookupKey{{frag
 func (candidate extentSuspect) findDamage(current *reading) *finding {
 	id := getExtentID(candidate.extent)
 	isReferenced := slices.ContainsFunc(current.fragments[lookupKey{fragment: candidate.file}], func(stored siteRecord) bool {
-		return slices.ContainsFunc(stored.record.GetExtents(), func(extent *pb.Extent) bool { return getExtentID(extent) == id })
+		return isSealedTree(stored.record) || slices.ContainsFunc(stored.record.GetExtents(), func(extent *pb.Extent) bool { return getExtentID(extent) == id })
 	})
 	if counts := current.replicas[id]; isReferenced && !isHealthy(counts) {
 		found := candidate.describeReplicas(counts, current.getSiteName(id.site))

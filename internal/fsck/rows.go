@@ -23,6 +23,9 @@ const maxPageBytes = 1 << 20
 // ReadPage answers read from a snapshot of a shard's rows. It runs in a node.
 func ReadPage(rows kv.Reader, read *pb.FsckRead) *pb.FsckPage {
 	view := state.NewView(rows)
+	if after := read.GetAfterReference(); after != nil {
+		return readReferences(view, after)
+	}
 	transfers := map[uint64][]*pb.FsckTransfer{}
 	view.ScanOutboxes(func(destination uint32, sequence uint64, inode *pb.Inode) {
 		transfers[inode.Id] = append(transfers[inode.Id], &pb.FsckTransfer{DestinationSite: destination, Sequence: sequence})

@@ -139,6 +139,9 @@ func (audit *audit) checkFragment(id uint64, sites observation, extents []extent
 	if audit.damage != nil {
 		return extents
 	}
+	if isSealedTree(record) {
+		audit.seals[id] = record.Seal
+	}
 	for _, extent := range record.Extents {
 		extents = append(extents, extentSuspect{file: id, extent: extent.CloneVT()})
 	}
