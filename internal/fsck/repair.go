@@ -30,7 +30,7 @@ type damagedName struct {
 	fileType uint32
 	// current is the entry that the directory has under the name, or nil.
 	current *pb.Entry
-	// directorySite owns the directory. It is 0 if that is lost or deleted, and so can get no entry.
+	// directorySite owns the directory. It is 0 if that is lost, unlinked or deleted, and so can get no entry.
 	directorySite                uint32
 	isDirectoryLost, isChildLost bool
 }
@@ -66,7 +66,10 @@ func (list *damageList) addSuspect(candidate suspect, found *finding, current *r
 	list.mutex.Lock()
 	defer list.mutex.Unlock()
 	if name, isEdge := candidate.(edge); isEdge && found.kind == danglingEntry {
-		list.names = append(list.names, current.describeName(name))
+		// The entries of an unlinked tree go with it.
+		if damaged := current.describeName(name); damaged.hasLink || damaged.directorySite != 0 {
+			list.names = append(list.names, damaged)
+		}
 	} else if members, isCycle := candidate.(cycleSuspect); isCycle {
 		list.cycleMembers = append(list.cycleMembers, members[0])
 	}
@@ -79,12 +82,15 @@ func (current *reading) describeName(name edge) damagedName {
 		damaged.fileType = owners[0].record.Mode & syscall.S_IFMT
 	}
 	for _, owner := range current.fragments[keys[0]].listOwners() {
-		if entry := owner.record.Entries[0]; entry.Child == name.child {
-			damaged.hasLink, damaged.fileType, damaged.current, damaged.directorySite = false, entry.FileType, entry, owner.site
-		} else if entry.Child != 0 {
-			damaged.current, damaged.directorySite = entry, owner.site
-		} else if len(owner.record.Links) > 0 || name.directory == fragment.RootID {
-			damaged.directorySite = owner.site
+		entry := owner.record.Entries[0]
+		if entry.Child == name.child {
+			damaged.hasLink, damaged.fileType = false, entry.FileType
+		}
+		if len(owner.record.Links) == 0 && name.directory != fragment.RootID {
+			continue
+		}
+		if damaged.directorySite = owner.site; entry.Child != 0 {
+			damaged.current = entry
 		}
 	}
 	return damaged

@@ -184,7 +184,7 @@ func (replica *shardReplica) restartLeader() {
 		config := replica.node.getConfig()
 		environment := &leaderEnvironment{replica: replica}
 		replica.leader = shard.NewLeader(shard.Config{
-			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(),
+			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(), RemovedSites: config.GetRemovedSiteMask(),
 			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence,
 			CacheBudget: &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordObjection,

@@ -48,6 +48,35 @@ func (sim *simulation) getLostSiteMask() (siteMask uint32) {
 	return siteMask
 }
 
+func (sim *simulation) getRemovedSiteMask() (siteMask uint32) {
+	for _, lost := range sim.lostSites {
+		if lost.isRemoved {
+			siteMask |= 1 << lost.number
+		}
+	}
+	return siteMask
+}
+
+// checkNothingIsGone checks that no site reports a named fragment of the last lost site as deleted before the
+// repair, which may restore it. An audit would free its extents.
+func (sim *simulation) checkNothingIsGone() {
+	lost := sim.lostSites[len(sim.lostSites)-1]
+	reader := sim.startMount(drawElement(sim, sim.sites).number, largeCacheBytes)
+	reader.runTask(func() {
+		reader.scheduler.RunAll(len(sim.model.ids), func(index int) {
+			if id := sim.model.ids[index]; sim.model.isLinked(id) && lost.getGroup(id).view.IsOwned(id) && reader.sendRead(id).Code == pb.Code_CODE_GONE {
+				sim.reportViolation("%s is gone before the repair", fragment.Format(id))
+			}
+		})
+	})
+	reader.crashProcess()
+}
+
+// sendRead returns the reply to a read, which the model does not check.
+func (mount *mount) sendRead(id uint64) *pb.Reply {
+	return mount.callShard(&pb.Message{Fragment: id, Body: &pb.Message_Read{Read: new(pb.Read)}})
+}
+
 // isLostExtent is true for an extent that a recovery has not yet found a copy of, or never will.
 func (sim *simulation) isLostExtent(extent *pb.Extent) bool {
 	return sim.getLostSiteMask()&(1<<extent.Site) != 0
@@ -158,7 +187,11 @@ func (sim *simulation) recoverCluster() {
 	}
 	sim.runFor(10 * time.Second) // Requests in flight end.
 	before := sim.listStored()
-	sim.isRecovering = true
+	sim.isRecovering, sim.lostSites[len(sim.lostSites)-1].isRemoved = true, true
+	if sim.drawChance(0.3) { // New leaders know of the removal before their logs do.
+		crashSite(drawElement(sim, sim.sites))()
+		sim.checkNothingIsGone()
+	}
 	ctx, owner := context.Background(), new(pb.Credentials)
 	// The last step of an interrupted recovery may overlap the next one, and rebuild a directory during its check.
 	for attempt, mayOverlap := 0, false; ; attempt++ {
@@ -173,6 +206,9 @@ func (sim *simulation) recoverCluster() {
 		err := recovery.DetachSites(ctx)
 		if err == nil && !mayOverlap {
 			sim.checkDetachment()
+		}
+		if err == nil && attempt == 0 {
+			sim.checkNothingIsGone()
 		}
 		if err == nil {
 			err = recovery.RepairNames(ctx, owner)
@@ -242,7 +278,7 @@ func (sim *simulation) adoptStoredState(before map[uint64]*pb.Inode) {
 	user.runTask(func() {
 		for _, id := range previous.ids {
 			if stored[id] == nil {
-				if reply := user.callShard(&pb.Message{Fragment: id, Body: &pb.Message_Read{Read: new(pb.Read)}}); reply.Code != pb.Code_CODE_GONE {
+				if reply := user.sendRead(id); reply.Code != pb.Code_CODE_GONE {
 					sim.reportViolation("a read of the lost or deleted %s gives %v, expected CODE_GONE", fragment.Format(id), reply)
 				}
 			} else if sim.model.isLinked(id) && len(state.ListExtentsAt(stored[id], sim.getLostSiteMask())) > 0 {
@@ -356,6 +392,19 @@ func TestStrandedCopyIsReclaimedOnlyIfNewest(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No remaining site has a pointer to site 3, so a search for the directory ends at its home, which is already repaired.
+func TestSecondLossSuspendsDeletionOfLostFragments(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		started.mounts[1].runTask(func() { started.mounts[1].moveFragments(3, started.target) })
+		sim.waitForSettlement()
+		sim.destroySite(sim.getSite(2))
+		sim.recoverCluster()
+		sim.destroySite(sim.getSite(3))
+		sim.recoverCluster()
+	})
 }
 
 // A rename that replaces a file loses its coordinator, its source or its sender after each step in turn.

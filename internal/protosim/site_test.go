@@ -24,6 +24,8 @@ type site struct {
 	nodes  []*node
 	groups []*group
 	isFull bool
+	// isRemoved means that the site maps of the other sites have recorded its loss.
+	isRemoved bool
 	// stageError, if not nil, fails each copy of an extent to the site.
 	stageError error
 }
@@ -157,6 +159,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 		Site:           group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(), LeaseEnds: replica.leaseEnds,
 		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess, CacheBudget: &shard.CacheBudget{MaxBytes: 128 << 20},
 	}
+	config.RemovedSites, config.Sites = sim.getRemovedSiteMask(), fragment.ListSites(sim.getLostSiteMask()&^sim.getRemovedSiteMask())
 	for _, site := range sim.sites {
 		config.Sites = append(config.Sites, site.number)
 	}

@@ -60,10 +60,12 @@ type Environment interface {
 type Config struct {
 	Site, Shard, ShardCount uint32
 	// Sites lists all sites, Site included.
-	Sites  []uint32
-	Term   uint64
-	Seed   uint64
-	Logger *slog.Logger
+	Sites []uint32
+	// RemovedSites is the bit set of the sites that Sites lacks because they were removed.
+	RemovedSites uint32
+	Term         uint64
+	Seed         uint64
+	Logger       *slog.Logger
 	// GetSiteName names a site in refusals and explanations.
 	GetSiteName func(site uint32) string
 	// GetSiteSilence returns for how long the node has had no round trip with a site. A new leader

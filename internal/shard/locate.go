@@ -232,7 +232,7 @@ func (leader *Leader) sendCopies(open *call, pointer *pb.Pointer, progress *sear
 // checkSearch fails if no reachable site owns the fragment of pointer.
 func (leader *Leader) checkSearch(pointer *pb.Pointer, repairedSites uint32, progress *search) (failure *pb.Reply) {
 	id := pointer.Fragment
-	switch isRepaired := repairedSites&(1<<pointer.Site) != 0; {
+	switch isRepaired := repairedSites == leader.repairedSites && leader.isRepaired(pointer.Site); {
 	case isRepaired && leader.isLost(id, repairedSites, progress):
 		return makeCode(pb.Code_CODE_GONE)
 	case isRepaired && !leader.hasPeer(leader.isUnreachable), !leader.isUnreachable(pointer.Site), !leader.hasSearchFailed(pointer, progress):

@@ -14,9 +14,14 @@ import (
 // One step of detaching reads at most maxDetachScanCount fragments, and changes at most scanBatchSize.
 const maxDetachScanCount = 4096
 
-// removals mirrors the bit sets of state.View.GetRemovedSites and GetRepairedSites. A removed site is no
-// peer, so it counts as unreachable.
-type removals struct{ removedSites, repairedSites uint32 }
+// removals has bit sets of sites. A removed site is no peer, so it counts as unreachable.
+type removals struct {
+	// removedSites mirrors state.View.GetRemovedSites.
+	removedSites uint32
+	// repairedSites is state.View.GetRepairedSites, or 0 while any removed site is not in that: a pointer to an
+	// earlier one may be all that is known of a fragment which the next repair restores.
+	repairedSites uint32
+}
 
 func (leader *Leader) isRemoved(site uint32) bool  { return leader.removedSites&(1<<site) != 0 }
 func (leader *Leader) isRepaired(site uint32) bool { return leader.repairedSites&(1<<site) != 0 }
@@ -28,12 +33,14 @@ func (leader *Leader) loadRemovals() {
 		leader.peers = slices.DeleteFunc(slices.Clone(leader.peers), func(peer *peer) bool { return leader.isRemoved(peer.site) })
 		leader.hints.Purge() // A deletion at a removed site may be undone.
 	}
-	leader.repairedSites = leader.view.GetRepairedSites()
+	if leader.repairedSites = leader.view.GetRepairedSites(); (leader.removedSites|leader.config.RemovedSites)&^leader.repairedSites != 0 {
+		leader.repairedSites = 0
+	}
 }
 
 // adoptRepairedSites lets a site that was added later learn from its peers of a finished recovery.
 func (leader *Leader) adoptRepairedSites(siteMask uint32) {
-	if siteMask&^leader.repairedSites != 0 {
+	if siteMask&^leader.repairedSites != 0 && siteMask&^leader.view.GetRepairedSites() != 0 {
 		leader.startOnce(lockAdoptRepairs, func() {
 			leader.proposeRecovery(&pb.Recover{RemovedSites: siteMask, Step: &pb.Recover_Finish{Finish: true}})
 		})
@@ -208,7 +215,7 @@ func (leader *Leader) isLost(id uint64, repairedSites uint32, progress *search) 
 	}
 	leader.waitForLeaderLease()
 	leader.learnPointer(progress.newest) // Its hint may have been evicted.
-	return !leader.view.IsOwned(id) && repairedSites&(1<<leader.locateFragment(id).Site) != 0
+	return repairedSites == leader.repairedSites && !leader.view.IsOwned(id) && repairedSites&(1<<leader.locateFragment(id).Site) != 0
 }
 
 func (leader *Leader) hasPeer(matches func(site uint32) bool) bool {

@@ -27,7 +27,8 @@ func isHeldBack(inode *pb.Inode, operation *pb.Operation) bool {
 	return IsFrozen(inode) && inode.Freeze.Draft != operation.Draft && changesTree(operation)
 }
 
-// checkMutable returns EROFS if operation would change a sealed tree, or a tree that one has replaced.
+// checkMutable returns EROFS if operation would change a sealed tree, or a tree that one has replaced. A repair
+// of names, which has no origin, may change the latter: its lost children would keep it from being deleted.
 func (edit *change) checkMutable(inode *pb.Inode, operation *pb.Operation) error {
 	link := operation.GetChangeLink()
 	switch {
@@ -36,7 +37,7 @@ func (edit *change) checkMutable(inode *pb.Inode, operation *pb.Operation) error
 		if edit.origin != nil && inode.Seal == nil && (!IsFrozen(inode) || !inode.Freeze.IsFinal) {
 			return errConflict
 		}
-	case inode.Freeze.GetIsRetired(), fragment.IsSealed(inode.Id) && link.GetAdded() == nil:
+	case inode.Freeze.GetIsRetired() && (edit.origin != nil || operation.GetReplaceSlices() != nil), fragment.IsSealed(inode.Id) && link.GetAdded() == nil:
 		return syscall.EROFS
 	}
 	return nil
