@@ -52,4 +52,3 @@ separate those commits from the gateway polls that the reports cause.
   until the first contact, but exchanges no shard message, so the other sites stay correct.
 - A copy from the last second before a site died, without a handoff in that second, passes.
 - After the restart of a whole site, traffic with another site needs a quorum of both site map groups once.
-- A site that is removed for good would drop out of `listOtherSites`, and `serveHistoryReport` would object to it.

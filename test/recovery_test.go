@@ -190,3 +190,27 @@ func TestExtentsOfRemovedSiteAreListedAndNeverReadAsZeros(t *testing.T) {
 	}
 	cluster.RequireCleanAudit("tokyo-1")
 }
+
+func TestTwoLostSitesAreRemovedTogether(t *testing.T) {
+	cluster := startRecoveryCluster(t, 1)
+	writeRecoveryFiles(t, cluster, "london-1", "london/small")
+	writeRecoveryFiles(t, cluster, "tokyo-1", "tokyo/small")
+	writeRecoveryFiles(t, cluster, "vancouver-1", "tokyo/kept/small")
+	cluster.RunCommand("move", cluster.GetPath("vancouver-1", "tokyo/kept"), "--to", "vancouver", "--wait")
+	requireRepair(t, cluster, "vancouver-1", repairOutput{})
+	cluster.RunSimCommand("site", "destroy", "london")
+	cluster.RunSimCommand("site", "destroy", "tokyo")
+	for names, expected := range map[string]string{
+		"london": `site "tokyo" must take part`, "paris": `unknown site "paris"`, "london,tokyo,vancouver": "no site left",
+	} {
+		if err := removeSite(t, cluster, names); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("the removal of %s gave %v, expected %q", names, err, expected)
+		}
+	}
+	if _, err := harness.Program.RunCommand(t.Context(), "fsck", cluster.GetPath("vancouver-1"), "--repair"); err == nil || !strings.Contains(err.Error(), "roamfs site remove") {
+		t.Fatalf("a repair before the removal gave %v", err)
+	}
+	harness.RequireNoError(t, removeSite(t, cluster, "london,tokyo"))
+	requireRepair(t, cluster, "vancouver-1", repairOutput{Lost: []string{"/london"}, Rebuilt: []string{"/tokyo"}})
+	harness.RequireNoError(t, checkRecoveryFiles(cluster, "vancouver-1", "tokyo/kept/small"))
+}

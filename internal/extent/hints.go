@@ -41,6 +41,9 @@ type hintBatch struct {
 // SuggestAudit hints that site probably no longer needs claims, which the caller must not modify
 // afterwards. It never blocks.
 func (service *Service) SuggestAudit(site uint32, claims []*pb.ExtentClaim) {
+	if service.checkRemoval(site) != nil {
+		return
+	}
 	hints := &service.hints
 	hints.mutex.Lock()
 	defer hints.mutex.Unlock()

@@ -282,6 +282,7 @@ func (sim *simulation) adoptStoredState(before map[uint64]*pb.Inode) {
 					sim.reportViolation("a read of the lost or deleted %s gives %v, expected CODE_GONE", fragment.Format(id), reply)
 				}
 			} else if sim.model.isLinked(id) && len(state.ListExtentsAt(stored[id], sim.getLostSiteMask())) > 0 {
+				user.checkUsable(id)
 				user.moveFragments(drawElement(sim, sim.sites).number, id) // A lost extent must not keep its file from moving.
 				user.setAttributes(id, &pb.SetAttributes{Size: new(uint64)})
 			}
