@@ -14,6 +14,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	clusterfile "github.com/guhl-pictures/roamfs/internal/cluster"
 	"github.com/guhl-pictures/roamfs/internal/sim"
 	"github.com/guhl-pictures/roamfs/internal/sim/operator"
 	"github.com/guhl-pictures/roamfs/test/harness"
@@ -119,6 +120,10 @@ func TestDestroyedSiteIsRecoveredFromSealedCopies(t *testing.T) {
 	cluster.RunCommand("unseal", london("shows/london/published"))
 	cluster.RunSimCommand("down")
 	cluster.RunSimCommand("up", "--detach")
+	cluster.RunSimCommand("partition", "tokyo", "vancouver,london")
+	harness.RequireNoError(t, harness.CheckContent(tokyo("backups/monday/large"), buildRecoveryContent("shows/london/work/large")))
+	cluster.RunSimCommand("heal")
+	cluster.RequireCleanAudit("tokyo-1")
 	for _, mountID := range []string{"vancouver-1", "tokyo-1", "london-1"} {
 		harness.RequireNoError(t, checkRecoveryFiles(cluster, mountID, slices.Concat(published, []string{"shows/london/work/small", "shows/london/work/large", "shows/london/shot/large", "shows/notes"})...))
 	}
@@ -212,5 +217,14 @@ func TestTwoLostSitesAreRemovedTogether(t *testing.T) {
 	}
 	harness.RequireNoError(t, removeSite(t, cluster, "london,tokyo"))
 	requireRepair(t, cluster, "vancouver-1", repairOutput{Lost: []string{"/london"}, Rebuilt: []string{"/tokyo"}})
-	harness.RequireNoError(t, checkRecoveryFiles(cluster, "vancouver-1", "tokyo/kept/small"))
+
+	status := cluster.ReadStatus()
+	config, err := clusterfile.Load(status.AdminClusterPath)
+	harness.RequireNoError(t, err)
+	cluster.RunCommand("site", "add", "london="+config.GetRemovedSite(3).Nodes[0].Address, "--cluster", status.AdminClusterPath, "--cert", status.AdminCertificatePath)
+	cluster.RunSimCommand("site", "add", "london")
+	harness.RequireNoError(t, checkRecoveryFiles(cluster, "london-1", "tokyo/kept/small"))
+	if config, err = clusterfile.Load(status.AdminClusterPath); err != nil || !slices.Equal(config.GetSiteNumbers(), []uint32{1, 4}) {
+		t.Errorf("the cluster file has %+v and error %v, expected the sites 1 and 4", config, err)
+	}
 }

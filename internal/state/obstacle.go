@@ -65,7 +65,8 @@ func IsLeased(operation *pb.Operation) bool {
 func RevokesPins(operation *pb.Operation) bool {
 	attributes := operation.GetSetAttributes()
 	changesPermissions := attributes != nil && (attributes.Mode != nil || attributes.Uid != nil || attributes.Gid != nil)
-	return fragment.IsDirectory(operation.Fragment) && (changesPermissions || operation.GetChangeLink() != nil || operation.GetDetachSites() != 0)
+	changesPermissions = changesPermissions || operation.GetDetachSites() != 0 // A restored directory may differ from its pins.
+	return fragment.IsDirectory(operation.Fragment) && (changesPermissions || operation.GetChangeLink() != nil)
 }
 
 // FindConflict returns an intent that must be resolved before operation, or nil.
