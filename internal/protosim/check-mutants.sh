@@ -113,3 +113,12 @@ check_mutant name-lease-of-writer RandomRuns 'stale or wrong read' \
 
 check_mutant path-lease-after-move PathLeasesEnd 'stale or wrong read' \
   lease/cache.go 'cache.deleteObject(fragment.GetPathKey(id))' ''
+
+check_mutant newest-stranded-copy StrandedCopy 'two owners|expected 3' \
+  fsck/recovery.go 'return !current.isNewestCopy(stored)' 'return current == nil'
+
+check_mutant deletion-before-repair SecondLoss 'gone before the repair|is deleted' \
+  shard/recovery.go '(leader.removedSites|leader.config.RemovedSites)&^leader.repairedSites != 0' 'false'
+
+check_mutant lost-pin-holder RecoveryFromSiteLoss 'recovery keeps failing' \
+  shard/pins.go 'range fragment.ListSites(siteMask &^ leader.removedSites)' 'range fragment.ListSites(siteMask)'
