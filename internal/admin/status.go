@@ -206,11 +206,12 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, siteMap *pb.SiteMap, le
 	if degradation := node.Degradation; degradation != nil {
 		status.Degradation = &Degradation{Cause: health.FormatCause(degradation.Cause), Detail: health.FormatDegradation(degradation)}
 	}
-	if node.Error != "" {
+	switch {
+	case node.Error != "":
 		status.State = "down"
-	} else if !node.IsVerified {
+	case !node.IsVerified:
 		status.State = "starting"
-	} else if node.Degradation != nil {
+	case node.Degradation != nil:
 		status.State = "degraded"
 	}
 	for _, group := range sitemap.ListGroups(siteMap) {

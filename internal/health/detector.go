@@ -85,7 +85,7 @@ func (detector *Detector) RecordDelay(now clock.Instant, cause pb.HealthCause, d
 // RunTick updates the state, and must be called every 100 ms. If it returns true, the caller asks all peers
 // for an echo, because the usual messages are too few to locate a fault quickly.
 func (detector *Detector) RunTick(now clock.Instant, conditions Conditions) (needsEchoes bool) {
-	needsEchoes = detector.measureNetwork(now)
+	detector.measureNetwork(now)
 	detector.conditions, detector.delaysNs = conditions, make([]int64, causeCount)
 	detector.measureLoss(now)
 	for cause := range causeCount {
@@ -93,7 +93,7 @@ func (detector *Detector) RunTick(now clock.Instant, conditions Conditions) (nee
 	}
 	detector.updateState(now)
 	isSilent := !slices.ContainsFunc(detector.peers, func(remote *peer) bool { return now.Sub(remote.receiveTime) < maxSilence })
-	return needsEchoes || isSilent || detector.outlierTime != 0
+	return isSilent || detector.outlierTime != 0 || detector.isNetworkSuspect(now)
 }
 
 func (detector *Detector) updateState(now clock.Instant) {

@@ -80,8 +80,8 @@ func (detector *Detector) ReceiveReport(now clock.Instant, node uint32, runID ui
 }
 
 // measureNetwork copies the round trips of the fastest peer. A slow peer slows one path, and a slow
-// network interface of this node slows all. It reports whether any path to a live peer is slow.
-func (detector *Detector) measureNetwork(now clock.Instant) (hasSlowPath bool) {
+// network interface of this node slows all.
+func (detector *Detector) measureNetwork(now clock.Instant) {
 	fastest, lowestLevel := window{}, time.Duration(0)
 	for _, remote := range detector.peers {
 		if remote.requestTime != 0 {
@@ -91,10 +91,19 @@ func (detector *Detector) measureNetwork(now clock.Instant) (hasSlowPath bool) {
 		if level > 0 && (lowestLevel == 0 || level < lowestLevel) {
 			fastest, lowestLevel = remote.roundTrips, level
 		}
-		hasSlowPath = hasSlowPath || remote.isCurrent(now) && level > minDelays[pb.HealthCause_HEALTH_CAUSE_NETWORK].steady
 	}
 	detector.windows[pb.HealthCause_HEALTH_CAUSE_NETWORK] = fastest
-	return hasSlowPath
+}
+
+// isNetworkSuspect reports that the node would be an outlier if more round trips confirmed the known ones.
+func (detector *Detector) isNetworkSuspect(now clock.Instant) bool {
+	const network = pb.HealthCause_HEALTH_CAUSE_NETWORK
+	delay := time.Duration(detector.delaysNs[network])
+	if delay <= minDelays[network].steady {
+		return false
+	}
+	peerDelay, _ := detector.getPeerDelay(now, network)
+	return delay > outlierFactor*peerDelay
 }
 
 // getPeerDelay returns the upper median of the peers' delays for cause, and false without a current report.

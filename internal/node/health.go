@@ -20,6 +20,8 @@ const (
 	handoverDelay = 500 * time.Millisecond
 	// writeFailureDuration is how long a failed write counts. The stores repeat their writes more often.
 	writeFailureDuration = 5 * time.Second
+	// connListInterval is how often the loss of idle connections is read. Most connections of a large site are idle.
+	connListInterval = 3 * health.LossInterval
 	// saturatedShare is the share of its processors from which a process is slowed by its own load.
 	saturatedShare = 0.6
 	// usageInterval is the time over which that share is measured. It is shorter than any stall that degrades a node.
@@ -33,10 +35,10 @@ type healthMonitor struct {
 	// degradation is nil while the node is healthy. Its delays are those at the last change of the cause.
 	degradation atomic.Pointer[pb.Degradation]
 
-	// Only the maintenance goroutine uses these. segmentCounts were read at lossTime.
-	lossMeter     health.LossMeter
-	segmentCounts map[*transport.Conn]transport.SegmentCounts
-	lossTime      clock.Instant
+	// Only the maintenance goroutine uses these. conns were read at lossTime and listed at listTime.
+	lossMeter          health.LossMeter
+	conns              map[*transport.Conn]*countedConn
+	lossTime, listTime clock.Instant
 
 	mutex     sync.Mutex
 	lossRates map[uint32]float64
@@ -79,17 +81,46 @@ func (monitor *healthMonitor) getConditions() health.Conditions {
 	return health.Conditions{WriteFailure: monitor.writeFailure, IsSaturated: now < monitor.saturatedUntil, LossRates: monitor.lossRates}
 }
 
+// countedConn is the last reading of a connection. One that is idle is not read until the next listConns.
+type countedConn struct {
+	transport.SegmentCounts
+	isIdle bool
+}
+
+func (monitor *healthMonitor) listConns(endpoint *transport.Endpoint) {
+	conns := make(map[*transport.Conn]*countedConn, len(monitor.conns))
+	for _, conn := range endpoint.ListSiteConns() {
+		if conns[conn] = monitor.conns[conn]; conns[conn] == nil {
+			conns[conn] = &countedConn{}
+		}
+		conns[conn].isIdle = false
+	}
+	monitor.conns = conns
+}
+
 func (monitor *healthMonitor) measureLoss(endpoint *transport.Endpoint) {
 	now := clock.Now()
 	if now.Sub(monitor.lossTime) < health.LossInterval-maintenanceInterval/2 {
 		return
 	}
-	counts := endpoint.GetSiteSegmentCounts()
-	for conn, current := range counts {
-		previous := monitor.segmentCounts[conn]
-		monitor.lossMeter.AddSegments(conn.GetPeerIdentity().Node, int(current.SentCount-previous.SentCount), int(int32(current.LostCount-previous.LostCount)))
+	monitor.lossTime = now
+	if now.Sub(monitor.listTime) > connListInterval-maintenanceInterval/2 {
+		monitor.listConns(endpoint)
+		monitor.listTime = now
 	}
-	monitor.segmentCounts, monitor.lossTime = counts, now
+	for conn, counted := range monitor.conns {
+		if counted.isIdle {
+			continue
+		}
+		current, err := conn.GetSegmentCounts()
+		if err != nil {
+			counted.isIdle = true // It has been closed.
+			continue
+		}
+		sentCount := int(current.SentCount - counted.SentCount)
+		monitor.lossMeter.AddSegments(conn.GetPeerIdentity().Node, sentCount, int(int32(current.LostCount-counted.LostCount)))
+		counted.SegmentCounts, counted.isIdle = current, sentCount == 0
+	}
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	monitor.lossRates = monitor.lossMeter.FinishInterval()

@@ -13,24 +13,26 @@ type SegmentCounts struct {
 	LostCount uint32
 }
 
-// GetSiteSegmentCounts returns the counts of each open connection to or from a node of this endpoint's site.
-func (endpoint *Endpoint) GetSiteSegmentCounts() map[*Conn]SegmentCounts {
-	site, counts := endpoint.GetIdentity().Site, map[*Conn]SegmentCounts{}
+// GetSegmentCounts queries the kernel.
+func (conn *Conn) GetSegmentCounts() (SegmentCounts, error) {
+	info, err := conn.readTCPInfo()
+	if err != nil {
+		return SegmentCounts{}, err
+	}
+	return SegmentCounts{SentCount: info.Data_segs_out, LostCount: info.Total_retrans - info.Dsack_dups}, nil
+}
+
+// ListSiteConns returns the open connections to and from the nodes of this endpoint's site.
+func (endpoint *Endpoint) ListSiteConns() (conns []*Conn) {
+	site := endpoint.GetIdentity().Site
 	endpoint.mutex.Lock()
+	defer endpoint.mutex.Unlock()
 	for conn := range endpoint.conns {
 		if peer := conn.GetPeerIdentity(); peer.Role == pki.RoleNode && peer.Site == site {
-			counts[conn] = SegmentCounts{}
+			conns = append(conns, conn)
 		}
 	}
-	endpoint.mutex.Unlock()
-	for conn := range counts {
-		if info, err := conn.readTCPInfo(); err == nil {
-			counts[conn] = SegmentCounts{SentCount: info.Data_segs_out, LostCount: info.Total_retrans - info.Dsack_dups}
-		} else {
-			delete(counts, conn) // It has been closed.
-		}
-	}
-	return counts
+	return conns
 }
 
 func (conn *Conn) readTCPInfo() (info *unix.TCPInfo, err error) {
