@@ -59,6 +59,8 @@ in more than this change. These are single runs of intermediate versions:
 - **Asking for reports at any slow path is cheap.** On an overloaded machine some path is always slow, and an idle node's CPU time rose from 1.2% to 2.1%.
 - **Equal faults give equal reports.** After a pause of all nodes, the pause left one node's window a slot later than its peers', which degraded it. Nodes now
   report a higher percentile than they judge themselves by.
+- **A factor of four is never chance.** With all disks at up to 1 s a write, a window holds two or three writes, and one seed of five
+  moved a leader. Where the peers are above the limit themselves, the difference must now last for 1.4 s.
 
 ## Failed writes
 
@@ -76,6 +78,8 @@ With the bytes written again before the second sync, they read back correctly fr
 
 ## Not covered
 
+- A node that is stopped for 1.4 s of every 1.5 s can learn its state only while it runs. In two runs that took 1.5 and 3.1 s. Local saves then
+  had a p99 of 99 ms against 95 and 78. Saves that the other site read had 550 ms against 536 in one run; in the other, one of 51 took 1.9 s, for an unknown reason.
 - A node that is slow only towards mounts, or only towards other sites.
 - A disk whose reads alone are slow, and one that is only slightly slow while the node is idle. A read of file data asks a second
   replica after four times the recent average, from 100 to 500 ms.

@@ -131,8 +131,12 @@ func (detector *Detector) findOutlier(now clock.Instant) (outlier *pb.Degradatio
 		if detector.degradation != nil && detector.degradation.Cause == cause {
 			limit = steadyLimit // A fault near the limit does not end and return.
 		}
-		if isKnown && delay > steadyLimit &&
-			(detector.countSlowSlots(now, cause, limit) >= minSlowSlotCount || detector.countSlowSlots(now, cause, steadyLimit) >= steadySlotCount) {
+		if !isKnown || delay <= steadyLimit {
+			continue
+		}
+		// If the peers are slow too, a window has so few operations that a short difference is chance.
+		isIntermittent := peerDelay <= minDelays[cause].intermittent && detector.countSlowSlots(now, cause, limit) >= minSlowSlotCount
+		if isIntermittent || detector.countSlowSlots(now, cause, steadyLimit) >= steadySlotCount {
 			return detector.attributeDelay(now, cause, delay, peerDelay), uint32(min(delay/limit, failureSeverity-1))
 		}
 	}
