@@ -27,15 +27,15 @@ const (
 var errChangeDelayed = errors.New("the attributes were withheld, and must be fetched again")
 
 // FetchAttributes calls fetch, perhaps repeatedly, and prepares the kernel's pages and file size for its
-// last result, which thread waits for. It returns the Grant of that result.
-func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.Attributes, error), use SizeUse, thread uint32) (Grant, error) {
+// last result, which requester waits for. It returns the Grant of that result.
+func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.Attributes, error), use SizeUse, requester Requester) (Grant, error) {
 	for wait := cache.beginLeaseWait(0); ; {
 		grant := cache.BeginGrant()
 		attributes, err := fetch()
 		if err != nil || attributes.IsSealed || attributes.ID == 0 {
 			return grant, err
 		}
-		switch err = grant.admitAttributes(ctx, &attributes, use, thread, wait.start); {
+		switch err = grant.admitAttributes(ctx, &attributes, use, requester, wait.start); {
 		case errors.Is(err, errChangeDelayed):
 			continue
 		case errors.Is(err, errNotCovered):
@@ -74,7 +74,7 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 	return !grant.isIgnored
 }
 
-func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, thread uint32, receivedAt instant) error {
+func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, requester Requester, receivedAt instant) error {
 	cache, file := grant.cache, attributes.ID
 	delay := cache.GetChangeDelay(attributes)
 	var hasUsers, isCovered, mayIgnore, isTruncated, mayLower, isContended bool
@@ -91,6 +91,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 			mayLower, isContended = isCovered && pages.size.mayExceed(attributes.Size), getNow() < node.contendedUntil
 		})
 	}
+	mayIgnore = mayIgnore || delay > 0 && cache.skipPermissions(attributes, use, requester)
 	// Without a lease the size would replace the marker, and no recall would restore that.
 	mustWithhold := delay > 0 || hasUsers && !isCovered
 	switch {
@@ -115,7 +116,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 		if mustWithhold {
 			grant.ignoreReply(file)
 		}
-		return grant.addSizeReader(ctx, attributes, thread, receivedAt)
+		return grant.addSizeReader(ctx, attributes, requester.Thread, receivedAt)
 	case mustWithhold, mayLower && mayIgnore && (isContended || use == SizeUnused):
 		grant.ignoreReply(file)
 	case mayLower && use == SizeFromReply:

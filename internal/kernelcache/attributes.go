@@ -11,6 +11,8 @@ import (
 type sentAttributes struct {
 	permissions permissions
 	content     contentStamp
+	// skipped, unless it is zero, was in a later reply that the kernel ignored, or stored because it had just evicted the inode.
+	skipped permissions
 	// The kernel may still be applying a change of those until these times.
 	permissionsSettleAt, contentSettlesAt instant
 	// expiry is the end of all timeouts that were given. recalledExpiry is its value at the latest recall.
@@ -43,6 +45,9 @@ func (sent *sentAttributes) differsFrom(attributes *volume.Attributes) bool {
 }
 
 func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
+	if sent.skipped != (permissions{}) {
+		sent.skipped, sent.permissionsSettleAt = permissions{}, getNow().addDuration(ReplyMargin)
+	}
 	if sent.differsFrom(attributes) {
 		if sent.contentSettlesAt = getNow().addDuration(ReplyMargin); sent.permissions != getPermissions(attributes) {
 			sent.permissionsSettleAt = sent.contentSettlesAt
@@ -72,5 +77,5 @@ func (cache *Cache) GetChangeDelay(attributes *volume.Attributes) (delay time.Du
 
 // hasPermissions reports whether the kernel's inode has the permissions of attributes.
 func (sent *sentAttributes) hasPermissions(attributes *volume.Attributes) bool {
-	return sent.permissions == getPermissions(attributes) && getNow() >= sent.permissionsSettleAt
+	return sent.permissions == getPermissions(attributes) && sent.skipped == permissions{} && getNow() >= sent.permissionsSettleAt
 }

@@ -62,7 +62,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 			attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
 		}
 		return attributes, err
-	}, use, request.Pid)
+	}, use, request.getRequester())
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 )
 
 // The kernel sends the same GETATTR for stat(2) and for a permission check, which needs no times. The
@@ -32,6 +34,10 @@ var canReadStacks = sync.OnceValue(func() bool {
 	_, err := os.ReadFile("/proc/self/stack")
 	return err == nil && self == strconv.Itoa(os.Getpid())
 })
+
+func (request request) getRequester() kernelcache.Requester {
+	return kernelcache.Requester{Thread: request.Pid, UID: request.Uid, GID: request.Gid, IsStat: func() bool { return request.getAttributeUse() == useForStat }}
+}
 
 // getAttributeUse must be called before the reply.
 func (request request) getAttributeUse() attributeUse {

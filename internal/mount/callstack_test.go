@@ -2,7 +2,15 @@ package mount
 
 import (
 	"context"
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
@@ -12,4 +20,50 @@ func (backend *memoryBackend) LookUpForWalk(ctx context.Context, directory uint6
 
 func (backend *memoryBackend) GetPermissions(ctx context.Context, id uint64) (volume.Attributes, error) {
 	return backend.GetAttributes(ctx, id)
+}
+
+func skipWithoutStacks(t *testing.T) {
+	t.Helper()
+	if !canReadStacks() {
+		t.Skip("reading /proc/self/stack needs CAP_SYS_ADMIN")
+	}
+}
+
+func TestParseAttributeUse(t *testing.T) {
+	for stack, expected := range map[string]attributeUse{
+		"[<0>] fuse_do_getattr+0x1/0x2 [fuse]\n[<0>] fuse_permission+0x1/0x2 [fuse]\n": useForPermission,
+		"[<0>] fuse_do_getattr+0x1/0x2\n[<0>] fuse_getattr+0x1/0x2\n":                  useForStat,
+		"[<0>] fuse_permission+0x1/0x2\n[<0>] fuse_getattr+0x1/0x2\n":                  useUnknown,
+		"[<0>] fuse_do_getattr+0x1/0x2\n[<0>] fuse_setattr+0x1/0x2\n":                  useUnknown,
+	} {
+		if actual := parseAttributeUse([]byte(stack)); actual != expected {
+			t.Errorf("parseAttributeUse(%q) = %d, expected %d", stack, actual, expected)
+		}
+	}
+}
+
+func TestStatReturnsARemoteModeBeforeTheKernelStoresIt(t *testing.T) {
+	skipWithoutStacks(t)
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	path := mount.addFile("file", "1")
+	startTime := time.Now()
+	file := mount.openFile("file", unix.O_PATH)
+	mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Size: 1, Mode: 0o777})
+	changedAt := time.Now()
+	info, err := os.Stat(path)
+	if checkError(t, err); info.Mode() != 0o777 {
+		t.Errorf("stat returned mode %v, expected 0777", info.Mode())
+	}
+	var stored unix.Statx_t
+	checkError(t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MODE, &stored))
+	// A stat that had waited for the previous timeout would have stored the mode.
+	if stored.Mode&0o777 != 0o666 && changedAt.Sub(startTime) < kernelcache.ReplyMargin {
+		t.Errorf("the kernel has mode %o after a stat within the previous timeout, expected 666", stored.Mode)
+	}
+	checkError(t, unix.Access(path, unix.X_OK))
+	mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Size: 1, Mode: 0o666})
+	if err := unix.Access(path, unix.X_OK); !errors.Is(err, syscall.EACCES) {
+		t.Errorf("access with X_OK of mode 666 returned %v, expected EACCES", err)
+	}
 }

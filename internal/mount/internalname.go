@@ -99,7 +99,7 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (
 		grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
 			attributes, err = fs.backend.GetAttributes(uninterruptible, file)
 			return attributes, err
-		}, kernelcache.SizeToKernel, request.Pid)
+		}, kernelcache.SizeToKernel, request.getRequester())
 		if err != nil {
 			fetchErr.Store(&err)
 			return syscall.EIO

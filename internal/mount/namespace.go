@@ -26,7 +26,7 @@ func (fs *fileSystem) lookUpName(request request) error {
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
 		entry, err = fs.backend.LookUpForWalk(uninterruptible, name.Directory, name.Name)
 		return entry.Attributes, err
-	}, kernelcache.SizeUnused, request.Pid)
+	}, kernelcache.SizeUnused, request.getRequester())
 	if err != nil {
 		return err
 	}
