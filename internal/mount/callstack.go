@@ -51,9 +51,10 @@ func (request request) getAttributeUse() attributeUse {
 	return useUnknown
 }
 
-// parseAttributeUse looks for the two inode operations, which are called by pointer and so never inlined.
+// parseAttributeUse looks for the kernel's two inode operations. fuse_getattr may have ended in a tail call.
 func parseAttributeUse(stack []byte) attributeUse {
-	isPermission, isStat := bytes.Contains(stack, []byte(" fuse_permission+")), bytes.Contains(stack, []byte(" fuse_getattr+"))
+	hasFrame := func(function string) bool { return bytes.Contains(stack, []byte(" "+function+"+")) }
+	isPermission, isStat := hasFrame("fuse_permission"), hasFrame("fuse_getattr") || hasFrame("fuse_update_get_attr")
 	switch {
 	case isPermission == isStat:
 		return useUnknown

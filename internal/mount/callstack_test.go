@@ -33,6 +33,7 @@ func TestParseAttributeUse(t *testing.T) {
 	for stack, expected := range map[string]attributeUse{
 		"[<0>] fuse_do_getattr+0x1/0x2 [fuse]\n[<0>] fuse_permission+0x1/0x2 [fuse]\n": useForPermission,
 		"[<0>] fuse_do_getattr+0x1/0x2\n[<0>] fuse_getattr+0x1/0x2\n":                  useForStat,
+		"[<0>] fuse_update_get_attr+0x1/0x2\n[<0>] vfs_statx+0x1/0x2\n":                useForStat,
 		"[<0>] fuse_permission+0x1/0x2\n[<0>] fuse_getattr+0x1/0x2\n":                  useUnknown,
 		"[<0>] fuse_do_getattr+0x1/0x2\n[<0>] fuse_setattr+0x1/0x2\n":                  useUnknown,
 	} {

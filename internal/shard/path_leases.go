@@ -16,8 +16,12 @@ import (
 // name needs no lease, because its child's links prove it. The peer passes none of these leases on to its
 // mounts. See journal/path-leases.md.
 
-// quietDuration is how long a directory must be unchanged before path walks bring its lease back.
-const quietDuration = 2 * time.Second
+const (
+	// quietDuration is how long a directory must be unchanged before a peer's refresh brings its lease back.
+	quietDuration = 2 * time.Second
+	// burstGap is that time for a lookup, which gets a lease on its name instead. The next step of a publish would recall it.
+	burstGap = 250 * time.Millisecond
+)
 
 // partChange describes the parts of one directory that a command changes.
 type partChange struct {
@@ -155,13 +159,18 @@ func (leader *Leader) stampParts(grant *pb.Grant, session *lease.Session, name [
 	}
 }
 
-// isEarlyRefresh reports whether request is a peer's attempt to get back the lease on a directory that still changes.
+// isEarlyRefresh reports whether request is a peer's path walk, which should not get back the lease on a directory that still changes.
 func (leader *Leader) isEarlyRefresh(request *pb.Message) bool {
-	if request.From.Mount != 0 || !request.GetRead().IsWalk {
+	session := leader.table.GetSession(getHolder(request.From))
+	if !request.GetRead().IsWalk || session == nil || session.GetStamp(fragment.GetPathKey(request.Fragment)) == 0 {
 		return false
 	}
+	minPause := burstGap
+	if request.Class >= pb.Class_CLASS_PREFETCH {
+		minPause = quietDuration
+	}
 	recent, found := leader.contention.Peek(request.Fragment)
-	return found && leader.env.Now().Sub(recent.lastMutation) < quietDuration
+	return found && leader.env.Now().Sub(recent.lastMutation) < minPause
 }
 
 // listChangedParts returns the keys of the parts that a mutation of this site will probably end.
