@@ -99,7 +99,17 @@ func (cache *Cache) AdmitWalk(attributes *volume.Attributes, listDirectory func(
 			if running.waitFor(progressTimeout) {
 				continue
 			}
-			listing, err := listDirectory(context.Background(), attributes.ID)
+			// The listing may need another site, and take longer than the expiration.
+			ctx, cancel := context.WithCancel(context.Background())
+			go func() {
+				select {
+				case <-running.done:
+					cancel()
+				case <-ctx.Done():
+				}
+			}()
+			listing, err := listDirectory(ctx, attributes.ID)
+			cancel()
 			// The notification makes the kernel ignore this reply, so that the next walk is checked too.
 			if err == nil && cache.isCurrent(nodeID, attributes, listing.Entries) && cache.checkNotification(cache.kernel.InvalidateAttributes(nodeID)) {
 				attributes.Horizon = 0

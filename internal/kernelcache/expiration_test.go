@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -64,4 +65,22 @@ func TestBlockedDirectoryAdmitsWalkOnlyIfItsNamesAreCurrent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWalkDoesNotWaitForAListingAfterTheExpiration(t *testing.T) {
+	kernel := lockedDirectoryKernel{unlocked: make(chan struct{})}
+	cache := New(kernel, slog.Default())
+	attributes := volume.Attributes{ID: fragment.RootID, Mode: syscall.S_IFDIR | 0o755, Horizon: clock.Now().Add(lease.Duration)}
+	grant := cache.BeginGrant()
+	grant.AddLookup(Name{fuse.FUSE_ROOT_ID, "missing"}, 0, attributes.Horizon, Caller{})
+	cache.InvalidateFragments([]uint64{fragment.RootID})
+	cache.AdmitWalk(&attributes, func(ctx context.Context, _ uint64) (volume.Listing, error) {
+		close(kernel.unlocked)
+		select {
+		case <-ctx.Done():
+		case <-time.After(2 * lease.Duration):
+			t.Error("the listing was not cancelled when the names had expired")
+		}
+		return volume.Listing{}, context.Canceled
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
@@ -18,7 +19,16 @@ func (backend *memoryBackend) LookUpForWalk(ctx context.Context, directory uint6
 	return backend.Lookup(ctx, directory, name)
 }
 
+// pathOnlyVariable makes GetPermissions give the root outdatedTime while that has no lease.
+const pathOnlyVariable, outdatedTime = "ROAMFS_TEST_PATH_ONLY", -time.Second
+
 func (backend *memoryBackend) GetPermissions(ctx context.Context, id uint64) (volume.Attributes, error) {
+	backend.mutex.Lock()
+	isLeased := backend.leased[id]
+	backend.mutex.Unlock()
+	if id == fragment.RootID && !isLeased && os.Getenv(pathOnlyVariable) != "" {
+		return volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, UID: uint32(os.Getuid()), LinkCount: 1, MtimeNs: int64(outdatedTime), IsPathOnly: true}, nil
+	}
 	return backend.GetAttributes(ctx, id)
 }
 
@@ -40,6 +50,31 @@ func TestParseAttributeUse(t *testing.T) {
 		if actual := parseAttributeUse([]byte(stack)); actual != expected {
 			t.Errorf("parseAttributeUse(%q) = %d, expected %d", stack, actual, expected)
 		}
+	}
+}
+
+func TestOnlyPermissionChecksAcceptOutdatedTimes(t *testing.T) {
+	skipWithoutStacks(t)
+	t.Parallel()
+	mount := startMount(t, pathOnlyVariable+"=1")
+	getTime := func(flags int) time.Duration {
+		var status unix.Statx_t
+		checkError(t, unix.Statx(unix.AT_FDCWD, mount.root, flags, unix.STATX_MTIME, &status))
+		return time.Duration(status.Mtime.Sec) * time.Second
+	}
+	acceptedCount := 0
+	for range 20 {
+		mount.callDaemon("RemoveName", "missing")
+		checkError(t, unix.Access(mount.root, unix.X_OK))
+		if getTime(unix.AT_STATX_DONT_SYNC) == outdatedTime {
+			acceptedCount++
+		}
+		if actual := getTime(0); actual != 0 {
+			t.Fatalf("statx returned mtime %v, expected 0", actual)
+		}
+	}
+	if acceptedCount == 0 {
+		t.Error("no permission check was answered without the current times")
 	}
 }
 
