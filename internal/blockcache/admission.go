@@ -7,10 +7,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 )
 
-// longStreamLength is the length from which a stream's first pass over a file is not kept. It would
-// evict everything else, or fill the cache with bytes that nobody reads again.
-const longStreamLength = 64 << 20
-
 // streamHistory is a direct-mapped table of the hashes of the runs that long streams have fetched.
 // It has as many elements as the cache has room for whole runs, so it forgets most of a larger file.
 type streamHistory struct {
@@ -19,7 +15,7 @@ type streamHistory struct {
 }
 
 func newStreamHistory(cacheBytes int) streamHistory {
-	return streamHistory{maphash.MakeSeed(), make([]atomic.Uint64, cacheBytes/maxStep+1)}
+	return streamHistory{maphash.MakeSeed(), make([]atomic.Uint64, cacheBytes/maxRunLength+1)}
 }
 
 // recordRun reports whether the history already had streamed.

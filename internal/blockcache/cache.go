@@ -1,4 +1,4 @@
-// Package blockcache is a mount's bounded cache of extent bytes, with sequential read-ahead.
+// Package blockcache is a mount's bounded cache of extent bytes.
 //
 // Extents are immutable, so the cache needs no invalidation. Its unit is a run: consecutive blocks
 // of one extent that one request fetched.
@@ -32,25 +32,20 @@ const (
 	runOverheadBytes = 512
 	// readAheadDivisor limits the bytes that are being read ahead to this fraction of the cache.
 	readAheadDivisor = 4
-	// maxWarmCount limits the concurrent copies into the site cache.
-	maxWarmCount = 256
 )
 
 // Source reads extents. *extent.Client implements it.
 type Source interface {
 	ReadRange(ctx context.Context, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error
-	Warm(ctx context.Context, claim *pb.ExtentClaim, offset, length uint32, class pb.Class) (wanBytes int64, err error)
 }
 
 // Cache is safe for concurrent use.
 type Cache struct {
 	source Source
-	site   uint32
 	// background is the context of read-ahead.
 	background          context.Context
 	maxBytes            int
 	readAheadBytes      *semaphore.Weighted
-	warmSlots           *semaphore.Weighted
 	hitCount, missCount atomic.Uint64
 	frames              *framePool
 	history             streamHistory
@@ -86,12 +81,12 @@ type run struct {
 	element *list.Element
 }
 
-// New returns a cache of maxBytes for a mount at site. Read-ahead stops when background ends.
-func New(background context.Context, source Source, site uint32, maxBytes int) *Cache {
+// New returns a cache of maxBytes. Read-ahead stops when background ends.
+func New(background context.Context, source Source, maxBytes int) *Cache {
 	return &Cache{
-		source: source, site: site, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{},
+		source: source, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{},
 		frames: newFramePool(), history: newStreamHistory(maxBytes),
-		readAheadBytes: semaphore.NewWeighted(int64(maxBytes / readAheadDivisor)), warmSlots: semaphore.NewWeighted(maxWarmCount),
+		readAheadBytes: semaphore.NewWeighted(int64(maxBytes / readAheadDivisor)),
 	}
 }
 

@@ -19,16 +19,15 @@ import (
 )
 
 const (
-	localSite, remoteSite = 1, 2
-	testExtentLength      = 3<<20 + 1000
+	testExtentLength = 3<<20 + 1000
 )
 
 // testSource serves the same bytes for every extent, shifted by the extent's sequence.
 type testSource struct {
-	content                []byte
-	readBytes, warmedBytes atomic.Int64
-	isFailing              atomic.Bool
-	delay                  time.Duration
+	content   []byte
+	readBytes atomic.Int64
+	isFailing atomic.Bool
+	delay     time.Duration
 }
 
 func newTestSource() *testSource {
@@ -48,15 +47,10 @@ func (source *testSource) ReadRange(_ context.Context, read *pb.Extent, offset u
 	return nil
 }
 
-func (source *testSource) Warm(_ context.Context, _ *pb.ExtentClaim, _, length uint32, _ pb.Class) (int64, error) {
-	source.warmedBytes.Add(int64(length))
-	return int64(length), nil
-}
-
-func buildSlices(extentCount int, site uint32) (slices []*pb.Slice) {
+func buildSlices(extentCount int) (slices []*pb.Slice) {
 	for index := range uint64(extentCount) {
 		slices = append(slices, &pb.Slice{
-			FileOffset: index * testExtentLength, Length: testExtentLength, Extent: &pb.Extent{Sequence: index, Length: testExtentLength, Site: site},
+			FileOffset: index * testExtentLength, Length: testExtentLength, Extent: &pb.Extent{Sequence: index, Length: testExtentLength},
 		})
 	}
 	return slices
@@ -78,17 +72,17 @@ func readAndVerify(ctx context.Context, cache *Cache, file []*pb.Slice, offset u
 
 func TestConcurrentReadsDuringEviction(t *testing.T) {
 	const maxBytes = 4 << 20
-	cache, file := New(t.Context(), newTestSource(), localSite, maxBytes), buildSlices(12, localSite)
+	cache, file := New(t.Context(), newTestSource(), maxBytes), buildSlices(12)
 	var group errgroup.Group
 	for thread := range uint64(4) {
 		group.Go(func() error {
-			random, stream := rand.New(rand.NewPCG(1, thread)), new(Stream)
+			random := rand.New(rand.NewPCG(1, thread))
 			for offset, step := uint64(0), 0; step < 200; step++ {
 				if random.IntN(4) == 0 {
 					offset = random.Uint64N(4 * testExtentLength)
 				}
 				length := 1 + random.IntN(1<<random.IntN(22))
-				cache.ReadAhead(stream, file, offset, length)
+				cache.ReadAhead(fragment.ClipSlices(file, offset, offset+2*uint64(length)), step%2 == 0)
 				if _, err := readAndVerify(context.Background(), cache, file, offset, length); err != nil {
 					return err
 				}
@@ -109,7 +103,7 @@ func TestConcurrentReadsDuringEviction(t *testing.T) {
 func TestVectorKeepsItsBytesDuringEviction(t *testing.T) {
 	const sliceCount, sliceLength, gapLength, fileOffset = 2 * maxVectorRuns, 40_000, 7, 1000
 	source := newTestSource()
-	cache, file := New(t.Context(), source, localSite, 2<<20), buildSlices(sliceCount, localSite)
+	cache, file := New(t.Context(), source, 2<<20), buildSlices(sliceCount)
 	expected := bytes.Repeat([]byte{0xaa}, sliceCount*(gapLength+sliceLength)+gapLength)
 	output := bytes.Clone(expected)
 	for index, slice := range file {
@@ -124,7 +118,7 @@ func TestVectorKeepsItsBytesDuringEviction(t *testing.T) {
 	if bytes.Equal(output, expected) {
 		t.Error("all bytes were copied into output")
 	}
-	if _, err := readAndVerify(t.Context(), cache, buildSlices(4, localSite), 0, 4*testExtentLength); err != nil {
+	if _, err := readAndVerify(t.Context(), cache, buildSlices(4), 0, 4*testExtentLength); err != nil {
 		t.Fatal(err)
 	}
 	if !bytes.Equal(bytes.Join(vector.GetParts(output), nil), expected) {
@@ -137,20 +131,19 @@ func TestVectorKeepsItsBytesDuringEviction(t *testing.T) {
 }
 
 func TestLongStreamIsKeptFromItsSecondPass(t *testing.T) {
-	const extentCount, readLength = 40, 1 << 20
+	const extentCount, readLength, longStreamLength, maxMemoryWindow = 40, 1 << 20, 64 << 20, 24 << 20
 	const fileLength = extentCount * testExtentLength
-	cache, file := New(t.Context(), newTestSource(), localSite, 64<<30), buildSlices(extentCount, localSite)
+	cache, file := New(t.Context(), newTestSource(), 64<<30), buildSlices(extentCount)
 	readFile := func() (cachedBytes int) {
-		stream := new(Stream)
 		for offset := uint64(0); offset < fileLength; offset += readLength {
-			cache.ReadAhead(stream, file, offset, readLength)
+			cache.ReadAhead(fragment.ClipSlices(file, offset, offset+maxMemoryWindow), offset >= longStreamLength)
 			if _, err := readAndVerify(t.Context(), cache, file, offset, readLength); err != nil {
 				t.Fatal(err)
 			}
 		}
 		return cache.usedBytes
 	}
-	if cachedBytes := readFile(); cachedBytes < longStreamLength || cachedBytes > longStreamLength+maxMemoryWindow+2*maxStep {
+	if cachedBytes := readFile(); cachedBytes < longStreamLength || cachedBytes > longStreamLength+maxMemoryWindow+2*maxRunLength {
 		t.Errorf("the cache has %d bytes after one pass, expected those before the stream was long", cachedBytes)
 	}
 	if cachedBytes := readFile(); cachedBytes < fileLength*9/10 {
@@ -160,9 +153,9 @@ func TestLongStreamIsKeptFromItsSecondPass(t *testing.T) {
 
 func TestMissesAreCoalescedAndFailuresAreNotCached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, file := newTestSource(), buildSlices(1, localSite)
+		source, file := newTestSource(), buildSlices(1)
 		source.delay = time.Second
-		cache := New(t.Context(), source, localSite, 16<<20)
+		cache := New(t.Context(), source, 16<<20)
 		source.isFailing.Store(true)
 		if _, err := readAndVerify(t.Context(), cache, file, 0, 100); !errors.Is(err, extent.ErrUnreachable) {
 			t.Fatalf("got error %v, expected that of the source", err)
@@ -177,51 +170,4 @@ func TestMissesAreCoalescedAndFailuresAreNotCached(t *testing.T) {
 			t.Errorf("got miss %v, error %v and %d fetched bytes, expected to join the fetch of one block", isMiss, err, source.readBytes.Load())
 		}
 	})
-}
-
-func TestReadAheadFollowsOnlySequentialReads(t *testing.T) {
-	const readLength, readCount = 128 << 10, 100
-	for _, test := range []struct {
-		name                         string
-		stride                       uint64
-		maxMissCount                 int
-		maxReadBytes, minWarmedBytes int64
-	}{
-		{"sequential", readLength, 1, readLength*readCount + maxRemoteMemoryWindow + blockLength, readLength * readCount},
-		{"strided", 8 * readLength, readCount, 2 * readLength * readCount, 0},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			source, file, stream, missCount := newTestSource(), buildSlices(40, remoteSite), new(Stream), 0
-			source.delay = time.Millisecond
-			cache := New(t.Context(), source, localSite, 64<<20)
-			for index := range uint64(readCount) {
-				cache.ReadAhead(stream, file, index*test.stride, readLength)
-				isMiss, err := readAndVerify(t.Context(), cache, file, index*test.stride, readLength)
-				if err != nil {
-					t.Fatal(err)
-				} else if isMiss {
-					missCount++
-				}
-				time.Sleep(2 * source.delay)
-			}
-			readBytes, warmedBytes := source.readBytes.Load(), source.warmedBytes.Load()
-			if missCount > test.maxMissCount || readBytes > test.maxReadBytes || warmedBytes < test.minWarmedBytes || warmedBytes > 3*test.minWarmedBytes {
-				t.Errorf("%s: got %d misses, %d read bytes and %d warmed bytes", test.name, missCount, readBytes, warmedBytes)
-			}
-		})
-	}
-}
-
-func TestReadAheadStopsAtTheExpectedEndUntilAReadPassesIt(t *testing.T) {
-	const readLength, expectedEnd = 64 << 10, 1 << 20
-	stream, requestedEnd := Stream{ExpectedEnd: expectedEnd}, uint64(0)
-	for offset := uint64(0); offset < 2*expectedEnd; offset += readLength {
-		memory, _, _ := stream.recordRead(offset, readLength, maxMemoryWindow)
-		if memory.start > max(requestedEnd, offset+readLength) {
-			t.Errorf("the read at %d skipped the bytes from %d to %d", offset, requestedEnd, memory.start)
-		}
-		if requestedEnd = max(requestedEnd, memory.end); (requestedEnd > expectedEnd) != (offset >= expectedEnd) {
-			t.Errorf("after the read at %d, read-ahead has reached %d", offset, requestedEnd)
-		}
-	}
 }

@@ -22,18 +22,14 @@ const (
 	// MaxXattrBytes limits the sum of all names and values of one fragment.
 	MaxXattrBytes = 64 << 10
 
+	// MaxWorkingSetLength limits one compressed working set.
+	MaxWorkingSetLength = 2 << 20
+
 	// AttachedLength is the prefix of a file whose extents are always owned by the file's owner.
 	AttachedLength = 256 << 20
 
 	// MoveHeadroomPercent is the share of each node's capacity that moves leave to the site's own saves.
 	MoveHeadroomPercent = 10
-)
-
-// A listing that is fetched or pushed on a guess brings up to ListedFileBytes of its files, with the
-// content of those up to MaxListedContent.
-const (
-	ListedFileBytes  = 96 << 10
-	MaxListedContent = 1 << 10
 )
 
 // Timeouts that mounts and shards must agree on.

@@ -49,3 +49,14 @@ func (l *link) getStatus() LinkStatus {
 	}
 	return status
 }
+
+// GetSendRate returns LinkStatus.BytesPerSecond of the link to site, or 0 for an unknown site.
+func (g *Gateway) GetSendRate(site uint32) int64 {
+	l := g.getLinks()[site]
+	if l == nil {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.selectEgress().rate
+}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/prefetch"
 )
 
 const (
@@ -34,15 +36,39 @@ func (request request) getCaller() *pb.Credentials {
 // getCallerWithGroups also reads the supplementary groups. A thread in another PID namespace has none.
 func (request request) getCallerWithGroups() *pb.Credentials {
 	caller := &pb.Credentials{Uid: request.Uid, Gid: request.Gid}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", request.Pid))
-	_, groups, _ := strings.Cut(string(status), "\nGroups:")
-	groups, _, _ = strings.Cut(groups, "\n")
-	for field := range strings.FieldsSeq(groups) {
-		if group, err := strconv.ParseUint(field, 10, 32); err == nil {
-			caller.Groups = append(caller.Groups, uint32(group))
+	caller.Groups = parseStatusField(readStatus(request.Pid), "Groups")
+	return caller
+}
+
+// readStatus returns /proc/thread/status, or "" if the thread has ended or is in another PID namespace.
+func readStatus(thread uint32) string {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	return string(status)
+}
+
+func parseStatusField(status, name string) (numbers []uint32) {
+	_, line, _ := strings.Cut(status, "\n"+name+":")
+	line, _, _ = strings.Cut(line, "\n")
+	for field := range strings.FieldsSeq(line) {
+		if number, err := strconv.ParseUint(field, 10, 32); err == nil {
+			numbers = append(numbers, uint32(number))
 		}
 	}
-	return caller
+	return numbers
+}
+
+// GetProcess is the value of volume.Config.GetProcess.
+func GetProcess(thread uint32) (process, parent uint32) {
+	status := readStatus(thread)
+	if processes, parents := parseStatusField(status, "Tgid"), parseStatusField(status, "PPid"); len(processes) == 1 && len(parents) == 1 {
+		return processes[0], parents[0]
+	}
+	return 0, 0
+}
+
+// getReadContext tells the prefetcher which thread reads.
+func (request request) getReadContext() context.Context {
+	return prefetch.WithThread(uninterruptible, request.Pid)
 }
 
 // errLookUpAgain is an ESTALE that beginMutation has already recorded.

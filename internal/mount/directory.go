@@ -52,7 +52,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 	directory := fs.directories.getState(input.Fh)
 	if input.Offset == 0 || !directory.hasListing {
 		grant := fs.cache.BeginGrant()
-		listing, err := fs.backend.ListDirectory(uninterruptible, request.id)
+		listing, err := fs.backend.ListDirectory(request.getReadContext(), request.id)
 		if err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ func (fs *fileSystem) lookUpName(request request) error {
 	_, name, _ := parseName[fuse.InHeader](request)
 	var entry volume.Entry
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
-		entry, err = fs.backend.LookUpForWalk(uninterruptible, name.Directory, name.Name)
+		entry, err = fs.backend.LookUpForWalk(request.getReadContext(), name.Directory, name.Name)
 		return entry.Attributes, err
 	}, kernelcache.SizeUnused, request.getRequester())
 	if err != nil {
@@ -125,7 +125,7 @@ func (fs *fileSystem) makeLink(request request) error {
 }
 
 func (fs *fileSystem) readSymlink(request request) error {
-	target, err := fs.backend.ReadSymlink(uninterruptible, request.id)
+	target, err := fs.backend.ReadSymlink(request.getReadContext(), request.id)
 	copy(request.NewOutputBuffer(len(target)), target)
 	return err
 }

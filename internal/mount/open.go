@@ -66,7 +66,7 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 			return nil, volume.Attributes{}, err
 		}
 	}
-	return fs.backend.Open(uninterruptible, caller, file, int(flags))
+	return fs.backend.Open(request.getReadContext(), caller, file, int(flags))
 }
 
 // registerHandle chooses how the kernel caches a new handle. A cached read-only handle costs two

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
@@ -22,7 +23,7 @@ const (
 	priorityRead
 	// priorityBulk has the requests and replies between shards that each cover hundreds of files.
 	priorityBulk
-	// priorityPrefetch has such messages that no caller waits for. It waits for the node's throttle.
+	// priorityPrefetch has the messages of unlikely guesses. It waits for the node's throttle.
 	priorityPrefetch
 	// priorityMutation waits while the group's log is congested.
 	priorityMutation
@@ -50,7 +51,7 @@ const (
 )
 
 func getPriority(message *pb.Message) priority {
-	if message.Class == pb.Class_CLASS_PREFETCH || message.GetPush() != nil {
+	if message.Class == pb.Class_CLASS_SPECULATIVE || message.GetPush() != nil {
 		return priorityPrefetch
 	}
 	if isBulk(message) {
@@ -69,7 +70,7 @@ func getPriority(message *pb.Message) priority {
 			return priorityLiveness
 		}
 		return priorityControl
-	case *pb.Message_Read, *pb.Message_Warm, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren:
+	case *pb.Message_Read, *pb.Message_Load, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren:
 		return priorityRead
 	case *pb.Message_Mutation, *pb.Message_Move, *pb.Message_ExpectRemoval:
 		return priorityMutation
@@ -80,8 +81,10 @@ func getPriority(message *pb.Message) priority {
 
 func isBulk(message *pb.Message) bool {
 	if read := message.GetRead(); read != nil {
-		isForDirectory := read.ExtraBytes > 0 && len(read.Extras) == 0
-		return message.From.GetMount() == 0 && (isForDirectory || len(read.Extras) >= minBulkLength)
+		return message.From.GetMount() == 0 && read.BringsNeighbors && fragment.IsDirectory(message.Fragment)
+	}
+	if message.GetWorkingSet() != nil || len(message.GetLoad().GetFragments()) >= minBulkLength {
+		return true
 	}
 	return len(message.GetReply().GetGrants()) >= minBulkLength || len(message.GetTreeRequest().GetFreeze().GetTargets()) >= minBulkLength
 }

@@ -34,7 +34,7 @@ func takeRound(box *mailbox, batch []*pb.Message, isPaused func(priority) bool) 
 }
 
 func newMountRead(mount, requestID uint64) *pb.Message {
-	return &pb.Message{From: &pb.Address{Site: 1, Mount: mount}, RequestId: requestID, Body: &pb.Message_Read{Read: &pb.Read{ExtraBytes: 1 << 20}}}
+	return &pb.Message{From: &pb.Address{Site: 1, Mount: mount}, RequestId: requestID, Body: &pb.Message_Read{Read: new(pb.Read)}}
 }
 
 func newMountHeartbeat(mount, requestID uint64) *pb.Message {
@@ -96,17 +96,4 @@ func TestCopyOfARequestReplacesItAtItsIndex(t *testing.T) {
 	if queue.getLength() != 0 || queue.byteCount != 0 || len(queue.sequences) != 0 {
 		t.Errorf("the queue is not empty: %+v", queue)
 	}
-}
-
-func TestOnlyADelayedReadLosesItsExtras(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var queue messageQueue
-		for delay, hasExtras := range map[time.Duration]bool{maxDelayWithExtras: true, 2 * maxDelayWithExtras: false} {
-			queue.addMessage(newMountRead(1, 1), 1)
-			time.Sleep(delay)
-			if read := queue.takeMessage().GetRead(); (read.ExtraBytes > 0) != hasExtras {
-				t.Errorf("after %s, the read has %d extra bytes", delay, read.ExtraBytes)
-			}
-		}
-	})
 }

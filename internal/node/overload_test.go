@@ -19,7 +19,7 @@ func TestReadsThatAreWokenTogetherRunOnePerEvent(t *testing.T) {
 	for _, request := range []*pb.Message{
 		{From: &pb.Address{Site: 1}, Body: &pb.Message_Read{Read: new(pb.Read)}},
 		{From: &pb.Address{Site: 2}, Body: &pb.Message_Read{Read: new(pb.Read)}},
-		{From: &pb.Address{Site: 2}, Body: &pb.Message_Warm{Warm: new(pb.Warm)}},
+		{From: &pb.Address{Site: 2}, Body: &pb.Message_Load{Load: new(pb.Load)}},
 	} {
 		world, site := newFuzzWorld(t, 1), request.From.Site
 		leader := world.shards[(site-1)*fuzzShardCount].leader

@@ -197,8 +197,8 @@ func isNeverPaused(priority) bool { return false }
 func TestMutationOvertakesABurstOfBulkMessages(t *testing.T) {
 	peer := &pb.Address{Site: 2}
 	for name, bulk := range map[string]*pb.Message{
-		"directory read": {From: peer, Body: &pb.Message_Read{Read: &pb.Read{ExtraBytes: 1 << 20}}},
-		"sibling read":   {From: peer, Body: &pb.Message_Read{Read: &pb.Read{ExtraBytes: 1 << 20, Extras: make([]uint64, 200)}}},
+		"directory read": {From: peer, Fragment: fragment.RootID, Body: &pb.Message_Read{Read: &pb.Read{BringsNeighbors: true}}},
+		"load":           {From: peer, Body: &pb.Message_Load{Load: &pb.Load{Fragments: make([]uint64, 200)}}},
 		"reply":          {From: peer, Body: &pb.Message_Reply{Reply: &pb.Reply{Grants: make([]*pb.Grant, 200)}}},
 		"push":           {From: peer, Body: &pb.Message_Push{Push: new(pb.Push)}},
 	} {
@@ -213,15 +213,15 @@ func TestMutationOvertakesABurstOfBulkMessages(t *testing.T) {
 	}
 }
 
-func TestRepeatedWarmRequestIsQueuedOnce(t *testing.T) {
+func TestRepeatedLoadRequestIsQueuedOnce(t *testing.T) {
 	box := newMailbox()
-	addWarm := func(mount uint64) {
-		box.addMessage(&pb.Message{From: &pb.Address{Mount: mount}, RequestId: 7, Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Warm{Warm: new(pb.Warm)}}, 1)
+	addLoad := func(mount uint64) {
+		box.addMessage(&pb.Message{From: &pb.Address{Mount: mount}, RequestId: 7, Class: pb.Class_CLASS_SPECULATIVE, Body: &pb.Message_Load{Load: new(pb.Load)}}, 1)
 	}
 	for round := range 2 { // The second round repeats requests whose replies were lost.
-		addWarm(1)
-		addWarm(2)
-		addWarm(1)
+		addLoad(1)
+		addLoad(2)
+		addLoad(1)
 		var batch []*pb.Message
 		for range 3 {
 			batch, _ = takeRound(box, batch, isNeverPaused)

@@ -11,9 +11,6 @@ const (
 	maxQueuedBytes    = 64 << 20
 	// indexDelay is below every resend interval. A faster queue has no copies, and saves the cost of its index.
 	indexDelay = 50 * time.Millisecond
-	// A mount's read that was queued for longer than maxDelayWithExtras loses its extras, which are
-	// speculative and most of its cost.
-	maxDelayWithExtras = 100 * time.Millisecond
 )
 
 // admission is the result of adding a message to a queue.
@@ -70,7 +67,7 @@ func (queue *messageQueue) addMessage(message *pb.Message, byteCount int) admiss
 		return admissionDropped
 	}
 	now := time.Now()
-	if queue.getLength() > 0 && (message.GetWarm() != nil || now.Sub(queue.elements[queue.head].arrivalTime) >= indexDelay) {
+	if queue.getLength() > 0 && (message.GetLoad() != nil || now.Sub(queue.elements[queue.head].arrivalTime) >= indexDelay) {
 		queue.indexRequests()
 	}
 	if sequence, isQueued := queue.sequences[getRequestKey(message)]; isQueued {
@@ -115,9 +112,6 @@ func (queue *messageQueue) takeMessage() *pb.Message {
 		length := copy(queue.elements, queue.elements[queue.head:])
 		clear(queue.elements[length:])
 		queue.elements, queue.head = queue.elements[:length], 0
-	}
-	if read := element.message.GetRead(); read != nil && element.message.From.GetMount() != 0 && time.Since(element.arrivalTime) > maxDelayWithExtras {
-		read.Extras, read.ExtraBytes, read.SiteExtraBytes = nil, 0, 0
 	}
 	return element.message
 }

@@ -85,6 +85,7 @@ func newFuzzWorld(t *testing.T, seed uint64) *fuzzWorld {
 			Logger: slog.New(slog.DiscardHandler), CacheBudget: &shard.CacheBudget{MaxBytes: 1 << 20},
 			ReportRollback: func(site uint32) { added.objectingSites |= 1 << site },
 			GetSiteName:    func(site uint32) string { return fmt.Sprint(site) }, GetSiteSilence: func(uint32) time.Duration { return 0 },
+			GetSendRate: func(uint32) int64 { return 1 << 20 },
 		}, added)
 		world.shards = append(world.shards, added)
 		t.Cleanup(added.leader.Stop)
@@ -203,8 +204,9 @@ func (world *fuzzWorld) buildRequest() *pb.Message {
 		return &pb.Message{Fragment: fragment.ListAffected(mutation)[0], Body: &pb.Message_Mutation{Mutation: mutation}}
 	}
 	return drawElement(world,
-		&pb.Message{Fragment: id, Body: &pb.Message_Read{Read: &pb.Read{List: fragment.IsDirectory(id), Content: !fragment.IsDirectory(id), ExtraBytes: 1 << 16}}},
-		&pb.Message{Fragment: id, Body: &pb.Message_Warm{Warm: &pb.Warm{Files: ids, MaxBytes: 1 << 16}}},
+		&pb.Message{Fragment: id, Body: &pb.Message_Read{Read: &pb.Read{List: fragment.IsDirectory(id), Content: !fragment.IsDirectory(id), BringsNeighbors: true}}},
+		&pb.Message{Fragment: id, Body: &pb.Message_Load{Load: &pb.Load{Fragments: ids, MaxContent: 1 << 16, MaxEntries: 16, ListedFileBytes: 1 << 16}}},
+		&pb.Message{Fragment: id, Body: &pb.Message_WorkingSet{WorkingSet: &pb.StoredWorkingSet{Name: []byte("a"), Content: []byte("set")}}},
 		&pb.Message{Fragment: id, Body: &pb.Message_Inspect{Inspect: &pb.Inspect{Fragments: ids, ExplainPlacement: true}}},
 		&pb.Message{Fragment: id, Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: drawElement[uint32](world, 1, 2)}}},
 		&pb.Message{Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: []*pb.Usage{{Directory: id, OwnerSite: 1, Writes: 100}}}}},

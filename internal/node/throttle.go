@@ -34,9 +34,9 @@ type throttle struct {
 	paidUntil atomic.Int64
 	// protectedUntil is the clock.Instant until which the node counts as having other work.
 	protectedUntil atomic.Int64
-	// warmingMount sent the latest Warm request, at the clock.Instant lastWarm.
-	warmingMount atomic.Uint64
-	lastWarm     atomic.Int64
+	// loadingMount sent the latest Load request, at the clock.Instant lastLoad.
+	loadingMount atomic.Uint64
+	lastLoad     atomic.Int64
 }
 
 func newPrefetchThrottle() *throttle {
@@ -57,11 +57,11 @@ func (limit *throttle) recordOtherWork(now clock.Instant) {
 // recordMessage counts a mount's read as other work, unless the prefetching is for that mount.
 func (limit *throttle) recordMessage(message *pb.Message, now clock.Instant) {
 	switch mount := message.From.GetMount(); {
-	case message.GetWarm() != nil:
-		limit.warmingMount.Store(mount)
-		limit.lastWarm.Store(int64(now))
+	case message.GetLoad() != nil:
+		limit.loadingMount.Store(mount)
+		limit.lastLoad.Store(int64(now))
 	case mount == 0 || message.GetRead() == nil:
-	case mount != limit.warmingMount.Load() || now.Sub(clock.Instant(limit.lastWarm.Load())) > protectionDuration:
+	case mount != limit.loadingMount.Load() || now.Sub(clock.Instant(limit.lastLoad.Load())) > protectionDuration:
 		limit.recordOtherWork(now)
 	}
 }

@@ -9,21 +9,21 @@ import (
 )
 
 func TestThrottleAppliesOnlyBesideOtherWork(t *testing.T) {
-	const warmingMount, otherMount, peerShard = 1, 2, 0
+	const loadingMount, otherMount, peerShard = 1, 2, 0
 	for _, test := range []struct {
 		name                 string
 		reader               uint64
 		readDelay, workDelay time.Duration
 		expectedExhausted    bool
 	}{
-		{"read of the prefetching mount", warmingMount, 0, 0, false},
+		{"read of the prefetching mount", loadingMount, 0, 0, false},
 		{"read of a peer shard", peerShard, 0, 0, false},
 		{"read of another mount", otherMount, 0, 0, true},
 		{"old read of another mount", otherMount, 0, protectionDuration, false},
-		{"read of a mount that has stopped prefetching", warmingMount, 2 * protectionDuration, 0, true},
+		{"read of a mount that has stopped prefetching", loadingMount, 2 * protectionDuration, 0, true},
 	} {
 		limit, now := throttle{coreCount: minPrefetchCores}, clock.Instant(time.Hour)
-		limit.recordMessage(&pb.Message{From: &pb.Address{Mount: warmingMount}, Body: &pb.Message_Warm{Warm: new(pb.Warm)}}, now)
+		limit.recordMessage(&pb.Message{From: &pb.Address{Mount: loadingMount}, Body: &pb.Message_Load{Load: new(pb.Load)}}, now)
 		now = now.Add(test.readDelay)
 		limit.recordMessage(&pb.Message{From: &pb.Address{Mount: test.reader}, Body: &pb.Message_Read{Read: new(pb.Read)}}, now)
 		start, end := now.Add(test.workDelay), now.Add(test.workDelay+maxThrottleCharge)

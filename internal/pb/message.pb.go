@@ -316,7 +316,8 @@ type Message struct {
 	//	*Message_RecallAck
 	//	*Message_Inspect
 	//	*Message_Move
-	//	*Message_Warm
+	//	*Message_Load
+	//	*Message_WorkingSet
 	//	*Message_ExpectRemoval
 	//	*Message_Recalls
 	//	*Message_Probe
@@ -503,10 +504,19 @@ func (x *Message) GetMove() *Move {
 	return nil
 }
 
-func (x *Message) GetWarm() *Warm {
+func (x *Message) GetLoad() *Load {
 	if x != nil {
-		if x, ok := x.Body.(*Message_Warm); ok {
-			return x.Warm
+		if x, ok := x.Body.(*Message_Load); ok {
+			return x.Load
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetWorkingSet() *StoredWorkingSet {
+	if x != nil {
+		if x, ok := x.Body.(*Message_WorkingSet); ok {
+			return x.WorkingSet
 		}
 	}
 	return nil
@@ -707,8 +717,12 @@ type Message_Move struct {
 	Move *Move `protobuf:"bytes,22,opt,name=move,proto3,oneof"`
 }
 
-type Message_Warm struct {
-	Warm *Warm `protobuf:"bytes,26,opt,name=warm,proto3,oneof"`
+type Message_Load struct {
+	Load *Load `protobuf:"bytes,90,opt,name=load,proto3,oneof"`
+}
+
+type Message_WorkingSet struct {
+	WorkingSet *StoredWorkingSet `protobuf:"bytes,91,opt,name=working_set,json=workingSet,proto3,oneof"`
 }
 
 type Message_ExpectRemoval struct {
@@ -801,7 +815,9 @@ func (*Message_Inspect) isMessage_Body() {}
 
 func (*Message_Move) isMessage_Body() {}
 
-func (*Message_Warm) isMessage_Body() {}
+func (*Message_Load) isMessage_Body() {}
+
+func (*Message_WorkingSet) isMessage_Body() {}
 
 func (*Message_ExpectRemoval) isMessage_Body() {}
 
@@ -857,7 +873,7 @@ type Reply struct {
 	// created is the fragment that a mutation created.
 	Created uint64 `protobuf:"fixed64,9,opt,name=created,proto3" json:"created,omitempty"`
 	// fragments answers Move: those that the sender must ask for again, because another site owns
-	// them or, with Move.wait, because they are not at the destination yet. It also answers Warm.
+	// them or, with Move.wait, because they are not at the destination yet.
 	Fragments []uint64        `protobuf:"fixed64,10,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
 	Verdicts  []ExtentVerdict `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=roamfs.ExtentVerdict" json:"verdicts,omitempty"`
 	// sequence answers Prepare (the intent's stamp), Deliver (the receive cursor), and Heartbeat and
@@ -879,6 +895,11 @@ type Reply struct {
 	RevokedPinSites uint32 `protobuf:"varint,24,opt,name=revoked_pin_sites,json=revokedPinSites,proto3" json:"revoked_pin_sites,omitempty"`
 	// placement answers Inspect: why Message.fragment is staying or moving, as text for people.
 	Placement string `protobuf:"bytes,30,opt,name=placement,proto3" json:"placement,omitempty"`
+	// wan_bytes answers Load: what crossed the WAN because of that request.
+	WanBytes uint64 `protobuf:"varint,90,opt,name=wan_bytes,json=wanBytes,proto3" json:"wan_bytes,omitempty"`
+	// link_estimates accompany the replies to heartbeats and to reads of remote fragments.
+	LinkEstimates []*LinkEstimate   `protobuf:"bytes,91,rep,name=link_estimates,json=linkEstimates,proto3" json:"link_estimates,omitempty"`
+	WorkingSet    *StoredWorkingSet `protobuf:"bytes,92,opt,name=working_set,json=workingSet,proto3" json:"working_set,omitempty"`
 	// space answers the Heartbeat of a peer.
 	Space *SiteSpace `protobuf:"bytes,31,opt,name=space,proto3" json:"space,omitempty"`
 	// handoff_cursors answers the Heartbeat of a peer.
@@ -1062,6 +1083,27 @@ func (x *Reply) GetPlacement() string {
 	return ""
 }
 
+func (x *Reply) GetWanBytes() uint64 {
+	if x != nil {
+		return x.WanBytes
+	}
+	return 0
+}
+
+func (x *Reply) GetLinkEstimates() []*LinkEstimate {
+	if x != nil {
+		return x.LinkEstimates
+	}
+	return nil
+}
+
+func (x *Reply) GetWorkingSet() *StoredWorkingSet {
+	if x != nil {
+		return x.WorkingSet
+	}
+	return nil
+}
+
 func (x *Reply) GetSpace() *SiteSpace {
 	if x != nil {
 		return x.Space
@@ -1219,29 +1261,19 @@ type Read struct {
 	// known_data_version, if not 0, states that the holder has all entries or the inline content
 	// at this data_version.
 	KnownDataVersion uint64 `protobuf:"varint,4,opt,name=known_data_version,json=knownDataVersion,proto3" json:"known_data_version,omitempty"`
-	// extra_bytes is a budget for optional grants: on the fragments in extras or, if that is empty,
-	// on the files of the directory that are in its shard. Inline content is included while it fits.
-	ExtraBytes uint32 `protobuf:"varint,5,opt,name=extra_bytes,json=extraBytes,proto3" json:"extra_bytes,omitempty"`
-	// extras must be in the shard of Message.fragment.
-	Extras []uint64 `protobuf:"fixed64,6,rep,packed,name=extras,proto3" json:"extras,omitempty"`
 	// uncached sends the request to the owner even if the site has a lease. Each read that reaches
 	// the owner delays the deletion of an orphan by fragment.OrphanTimeout.
 	Uncached bool `protobuf:"varint,7,opt,name=uncached,proto3" json:"uncached,omitempty"`
 	// mount is the mount on whose behalf a peer shard reads. The owner first recalls the write lease
 	// of any other mount.
 	Mount uint64 `protobuf:"fixed64,8,opt,name=mount,proto3" json:"mount,omitempty"`
-	// max_extra_content, if not 0, is the longest inline content that an optional grant includes.
-	MaxExtraContent uint32 `protobuf:"varint,9,opt,name=max_extra_content,json=maxExtraContent,proto3" json:"max_extra_content,omitempty"`
-	// push_bytes, set by a peer shard, is a budget for a Push of the directories below this one.
-	PushBytes uint32 `protobuf:"varint,10,opt,name=push_bytes,json=pushBytes,proto3" json:"push_bytes,omitempty"`
 	// is_content_optional lets a site that has the inode without its content answer by itself.
 	IsContentOptional bool `protobuf:"varint,11,opt,name=is_content_optional,json=isContentOptional,proto3" json:"is_content_optional,omitempty"`
-	// site_extra_bytes replaces a lower extra_bytes if the sender's site has to ask a remote owner. Those
-	// grants stay at the site.
-	SiteExtraBytes uint32 `protobuf:"varint,12,opt,name=site_extra_bytes,json=siteExtraBytes,proto3" json:"site_extra_bytes,omitempty"`
-	// max_listing raises the number of entries up to which a leased grant brings the whole directory.
-	// From a peer shard, a value other than 0 lowers that number.
-	MaxListing uint32 `protobuf:"varint,13,opt,name=max_listing,json=maxListing,proto3" json:"max_listing,omitempty"`
+	// brings_neighbors makes a read of a directory that crosses the WAN bring its first files, and a Push
+	// of the directories below it, to the sender's site.
+	BringsNeighbors bool `protobuf:"varint,90,opt,name=brings_neighbors,json=bringsNeighbors,proto3" json:"brings_neighbors,omitempty"`
+	// omits_listing keeps a leased grant from bringing entries that were not asked for.
+	OmitsListing bool `protobuf:"varint,91,opt,name=omits_listing,json=omitsListing,proto3" json:"omits_listing,omitempty"`
 	// needs_lease, for a file, waits for the mutation in progress and takes a turn among the writers, so
 	// that the grant has a lease although mutations stream in. No recall may wait for such a read.
 	NeedsLease bool `protobuf:"varint,14,opt,name=needs_lease,json=needsLease,proto3" json:"needs_lease,omitempty"`
@@ -1311,20 +1343,6 @@ func (x *Read) GetKnownDataVersion() uint64 {
 	return 0
 }
 
-func (x *Read) GetExtraBytes() uint32 {
-	if x != nil {
-		return x.ExtraBytes
-	}
-	return 0
-}
-
-func (x *Read) GetExtras() []uint64 {
-	if x != nil {
-		return x.Extras
-	}
-	return nil
-}
-
 func (x *Read) GetUncached() bool {
 	if x != nil {
 		return x.Uncached
@@ -1339,20 +1357,6 @@ func (x *Read) GetMount() uint64 {
 	return 0
 }
 
-func (x *Read) GetMaxExtraContent() uint32 {
-	if x != nil {
-		return x.MaxExtraContent
-	}
-	return 0
-}
-
-func (x *Read) GetPushBytes() uint32 {
-	if x != nil {
-		return x.PushBytes
-	}
-	return 0
-}
-
 func (x *Read) GetIsContentOptional() bool {
 	if x != nil {
 		return x.IsContentOptional
@@ -1360,18 +1364,18 @@ func (x *Read) GetIsContentOptional() bool {
 	return false
 }
 
-func (x *Read) GetSiteExtraBytes() uint32 {
+func (x *Read) GetBringsNeighbors() bool {
 	if x != nil {
-		return x.SiteExtraBytes
+		return x.BringsNeighbors
 	}
-	return 0
+	return false
 }
 
-func (x *Read) GetMaxListing() uint32 {
+func (x *Read) GetOmitsListing() bool {
 	if x != nil {
-		return x.MaxListing
+		return x.OmitsListing
 	}
-	return 0
+	return false
 }
 
 func (x *Read) GetNeedsLease() bool {
@@ -1393,135 +1397,6 @@ func (x *Read) GetIsLocalOnly() bool {
 		return x.IsLocalOnly
 	}
 	return false
-}
-
-// Push asks a shard of the sender's site to grant leases on a directory and its smallest files to its
-// peer at site, and to pass the rest of byte_budget on to the subdirectories. It has no reply.
-type Push struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Site          uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
-	ByteBudget    uint32                 `protobuf:"varint,3,opt,name=byte_budget,json=byteBudget,proto3" json:"byte_budget,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Push) Reset() {
-	*x = Push{}
-	mi := &file_message_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Push) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Push) ProtoMessage() {}
-
-func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Push.ProtoReflect.Descriptor instead.
-func (*Push) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Push) GetDirectory() uint64 {
-	if x != nil {
-		return x.Directory
-	}
-	return 0
-}
-
-func (x *Push) GetSite() uint32 {
-	if x != nil {
-		return x.Site
-	}
-	return 0
-}
-
-func (x *Push) GetByteBudget() uint32 {
-	if x != nil {
-		return x.ByteBudget
-	}
-	return 0
-}
-
-// Warm copies metadata and inline content to the sender's site, but not to the sender. If
-// Message.fragment is a directory it covers the listing and the first files; otherwise that file and
-// files, which are in the same shard. The reply has a grant without stamp or content for each
-// fragment that is now at the site, and the number of bytes that crossed the WAN in Reply.sequence.
-// An empty Grant.inline_content states that the site has the content. Such a file without extents has
-// no grant, only its ID in Reply.fragments.
-type Warm struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Files []uint64               `protobuf:"fixed64,1,rep,packed,name=files,proto3" json:"files,omitempty"`
-	// max_bytes and max_content are Read.extra_bytes and Read.max_extra_content.
-	MaxBytes      uint32 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	MaxContent    uint32 `protobuf:"varint,3,opt,name=max_content,json=maxContent,proto3" json:"max_content,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Warm) Reset() {
-	*x = Warm{}
-	mi := &file_message_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Warm) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Warm) ProtoMessage() {}
-
-func (x *Warm) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Warm.ProtoReflect.Descriptor instead.
-func (*Warm) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Warm) GetFiles() []uint64 {
-	if x != nil {
-		return x.Files
-	}
-	return nil
-}
-
-func (x *Warm) GetMaxBytes() uint32 {
-	if x != nil {
-		return x.MaxBytes
-	}
-	return 0
-}
-
-func (x *Warm) GetMaxContent() uint32 {
-	if x != nil {
-		return x.MaxContent
-	}
-	return 0
 }
 
 // Grant is the state of a fragment at one instant between a request and its reply. Without a
@@ -1562,7 +1437,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1449,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1462,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{8}
+	return file_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Grant) GetInode() *Inode {
@@ -1718,7 +1593,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1605,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1618,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{9}
+	return file_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mutation) GetMount() uint64 {
@@ -1926,7 +1801,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +1813,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +1826,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{10}
+	return file_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Abandoned) GetThroughSequence() uint64 {
@@ -1991,7 +1866,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +1878,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +1891,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{11}
+	return file_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Credentials) GetUid() uint32 {
@@ -2084,7 +1959,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +1971,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +1984,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{12}
+	return file_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -2218,7 +2093,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2105,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2118,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{13}
+	return file_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Publish) GetDirectory() uint64 {
@@ -2305,7 +2180,7 @@ type TreeRequest struct {
 
 func (x *TreeRequest) Reset() {
 	*x = TreeRequest{}
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2192,7 @@ func (x *TreeRequest) String() string {
 func (*TreeRequest) ProtoMessage() {}
 
 func (x *TreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2205,7 @@ func (x *TreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeRequest.ProtoReflect.Descriptor instead.
 func (*TreeRequest) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{14}
+	return file_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TreeRequest) GetCredentials() *Credentials {
@@ -2538,7 +2413,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2425,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2438,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{15}
+	return file_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -2592,7 +2467,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2479,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2492,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{16}
+	return file_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Remove) GetDirectory() uint64 {
@@ -2656,7 +2531,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2543,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2556,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{17}
+	return file_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rename) GetSourceDirectory() uint64 {
@@ -2752,7 +2627,7 @@ type LeaseStamp struct {
 
 func (x *LeaseStamp) Reset() {
 	*x = LeaseStamp{}
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2639,7 @@ func (x *LeaseStamp) String() string {
 func (*LeaseStamp) ProtoMessage() {}
 
 func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2652,7 @@ func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseStamp.ProtoReflect.Descriptor instead.
 func (*LeaseStamp) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{18}
+	return file_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaseStamp) GetFragment() uint64 {
@@ -2813,7 +2688,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2700,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2713,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{19}
+	return file_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Heartbeat) GetUsage() []*Usage {
@@ -2876,7 +2751,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2763,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2776,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{20}
+	return file_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Usage) GetDirectory() uint64 {
@@ -2961,7 +2836,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +2848,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +2861,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{21}
+	return file_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Renewal) GetSentAtNs() int64 {
@@ -3020,7 +2895,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +2907,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +2920,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{22}
+	return file_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Horizon) GetOwnerSite() uint32 {
@@ -3074,7 +2949,7 @@ type Recalls struct {
 
 func (x *Recalls) Reset() {
 	*x = Recalls{}
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +2961,7 @@ func (x *Recalls) String() string {
 func (*Recalls) ProtoMessage() {}
 
 func (x *Recalls) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +2974,7 @@ func (x *Recalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalls.ProtoReflect.Descriptor instead.
 func (*Recalls) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{23}
+	return file_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recalls) GetSession() uint64 {
@@ -3126,7 +3001,7 @@ type RecallAck struct {
 
 func (x *RecallAck) Reset() {
 	*x = RecallAck{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3013,7 @@ func (x *RecallAck) String() string {
 func (*RecallAck) ProtoMessage() {}
 
 func (x *RecallAck) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3026,7 @@ func (x *RecallAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallAck.ProtoReflect.Descriptor instead.
 func (*RecallAck) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecallAck) GetSession() uint64 {
@@ -3186,7 +3061,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3073,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3086,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Probe) GetMount() uint64 {
@@ -3257,7 +3132,7 @@ type FindReferences struct {
 
 func (x *FindReferences) Reset() {
 	*x = FindReferences{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3144,7 @@ func (x *FindReferences) String() string {
 func (*FindReferences) ProtoMessage() {}
 
 func (x *FindReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3157,7 @@ func (x *FindReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferences.ProtoReflect.Descriptor instead.
 func (*FindReferences) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FindReferences) GetOrphans() []uint64 {
@@ -3326,7 +3201,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3213,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3226,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -3405,7 +3280,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3292,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3305,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -3472,7 +3347,7 @@ type ExpectRemoval struct {
 
 func (x *ExpectRemoval) Reset() {
 	*x = ExpectRemoval{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3359,7 @@ func (x *ExpectRemoval) String() string {
 func (*ExpectRemoval) ProtoMessage() {}
 
 func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3372,7 @@ func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectRemoval.ProtoReflect.Descriptor instead.
 func (*ExpectRemoval) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 // AuditExtents asks what the sender's site must do with its replicas of extents. The reply has one
@@ -3512,7 +3387,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3399,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3412,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -3566,7 +3441,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3453,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3466,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -3628,7 +3503,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3515,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3528,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -3699,7 +3574,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3586,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3599,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -3784,7 +3659,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3671,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3684,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -3861,7 +3736,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +3748,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +3761,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -3921,7 +3796,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +3808,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +3821,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -3973,7 +3848,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +3860,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +3873,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -4022,7 +3897,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +3909,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +3922,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -4082,7 +3957,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +3969,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +3982,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -4127,7 +4002,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4014,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4027,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Row) GetKey() []byte {
@@ -4178,7 +4053,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4065,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4078,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -4224,7 +4099,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4111,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4249,7 +4124,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -4278,7 +4153,7 @@ type EnsureAnchor struct {
 
 func (x *EnsureAnchor) Reset() {
 	*x = EnsureAnchor{}
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4165,7 @@ func (x *EnsureAnchor) String() string {
 func (*EnsureAnchor) ProtoMessage() {}
 
 func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4178,7 @@ func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsureAnchor.ProtoReflect.Descriptor instead.
 func (*EnsureAnchor) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{43}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EnsureAnchor) GetDirectory() uint64 {
@@ -4333,7 +4208,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4220,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4233,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{44}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -4385,7 +4260,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4272,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4285,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{45}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -4431,13 +4306,13 @@ var File_message_proto protoreflect.FileDescriptor
 
 const file_message_proto_rawDesc = "" +
 	"\n" +
-	"\rmessage.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\x0erecovery.proto\x1a\n" +
+	"\rmessage.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
 	"seal.proto\"]\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xb5\f\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xf8\f\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -4460,7 +4335,9 @@ const file_message_proto_rawDesc = "" +
 	"recall_ack\x18\x14 \x01(\v2\x11.roamfs.RecallAckH\x00R\trecallAck\x12+\n" +
 	"\ainspect\x18\x15 \x01(\v2\x0f.roamfs.InspectH\x00R\ainspect\x12\"\n" +
 	"\x04move\x18\x16 \x01(\v2\f.roamfs.MoveH\x00R\x04move\x12\"\n" +
-	"\x04warm\x18\x1a \x01(\v2\f.roamfs.WarmH\x00R\x04warm\x12>\n" +
+	"\x04load\x18Z \x01(\v2\f.roamfs.LoadH\x00R\x04load\x12;\n" +
+	"\vworking_set\x18[ \x01(\v2\x18.roamfs.StoredWorkingSetH\x00R\n" +
+	"workingSet\x12>\n" +
 	"\x0eexpect_removal\x18\x1b \x01(\v2\x15.roamfs.ExpectRemovalH\x00R\rexpectRemoval\x12+\n" +
 	"\arecalls\x18\x17 \x01(\v2\x0f.roamfs.RecallsH\x00R\arecalls\x12%\n" +
 	"\x05probe\x18\x18 \x01(\v2\r.roamfs.ProbeH\x00R\x05probe\x12;\n" +
@@ -4481,7 +4358,7 @@ const file_message_proto_rawDesc = "" +
 	"\x0ffind_references\x180 \x01(\v2\x16.roamfs.FindReferencesH\x00R\x0efindReferences\x128\n" +
 	"\ftree_request\x18< \x01(\v2\x13.roamfs.TreeRequestH\x00R\vtreeRequest\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04body\"\x9c\a\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1b\"\xb1\b\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -4505,7 +4382,11 @@ const file_message_proto_rawDesc = "" +
 	"\x0erelease_window\x18\x11 \x01(\rR\rreleaseWindow\x12%\n" +
 	"\x0eunpinned_count\x18\x12 \x01(\rR\runpinnedCount\x12*\n" +
 	"\x11revoked_pin_sites\x18\x18 \x01(\rR\x0frevokedPinSites\x12\x1c\n" +
-	"\tplacement\x18\x1e \x01(\tR\tplacement\x12'\n" +
+	"\tplacement\x18\x1e \x01(\tR\tplacement\x12\x1b\n" +
+	"\twan_bytes\x18Z \x01(\x04R\bwanBytes\x12;\n" +
+	"\x0elink_estimates\x18[ \x03(\v2\x14.roamfs.LinkEstimateR\rlinkEstimates\x129\n" +
+	"\vworking_set\x18\\ \x01(\v2\x18.roamfs.StoredWorkingSetR\n" +
+	"workingSet\x12'\n" +
 	"\x05space\x18\x1f \x01(\v2\x11.roamfs.SiteSpaceR\x05space\x12?\n" +
 	"\x0fhandoff_cursors\x18( \x01(\v2\x16.roamfs.HandoffCursorsR\x0ehandoffCursors\x12%\n" +
 	"\x04tree\x18< \x01(\v2\x11.roamfs.TreeReplyR\x04tree\x121\n" +
@@ -4516,39 +4397,23 @@ const file_message_proto_rawDesc = "" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\x85\x04\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xaa\x03\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
 	"\acontent\x18\x03 \x01(\bR\acontent\x12,\n" +
-	"\x12known_data_version\x18\x04 \x01(\x04R\x10knownDataVersion\x12\x1f\n" +
-	"\vextra_bytes\x18\x05 \x01(\rR\n" +
-	"extraBytes\x12\x16\n" +
-	"\x06extras\x18\x06 \x03(\x06R\x06extras\x12\x1a\n" +
+	"\x12known_data_version\x18\x04 \x01(\x04R\x10knownDataVersion\x12\x1a\n" +
 	"\buncached\x18\a \x01(\bR\buncached\x12\x14\n" +
-	"\x05mount\x18\b \x01(\x06R\x05mount\x12*\n" +
-	"\x11max_extra_content\x18\t \x01(\rR\x0fmaxExtraContent\x12\x1d\n" +
-	"\n" +
-	"push_bytes\x18\n" +
-	" \x01(\rR\tpushBytes\x12.\n" +
-	"\x13is_content_optional\x18\v \x01(\bR\x11isContentOptional\x12(\n" +
-	"\x10site_extra_bytes\x18\f \x01(\rR\x0esiteExtraBytes\x12\x1f\n" +
-	"\vmax_listing\x18\r \x01(\rR\n" +
-	"maxListing\x12\x1f\n" +
+	"\x05mount\x18\b \x01(\x06R\x05mount\x12.\n" +
+	"\x13is_content_optional\x18\v \x01(\bR\x11isContentOptional\x12)\n" +
+	"\x10brings_neighbors\x18Z \x01(\bR\x0fbringsNeighbors\x12#\n" +
+	"\romits_listing\x18[ \x01(\bR\fomitsListing\x12\x1f\n" +
 	"\vneeds_lease\x18\x0e \x01(\bR\n" +
 	"needsLease\x12\x17\n" +
 	"\ais_walk\x18F \x01(\bR\x06isWalk\x12\"\n" +
-	"\ris_local_only\x18G \x01(\bR\visLocalOnly\"Y\n" +
-	"\x04Push\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1f\n" +
-	"\vbyte_budget\x18\x03 \x01(\rR\n" +
-	"byteBudget\"Z\n" +
-	"\x04Warm\x12\x14\n" +
-	"\x05files\x18\x01 \x03(\x06R\x05files\x12\x1b\n" +
-	"\tmax_bytes\x18\x02 \x01(\rR\bmaxBytes\x12\x1f\n" +
-	"\vmax_content\x18\x03 \x01(\rR\n" +
-	"maxContent\"\xc9\x03\n" +
+	"\ris_local_only\x18G \x01(\bR\visLocalOnlyJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xc9\x03\n" +
 	"\x05Grant\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1d\n" +
@@ -4807,170 +4672,175 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_message_proto_goTypes = []any{
-	(Class)(0),             // 0: roamfs.Class
-	(Code)(0),              // 1: roamfs.Code
-	(ExtentVerdict)(0),     // 2: roamfs.ExtentVerdict
-	(*Address)(nil),        // 3: roamfs.Address
-	(*Message)(nil),        // 4: roamfs.Message
-	(*Reply)(nil),          // 5: roamfs.Reply
-	(*HandoffCursors)(nil), // 6: roamfs.HandoffCursors
-	(*SiteSpace)(nil),      // 7: roamfs.SiteSpace
-	(*Read)(nil),           // 8: roamfs.Read
-	(*Push)(nil),           // 9: roamfs.Push
-	(*Warm)(nil),           // 10: roamfs.Warm
-	(*Grant)(nil),          // 11: roamfs.Grant
-	(*Mutation)(nil),       // 12: roamfs.Mutation
-	(*Abandoned)(nil),      // 13: roamfs.Abandoned
-	(*Credentials)(nil),    // 14: roamfs.Credentials
-	(*Create)(nil),         // 15: roamfs.Create
-	(*Publish)(nil),        // 16: roamfs.Publish
-	(*TreeRequest)(nil),    // 17: roamfs.TreeRequest
-	(*Link)(nil),           // 18: roamfs.Link
-	(*Remove)(nil),         // 19: roamfs.Remove
-	(*Rename)(nil),         // 20: roamfs.Rename
-	(*LeaseStamp)(nil),     // 21: roamfs.LeaseStamp
-	(*Heartbeat)(nil),      // 22: roamfs.Heartbeat
-	(*Usage)(nil),          // 23: roamfs.Usage
-	(*Renewal)(nil),        // 24: roamfs.Renewal
-	(*Horizon)(nil),        // 25: roamfs.Horizon
-	(*Recalls)(nil),        // 26: roamfs.Recalls
-	(*RecallAck)(nil),      // 27: roamfs.RecallAck
-	(*Probe)(nil),          // 28: roamfs.Probe
-	(*FindReferences)(nil), // 29: roamfs.FindReferences
-	(*Inspect)(nil),        // 30: roamfs.Inspect
-	(*Move)(nil),           // 31: roamfs.Move
-	(*ExpectRemoval)(nil),  // 32: roamfs.ExpectRemoval
-	(*AuditExtents)(nil),   // 33: roamfs.AuditExtents
-	(*ExtentClaim)(nil),    // 34: roamfs.ExtentClaim
-	(*TransactionID)(nil),  // 35: roamfs.TransactionID
-	(*Origin)(nil),         // 36: roamfs.Origin
-	(*Prepare)(nil),        // 37: roamfs.Prepare
-	(*Resolve)(nil),        // 38: roamfs.Resolve
-	(*QueryDecision)(nil),  // 39: roamfs.QueryDecision
-	(*Stage)(nil),          // 40: roamfs.Stage
-	(*Deliver)(nil),        // 41: roamfs.Deliver
-	(*Transfer)(nil),       // 42: roamfs.Transfer
-	(*Row)(nil),            // 43: roamfs.Row
-	(*PullMoves)(nil),      // 44: roamfs.PullMoves
-	(*RevokePin)(nil),      // 45: roamfs.RevokePin
-	(*EnsureAnchor)(nil),   // 46: roamfs.EnsureAnchor
-	(*FindChildren)(nil),   // 47: roamfs.FindChildren
-	(*ChildLink)(nil),      // 48: roamfs.ChildLink
-	(*Pointer)(nil),        // 49: roamfs.Pointer
-	(*SetPin)(nil),         // 50: roamfs.SetPin
-	(*Recover)(nil),        // 51: roamfs.Recover
-	(*TreeReply)(nil),      // 52: roamfs.TreeReply
-	(*RecoveryReply)(nil),  // 53: roamfs.RecoveryReply
-	(*Inode)(nil),          // 54: roamfs.Inode
-	(*Entry)(nil),          // 55: roamfs.Entry
-	(*Operation)(nil),      // 56: roamfs.Operation
-	(*CommitWrite)(nil),    // 57: roamfs.CommitWrite
-	(*SetAttributes)(nil),  // 58: roamfs.SetAttributes
-	(*Seal)(nil),           // 59: roamfs.Seal
-	(*FreezeTree)(nil),     // 60: roamfs.FreezeTree
-	(*AddReferences)(nil),  // 61: roamfs.AddReferences
-	(*DetachChildren)(nil), // 62: roamfs.DetachChildren
-	(*Lock)(nil),           // 63: roamfs.Lock
-	(*Extent)(nil),         // 64: roamfs.Extent
-	(*ParentLink)(nil),     // 65: roamfs.ParentLink
+	(Class)(0),               // 0: roamfs.Class
+	(Code)(0),                // 1: roamfs.Code
+	(ExtentVerdict)(0),       // 2: roamfs.ExtentVerdict
+	(*Address)(nil),          // 3: roamfs.Address
+	(*Message)(nil),          // 4: roamfs.Message
+	(*Reply)(nil),            // 5: roamfs.Reply
+	(*HandoffCursors)(nil),   // 6: roamfs.HandoffCursors
+	(*SiteSpace)(nil),        // 7: roamfs.SiteSpace
+	(*Read)(nil),             // 8: roamfs.Read
+	(*Grant)(nil),            // 9: roamfs.Grant
+	(*Mutation)(nil),         // 10: roamfs.Mutation
+	(*Abandoned)(nil),        // 11: roamfs.Abandoned
+	(*Credentials)(nil),      // 12: roamfs.Credentials
+	(*Create)(nil),           // 13: roamfs.Create
+	(*Publish)(nil),          // 14: roamfs.Publish
+	(*TreeRequest)(nil),      // 15: roamfs.TreeRequest
+	(*Link)(nil),             // 16: roamfs.Link
+	(*Remove)(nil),           // 17: roamfs.Remove
+	(*Rename)(nil),           // 18: roamfs.Rename
+	(*LeaseStamp)(nil),       // 19: roamfs.LeaseStamp
+	(*Heartbeat)(nil),        // 20: roamfs.Heartbeat
+	(*Usage)(nil),            // 21: roamfs.Usage
+	(*Renewal)(nil),          // 22: roamfs.Renewal
+	(*Horizon)(nil),          // 23: roamfs.Horizon
+	(*Recalls)(nil),          // 24: roamfs.Recalls
+	(*RecallAck)(nil),        // 25: roamfs.RecallAck
+	(*Probe)(nil),            // 26: roamfs.Probe
+	(*FindReferences)(nil),   // 27: roamfs.FindReferences
+	(*Inspect)(nil),          // 28: roamfs.Inspect
+	(*Move)(nil),             // 29: roamfs.Move
+	(*ExpectRemoval)(nil),    // 30: roamfs.ExpectRemoval
+	(*AuditExtents)(nil),     // 31: roamfs.AuditExtents
+	(*ExtentClaim)(nil),      // 32: roamfs.ExtentClaim
+	(*TransactionID)(nil),    // 33: roamfs.TransactionID
+	(*Origin)(nil),           // 34: roamfs.Origin
+	(*Prepare)(nil),          // 35: roamfs.Prepare
+	(*Resolve)(nil),          // 36: roamfs.Resolve
+	(*QueryDecision)(nil),    // 37: roamfs.QueryDecision
+	(*Stage)(nil),            // 38: roamfs.Stage
+	(*Deliver)(nil),          // 39: roamfs.Deliver
+	(*Transfer)(nil),         // 40: roamfs.Transfer
+	(*Row)(nil),              // 41: roamfs.Row
+	(*PullMoves)(nil),        // 42: roamfs.PullMoves
+	(*RevokePin)(nil),        // 43: roamfs.RevokePin
+	(*EnsureAnchor)(nil),     // 44: roamfs.EnsureAnchor
+	(*FindChildren)(nil),     // 45: roamfs.FindChildren
+	(*ChildLink)(nil),        // 46: roamfs.ChildLink
+	(*Pointer)(nil),          // 47: roamfs.Pointer
+	(*Load)(nil),             // 48: roamfs.Load
+	(*StoredWorkingSet)(nil), // 49: roamfs.StoredWorkingSet
+	(*SetPin)(nil),           // 50: roamfs.SetPin
+	(*Push)(nil),             // 51: roamfs.Push
+	(*Recover)(nil),          // 52: roamfs.Recover
+	(*LinkEstimate)(nil),     // 53: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 54: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 55: roamfs.RecoveryReply
+	(*Inode)(nil),            // 56: roamfs.Inode
+	(*Entry)(nil),            // 57: roamfs.Entry
+	(*Operation)(nil),        // 58: roamfs.Operation
+	(*CommitWrite)(nil),      // 59: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 60: roamfs.SetAttributes
+	(*Seal)(nil),             // 61: roamfs.Seal
+	(*FreezeTree)(nil),       // 62: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 63: roamfs.AddReferences
+	(*DetachChildren)(nil),   // 64: roamfs.DetachChildren
+	(*Lock)(nil),             // 65: roamfs.Lock
+	(*Extent)(nil),           // 66: roamfs.Extent
+	(*ParentLink)(nil),       // 67: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	49, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	47, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	8,  // 5: roamfs.Message.read:type_name -> roamfs.Read
-	12, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
-	22, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	27, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	30, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	31, // 10: roamfs.Message.move:type_name -> roamfs.Move
-	10, // 11: roamfs.Message.warm:type_name -> roamfs.Warm
-	32, // 12: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
-	26, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	28, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
-	33, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	37, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	38, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	39, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	40, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
-	41, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	44, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	45, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	46, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
-	47, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	50, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	9,  // 26: roamfs.Message.push:type_name -> roamfs.Push
-	29, // 27: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	17, // 28: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	51, // 29: roamfs.Message.recover:type_name -> roamfs.Recover
-	1,  // 30: roamfs.Reply.code:type_name -> roamfs.Code
-	49, // 31: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	11, // 32: roamfs.Reply.grants:type_name -> roamfs.Grant
-	24, // 33: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,  // 34: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	49, // 35: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	48, // 36: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	7,  // 37: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	6,  // 38: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	52, // 39: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	53, // 40: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	54, // 41: roamfs.Grant.inode:type_name -> roamfs.Inode
-	55, // 42: roamfs.Grant.entries:type_name -> roamfs.Entry
-	14, // 43: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	21, // 44: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	13, // 45: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	21, // 46: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	21, // 47: roamfs.Mutation.released:type_name -> roamfs.LeaseStamp
-	15, // 48: roamfs.Mutation.create:type_name -> roamfs.Create
-	18, // 49: roamfs.Mutation.link:type_name -> roamfs.Link
-	19, // 50: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	20, // 51: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	56, // 52: roamfs.Mutation.update:type_name -> roamfs.Operation
-	16, // 53: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	57, // 54: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	58, // 55: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	54, // 56: roamfs.Create.template:type_name -> roamfs.Inode
-	59, // 57: roamfs.Publish.seal:type_name -> roamfs.Seal
-	14, // 58: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	54, // 59: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	60, // 60: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	61, // 61: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	62, // 62: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	55, // 63: roamfs.Link.entry:type_name -> roamfs.Entry
-	55, // 64: roamfs.Remove.entry:type_name -> roamfs.Entry
-	55, // 65: roamfs.Rename.source:type_name -> roamfs.Entry
-	55, // 66: roamfs.Rename.target:type_name -> roamfs.Entry
-	23, // 67: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	25, // 68: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	21, // 69: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	21, // 70: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	21, // 71: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	63, // 72: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	56, // 73: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	63, // 74: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	34, // 75: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	64, // 76: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	14, // 77: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	13, // 78: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	35, // 79: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	36, // 80: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	56, // 81: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	21, // 82: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	35, // 83: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	35, // 84: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	34, // 85: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	43, // 86: roamfs.Transfer.rows:type_name -> roamfs.Row
-	65, // 87: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	55, // 88: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	10, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
+	20, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
+	25, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	28, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	29, // 10: roamfs.Message.move:type_name -> roamfs.Move
+	48, // 11: roamfs.Message.load:type_name -> roamfs.Load
+	49, // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	30, // 13: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
+	24, // 14: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	26, // 15: roamfs.Message.probe:type_name -> roamfs.Probe
+	31, // 16: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	35, // 17: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	36, // 18: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	37, // 19: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	38, // 20: roamfs.Message.stage:type_name -> roamfs.Stage
+	39, // 21: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	42, // 22: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	43, // 23: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	44, // 24: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
+	45, // 25: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	50, // 26: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	51, // 27: roamfs.Message.push:type_name -> roamfs.Push
+	27, // 28: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	15, // 29: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	52, // 30: roamfs.Message.recover:type_name -> roamfs.Recover
+	1,  // 31: roamfs.Reply.code:type_name -> roamfs.Code
+	47, // 32: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	9,  // 33: roamfs.Reply.grants:type_name -> roamfs.Grant
+	22, // 34: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,  // 35: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	47, // 36: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	46, // 37: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	53, // 38: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	49, // 39: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	7,  // 40: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	6,  // 41: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	54, // 42: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	55, // 43: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	56, // 44: roamfs.Grant.inode:type_name -> roamfs.Inode
+	57, // 45: roamfs.Grant.entries:type_name -> roamfs.Entry
+	12, // 46: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	19, // 47: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	11, // 48: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	19, // 49: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
+	19, // 50: roamfs.Mutation.released:type_name -> roamfs.LeaseStamp
+	13, // 51: roamfs.Mutation.create:type_name -> roamfs.Create
+	16, // 52: roamfs.Mutation.link:type_name -> roamfs.Link
+	17, // 53: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	18, // 54: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	58, // 55: roamfs.Mutation.update:type_name -> roamfs.Operation
+	14, // 56: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	59, // 57: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	60, // 58: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	56, // 59: roamfs.Create.template:type_name -> roamfs.Inode
+	61, // 60: roamfs.Publish.seal:type_name -> roamfs.Seal
+	12, // 61: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	56, // 62: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	62, // 63: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	63, // 64: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	64, // 65: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	57, // 66: roamfs.Link.entry:type_name -> roamfs.Entry
+	57, // 67: roamfs.Remove.entry:type_name -> roamfs.Entry
+	57, // 68: roamfs.Rename.source:type_name -> roamfs.Entry
+	57, // 69: roamfs.Rename.target:type_name -> roamfs.Entry
+	21, // 70: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	23, // 71: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	19, // 72: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	19, // 73: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	19, // 74: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	65, // 75: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	58, // 76: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	65, // 77: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	32, // 78: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	66, // 79: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	12, // 80: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	11, // 81: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	33, // 82: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	34, // 83: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	58, // 84: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	19, // 85: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	33, // 86: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	33, // 87: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	32, // 88: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	41, // 89: roamfs.Transfer.rows:type_name -> roamfs.Row
+	67, // 90: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	57, // 91: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -4979,6 +4849,7 @@ func file_message_proto_init() {
 		return
 	}
 	file_fragment_proto_init()
+	file_prefetch_proto_init()
 	file_recovery_proto_init()
 	file_seal_proto_init()
 	file_message_proto_msgTypes[1].OneofWrappers = []any{
@@ -4989,7 +4860,8 @@ func file_message_proto_init() {
 		(*Message_RecallAck)(nil),
 		(*Message_Inspect)(nil),
 		(*Message_Move)(nil),
-		(*Message_Warm)(nil),
+		(*Message_Load)(nil),
+		(*Message_WorkingSet)(nil),
 		(*Message_ExpectRemoval)(nil),
 		(*Message_Recalls)(nil),
 		(*Message_Probe)(nil),
@@ -5009,8 +4881,8 @@ func file_message_proto_init() {
 		(*Message_TreeRequest)(nil),
 		(*Message_Recover)(nil),
 	}
-	file_message_proto_msgTypes[8].OneofWrappers = []any{}
-	file_message_proto_msgTypes[9].OneofWrappers = []any{
+	file_message_proto_msgTypes[6].OneofWrappers = []any{}
+	file_message_proto_msgTypes[7].OneofWrappers = []any{
 		(*Mutation_Create)(nil),
 		(*Mutation_Link)(nil),
 		(*Mutation_Remove)(nil),
@@ -5018,7 +4890,7 @@ func file_message_proto_init() {
 		(*Mutation_Update)(nil),
 		(*Mutation_Publish)(nil),
 	}
-	file_message_proto_msgTypes[14].OneofWrappers = []any{
+	file_message_proto_msgTypes[12].OneofWrappers = []any{
 		(*TreeRequest_CreateDraft)(nil),
 		(*TreeRequest_Freeze)(nil),
 		(*TreeRequest_Thaw)(nil),
@@ -5037,7 +4909,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,6 +41,7 @@ type Command struct {
 	//	*Command_RevokePin
 	//	*Command_DropPins
 	//	*Command_ClearAnchorRequests
+	//	*Command_StoreWorkingSet
 	//	*Command_CreateDraft
 	//	*Command_FreezeFragments
 	//	*Command_ThawFragments
@@ -214,6 +215,15 @@ func (x *Command) GetClearAnchorRequests() *ClearAnchorRequests {
 	return nil
 }
 
+func (x *Command) GetStoreWorkingSet() *StoredWorkingSet {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StoreWorkingSet); ok {
+			return x.StoreWorkingSet
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCreateDraft() *CreateDraft {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_CreateDraft); ok {
@@ -320,6 +330,10 @@ type Command_ClearAnchorRequests struct {
 	ClearAnchorRequests *ClearAnchorRequests `protobuf:"bytes,14,opt,name=clear_anchor_requests,json=clearAnchorRequests,proto3,oneof"`
 }
 
+type Command_StoreWorkingSet struct {
+	StoreWorkingSet *StoredWorkingSet `protobuf:"bytes,90,opt,name=store_working_set,json=storeWorkingSet,proto3,oneof"`
+}
+
 type Command_CreateDraft struct {
 	CreateDraft *CreateDraft `protobuf:"bytes,30,opt,name=create_draft,json=createDraft,proto3,oneof"`
 }
@@ -367,6 +381,8 @@ func (*Command_RevokePin) isCommand_Kind() {}
 func (*Command_DropPins) isCommand_Kind() {}
 
 func (*Command_ClearAnchorRequests) isCommand_Kind() {}
+
+func (*Command_StoreWorkingSet) isCommand_Kind() {}
 
 func (*Command_CreateDraft) isCommand_Kind() {}
 
@@ -1682,8 +1698,8 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\"\xc2\b\n" +
+	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
+	"seal.proto\"\x8a\t\n" +
 	"\aCommand\x125\n" +
 	"\vcreate_root\x18\x01 \x01(\v2\x12.roamfs.CreateRootH\x00R\n" +
 	"createRoot\x12+\n" +
@@ -1702,7 +1718,8 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"revoke_pin\x18\f \x01(\v2\x11.roamfs.RevokePinH\x00R\trevokePin\x123\n" +
 	"\tdrop_pins\x18\r \x01(\v2\x14.roamfs.FragmentListH\x00R\bdropPins\x12Q\n" +
-	"\x15clear_anchor_requests\x18\x0e \x01(\v2\x1b.roamfs.ClearAnchorRequestsH\x00R\x13clearAnchorRequests\x128\n" +
+	"\x15clear_anchor_requests\x18\x0e \x01(\v2\x1b.roamfs.ClearAnchorRequestsH\x00R\x13clearAnchorRequests\x12F\n" +
+	"\x11store_working_set\x18Z \x01(\v2\x18.roamfs.StoredWorkingSetH\x00R\x0fstoreWorkingSet\x128\n" +
 	"\fcreate_draft\x18\x1e \x01(\v2\x13.roamfs.CreateDraftH\x00R\vcreateDraft\x12D\n" +
 	"\x10freeze_fragments\x18\x1f \x01(\v2\x17.roamfs.FreezeFragmentsH\x00R\x0ffreezeFragments\x12>\n" +
 	"\x0ethaw_fragments\x18  \x01(\v2\x15.roamfs.ThawFragmentsH\x00R\rthawFragments\x12G\n" +
@@ -1847,17 +1864,18 @@ var file_state_proto_goTypes = []any{
 	(*TransactionID)(nil),       // 24: roamfs.TransactionID
 	(*Inode)(nil),               // 25: roamfs.Inode
 	(*RevokePin)(nil),           // 26: roamfs.RevokePin
-	(*Recover)(nil),             // 27: roamfs.Recover
-	(*Origin)(nil),              // 28: roamfs.Origin
-	(*FreezeTree)(nil),          // 29: roamfs.FreezeTree
-	(*Credentials)(nil),         // 30: roamfs.Credentials
-	(*Reference)(nil),           // 31: roamfs.Reference
-	(*Operation)(nil),           // 32: roamfs.Operation
-	(*Abandoned)(nil),           // 33: roamfs.Abandoned
-	(Code)(0),                   // 34: roamfs.Code
-	(*Extent)(nil),              // 35: roamfs.Extent
-	(*Deliver)(nil),             // 36: roamfs.Deliver
-	(*Pointer)(nil),             // 37: roamfs.Pointer
+	(*StoredWorkingSet)(nil),    // 27: roamfs.StoredWorkingSet
+	(*Recover)(nil),             // 28: roamfs.Recover
+	(*Origin)(nil),              // 29: roamfs.Origin
+	(*FreezeTree)(nil),          // 30: roamfs.FreezeTree
+	(*Credentials)(nil),         // 31: roamfs.Credentials
+	(*Reference)(nil),           // 32: roamfs.Reference
+	(*Operation)(nil),           // 33: roamfs.Operation
+	(*Abandoned)(nil),           // 34: roamfs.Abandoned
+	(Code)(0),                   // 35: roamfs.Code
+	(*Extent)(nil),              // 36: roamfs.Extent
+	(*Deliver)(nil),             // 37: roamfs.Deliver
+	(*Pointer)(nil),             // 38: roamfs.Pointer
 }
 var file_state_proto_depIdxs = []int32{
 	7,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
@@ -1874,39 +1892,40 @@ var file_state_proto_depIdxs = []int32{
 	26, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
 	5,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
 	6,  // 13: roamfs.Command.clear_anchor_requests:type_name -> roamfs.ClearAnchorRequests
-	1,  // 14: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
-	2,  // 15: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
-	3,  // 16: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
-	4,  // 17: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	27, // 18: roamfs.Command.recover:type_name -> roamfs.Recover
-	28, // 19: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	25, // 20: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	29, // 21: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	30, // 22: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	31, // 23: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	31, // 24: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	31, // 25: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	28, // 26: roamfs.Execute.origin:type_name -> roamfs.Origin
-	32, // 27: roamfs.Execute.operations:type_name -> roamfs.Operation
-	9,  // 28: roamfs.Execute.decision:type_name -> roamfs.Decision
-	14, // 29: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	24, // 30: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
-	10, // 31: roamfs.Decision.participants:type_name -> roamfs.Participant
-	22, // 32: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	11, // 33: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	14, // 34: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	33, // 35: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	34, // 36: roamfs.Outcome.code:type_name -> roamfs.Code
-	16, // 37: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	35, // 38: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	36, // 39: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	37, // 40: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	25, // 41: roamfs.Pin.inode:type_name -> roamfs.Inode
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	1,  // 15: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
+	2,  // 16: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
+	3,  // 17: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
+	4,  // 18: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
+	28, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
+	29, // 20: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	25, // 21: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	30, // 22: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	31, // 23: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	32, // 24: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	32, // 25: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	32, // 26: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	29, // 27: roamfs.Execute.origin:type_name -> roamfs.Origin
+	33, // 28: roamfs.Execute.operations:type_name -> roamfs.Operation
+	9,  // 29: roamfs.Execute.decision:type_name -> roamfs.Decision
+	14, // 30: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	24, // 31: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
+	10, // 32: roamfs.Decision.participants:type_name -> roamfs.Participant
+	22, // 33: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	11, // 34: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	14, // 35: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	34, // 36: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	35, // 37: roamfs.Outcome.code:type_name -> roamfs.Code
+	16, // 38: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	36, // 39: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	37, // 40: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	38, // 41: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	25, // 42: roamfs.Pin.inode:type_name -> roamfs.Inode
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1916,6 +1935,7 @@ func file_state_proto_init() {
 	}
 	file_fragment_proto_init()
 	file_message_proto_init()
+	file_prefetch_proto_init()
 	file_recovery_proto_init()
 	file_seal_proto_init()
 	file_state_proto_msgTypes[0].OneofWrappers = []any{
@@ -1933,6 +1953,7 @@ func file_state_proto_init() {
 		(*Command_RevokePin)(nil),
 		(*Command_DropPins)(nil),
 		(*Command_ClearAnchorRequests)(nil),
+		(*Command_StoreWorkingSet)(nil),
 		(*Command_CreateDraft)(nil),
 		(*Command_FreezeFragments)(nil),
 		(*Command_ThawFragments)(nil),

@@ -1,22 +1,21 @@
-// Package prefetch copies to a mount's site what its applications will probably read next. It never
-// affects what a read returns, only how long it takes.
+// Package prefetch is a mount's only predictor. It brings to the site and to the mount what the applications
+// will probably read next. It never affects what a read returns, only how long it takes.
 //
-// The planner sees which remote directories and files are used, and asks for five kinds of data, in
-// this order:
+// It has two sources of knowledge:
 //
-//  1. The listings below a directory that a path walk has entered, with the smallest files.
-//  2. The remaining files of a directory from which several files were opened.
-//  3. The rest of a subtree in which whole directories are being read, if the reader keeps finding
-//     new branches of it.
-//  4. The small files of a subtree over which single opens are scattered.
-//  5. The inodes of a subtree whose files are looked up but not opened.
+//   - Working sets. It records what each group of processes uses, stores that under the file whose opening began
+//     it, and replays the set when any mount opens that file again (recording.go, replay.go).
+//   - Guesses. Each directory and file has a probability of use, estimated from the visits near it. Whatever is
+//     likely to save more time than its transfer takes is fetched, best first (tree.go, guess.go, sequence.go).
+//
+// One cost model serves a WAN link and the site's own network: a stall is worth the bytes that the link could
+// carry meanwhile (account.go).
 //
 // Invariants:
-//   - The bytes requested during one burst of activity are at most a fixed allowance plus a multiple
-//     of the bytes that the applications read. Only small files and inodes, which save a round
-//     trip for few bytes, have further credit.
-//   - Nothing is requested once the applications stop reading new data.
-//   - The planner does no I/O and takes time as a parameter. Prefetcher runs it.
+//   - The expected waste of the guesses on a link is at most what it could have carried while applications waited for it.
+//   - A replay is ahead of the applications by a bounded number of bytes, so a set that is not being used stops.
+//   - Nothing is requested once the applications stop using new data.
+//   - The planner does no I/O and takes time as a parameter. One goroutine of Prefetcher runs it.
 //
-// journal/prefetch.md has the measurements.
+// journal/prefetch.md and journal/working-sets.md have the measurements.
 package prefetch

@@ -1,228 +1,222 @@
 package prefetch
 
 import (
-	"slices"
+	"math"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/blockcache"
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 const (
-	// activeTimeout is how long after the last new data was read the planner still makes requests.
+	// activeTimeout is how long after the last use of new data the planner still makes requests.
 	activeTimeout = time.Second
-	// burstTimeout is the pause after which the planner forgets its evidence and its credit.
-	burstTimeout = 5 * time.Second
-	// maxTrackedCount bounds the files and directories of one burst.
-	maxTrackedCount = 1 << 19
-
-	// Requests may total an allowance plus creditPerByte times the bytes read. The directory being
-	// read has the larger allowance, so that guesses about others cannot starve it.
-	nearAllowance = 48 << 20
-	farAllowance  = 32 << 20
-	creditPerByte = 2.6
-	// creditPerScatteredOpen is about half of what a 1 Gbit/s link carries during one miss at 150 ms.
-	creditPerScatteredOpen = 8 << 20
-	maxScatterCredit       = 1 << 30
-	// Files of up to smallFileCredit bytes on average take longer to ask for than to transfer. Each
-	// open of one lets that much more of its own directory be fetched.
-	smallFileCredit = 512 << 10
-
-	// nearOpenCount opens in a directory fetch its other files. bulkOpenCount opens, or half of its
-	// files, mean that it is read whole.
-	nearOpenCount = 2
-	bulkOpenCount = 8
-	// minScatterCount is the number of single opens that starts scatterMode.
-	minScatterCount = 3
-	// maxSmallLength is the longest file that scatterMode fetches.
-	maxSmallLength = 16 << 10
-
-	// maxRecentCount bounds the directories in planner.entered and planner.reading.
-	maxRecentCount = 32
-	// A jump is a read this far from the previous one. One jump per jumpInterval bytes read means
-	// that large files are read in parts.
-	jumpDistance = 4 << 20
-	jumpInterval = 4 << 20
-	maxJumpDebt  = 16 * jumpInterval
+	// evidenceTimeout is the pause after which the next access pattern may be another one.
+	evidenceTimeout = 10 * time.Second
 )
 
-// planner decides what to request during one burst of activity.
+// Kind is what an application did.
+type Kind uint8
+
+const (
+	// KindLookup is a lookup, and KindListing a read of a directory's entries.
+	KindLookup Kind = iota
+	KindListing
+	// KindOpen is an open for reading, or the read of a symbolic link.
+	KindOpen
+	KindRead
+	// KindClose is the end of the reads of a large file.
+	KindClose
+)
+
+// Access is one call of an application.
+type Access struct {
+	Kind   Kind
+	Thread uint32
+	// Directory is that of a lookup or a listing. Inode is the fragment that was found or used, or nil.
+	Directory uint64
+	Inode     *pb.Inode
+	Site      uint32
+	// Offset and Length are those of a read. For KindClose, Offset is the end of the reads from the file's start.
+	Offset uint64
+	Length int
+	// MissedAt is when the call began to wait for a request, or 0. MissedSite has what it waited for.
+	MissedAt   clock.Instant
+	MissedSite uint32
+	// IsSequential states that a read continues earlier ones.
+	IsSequential bool
+	// ReadAhead is the next part of a sequential reader's window at another site.
+	ReadAhead Range
+
+	time clock.Instant
+}
+
+// evidence is what the planner has learnt since the last long pause.
+type evidence struct {
+	tree
+	segments  []segment
+	sequences []*sequence
+	// startedRunCount counts the opens that did not continue a sequence, and continuedRunCount those whose successor did.
+	startedRunCount, continuedRunCount int
+	// readEnds has Access.Offset of the latest closes, with math.MaxUint64 for a file that was read whole.
+	readEnds         []uint64
+	meanInlineLength int64
+}
+
+// planner decides what to request.
 type planner struct {
-	// getParent returns the cached parent of a directory, or 0.
-	getParent   func(directory uint64) uint64
-	site        uint32
-	directories map[uint64]*directory
-	files       map[uint64]*file
-	// entered and reading have the directories that need listings below them and their remaining
-	// files, most recent last. lastOpened is the directory of the last open, and lastSmallOpen that
-	// of the last open of a small file.
-	entered, reading          []*directory
-	lastOpened, lastSmallOpen *directory
-	// roots has the tops of the subtrees with visits, most recent last.
-	roots []*directory
+	site uint32
+	// maxNodeCount bounds the tree, the recordings and the replays.
+	maxNodeCount uint64
+	// maxMountBytes bounds the bytes of extents that wait in the mount's memory.
+	maxMountBytes          int64
+	now, lastUse, lastMiss clock.Instant
+	// accounts is indexed by site.
+	accounts [fragment.MaxSite + 1]*account
+	round
+	evidence
+	recorder
+	replays []*replay
 
-	lastLookup   lookupRecord
-	lastActivity clock.Instant
-	// lastTransfer is when a request last moved bytes over the WAN.
-	lastTransfer clock.Instant
-	// isSiteWarm means that neither a read nor a request has needed the WAN lately. Otherwise each of a
-	// site's mounts would walk the metadata of every shared tree that the site has already cached.
-	isSiteWarm bool
-	// spentBytes is what the requests and the reads outside of them have cost or are expected to cost.
-	spentBytes, readBytes int64
-	scatterCount          int
-	// jumpDebt rises by jumpInterval with each jump and falls with the bytes read.
-	jumpDebt int64
-	// closedFiles has the large files that were closed last. partLength is this round's getPartLength.
-	closedFiles  []*file
-	partLength   uint64
-	hasBulkVisit bool
-	window
+	// These belong to one call of planGuesses.
+	candidates     candidateHeap
+	minProbability float64
 }
 
-func newPlanner(site uint32, getParent func(uint64) uint64) *planner {
-	return &planner{site: site, getParent: getParent, directories: map[uint64]*directory{}, files: map[uint64]*file{}}
-}
-
-// isExpired reports whether a new planner should replace this one.
-func (planner *planner) isExpired(now clock.Instant) bool {
-	return now.Sub(planner.lastActivity) > burstTimeout || len(planner.files)+len(planner.directories) > maxTrackedCount
-}
-
-func (planner *planner) isActive(now clock.Instant) bool {
-	return now.Sub(planner.lastActivity) < activeTimeout
-}
-
-// recordActivity notes that new data is being read. After a pause the access pattern may be another
-// one, so unspent credit and unfinished guesses are dropped.
-func (planner *planner) recordActivity(now clock.Instant) {
-	if !planner.isActive(now) {
-		planner.spentBytes = max(planner.spentBytes, planner.getEarnedBytes())
-		planner.roots, planner.scatterCount, planner.jumpDebt, planner.closedFiles = nil, 0, 0, nil
-		planner.reading = slices.DeleteFunc(planner.reading, func(dir *directory) bool { return dir != planner.lastOpened })
+func newPlanner(view View, config Config) *planner {
+	plan := &planner{
+		site: config.Site, maxNodeCount: uint64(config.MetadataCacheBytes / fileCost), maxMountBytes: int64(config.BlockCacheBytes / 2),
+		evidence: evidence{tree: newTree(view)}, recorder: newRecorder(),
 	}
-	planner.lastActivity = now
+	plan.accounts[plan.site] = newLANAccount()
+	return plan
 }
 
-// pushRecent moves dir to the end of recent.
-func pushRecent(recent []*directory, dir *directory) []*directory {
-	recent = append(slices.DeleteFunc(recent, func(other *directory) bool { return other == dir }), dir)
-	return recent[max(0, len(recent)-maxRecentCount):]
+// getAccount returns the account of site, with the current estimate of its link.
+func (plan *planner) getAccount(site uint32) *account {
+	if site = min(site, fragment.MaxSite); site == plan.site {
+		return plan.accounts[site]
+	}
+	if plan.accounts[site] == nil {
+		plan.accounts[site] = &account{isWAN: true}
+	}
+	plan.accounts[site].setLink(plan.view.GetLink(site))
+	return plan.accounts[site]
 }
 
-// observeDirectory records that a path walk has entered a remote directory.
-func (planner *planner) observeDirectory(id uint64, now clock.Instant) {
-	if id == fragment.RootID {
+// clearCredit ends the guesses until the next stall.
+func (plan *planner) clearCredit() {
+	for _, budget := range plan.accounts {
+		if budget != nil {
+			budget.credit = min(budget.credit, 0)
+		}
+	}
+}
+
+func (plan *planner) forgetEvidence() {
+	plan.evidence = evidence{tree: newTree(plan.view)}
+	for _, budget := range plan.accounts {
+		if budget != nil {
+			budget.credit = 0
+		}
+	}
+}
+
+// observeAccess takes the accesses in the order of their ends.
+func (plan *planner) observeAccess(access *Access) {
+	if plan.now = max(plan.now, access.time); plan.now.Sub(plan.lastUse) > evidenceTimeout {
+		plan.forgetEvidence()
+	} else if uint64(len(plan.files)+len(plan.directories)) > plan.maxNodeCount {
+		plan.evidence = evidence{tree: newTree(plan.view)}
+	}
+	if plan.lastUse = plan.now; access.Kind == KindClose {
+		plan.observeClose(access.Inode, access.Offset)
 		return
 	}
-	if dir := planner.getDirectory(id); !dir.isEntered {
-		dir.isEntered = true
-		planner.recordActivity(now)
-		planner.entered = pushRecent(planner.entered, dir)
+	if access.MissedAt != 0 {
+		plan.lastMiss = plan.now
 	}
-}
-
-// observeOpen records that a remote file was opened for reading. It returns the result of ObserveOpen.
-func (planner *planner) observeOpen(inode *pb.Inode, now clock.Instant) (prefixLength uint64) {
-	opened := planner.getFile(inode.Id)
-	if opened.isOpened || len(inode.Links) == 0 {
-		return 0
+	isPredicted := plan.observeReplays(access)
+	plan.recordAccess(access, isPredicted)
+	var stalled *account
+	if access.MissedAt != 0 && !isPredicted {
+		// What the site has cached of another one arrives in much less than a round trip.
+		if stalled = plan.getAccount(access.MissedSite); access.time.Sub(access.MissedAt) < stalled.roundTrip/2 {
+			stalled = plan.accounts[plan.site]
+		}
+		stalled.recordStall(access.MissedAt, access.time)
 	}
-	opened.isOpened, opened.inode = true, inode
-	planner.recordActivity(now)
-	dir := planner.getDirectory(inode.Links[0].Directory)
-	dir.openedBytes += int64(inode.Size)
-	if dir.openCount++; dir.openCount == 1 {
-		dir.firstFile = max(slices.Index(dir.files, opened), 0)
-		dir.cursors = [modeCount]int{}
-	}
-	if planner.isScatteredOpen(dir) {
-		planner.recordVisit(planner.lastOpened, scatterMode)
-		planner.scatterCount++
-	}
-	planner.lastOpened = dir
-	if dir.openCount >= bulkOpenCount || dir.listing == finished && 2*dir.openCount > len(dir.files) && planner.scatterCount < minScatterCount {
-		planner.recordVisit(dir, bulkMode)
-		planner.hasBulkVisit = true
-	}
-	if dir.openCount == nearOpenCount || dir.openCount == 1 && planner.hasBulkVisit {
-		planner.reading = pushRecent(planner.reading, dir)
-	}
-	if inode.Size <= maxSmallLength {
-		planner.lastSmallOpen = dir
-	}
-	if inode.Size > jumpDistance {
-		opened.prefixLength = planner.getPrefixLength()
-	}
-	return opened.prefixLength
-}
-
-// isScatteredOpen reports whether an open in dir leaves another directory after a few small files.
-func (planner *planner) isScatteredOpen(dir *directory) bool {
-	previous := planner.lastOpened
-	return previous != nil && previous != dir && previous == planner.lastSmallOpen && previous.openCount < nearOpenCount
-}
-
-func (planner *planner) recordVisit(dir *directory, fetchMode mode) {
-	dir.recordVisit(fetchMode)
-	root := dir
-	for root.parent != nil {
-		root = root.parent
-	}
-	planner.roots = pushRecent(planner.roots, root)
-}
-
-// observeRead records a read of a remote file that the kernel's cache did not answer.
-func (planner *planner) observeRead(id, offset uint64, length int, now clock.Instant) {
-	read := planner.files[id]
-	if read == nil || !read.isOpened {
-		return
-	}
-	end := offset + uint64(length)
-	if max(offset, read.readEnd)-min(offset, read.readEnd) > jumpDistance {
-		planner.jumpDebt = min(planner.jumpDebt+jumpInterval, maxJumpDebt)
-	}
-	// Rereading a file earns nothing.
-	newBytes := min(int64(length), int64(read.inode.Size)-read.creditedBytes)
-	read.readEnd = end
-	if newBytes <= 0 {
-		return
-	}
-	read.creditedBytes += newBytes
-	planner.recordActivity(now)
-	planner.readBytes, planner.jumpDebt = planner.readBytes+newBytes, max(planner.jumpDebt-newBytes, 0)
-	readAheadEnd := min(end+blockcache.GetReadAhead(end), read.inode.Size)
-	if end <= read.prefixLength {
-		readAheadEnd = min(readAheadEnd, read.prefixLength)
-	}
+	inode := access.Inode
 	switch {
-	case len(read.inode.Slices) == 0:
-	case offset > read.warmedEnd:
-		planner.spentBytes += newBytes
-	case readAheadEnd > read.warmedEnd:
-		// The mount's read-ahead fetches this, from the same credit.
-		planner.spentBytes += int64(readAheadEnd - read.warmedEnd)
-		read.warmedEnd = readAheadEnd
+	case inode == nil:
+		plan.visitDirectory(plan.getDirectory(access.Directory, 0), plan.now)
+	case fragment.IsDirectory(inode.Id):
+		dir := plan.getDirectory(inode.Id, 0)
+		dir.inode, dir.site = inode, access.Site
+		plan.visitDirectory(dir, plan.now)
+	case len(inode.Links) > 0:
+		used := plan.getFile(inode.Id, plan.getDirectory(inode.Links[0].Directory, 0), inode.Links[0].Name)
+		used.inode, used.site = inode, access.Site
+		plan.visitFile(used, plan.now)
+		plan.observeFile(used, access, stalled, isPredicted)
 	}
 }
 
-func (planner *planner) getEarnedBytes() int64 {
-	return int64(creditPerByte * float64(planner.readBytes))
-}
-
-func (planner *planner) getBudget(allowance int64) int64 {
-	return allowance + planner.getEarnedBytes() - planner.spentBytes
-}
-
-func (dir *directory) getSmallFileCredit() int64 {
-	return max(int64(dir.openCount-bulkOpenCount)*smallFileCredit-dir.openedBytes, 0)
-}
-
-func (planner *planner) getScatterBudget() int64 {
-	if planner.scatterCount < minScatterCount {
-		return 0
+// observeFile takes the account that access stalled on, or nil.
+func (plan *planner) observeFile(used *file, access *Access, stalled *account, isPredicted bool) {
+	if access.Kind == KindLookup {
+		if !used.hasContent {
+			plan.refreshFile(used)
+			used.markPending()
+		}
+		return
 	}
-	return planner.getBudget(farAllowance) + min(int64(planner.scatterCount)*creditPerScatteredOpen, maxScatterCredit)
+	if !used.isOpened {
+		used.isOpened, used.hasContent = true, true
+		plan.openCount++
+		if used.parent.lastOpened = used; used.parent.isListed {
+			plan.observeSequence(used)
+		}
+
+		if used.refundBytes(math.MaxInt64); used.site != plan.site && !isPredicted && used.inode.Size <= uint64(plan.getAccount(used.site).stallBytes) {
+			plan.queueSegment(used, 0, plan.getAccount(used.site))
+		}
+	}
+	used.refundBytes(int64(access.Length))
+	if stalled != nil && stalled.isWAN && access.Kind == KindRead && access.ReadAhead.End == 0 {
+		plan.queueSegment(used, access.Offset, stalled)
+	}
+	if access.ReadAhead.End != 0 {
+		plan.addSegment(used, access.ReadAhead, plan.getAccount(access.MissedSite), 1)
+	}
+}
+
+// planRequests returns the requests to start now. Each must be passed to finishRequest.
+func (plan *planner) planRequests(now clock.Instant) []*request {
+	plan.now = max(plan.now, now)
+	plan.planRecordings()
+	if plan.now.Sub(plan.lastUse) < activeTimeout {
+		plan.planSegments()
+	}
+	plan.planReplays()
+	if plan.now.Sub(plan.lastUse) < activeTimeout {
+		plan.planSequences()
+		plan.planGuesses()
+	}
+	return plan.takeRequests()
+}
+
+// planClose replaces planRequests once the mount is closing. It only stores the recordings.
+func (plan *planner) planClose() []*request {
+	for _, recorded := range plan.recordings {
+		plan.storeRecording(recorded)
+	}
+	plan.recordings = nil
+	return plan.takeRequests()
+}
+
+// isIdle reports whether the planner has nothing left that a later access could use.
+func (plan *planner) isIdle() bool {
+	return plan.inFlightCount == 0 && len(plan.recordings) == 0 && len(plan.replays) == 0 && plan.now.Sub(plan.lastUse) > evidenceTimeout
 }

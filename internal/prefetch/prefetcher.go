@@ -2,198 +2,201 @@ package prefetch
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/guhl-pictures/roamfs/internal/clock"
-	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/workingset"
 )
 
-// planInterval is the least time between two rounds of planning.
-const planInterval = 2 * time.Millisecond
+const (
+	// The planner pauses for planPauseFactor times the duration of a round, and at least for minPlanPause.
+	planPauseFactor = 2
+	minPlanPause    = 200 * time.Microsecond
+	// idlePlanInterval is the time between its rounds while nothing happens.
+	idlePlanInterval = time.Second
+	// maxQueuedAccesses bounds the accesses that wait for it. Further ones are dropped.
+	maxQueuedAccesses = 1 << 16
+	// closeTimeout limits how long Close waits for the last recordings to be stored.
+	closeTimeout = time.Second
+	// repetitionPeriod is the longest time for which a thread's repetitions of an access are not reported.
+	repetitionPeriod = 8 * time.Second
+)
 
-// maxBoundaryCount bounds Prefetcher.boundaries.
-const maxBoundaryCount = 256
-
-// Source is the mount's access to its site.
-type Source interface {
-	// GetParent returns the cached parent of directory, or 0. It must not block.
-	GetParent(directory uint64) uint64
-	// GetLastRemoteFetch returns when a read of the mount last made its site ask another site.
-	GetLastRemoteFetch() clock.Instant
-	// WarmMetadata sends warm to the shard of id.
-	WarmMetadata(ctx context.Context, id uint64, warm *pb.Warm) (*pb.Reply, error)
-	// WarmRange copies the extents of a range of file to the site, and returns the bytes that crossed the WAN.
-	WarmRange(ctx context.Context, file *pb.Inode, start, end uint64, class pb.Class) (int64, error)
+// Config describes the mount of a Prefetcher.
+type Config struct {
+	Site                                uint32
+	MetadataCacheBytes, BlockCacheBytes int
 }
 
-// Prefetcher runs the planner for one mount. It is safe for concurrent use, and has no goroutine
-// while the mount reads nothing remote. The Observe methods take only remote fragments.
+// Prefetcher runs the planner for one mount. It is safe for concurrent use, and has no goroutine while the mount is idle.
 type Prefetcher struct {
 	source Source
-	site   uint32
+	config Config
+	ctx    context.Context
+	cancel context.CancelFunc
+	// recent is a direct-mapped table of the hashes of reported accesses. It keeps the reuse of data cheap.
+	recent []atomic.Uint64
+	seed   maphash.Seed
+	wakeup chan struct{}
 
-	mutex sync.Mutex
-	// boundaries has the remote directories that contain a directory created at this site. Their other
-	// children are probably other sites' work, whose next saves would have to recall a guess's leases.
-	boundaries *simplelru.LRU[uint64, struct{}]
-	// planner is nil between bursts.
-	planner *planner
-	// cancel ends the requests of planner.
-	cancel   context.CancelFunc
-	wakeup   chan struct{}
-	isClosed bool
-	running  sync.WaitGroup
+	mutex               sync.Mutex
+	accesses            []Access
+	finished            []*request
+	isRunning, isClosed bool
+	running             sync.WaitGroup
 }
 
-// New returns the prefetcher of a mount at site.
-func New(source Source, site uint32) *Prefetcher {
-	boundaries, _ := simplelru.NewLRU[uint64, struct{}](maxBoundaryCount, nil) // Fails only for a size below 1.
-	return &Prefetcher{source: source, site: site, boundaries: boundaries}
-}
-
-// ObserveBoundary reports that a path walk has left directory for one that was created at this site.
-// No guess then crosses directory from one child to another.
-func (prefetcher *Prefetcher) ObserveBoundary(directory uint64) {
-	prefetcher.mutex.Lock()
-	defer prefetcher.mutex.Unlock()
-	prefetcher.boundaries.Add(directory, struct{}{})
-}
-
-// getParent needs the mutex. It makes each child of a boundary the root of a tree.
-func (prefetcher *Prefetcher) getParent(directory uint64) uint64 {
-	if parent := prefetcher.source.GetParent(directory); !prefetcher.boundaries.Contains(parent) {
-		return parent
-	}
-	return 0
-}
-
-// ObserveDirectory reports that a path walk has entered directory.
-func (prefetcher *Prefetcher) ObserveDirectory(directory uint64) {
-	prefetcher.recordObservation(func(current *planner, now clock.Instant) {
-		if !prefetcher.boundaries.Contains(directory) {
-			current.observeDirectory(directory, now)
-		}
-	})
-}
-
-// ObserveLookup reports that the attributes of a file in directory were not cached.
-func (prefetcher *Prefetcher) ObserveLookup(directory uint64) {
-	prefetcher.recordObservation(func(current *planner, now clock.Instant) { current.observeLookup(directory, now) })
-}
-
-// ObserveOpen reports that file was opened for reading. If only its start will probably be read, it
-// returns that length. Reads within it must not read ahead beyond it, which would spend the credit for the next files.
-func (prefetcher *Prefetcher) ObserveOpen(file *pb.Inode) (prefixLength uint64) {
-	prefetcher.recordObservation(func(current *planner, now clock.Instant) { prefixLength = current.observeOpen(file, now) })
-	return prefixLength
-}
-
-// ObserveRead reports a read of an open file.
-func (prefetcher *Prefetcher) ObserveRead(file, offset uint64, length int) {
-	prefetcher.recordObservation(func(current *planner, now clock.Instant) { current.observeRead(file, offset, length, now) })
-}
-
-// ObserveClose reports that a file has been closed after ObserveOpen.
-func (prefetcher *Prefetcher) ObserveClose(file uint64) {
-	prefetcher.mutex.Lock()
-	defer prefetcher.mutex.Unlock()
-	if prefetcher.planner != nil {
-		prefetcher.planner.observeClose(file)
+// New returns the prefetcher of a mount.
+func New(source Source, config Config) *Prefetcher {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Prefetcher{
+		source: source, config: config, ctx: ctx, cancel: cancel, wakeup: make(chan struct{}, 1),
+		recent: make([]atomic.Uint64, config.MetadataCacheBytes/directoryCost+1), seed: maphash.MakeSeed(),
 	}
 }
 
-func (prefetcher *Prefetcher) recordObservation(record func(*planner, clock.Instant)) {
-	now := clock.Now()
-	prefetcher.mutex.Lock()
-	defer prefetcher.mutex.Unlock()
-	if prefetcher.isClosed {
+// Observe reports an access that has just ended.
+func (prefetcher *Prefetcher) Observe(access Access) {
+	access.time = clock.Now()
+	if prefetcher.isRepetition(&access) && access.MissedAt == 0 && access.ReadAhead.End == 0 {
 		return
 	}
-	if prefetcher.planner == nil {
-		prefetcher.startBurstLocked(now)
+	prefetcher.mutex.Lock()
+	defer prefetcher.mutex.Unlock()
+	if prefetcher.isClosed || len(prefetcher.accesses) == maxQueuedAccesses {
+		return
 	}
-	if record(prefetcher.planner, now); prefetcher.planner.lastActivity == now {
-		sendWakeup(prefetcher.wakeup)
+	if prefetcher.accesses = append(prefetcher.accesses, access); !prefetcher.isRunning {
+		prefetcher.isRunning = true
+		prefetcher.running.Go(prefetcher.runPlanner)
+	} else if len(prefetcher.accesses) == 1 {
+		prefetcher.wakePlanner()
 	}
 }
 
-func sendWakeup(wakeup chan struct{}) {
+func (prefetcher *Prefetcher) isRepetition(access *Access) bool {
+	key := [4]uint64{access.Directory, uint64(access.Thread)<<32 | uint64(access.Kind)<<24 | uint64(access.time)/uint64(repetitionPeriod)&(1<<24-1)}
+	if access.Inode != nil {
+		key[0] = access.Inode.Id
+	}
+	if access.Kind == KindRead {
+		key[2], key[3] = access.Offset/workingset.BlockLength, (access.Offset+uint64(access.Length))/workingset.BlockLength
+	}
+	hash := maphash.Comparable(prefetcher.seed, key)
+	slot := &prefetcher.recent[hash%uint64(len(prefetcher.recent))]
+	return slot.Load() == hash || slot.Swap(hash) == hash
+}
+
+// PlanReadAhead records a read of file through stream, before it is served.
+func (prefetcher *Prefetcher) PlanReadAhead(stream *Stream, file *pb.Inode, offset uint64, length int) ReadAhead {
+	if len(file.Slices) == 0 || length == 0 {
+		return ReadAhead{}
+	}
+	memoryLimit, siteLimit := maxMemoryWindow, int64(0)
+	if site := file.Slices[len(file.Slices)-1].Extent.Site; site != prefetcher.config.Site { // The end of a file moves last.
+		var budget account
+		budget.setLink(prefetcher.source.GetLink(site))
+		memoryLimit, siteLimit = maxRemoteMemoryWindow, max(siteWindowStalls*budget.stallBytes, maxMemoryWindow)
+	}
+	ahead := stream.recordRead(offset, uint64(length), uint64(min(memoryLimit, prefetcher.config.BlockCacheBytes/4)), uint64(siteLimit))
+	if ahead.Site.End = min(ahead.Site.End, file.Size); ahead.Site.Start >= ahead.Site.End {
+		ahead.Site = Range{}
+	}
+	return ahead
+}
+
+// ObserveClose reports the end of the reads of file through stream.
+func (prefetcher *Prefetcher) ObserveClose(stream *Stream, file *pb.Inode) {
+	if file.GetSize() <= largeFileLength {
+		return
+	}
+	if end, isPrefix := stream.getPrefixEnd(); !isPrefix {
+		prefetcher.Observe(Access{Kind: KindClose, Inode: file, Offset: file.Size})
+	} else if end > 0 {
+		prefetcher.Observe(Access{Kind: KindClose, Inode: file, Offset: end})
+	}
+}
+
+func (prefetcher *Prefetcher) wakePlanner() {
 	select {
-	case wakeup <- struct{}{}:
+	case prefetcher.wakeup <- struct{}{}:
 	default:
 	}
 }
 
-func (prefetcher *Prefetcher) startBurstLocked(now clock.Instant) {
-	current, wakeup := newPlanner(prefetcher.site, prefetcher.getParent), make(chan struct{}, 1)
-	current.lastActivity = now
-	ctx, cancel := context.WithCancel(context.Background())
-	prefetcher.planner, prefetcher.wakeup, prefetcher.cancel = current, wakeup, cancel
-	prefetcher.running.Go(func() {
-		defer cancel()
-		for prefetcher.runRound(ctx, current, wakeup) {
-			time.Sleep(planInterval)
-			select {
-			case <-wakeup:
-			case <-ctx.Done():
-			case <-time.After(burstTimeout / 4):
-			}
+// runPlanner returns when the planner is idle or the prefetcher is closed.
+func (prefetcher *Prefetcher) runPlanner() {
+	plan, ticker := newPlanner(prefetcher.source, prefetcher.config), time.NewTicker(idlePlanInterval)
+	defer ticker.Stop()
+	var accesses []Access
+	var finished []*request
+	for {
+		var isClosed bool
+		prefetcher.mutex.Lock()
+		clear(accesses)
+		accesses, prefetcher.accesses, isClosed = prefetcher.accesses, accesses[:0], prefetcher.isClosed
+		finished, prefetcher.finished = prefetcher.finished, nil
+		if len(accesses) == 0 && plan.isIdle() {
+			prefetcher.isRunning, prefetcher.accesses = false, nil
+			prefetcher.mutex.Unlock()
+			return
 		}
-	})
+		prefetcher.mutex.Unlock()
+
+		start := clock.Now()
+		for index := range accesses {
+			plan.observeAccess(&accesses[index])
+		}
+		for _, done := range finished {
+			plan.finishRequest(done)
+		}
+		var requests []*request
+		if isClosed {
+			requests = plan.planClose()
+		} else {
+			requests = plan.planRequests(start)
+		}
+		for _, next := range requests {
+			prefetcher.running.Go(func() { prefetcher.runRequest(next) })
+		}
+		if isClosed && plan.storeCount == 0 {
+			prefetcher.cancel()
+			return
+		}
+		time.Sleep(max(planPauseFactor*clock.Now().Sub(start), minPlanPause))
+		select {
+		case <-prefetcher.wakeup:
+		case <-ticker.C:
+		}
+	}
 }
 
-// runRound starts the requests that are due. It returns false when the burst has ended.
-func (prefetcher *Prefetcher) runRound(ctx context.Context, current *planner, wakeup chan struct{}) bool {
-	lastRemoteFetch := prefetcher.source.GetLastRemoteFetch()
+func (prefetcher *Prefetcher) runRequest(next *request) {
+	switch ctx, source := prefetcher.ctx, prefetcher.source; {
+	case next.load != nil:
+		next.wanBytes = source.LoadFragments(ctx, next.load, next.class)
+	case next.file != nil:
+		next.wanBytes = source.LoadRanges(ctx, next.file, next.ranges, next.class, next.isForMount)
+	default:
+		next.answer, next.err = source.CallWorkingSet(ctx, next.directory, next.workingSet)
+	}
 	prefetcher.mutex.Lock()
 	defer prefetcher.mutex.Unlock()
-	now := clock.Now()
-	current.isSiteWarm = now.Sub(max(lastRemoteFetch, current.lastTransfer)) > burstTimeout
-	if prefetcher.isClosed || current.isExpired(now) {
-		prefetcher.planner = nil
-		return false
-	}
-	for _, next := range current.planRequests(now) {
-		prefetcher.running.Go(func() {
-			reply, wanBytes := prefetcher.runRequest(ctx, next)
-			prefetcher.mutex.Lock()
-			defer prefetcher.mutex.Unlock()
-			current.finishRequest(next, reply, wanBytes, clock.Now())
-			sendWakeup(wakeup)
-		})
-	}
-	return true
+	prefetcher.finished = append(prefetcher.finished, next)
+	prefetcher.wakePlanner()
 }
 
-// runRequest ignores failures: the read that needs the data reports them.
-func (prefetcher *Prefetcher) runRequest(ctx context.Context, next *request) (reply *pb.Reply, wanBytes int64) {
-	if next.inode != nil {
-		wanBytes, _ = prefetcher.source.WarmRange(ctx, next.inode, next.start, next.end, next.class)
-		return nil, wanBytes
-	}
-	if next.directory != nil {
-		reply, _ = prefetcher.source.WarmMetadata(ctx, next.directory.id, &pb.Warm{MaxBytes: fragment.ListedFileBytes, MaxContent: next.maxContent})
-	} else {
-		// The sizes of files without an inode were guesses.
-		warm := &pb.Warm{MaxBytes: 8 * maxLoadBytes, MaxContent: next.maxContent}
-		for _, loaded := range next.files[1:] {
-			warm.Files = append(warm.Files, loaded.id)
-		}
-		reply, _ = prefetcher.source.WarmMetadata(ctx, next.files[0].id, warm)
-	}
-	return reply, int64(reply.GetSequence())
-}
-
-// Close cancels the requests in flight and waits for them.
+// Close stores the open recordings, cancels the other requests and waits for them.
 func (prefetcher *Prefetcher) Close() {
 	prefetcher.mutex.Lock()
-	if prefetcher.isClosed = true; prefetcher.cancel != nil {
-		prefetcher.cancel()
-	}
+	prefetcher.isClosed = true
 	prefetcher.mutex.Unlock()
+	prefetcher.wakePlanner()
+	defer prefetcher.cancel()
+	defer time.AfterFunc(closeTimeout, prefetcher.cancel).Stop()
 	prefetcher.running.Wait()
 }

@@ -31,7 +31,7 @@ func TestFirstChangeRecallsThePrefetchedFilesOfItsDirectory(t *testing.T) {
 			var second uint64
 			owner.runTask(func() { second = owner.createFragment(subject{directory, "b"}, syscall.S_IFREG) })
 			far.runTask(func() {
-				far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Read{Read: &pb.Read{ExtraBytes: 1 << 20}}})
+				far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Read{Read: &pb.Read{BringsNeighbors: true}}})
 				if isUsed {
 					usage := &pb.Usage{Directory: directory, OwnerSite: 1, PassiveUses: 1}
 					far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: []*pb.Usage{usage}}}})
@@ -59,34 +59,5 @@ func TestSiteRegainsItsLeaseOnAChangedDirectoryWithoutAnotherRoundTrip(t *testin
 		if duration := far.measureTask(func() { far.readFragment(directory, query{name: "b"}) }); duration >= 2*longOneWayDelay {
 			sim.reportViolation("the lookup after the change took %v", duration)
 		}
-	})
-}
-
-func TestWarmFetchesTheExtrasThatExceedTheBudgetOfAConcurrentRead(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
-		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
-		owner, far := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
-		directory, _ := owner.createPopulated("source")
-		var files []uint64
-		owner.runTask(func() {
-			for _, name := range []string{"b", "c", "d"} {
-				files = append(files, owner.createFragment(subject{directory, name}, syscall.S_IFREG))
-				owner.saveFile(files[len(files)-1], true)
-			}
-		})
-		callWarm := func(id uint64, warm *pb.Warm) *pb.Reply {
-			return far.callShard(&pb.Message{Fragment: id, Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Warm{Warm: warm}})
-		}
-		far.runTask(func() { callWarm(directory, &pb.Warm{MaxBytes: 1 << 20, MaxContent: 1}) })
-		far.startTask(func() {
-			far.callShard(&pb.Message{Fragment: files[0], Body: &pb.Message_Read{Read: &pb.Read{Content: true, Extras: files[1:], ExtraBytes: 1}}})
-		})
-		sim.runFor(longOneWayDelay)
-		far.runTask(func() {
-			reply := callWarm(files[2], &pb.Warm{MaxBytes: 1 << 20})
-			if len(reply.Fragments) != 1 || reply.Fragments[0] != files[2] {
-				sim.reportViolation("Warm returned %v, expected one file with its content", reply)
-			}
-		})
 	})
 }

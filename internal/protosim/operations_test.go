@@ -64,7 +64,7 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 		KnownDataVersion: cache.GetKnownDataVersion(id), NeedsLease: asked.needsLease, IsWalk: asked.isWalk, IsLocalOnly: asked.isLocalOnly,
 	}
 	if !asked.isUncached && sim.drawChance(0.3) {
-		mount.addExtras(id, read)
+		read.BringsNeighbors = true
 	}
 	for ; ; read.KnownDataVersion = 0 {
 		message := &pb.Message{Fragment: id, Body: &pb.Message_Read{Read: read}}
@@ -87,19 +87,6 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 			return result, nil
 		} else if read.KnownDataVersion == 0 {
 			sim.reportViolation("the reply to %v lacks the entries or the content: %v", message, reply)
-		}
-	}
-}
-
-func (mount *mount) addExtras(id uint64, read *pb.Read) {
-	if fragment.IsDirectory(id) && mount.sim.drawChance(0.5) {
-		read.SiteExtraBytes = 1 << 10
-		return
-	}
-	read.ExtraBytes = 1 << 10
-	for range mount.sim.random.IntN(3) {
-		if extra := drawElement(mount.sim, mount.sim.model.ids); fragment.GetShard(extra) == fragment.GetShard(id) {
-			read.Extras = append(read.Extras, extra)
 		}
 	}
 }

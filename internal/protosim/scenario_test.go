@@ -68,7 +68,7 @@ func TestDelayedPushDoesNotReviveDeletedDirectory(t *testing.T) {
 		var parent, child uint64
 		var delayed *pb.Message
 		sim.network.isDropped = func(message *pb.Message) bool {
-			if grants := message.GetReply().GetGrants(); message.Class == pb.Class_CLASS_PREFETCH && len(grants) > 0 && grants[0].Inode.Id == child {
+			if grants := message.GetReply().GetGrants(); message.Class == pb.Class_CLASS_SPECULATIVE && len(grants) > 0 && grants[0].Inode.Id == child {
 				delayed = message.CloneVT()
 				return true
 			}
@@ -78,7 +78,7 @@ func TestDelayedPushDoesNotReviveDeletedDirectory(t *testing.T) {
 			parent = user.createFragment(subject{fragment.RootID, "a"}, syscall.S_IFDIR)
 			child = user.createFragment(subject{parent, "a"}, syscall.S_IFDIR)
 			user.moveFragments(2, parent, child)
-			user.callShard(&pb.Message{Fragment: parent, Body: &pb.Message_Read{Read: &pb.Read{List: true, ExtraBytes: 1}}})
+			user.callShard(&pb.Message{Fragment: parent, Body: &pb.Message_Read{Read: &pb.Read{List: true, BringsNeighbors: true}}})
 			user.moveFragments(1, child)
 			user.removeEntry(subject{parent, "a"})
 		})

@@ -155,6 +155,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 			panic(fmt.Errorf("site %d reports a rollback of site %d, and none happened", site, group.site.number))
 		},
 		GetSiteName:    func(site uint32) string { return fmt.Sprint("site ", site) },
+		GetSendRate:    func(uint32) int64 { return 1e9 / 8 },
 		GetSiteSilence: func(site uint32) time.Duration { return sim.network.getSilence(group.site.number, site) },
 		Site:           group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(), LeaseEnds: replica.leaseEnds,
 		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess, CacheBudget: &shard.CacheBudget{MaxBytes: 128 << 20},

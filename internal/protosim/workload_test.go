@@ -34,7 +34,7 @@ func newWorkload(sim *simulation) *workload {
 	}{
 		{8, load.readRandomly}, {1, load.walkRandomPath}, {3, load.writeRandomFile}, {2, load.createRandomly}, {1, load.createBufferedFiles},
 		{1, load.linkRandomFile}, {2, load.removeRandomEntry}, {3, load.renameRandomEntry}, {1, load.changeAttributes},
-		{1, load.lockRandomFile}, {3, load.moveRandomFragments}, {1, load.reportUsage}, {1, load.openRandomFile}, {1, load.warmRandomFragments},
+		{1, load.lockRandomFile}, {3, load.moveRandomFragments}, {1, load.reportUsage}, {1, load.openRandomFile}, {1, load.loadRandomFragments},
 		{1, load.expectRandomRemoval},
 	} {
 		load.operations = append(load.operations, slices.Repeat([]func(*mount){kind.run}, kind.weight*drawElement(sim, []int{0, 1, 1, 1, 3}))...)
@@ -124,10 +124,14 @@ func (load *workload) openRandomFile(mount *mount) {
 	}
 }
 
-func (load *workload) warmRandomFragments(mount *mount) {
+func (load *workload) loadRandomFragments(mount *mount) {
 	ids := load.drawShardFragments()
-	warm := &pb.Warm{Files: slices.DeleteFunc(ids[1:], fragment.IsDirectory), MaxBytes: 1 << 10}
-	mount.callShard(&pb.Message{Fragment: ids[0], Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Warm{Warm: warm}})
+	request := &pb.Load{Fragments: ids, MaxContent: uint32(load.sim.random.IntN(32)), MaxEntries: uint32(load.sim.random.IntN(8)), ListedFileBytes: 1 << 10, AvoidsWan: load.sim.drawChance(0.2)}
+	mount.callShard(&pb.Message{Fragment: ids[0], Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Load{Load: request}})
+	if fragment.IsDirectory(ids[0]) {
+		set := &pb.StoredWorkingSet{Name: []byte(drawElement(load.sim, workloadNames)), Content: make([]byte, load.sim.random.IntN(2))}
+		mount.callShard(&pb.Message{Fragment: ids[0], Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_WorkingSet{WorkingSet: set}})
+	}
 }
 
 func (load *workload) expectRandomRemoval(mount *mount) {

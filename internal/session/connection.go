@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
@@ -43,8 +42,6 @@ type Connection struct {
 	watcher      *sitemap.Watcher
 	extents      *extent.Client
 	admin        *admin.Client
-	// extraBudget holds the Read.extra_bytes of the requests in flight.
-	extraBudget *semaphore.Weighted
 
 	// configMutex serialises the updates of config, which is the cluster file merged with the site map.
 	configMutex sync.Mutex
@@ -70,7 +67,7 @@ func Connect(config *cluster.Config, credentials *pki.Credentials, logger *slog.
 	}
 	connection := &Connection{
 		identity: identity, shardCount: config.ShardCount, logger: logger, refusalLogs: rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
-		endpoint: transport.NewEndpoint(credentials, logger), sessions: map[uint64]*Session{}, extraBudget: semaphore.NewWeighted(maxPendingExtraBytes),
+		endpoint: transport.NewEndpoint(credentials, logger), sessions: map[uint64]*Session{},
 	}
 	connection.config.Store(config)
 	connection.pool = connection.endpoint.NewPool(connection.handleConnect)

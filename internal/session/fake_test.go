@@ -25,6 +25,8 @@ const (
 	quietPeriod = 150 * time.Millisecond
 )
 
+var testDirectory = fragment.NewID(testSite, 0, 3, true)
+
 var testFile, otherFile = fragment.NewID(testSite, 0, 1, false), fragment.NewID(testSite, 0, 2, false)
 
 // fakeSite is three nodes whose messages the test scripts. They answer only heartbeats by themselves.

@@ -14,12 +14,9 @@ import (
 
 // fetchTable coalesces the concurrent misses of one shard.
 type fetchTable struct {
-	// running has each fetch under its own key and under the key of each extra file that it asks for.
 	running map[fetchKey]*fetch
 	// lastNumber is the number of the latest fetch. Numbers increase.
 	lastNumber uint64
-	misses     missStreak
-	lookups    lookupStreak
 	// unleased has only remote directories. For a local one, a request costs more than the wait for another.
 	unleased lease.UnleasedSet
 }
@@ -34,9 +31,8 @@ type fetchKey struct {
 type fetch struct {
 	number uint64
 	read   *pb.Read
-	// subject is what the sender asked for. keys may be broader.
-	subject fetchKey
-	keys    []fetchKey
+	// subject is what the sender asked for. key may be broader.
+	subject, key fetchKey
 	// grant and err are set before done is closed. grant is nil after a failure.
 	grant *pb.Grant
 	err   error
@@ -46,9 +42,6 @@ type fetch struct {
 // Read answers query from a lease or else from the shard.
 func (session *Session) Read(ctx context.Context, id uint64, query Query) (View, error) {
 	shard, now := session.getShard(id), clock.Now()
-	if query.Content {
-		session.recordContentRead(now)
-	}
 	shard.mutex.Lock()
 	shard.queryCount++
 	view, isCached := shard.peekLocked(id, query, now)
@@ -60,7 +53,7 @@ func (session *Session) Read(ctx context.Context, id uint64, query Query) (View,
 		return view, nil
 	}
 	view, err := shard.fetchView(ctx, id, query)
-	view.IsMiss = true
+	view.MissedAt = now
 	return view, err
 }
 
@@ -175,29 +168,36 @@ func (shard *shard) joinFetchLocked(id uint64, query Query, isRepeated, mayWaitF
 			return View{}, nil, false
 		}
 		mayJoin := query.List || !table.unleased.Contains(id, now)
-		// The holder of a write lease reads exactly. The fetch of a sibling may be waiting for the release of
-		// another write lease, whose holder could in turn be waiting for this release.
-		needsOwnSubject := isRepeated || query.IsExact && !fragment.IsDirectory(id)
-		if running := table.running[key]; running != nil && mayJoin && (!needsOwnSubject || running.subject == subject) {
+		if running := table.running[key]; running != nil && mayJoin && (!isRepeated || running.subject == subject) {
 			return View{}, running, false
 		}
 	}
 	table.lastNumber++
-	current = &fetch{number: table.lastNumber, subject: subject, read: shard.buildReadLocked(id, query, now), done: make(chan struct{})}
-	shard.session.connection.reserveExtras(current.read)
-	if !query.Uncached {
-		current.keys = []fetchKey{key}
-		for _, extra := range current.read.Extras {
-			current.keys = append(current.keys, fetchKey{id: extra})
-		}
-	}
+	current = &fetch{number: table.lastNumber, subject: subject, key: key, read: shard.buildReadLocked(id, query), done: make(chan struct{})}
 	if table.running == nil {
 		table.running = map[fetchKey]*fetch{}
 	}
-	for _, key := range current.keys {
+	if !query.Uncached {
 		table.running[key] = current
 	}
 	return View{}, current, true
+}
+
+// buildReadLocked returns the request for a miss. A file comes with its content if that is at hand, since most are read next.
+func (shard *shard) buildReadLocked(id uint64, query Query) *pb.Read {
+	read := &pb.Read{
+		Name: []byte(query.Name), List: query.List, Content: query.Content, Uncached: query.Uncached,
+		KnownDataVersion: shard.cache.GetKnownDataVersion(id), NeedsLease: query.NeedsLease, IsWalk: query.IsWalk, IsLocalOnly: query.IsLocalOnly,
+	}
+	if query.IsExact || query.Uncached {
+		return read
+	}
+	if retained, _ := shard.cache.GetRetained(id); fragment.IsDirectory(id) {
+		read.BringsNeighbors = retained == nil
+	} else {
+		read.Content, read.IsContentOptional = true, !query.Content
+	}
+	return read
 }
 
 func (shard *shard) isKeptLocked(id uint64, now clock.Instant) bool {
@@ -208,7 +208,6 @@ func (shard *shard) isKeptLocked(id uint64, now clock.Instant) bool {
 
 func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, current *fetch) error {
 	reply, err := shard.session.Call(ctx, &pb.Message{Fragment: id, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Read{Read: current.read}})
-	shard.session.connection.extraBudget.Release(int64(current.read.ExtraBytes))
 
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
@@ -222,10 +221,8 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 	} else if err == nil {
 		err = fmt.Errorf("the reply for %s lacks its grant: %w", fragment.Format(id), syscall.EIO)
 	}
-	for _, key := range current.keys {
-		if shard.fetches.running[key] == current {
-			delete(shard.fetches.running, key)
-		}
+	if shard.fetches.running[current.key] == current {
+		delete(shard.fetches.running, current.key)
 	}
 	current.err = err
 	close(current.done)

@@ -30,18 +30,3 @@ func TestReadOfUnleasedRemoteDirectoryWaitsForNoEarlierRequest(t *testing.T) {
 	site.sendReply(request, reply)
 	site.requireVersion(second, 1)
 }
-
-func TestExactReadDoesNotWaitForTheFetchOfASibling(t *testing.T) {
-	site := startFakeSite(t)
-	shard := site.session.getShard(testFile)
-	shard.mutex.Lock()
-	shard.fetches.running = map[fetchKey]*fetch{{id: testFile}: {subject: fetchKey{id: otherFile}, done: make(chan struct{})}}
-	shard.mutex.Unlock()
-	outcome := make(chan readOutcome, 1)
-	go func() {
-		view, err := site.session.Read(t.Context(), testFile, Query{IsExact: true})
-		outcome <- readOutcome{view, err}
-	}()
-	site.sendGrant(site.receiveAfter(receivedMessage{}), 1, 1)
-	site.requireVersion(outcome, 1)
-}

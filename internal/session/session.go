@@ -46,9 +46,8 @@ type Session struct {
 	handler    Handler
 	address    *pb.Address
 	cacheBytes int
-	// lastContentRead is about the clock.Instant of the latest read of a file's bytes.
-	lastContentRead atomic.Int64
-	missRate        missRate
+	// links is indexed by site.
+	links [fragment.MaxSite + 1]atomic.Pointer[pb.LinkEstimate]
 	// shards is indexed by shard number. An element is nil until its first use.
 	shards        []atomic.Pointer[shard]
 	lastRequestID atomic.Uint64

@@ -237,7 +237,7 @@ func TestLeasedPinAnswersAnEntryOnlyWhileItsChildIsLeased(t *testing.T) {
 		},
 	})
 	site.requireVersion(outcome, 1)
-	if view := site.requireVersion(site.startRead(parent), 1); view.IsMiss || view.Horizon != 0 {
+	if view := site.requireVersion(site.startRead(parent), 1); view.MissedAt != 0 || view.Horizon != 0 {
 		t.Errorf("the second read gave %+v, expected a hit without a horizon", view)
 	}
 	if view, isCached := lookUpChild(); !isCached || view.Entry.Child != child {
@@ -248,24 +248,4 @@ func TestLeasedPinAnswersAnEntryOnlyWhileItsChildIsLeased(t *testing.T) {
 	if view, isCached := lookUpChild(); isCached {
 		t.Errorf("the lookup gave %+v after the recall of the child, expected a miss", view)
 	}
-}
-
-func TestReadsAskForNoExtrasAboveTheBudgetOfTheConnection(t *testing.T) {
-	site := startFakeSite(t)
-	const directoryExtraBytes = (1 << 20) / extraCacheDivisor
-	site.session.connection.extraBudget.TryAcquire(maxPendingExtraBytes - directoryExtraBytes)
-	site.session.missRate.busyUntil.Store(int64(clock.Now().Add(testTimeout)))
-	previous := receivedMessage{Message: new(pb.Message)}
-	startMiss := func(sequence uint64, expectedBytes uint32) (<-chan readOutcome, receivedMessage) {
-		outcome := site.startRead(fragment.NewID(testSite, 0, sequence, true))
-		if previous = site.receiveAfter(previous); previous.GetRead().ExtraBytes != expectedBytes {
-			t.Errorf("miss %d asks for %d extra bytes, expected %d", sequence, previous.GetRead().ExtraBytes, expectedBytes)
-		}
-		return outcome, previous
-	}
-	outcome, request := startMiss(1, directoryExtraBytes)
-	startMiss(2, 0)
-	site.sendGrant(request, 1, 0)
-	site.requireVersion(outcome, 1)
-	startMiss(3, directoryExtraBytes)
 }

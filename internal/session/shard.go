@@ -35,8 +35,6 @@ type shard struct {
 	requests      map[uint64]*request
 	// lastAnsweredID is the highest request ID, also of a heartbeat, that was answered on the connection of the requests.
 	lastAnsweredID uint64
-	// lastRemoteFetch is when a read last made the site ask another site.
-	lastRemoteFetch clock.Instant
 	// silentSince is the time of the first message that was sent after a leader's latest answer, or 0.
 	silentSince clock.Instant
 	// lastAnswer is the time of that answer, or 0.
@@ -120,7 +118,7 @@ func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bo
 	now := clock.Now()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if pending.message.GetWarm() == nil { // Its reply has no lease that heartbeats would have to renew.
+	if !pending.message.GetLoad().GetIsForSite() && pending.message.GetWorkingSet() == nil { // These bring no lease to renew.
 		shard.lastUse = now
 	}
 	if shard.isUnreachable {
@@ -158,6 +156,7 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 		shard.followRedirect(node, reply.LeaderNode)
 		return
 	}
+	shard.session.recordLinks(reply)
 	shard.mutex.Lock()
 	isNewLeader := shard.recordAnswerLocked(node, reply.Session)
 	if !message.IsPeriodic {
@@ -169,9 +168,6 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 		pending = nil // The resend timer repeats it.
 	}
 	if pending != nil {
-		if pending.message.GetRead() != nil && reply.Sequence != 0 {
-			shard.lastRemoteFetch = clock.Now()
-		}
 		shard.removeRequestLocked(pending, reply)
 	}
 	shard.startInvalidationLocked(node, reply.Session, shard.cache.Accept(shard.address.Site, reply), false)
@@ -182,16 +178,6 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 	if isNewLeader {
 		shard.switchLeader(node)
 	}
-}
-
-// GetLastRemoteFetch returns when a read of this session last made its site ask another site, or 0.
-func (session *Session) GetLastRemoteFetch() (last clock.Instant) {
-	for shard := range session.iterateShards {
-		shard.mutex.Lock()
-		last = max(last, shard.lastRemoteFetch)
-		shard.mutex.Unlock()
-	}
-	return last
 }
 
 func (shard *shard) receiveRecalls(node uint32, recalls *pb.Recalls) {

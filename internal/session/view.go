@@ -24,8 +24,6 @@ type Query struct {
 	IsWalk bool
 	// IsLocalOnly fails with EAGAIN instead of sending a request to another site.
 	IsLocalOnly bool
-	// Link is the name that led to a file, if the caller knows it. It selects the siblings that a miss brings.
-	Link Link
 }
 
 // Link is one name of a directory.
@@ -49,8 +47,8 @@ type View struct {
 	IsPathOnly bool
 	// Horizon is the end of the lease, or 0 if the view must not be cached.
 	Horizon clock.Instant
-	// IsMiss reports that the call waited for a request.
-	IsMiss bool
+	// MissedAt is when the call began to wait for a request, or 0.
+	MissedAt clock.Instant
 }
 
 // Peek answers query from a valid lease, if it can. It never blocks.

@@ -78,8 +78,10 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 		return leader.serveRouted(request, leader.serveOwnedRead, leader.serveProxyRead)
 	case *pb.Message_Mutation:
 		return leader.serveMutation(request, body.Mutation)
-	case *pb.Message_Warm:
-		return leader.serveWarm(request, body.Warm)
+	case *pb.Message_Load:
+		return leader.serveLoad(request, body.Load)
+	case *pb.Message_WorkingSet:
+		return leader.serveWorkingSet(request, body.WorkingSet)
 	case *pb.Message_Inspect:
 		return leader.serveRouted(request, leader.serveInspect, leader.relayToOwner)
 	case *pb.Message_Move:
@@ -152,7 +154,7 @@ func (leader *Leader) sendReply(request *pb.Message, reply *pb.Reply) {
 		leader.status.RefusalCount++
 	}
 	class := request.Class
-	if len(reply.Grants) == 0 && len(reply.Moves) == 0 {
+	if len(reply.Grants) == 0 && len(reply.Moves) == 0 && reply.WorkingSet == nil {
 		class = pb.Class_CLASS_CONTROL
 	}
 	leader.sendOneWay(request.From, &pb.Message{

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
@@ -13,9 +11,6 @@ import (
 
 // fetchSpacing is the least time between two concurrent fetches of one subject of an unleased directory.
 const fetchSpacing = 10 * time.Millisecond
-
-// grantOverhead bounds the encoded length of a file's grant besides its inode and content.
-const grantOverhead = 32
 
 // fetchSubject is what a read asks for.
 type fetchSubject struct {
@@ -33,10 +28,7 @@ type fetch struct {
 	number    uint64
 	mount     uint64
 	class     pb.Class
-	hasExtras bool
 	startedAt clock.Instant
-	// byteCount is the size of the owner's reply.
-	byteCount int
 	// reply is nil until the read has finished.
 	reply    *pb.Reply
 	finished task.Signal
@@ -74,59 +66,27 @@ func (leader *Leader) findJoinableFetch(subject fetchSubject) *fetch {
 	}
 }
 
-// listMissing returns the files that are neither here, with their content, nor on their way.
-func (leader *Leader) listMissing(files []uint64) []uint64 {
-	now := leader.env.Now()
-	return leader.view.ListUnowned(slices.DeleteFunc(slices.Clone(files), func(id uint64) bool {
-		return leader.fetches[id] != nil || fragment.GetShard(id) != leader.config.Shard || leader.describeCached(id, now).GetInlineContent() != nil
-	}))
-}
-
-// trimExtras removes the extras whose content is known to exceed budget. They would count as on
-// their way, so a Warm request would skip them, and their reads would need another round trip.
-func (leader *Leader) trimExtras(read *pb.Read, budget int) {
-	now := leader.env.Now()
-	read.Extras = slices.DeleteFunc(read.Extras, func(id uint64) bool {
-		inode, _, horizon := leader.cache.GetInode(id, now)
-		if horizon == 0 || inode.InlineLength > cmp.Or(read.MaxExtraContent, fragment.MaxInlineLength) {
-			return false
-		}
-		budget -= grantOverhead + inode.SizeVT() + int(inode.InlineLength)
-		return budget < 0
-	})
-}
-
 // startFetch sends a read of mount to the owner. The reply that it stores has no lease, and answers
 // only reads of the same subject that began earlier.
 func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, class pb.Class) *fetch {
 	read := &pb.Read{
-		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, MaxExtraContent: original.MaxExtraContent,
-		KnownDataVersion: leader.cache.GetKnownDataVersion(id), Extras: leader.listMissing(original.Extras), NeedsLease: original.NeedsLease,
+		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, BringsNeighbors: original.BringsNeighbors,
+		KnownDataVersion: leader.cache.GetKnownDataVersion(id), NeedsLease: original.NeedsLease,
 	}
 	read.IsWalk = original.IsWalk && mount == 0
-	extraBytes := max(original.ExtraBytes, original.SiteExtraBytes)
-	leader.trimExtras(read, int(extraBytes))
-	if inFlight := leader.fetches[id]; len(read.Extras) > 0 || len(original.Extras) == 0 && (inFlight == nil || !inFlight.hasExtras) {
-		read.ExtraBytes = extraBytes
-	}
-	if fragment.IsDirectory(id) && extraBytes > 0 && class < pb.Class_CLASS_PREFETCH {
-		read.PushBytes = maxPushBytes
+	if leader.loads[id] != nil {
+		read.BringsNeighbors = false // A mount is already loading this part of the tree.
 	}
 	leader.fetchCount++
 	started := &fetch{number: leader.fetchCount, mount: mount, class: max(class, pb.Class_CLASS_DEMAND), startedAt: leader.env.Now()}
 	if leader.listingFetches[id].isUsableFor(class) {
-		read.MaxListing, read.ExtraBytes = 1, 0 // A max_listing of 0 means the default.
+		read.OmitsListing, read.BringsNeighbors = true, false
 	} else if fragment.IsDirectory(id) {
 		leader.listingFetches[id] = started
 	}
-	started.hasExtras = read.ExtraBytes > 0
 	subject := getFetchSubject(id, read)
-	ids := append([]uint64{id}, read.Extras...)
 	if !read.NeedsLease { // That one waits for mutations, so no other read may join it.
-		leader.subjectFetches[subject] = started
-		for _, fetched := range ids {
-			leader.fetches[fetched] = started
-		}
+		leader.subjectFetches[subject], leader.fetches[id] = started, started
 	}
 	leader.scheduler.Go(func() {
 		started.reply = leader.readOwner(id, read, started)
@@ -137,12 +97,10 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 		if leader.listingFetches[id] == started {
 			delete(leader.listingFetches, id)
 		}
-		for _, fetched := range ids {
-			if leader.fetches[fetched] == started {
-				delete(leader.fetches, fetched)
-			}
-			leader.changed.Notify(fetched)
+		if leader.fetches[id] == started {
+			delete(leader.fetches, id)
 		}
+		leader.changed.Notify(id)
 	})
 	return started
 }
@@ -150,7 +108,6 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 func (leader *Leader) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Reply {
 	for {
 		reply, site := leader.callOwner(&pb.Message{Class: started.class, Fragment: id, Body: &pb.Message_Read{Read: read}})
-		started.byteCount += reply.SizeVT()
 		if reply.Code != pb.Code_CODE_OK {
 			return &pb.Reply{Code: reply.Code, Errno: reply.Errno, Detail: reply.Detail}
 		}

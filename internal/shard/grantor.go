@@ -232,6 +232,7 @@ func (leader *Leader) answerHeartbeat(request *pb.Message) {
 	reply := &pb.Reply{Term: leader.config.Term}
 	if request.From.Site != leader.config.Site {
 		reply.Sequence, reply.Space = leader.view.GetMoveLogEnd(), leader.getSpace(leader.config.Site)
+		reply.LinkEstimates = []*pb.LinkEstimate{{Site: leader.config.Site, BytesPerSecond: leader.config.GetSendRate(request.From.Site)}}
 		reply.HandoffCursors, reply.RepairedSites = leader.getHandoffCursors(request.From.Site), leader.repairedSites
 	}
 	if session := leader.table.GetSession(getHolder(request.From)); session != nil {

@@ -75,6 +75,8 @@ type Config struct {
 	ReportRollback func(site uint32)
 	// LeaseEnds is that of the replica, after all entries of earlier terms.
 	LeaseEnds LeaseEnds
+	// GetSendRate returns the estimated bytes per second of the link to a site.
+	GetSendRate func(site uint32) int64
 	// CacheBudget bounds the metadata and inline content that is cached from other sites.
 	CacheBudget *CacheBudget
 	// MovesOnAccess hands a fragment to any site that reads or writes it. It exists to measure what

@@ -36,6 +36,7 @@ const (
 	lockWatchMount   // mount
 	lockPurgeOrphans // their creator, or 0
 	lockPullMoves    // site
+	lockWorkingSet   // directory, hash of the name
 	lockChannel      // site
 )
 

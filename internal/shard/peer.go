@@ -37,6 +37,8 @@ type peer struct {
 	recoveryEnd clock.Instant
 	// wasCutOff keeps isCutOff true until the next round trip.
 	wasCutOff bool
+	// receiveRate is the bytes per second that the peer can send to this site, from the last reply to a heartbeat.
+	receiveRate int64
 	// pulledMoves is how much of the peer's move log the hints reflect.
 	pulledMoves uint64
 	// space is from the last reply to a heartbeat, or nil.
@@ -101,6 +103,14 @@ func (leader *Leader) isUnreachable(site uint32) bool {
 	return silence >= fragment.RefusalTimeout || silence >= fragment.CutTimeout && leader.config.GetSiteSilence(site) >= fragment.CutTimeout
 }
 
+// addLinkEstimate tells a mount what a miss at site costs.
+func (leader *Leader) addLinkEstimate(reply *pb.Reply, site uint32) *pb.Reply {
+	if peer := leader.getPeer(site); peer != nil && peer.receiveRate > 0 {
+		reply.LinkEstimates = append(reply.LinkEstimates, &pb.LinkEstimate{Site: site, RoundTripNs: int64(peer.roundTripTime), BytesPerSecond: peer.receiveRate})
+	}
+	return reply
+}
+
 func (leader *Leader) sendHeartbeat(peer *peer, usage []*pb.Usage) {
 	leader.sendOneWay(leader.getPeerAddress(peer.site), &pb.Message{
 		RequestId: getHeartbeatID(leader.config.Term), SentAtNs: int64(leader.env.Now()), IsPeriodic: true,
@@ -153,6 +163,9 @@ func (leader *Leader) receiveHeartbeatReply(message *pb.Message) {
 	// A reply that waited for a heal says nothing about the link.
 	if sample := now.Sub(clock.Instant(message.SentAtNs)); sample < suspicionTimeout {
 		peer.roundTripTime = sample
+	}
+	for _, link := range reply.LinkEstimates {
+		peer.receiveRate = link.BytesPerSecond
 	}
 	leader.acceptReply(peer.site, reply)
 	leader.adoptRepairedSites(reply.RepairedSites)

@@ -30,6 +30,9 @@ type proxy struct {
 	// does not need. All reads in flight would otherwise do so when the directory becomes grantable.
 	listingFetches map[uint64]*fetch
 	unleased       lease.UnleasedSet
+	// loads has the latest Load in flight of each fragment.
+	loads      map[uint64]*remoteLoad
+	cachedSets *simplelru.LRU[lockKey, cachedSet]
 	// watcherCounts has, by fragment, the number of reads that any change of it wakes.
 	watcherCounts counterMap
 	// recalledWriters has, by fragment, the mount that the owner last asked to release its write
@@ -40,8 +43,8 @@ type proxy struct {
 func newProxy(maxCacheBytes int) proxy {
 	return proxy{
 		cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}, subjectFetches: map[fetchSubject]*fetch{},
-		listingFetches: map[uint64]*fetch{},
-		watcherCounts:  counterMap{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount),
+		listingFetches: map[uint64]*fetch{}, loads: map[uint64]*remoteLoad{}, cachedSets: newLRU[lockKey, cachedSet](maxCachedSetCount),
+		watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount),
 	}
 }
 
@@ -140,9 +143,6 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 		isAnswered := own != nil && own.reply != nil
 		if isAnswered || !read.Uncached {
 			if reply := leader.readCached(request); reply != nil {
-				if isAnswered && own.mount == mount {
-					reply.Sequence = uint64(own.byteCount) // It starts the mount's prefetching.
-				}
 				return reply
 			}
 		}
@@ -158,7 +158,7 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 			}
 		}
 		if isAnswered {
-			return own.reply.CloneVT()
+			return leader.addLinkEstimate(own.reply.CloneVT(), ownerSite)
 		}
 		if own == nil && joined == nil && !read.Uncached {
 			if inFlight := leader.findJoinableFetch(getFetchSubject(id, read)); inFlight.isUsableFor(request.Class) {
@@ -218,11 +218,7 @@ func (leader *Leader) readCached(request *pb.Message) *pb.Reply {
 	}
 	session := leader.getSession(getHolder(request.From))
 	leader.stampGrant(grant, session, mount)
-	reply := &pb.Reply{Grants: []*pb.Grant{grant}}
-	if grant.HasAllEntries || len(read.Extras) > 0 {
-		leader.addExtras(reply, request, session, grant.Entries)
-	}
-	return leader.attachSession(reply, session, request)
+	return leader.attachSession(leader.addLinkEstimate(&pb.Reply{Grants: []*pb.Grant{grant}}, ownerSite), session, request)
 }
 
 // serveProxyMutation sends a local mutation to the owner. The other mounts' leases are recalled

@@ -10,24 +10,38 @@ import (
 )
 
 const (
-	// maxPushBytes is the budget of one miss: 33 ms of a 1 Gbit/s link.
-	maxPushBytes = 4 << 20
+	// A missed directory brings its files, and the directories below it, for these parts of a round trip on the link.
+	fileDivisor  = 16
+	pushDivisor  = 4
+	maxPushBytes = 16 << 20
+	// A pushed directory brings up to pushedFileBytes of its files, with the content of those up to maxPushedContent.
+	pushedFileBytes  = 96 << 10
+	maxPushedContent = 1 << 10
 	// maxDelayedPushBytes bounds the listing that pushAfterMutations may send in vain.
 	maxDelayedPushBytes = 256 << 10
 	// minPushBytes is the least budget that a subdirectory is given.
-	minPushBytes       = 4 << 10
-	expectedEntryBytes = 48
+	minPushBytes = 4 << 10
 )
 
-// startPush walks, at LAN speed, the directories below one that the peer at site has missed. Its
-// path walk would otherwise cost a WAN round trip per component.
-func (leader *Leader) startPush(missed *pb.Grant, read *pb.Read, site uint32) {
+// addNeighbors adds what the peer at site would otherwise spend its next round trips on: the file that a lookup names,
+// the first files of a directory, and the directories below it, which this site walks at LAN speed.
+func (leader *Leader) addNeighbors(reply *pb.Reply, read *pb.Read, session *lease.Session, site uint32) {
+	missed, stallBytes := reply.Grants[0], int(leader.getPeer(site).roundTripTime.Seconds()*float64(leader.config.GetSendRate(site)))
+	leader.setOutboxEnd(reply, session)
+	if !missed.HasAllEntries {
+		leader.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, fragment.MaxInlineLength)
+	} else if read.BringsNeighbors && !leader.isShared(missed.Inode.Id) {
+		leader.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, min(max(stallBytes/fileDivisor, pushedFileBytes), maxGrantedBytes))
+	}
+	if !read.BringsNeighbors {
+		return
+	}
 	entries := missed.Entries
 	if missed.Inode.Id == fragment.RootID {
 		// The subtrees of the root belong to unrelated users.
 		entries = slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool { return !bytes.Equal(entry.Name, read.Name) })
 	}
-	leader.pushSubdirectories(entries, site, int(min(read.PushBytes, maxPushBytes)))
+	leader.pushSubdirectories(entries, site, min(max(stallBytes/pushDivisor, pushedFileBytes), maxPushBytes))
 }
 
 func (leader *Leader) pushSubdirectories(entries []*pb.Entry, site uint32, budget int) {
@@ -42,19 +56,18 @@ func (leader *Leader) pushSubdirectories(entries []*pb.Entry, site uint32, budge
 func (leader *Leader) servePush(push *pb.Push) {
 	if peer := leader.getPeer(push.Site); peer != nil {
 		budget := int(push.ByteBudget)
-		read := &pb.Read{ExtraBytes: uint32(min(budget/2, fragment.ListedFileBytes)), MaxExtraContent: fragment.MaxListedContent}
-		entries, byteCount := leader.pushDirectory(push.Directory, peer, read, budget)
+		entries, byteCount := leader.pushDirectory(push.Directory, peer, min(budget/2, pushedFileBytes), budget)
 		leader.pushSubdirectories(entries, peer.site, budget-byteCount)
 	}
 }
 
-// pushDirectory grants peer a lease on the directory id, with the extras that read asks for, and returns
+// pushDirectory grants peer a lease on the directory id, with fileBytes of its files, and returns
 // the listing and the size of the message. It never waits: it skips a directory that is elsewhere,
 // busy, larger than budget or already leased.
 //
 // The reply is addressed to the peer's current term. A later leader there has not seen the recalls
 // that may overtake it, and drops it.
-func (leader *Leader) pushDirectory(id uint64, peer *peer, read *pb.Read, budget int) (entries []*pb.Entry, byteCount int) {
+func (leader *Leader) pushDirectory(id uint64, peer *peer, fileBytes, budget int) (entries []*pb.Entry, byteCount int) {
 	session := leader.table.GetSession(lease.Holder{Site: peer.site})
 	if session == nil || session.GetStamp(id) != 0 || !leader.env.HasLeaderLease() {
 		return nil, 0
@@ -68,9 +81,9 @@ func (leader *Leader) pushDirectory(id uint64, peer *peer, read *pb.Read, budget
 		return grant.Entries, 0
 	}
 	reply := &pb.Reply{Session: session.Number, Grants: []*pb.Grant{grant}}
-	origin := leader.getPeerAddress(peer.site)
-	leader.addExtras(reply, &pb.Message{From: origin, Fragment: id, Body: &pb.Message_Read{Read: read}}, session, grant.Entries)
-	leader.sendOneWay(origin, &pb.Message{RequestId: getPushID(peer.term), Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Reply{Reply: reply}})
+	leader.addListedFiles(reply, session, grant.Entries, maxPushedContent, fileBytes)
+	leader.setOutboxEnd(reply, session)
+	leader.sendOneWay(leader.getPeerAddress(peer.site), &pb.Message{RequestId: getPushID(peer.term), Class: pb.Class_CLASS_SPECULATIVE, Body: &pb.Message_Reply{Reply: reply}})
 	return grant.Entries, reply.SizeVT()
 }
 
@@ -85,7 +98,7 @@ func (leader *Leader) pushAfterMutations(directory uint64, peer *peer) {
 			continue
 		}
 		if recent.pauseBeforeRecall > peer.roundTripTime {
-			leader.pushDirectory(directory, peer, new(pb.Read), maxDelayedPushBytes)
+			leader.pushDirectory(directory, peer, 0, maxDelayedPushBytes)
 		}
 		return
 	}

@@ -43,15 +43,13 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	}
 	leader.stampParts(grant, session, read.Name, intents)
 	isKnown := read.KnownDataVersion == inode.DataVersion
-	var entries []*pb.Entry
 	switch {
 	case !fragment.IsDirectory(id):
 		if read.Content && !isKnown {
 			grant.InlineContent = leader.getOwnedContent(inode)
 		}
 	case !isKnown && (read.List || grant.Stamp != 0 && inode.EntryCount <= getMaxListing(request)):
-		entries = leader.view.ListEntries(id)
-		grant.Entries, grant.HasAllEntries = entries, true
+		grant.Entries, grant.HasAllEntries = leader.view.ListEntries(id), true
 	case len(read.Name) > 0:
 		grant.Entries = []*pb.Entry{leader.view.GetEntry(id, read.Name)}
 	}
@@ -59,9 +57,8 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	if holder.Mount == 0 {
 		reply.Pointer = &pb.Pointer{Fragment: id, Site: leader.config.Site, Epoch: inode.Epoch, SourceSite: inode.LastMove.GetSourceSite()}
 	}
-	leader.addExtras(reply, request, session, entries)
-	if holder.Mount == 0 && read.PushBytes > 0 {
-		leader.startPush(grant, read, holder.Site)
+	if holder.Mount == 0 {
+		leader.addNeighbors(reply, read, session, holder.Site)
 	}
 	if peer := leader.getPeer(holder.Site); peer != nil && grant.Stamp == 0 && fragment.IsDirectory(id) && request.Class < pb.Class_CLASS_PREFETCH {
 		leader.startExclusive(lockKey{lockDelayedPush, id, uint64(holder.Site)}, func() { leader.pushAfterMutations(id, peer) })
@@ -70,10 +67,13 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 }
 
 func getMaxListing(request *pb.Message) uint64 {
-	if request.From.Mount == 0 {
-		return uint64(min(cmp.Or(request.GetRead().MaxListing, maxPeerListing), maxPeerListing))
+	switch {
+	case request.GetRead().OmitsListing:
+		return 0
+	case request.From.Mount == 0:
+		return maxPeerListing
 	}
-	return uint64(min(max(request.GetRead().MaxListing, maxMountListing), maxPeerListing))
+	return maxMountListing
 }
 
 func (leader *Leader) getOwnedContent(inode *pb.Inode) []byte {

@@ -72,6 +72,8 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 		if change.ChangesRegistration {
 			state.setFlag(makeKey(tableMount, change.Mount), !change.Remove)
 		}
+	case *pb.Command_StoreWorkingSet:
+		state.storeWorkingSet(kind.StoreWorkingSet)
 	case *pb.Command_StorePin:
 		state.storePin(kind.StorePin)
 	case *pb.Command_RevokePin:

@@ -36,10 +36,11 @@ const (
 
 // Kinds of rows in tableFragment. rowInode sorts last, so a transfer installs a complete fragment.
 const (
-	rowContent = 'c'
-	rowHistory = 'd' // suffix: mount
-	rowEntry   = 'e' // suffix: name -> child, file type
-	rowInode   = 'i'
+	rowContent    = 'c'
+	rowHistory    = 'd' // suffix: mount
+	rowEntry      = 'e' // suffix: name -> child, file type
+	rowWorkingSet = 'h' // suffix: name -> StoredWorkingSet
+	rowInode      = 'i'
 )
 
 // Counters in tableCounter.

@@ -7,6 +7,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
@@ -158,6 +159,7 @@ func (volume *Volume) ReadSymlink(ctx context.Context, id uint64) ([]byte, error
 	if attributes.Mode&syscall.S_IFMT != syscall.S_IFLNK {
 		return nil, syscall.EINVAL
 	}
+	volume.observeAccess(ctx, prefetch.KindOpen, 0, view)
 	return view.Content, nil
 }
 

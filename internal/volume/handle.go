@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/guhl-pictures/roamfs/internal/blockcache"
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
@@ -19,9 +19,10 @@ type Handle struct {
 	state  *inodeState
 	caller *pb.Credentials
 	flags  int
-	stream blockcache.Stream
-	// isObserved states that the prefetcher knows of this open. It is not told of reuse, which must stay cheap.
-	isObserved bool
+	stream prefetch.Stream
+	// opened is the file at the open, and thread what opened it. The prefetcher learns nothing of a handle without opened.
+	opened *pb.Inode
+	thread uint32
 	// failure is set for good once bytes that were written through this handle are lost.
 	failure    atomic.Pointer[error]
 	isReleased atomic.Bool
@@ -78,9 +79,9 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 	}
 	_ = handle.checkLocks(view.Inode) // A new handle relies on no lock.
 	handle.lockLossCount = handle.state.getLockLossCount()
-	isRecent := volume.countOpen(view, isWritable(flags))
-	if handle.isObserved = !isWritable(flags) && volume.isRemote(view) && (!isRecent || view.IsMiss); handle.isObserved {
-		handle.stream.ExpectedEnd = volume.prefetcher.ObserveOpen(view.Inode)
+	if volume.countOpen(view, isWritable(flags)); flags&syscall.O_ACCMODE != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0 {
+		handle.opened, handle.thread = view.Inode, prefetch.GetThread(ctx)
+		volume.observeAccess(ctx, prefetch.KindOpen, 0, view)
 	}
 	return handle, attributes, nil
 }
@@ -204,9 +205,7 @@ func (handle *Handle) Release(context.Context) error {
 	if handle.isReleased.Swap(true) {
 		return syscall.EBADF
 	}
-	if handle.isObserved {
-		handle.volume.prefetcher.ObserveClose(handle.state.id)
-	}
+	handle.volume.prefetcher.ObserveClose(&handle.stream, handle.opened)
 	err := handle.saveWrites()
 	_ = handle.volume.releaseLocks(handle.state, func(_ lockOwner, holder *Handle) bool { return holder == handle })
 	handle.closeState()

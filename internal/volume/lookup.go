@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
+	"github.com/guhl-pictures/roamfs/internal/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
@@ -17,11 +18,14 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 	for mayGuess := true; ; mayGuess = false {
 		found, err := volume.findEntry(ctx, directory, session.Query{Name: name, Uncached: goneChild != 0, IsWalk: mayGuess})
 		child := found.Entry.GetChild()
+		if err == nil && child == 0 {
+			volume.observeLookup(ctx, directory, found, session.View{})
+		}
 		if err != nil || child == 0 {
 			return Entry{Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
 		}
 		view, attributes, err := volume.readAttributes(ctx, child, session.Query{
-			Link: session.Link{Directory: directory, Name: name}, IsWalk: isWalk && fragment.IsDirectory(child), IsLocalOnly: found.IsPathOnly,
+			IsWalk: isWalk && fragment.IsDirectory(child), IsLocalOnly: found.IsPathOnly,
 		})
 		if found.IsPathOnly && (err != nil || !volume.hasLink(ctx, view, Name{directory, name})) {
 			continue
@@ -30,16 +34,8 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 			goneChild = child // It was removed or replaced after its entry was read.
 			continue
 		}
-		if fragment.IsDirectory(child) && fragment.GetHome(child) == volume.GetSite() && volume.isRemote(found) {
-			volume.prefetcher.ObserveBoundary(directory)
-		}
-		if err == nil && fragment.IsDirectory(child) && volume.isRemote(view) {
-			volume.prefetcher.ObserveDirectory(child)
-		} else if err == nil && view.IsMiss && volume.isRemote(view) {
-			volume.prefetcher.ObserveLookup(directory)
-		}
-		if err == nil && view.IsMiss && fragment.IsDirectory(child) {
-			volume.recordDirectoryMiss(view)
+		if err == nil {
+			volume.observeLookup(ctx, directory, found, view)
 		}
 		return Entry{Attributes: attributes, Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
 	}
@@ -68,8 +64,8 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 	}
 	if !fragment.IsSealed(directory) {
 		volume.observeListing(view)
-		volume.ahead.addCredit(listingCredit)
 	}
+	volume.observeAccess(ctx, prefetch.KindListing, directory, view)
 	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon, IsSealed: fragment.IsSealed(directory)}
 	if links := view.Inode.Links; len(links) > 0 {
 		listing.Parent = links[0].Directory

@@ -18,7 +18,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
-// A Warm of warmBatchSize files has room for all their inline content.
+// A Load of warmBatchSize files has room for all their inline content.
 const (
 	maxWarmBytes  = 8 << 20
 	warmBatchSize = maxWarmBytes / (2 * fragment.MaxInlineLength)
@@ -43,7 +43,7 @@ type treePrefetch struct {
 	metadataBytes atomic.Uint64
 
 	batchMutex sync.Mutex
-	// batches has the files of each Warm.
+	// batches has the files of each Load.
 	batches [][]uint64
 }
 
@@ -94,8 +94,7 @@ func (run *treePrefetch) warmGrants(ctx context.Context, grants []*pb.Grant) err
 }
 
 func (run *treePrefetch) warmMetadata(ctx context.Context, files []uint64) (wanBytes uint64, err error) {
-	reply, err := prefetchSource{run.volume}.WarmMetadata(ctx, files[0], &pb.Warm{Files: files[1:], MaxBytes: maxWarmBytes})
-	return reply.GetSequence(), err
+	return run.volume.session.Load(ctx, &pb.Load{Fragments: files, MaxContent: fragment.MaxInlineLength, IsForSite: true}, pb.Class_CLASS_SPECULATIVE)
 }
 
 func (run *treePrefetch) warmExtents(ctx context.Context, inode *pb.Inode) error {
@@ -125,7 +124,7 @@ func (run *treePrefetch) convertWarmError(ctx context.Context, file uint64, err 
 	return run.volume.convertExtentError(ctx, file, err)
 }
 
-// verifyMetadata repeats each Warm, and fails if much of that crosses the WAN again.
+// verifyMetadata repeats each Load, and fails if much of that crosses the WAN again.
 func (run *treePrefetch) verifyMetadata(ctx context.Context) error {
 	fetchedBytes := run.metadataBytes.Load()
 	if fetchedBytes < minMetadataCacheBytes {

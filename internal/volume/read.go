@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -9,9 +10,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/blockcache"
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/extent"
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/session"
 )
 
@@ -22,10 +26,13 @@ type readResult struct {
 	length     int
 	view       session.View
 	attributes Attributes
+	ahead      prefetch.ReadAhead
+	// missedAt is when the read began to wait for extents, or 0.
+	missedAt clock.Instant
 }
 
 // readFile reads the bytes that file has at one instant. stream and vector may be nil.
-func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, offset uint64, stream *blockcache.Stream, vector *blockcache.Vector) (result readResult, err error) {
+func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, offset uint64, stream *prefetch.Stream, vector *blockcache.Vector) (result readResult, err error) {
 	for attempt := 0; ; attempt++ {
 		var stored []*pb.Slice
 		err := volume.viewInode(ctx, file, session.Query{Content: true, Uncached: attempt > 0}, func(view session.View, buffer *filebuffer.Buffer) {
@@ -36,11 +43,15 @@ func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, 
 			return readResult{}, err
 		}
 		if stream != nil {
-			volume.blocks.ReadAhead(stream, result.view.Inode.Slices, offset, result.length)
+			result.ahead = volume.prefetcher.PlanReadAhead(stream, result.view.Inode, offset, result.length)
+			volume.blocks.ReadAhead(fragment.ClipSlices(result.view.Inode.Slices, result.ahead.Memory.Start, result.ahead.Memory.End), result.ahead.IsLong)
 		}
+		start := clock.Now()
 		isMiss, err := volume.blocks.Read(ctx, stored, output, offset, vector)
+		if isMiss {
+			result.missedAt = start
+		}
 		if err == nil {
-			result.view.IsMiss = result.view.IsMiss || isMiss
 			return result, nil
 		}
 		vector.Reset()
@@ -84,8 +95,11 @@ func (handle *Handle) readAndObserve(ctx context.Context, buffer []byte, offset 
 	if err == nil {
 		err = handle.checkLocks(result.view.Inode)
 	}
-	if result.length > 0 && (handle.isObserved || result.view.IsMiss && handle.volume.isRemote(result.view)) {
-		handle.volume.prefetcher.ObserveRead(handle.state.id, offset, result.length)
+	if view := result.view; result.length > 0 && handle.opened != nil && (len(view.Inode.Slices) > 0 || view.MissedAt != 0) {
+		handle.volume.prefetcher.Observe(prefetch.Access{
+			Kind: prefetch.KindRead, Thread: handle.thread, Inode: view.Inode, Site: getDataSite(view), Offset: offset, Length: result.length,
+			MissedAt: cmp.Or(view.MissedAt, result.missedAt), MissedSite: getDataSite(view), IsSequential: result.ahead.IsSequential, ReadAhead: result.ahead.Site,
+		})
 	}
 	return result, err
 }

@@ -160,3 +160,5 @@ func (walk *removalWalk) expectRemoval(directory uint64) {
 		time.Sleep(busyRetryDelay)
 	}
 }
+
+func (volume *Volume) isRemote(view session.View) bool { return view.OwnerSite != volume.GetSite() }

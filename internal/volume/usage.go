@@ -85,7 +85,6 @@ func (volume *Volume) countOpen(file session.View, isWrite bool) (isRecent bool)
 		counts.repeatedReads = 1
 	default:
 		counts.passiveUses = 1
-		volume.recordFirstOpen(file.Inode.Links[0].Directory)
 	}
 	volume.usage.recordUse(file.Inode.Id, file.Inode.Links[0].Directory, file.OwnerSite, counts)
 	return isRecent

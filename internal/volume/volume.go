@@ -46,6 +46,8 @@ type Config struct {
 	WaitForCloses func(file uint64)
 	// ListReferenced returns those of orphans that the application refers to without a handle.
 	ListReferenced func(orphans []uint64) []uint64
+	// GetProcess returns the process of a thread of prefetch.WithThread and its parent, or zeros.
+	GetProcess func(thread uint32) (process, parent uint32)
 	// MetadataCacheBytes bounds the cached inodes, entries and inline content.
 	MetadataCacheBytes int
 	// BlockCacheBytes bounds the cached and read-ahead bytes of extents.
@@ -69,7 +71,6 @@ type Volume struct {
 	states      stateTable
 	names       nameLocks
 	usage       usageCounter
-	ahead       directoryAhead
 	creates     createHistory
 	removals    removalStreak
 	lostCreates lostCreates
@@ -95,9 +96,11 @@ func New(config Config) *Volume {
 	volume := &Volume{config: config, logger: config.Connection.GetLogger()}
 	volume.background, volume.stopBackground = context.WithCancel(context.Background())
 	volume.usage.recentFiles = make([]atomic.Uint64, max(config.MetadataCacheBytes/cacheBytesPerRecentFile, 1))
-	volume.blocks = blockcache.New(volume.background, config.Connection.GetExtentClient(), volume.GetSite(), config.BlockCacheBytes)
+	volume.blocks = blockcache.New(volume.background, config.Connection.GetExtentClient(), config.BlockCacheBytes)
 	volume.session = config.Connection.NewSession(sessionHandler{config.Invalidator, volume}, config.MetadataCacheBytes)
-	volume.prefetcher = prefetch.New(prefetchSource{volume}, volume.GetSite())
+	volume.prefetcher = prefetch.New(prefetchSource{volume}, prefetch.Config{
+		Site: volume.GetSite(), MetadataCacheBytes: config.MetadataCacheBytes, BlockCacheBytes: config.BlockCacheBytes,
+	})
 	volume.session.Start()
 	return volume
 }
