@@ -108,6 +108,8 @@ func publishDraft(cluster Cluster, caller *pb.Credentials, publish *pb.Publish) 
 		return syscall.EEXIST
 	case errors.Is(err, syscall.ESTALE):
 		return fmt.Errorf("the directory was renamed or replaced meanwhile: %w", syscall.ENOENT)
+	case errors.Is(err, syscall.EHOSTUNREACH) && publish.Draft != 0 && releaseDraft(cluster, publish.Draft) == nil:
+		return fmt.Errorf("nothing has changed: %w", err)
 	case errors.Is(err, syscall.EHOSTUNREACH), errors.Is(err, syscall.EINTR):
 		return fmt.Errorf("the change took effect whole or not at all: %w", err)
 	case errors.Is(err, syscall.EBUSY):
@@ -115,6 +117,13 @@ func publishDraft(cluster Cluster, caller *pb.Credentials, publish *pb.Publish) 
 	case errors.Is(err, syscall.EIO):
 		return fmt.Errorf("nothing has changed, because the mount was silent or took too long: %w", err)
 	}
+	return err
+}
+
+// releaseDraft succeeds only if draft has not been published. It never will be then.
+func releaseDraft(cluster Cluster, draft uint64) error {
+	release := &pb.Operation{Fragment: draft, Kind: &pb.Operation_CommitWrite{CommitWrite: &pb.CommitWrite{Fence: firstFence, Release: true}}}
+	_, err := cluster.Mutate(&pb.Mutation{Kind: &pb.Mutation_Update{Update: release}})
 	return err
 }
 
