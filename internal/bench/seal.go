@@ -22,6 +22,8 @@ const (
 	sealTargetFileCount = 100_000
 	// maxManifestBytesPerFile allows for a file's name and attributes.
 	maxManifestBytesPerFile = 100
+	// maxReplicaOverhead is the header and the padding of a stored extent.
+	maxReplicaOverhead = 5 * kibibyte
 	// reclamationTimeout covers the orphans of three trees, one after the other.
 	reclamationTimeout = 10 * time.Minute
 	sealReaderCount    = 64
@@ -203,7 +205,7 @@ func (r *sealRun) measureReclamation(ctx context.Context) error {
 	var extentBytes uint64
 	for index := range r.set.files {
 		if length := r.set.files[index].length; length > fragment.MaxInlineLength {
-			extentBytes += 3 * uint64(length)
+			extentBytes += 3 * uint64(length+maxReplicaOverhead)
 		}
 	}
 	for _, step := range []struct {
@@ -227,8 +229,8 @@ func (r *sealRun) measureReclamation(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.report.addPromise(step.name+" frees what nothing refers to", byteCount == step.limit,
-			"%s of replicas after %.0f s, expected %s", humanize.IBytes(byteCount), seconds, humanize.IBytes(step.limit))
+		r.report.addPromise(step.name+" frees what nothing refers to", byteCount <= step.limit,
+			"%s of replicas after %.0f s, expected at most %s", humanize.IBytes(byteCount), seconds, humanize.IBytes(step.limit))
 		if err := step.next(); err != nil {
 			return err
 		}

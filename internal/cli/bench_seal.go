@@ -13,7 +13,7 @@ func newBenchSealCommand() *cobra.Command {
 		Short: "Measure sealing, copying and unsealing a tree, and the return of its space",
 		Long: `Write a tree at vancouver, take a snapshot of it from each site, and seal it. At tokyo, walk it
 while it is cold, read its copy during a partition, and unseal it. Then remove the snapshots and
-the tree, and wait until the nodes store exactly the extents that are still needed.`,
+the tree, and wait until the nodes store only the extents that are still needed.`,
 		Example: "  roamfs bench seal --json",
 	}
 	command.Flags().IntVar(&options.FileCount, "files", 100_000, "number of files, of which one in 20 has an extent")

@@ -46,6 +46,14 @@ func IsSealedRoot(id uint64) bool { return IsSealed(id) && id == GetSealedRoot(i
 // GetSealedRoot returns the root of the sealed tree that has id.
 func GetSealedRoot(id uint64) uint64 { return id&^indexMask | 1 }
 
+// GetFragmentID returns the fragment that stores id: id itself, or the root of its sealed tree.
+func GetFragmentID(id uint64) uint64 {
+	if IsSealed(id) {
+		return GetSealedRoot(id)
+	}
+	return id
+}
+
 // GetSealedIndex returns the index of id in the manifest of its tree.
 func GetSealedIndex(id uint64) int { return int(id & indexMask >> sequenceShift) }
 

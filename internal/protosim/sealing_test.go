@@ -23,6 +23,7 @@ type treeCluster struct {
 	source uint64
 }
 
+func (cluster treeCluster) GetSite() uint32               { return cluster.site.number }
 func (cluster treeCluster) ReportProgress(uint64, uint64) {}
 
 // The model's files are too small for packs.
@@ -220,6 +221,27 @@ func TestCrashOfSealingMountDelaysWritersBriefly(t *testing.T) {
 					sim.reportViolation("a write to the source ended with %v after %v", reply, delay)
 				}
 			})
+			sim.extents.runSweeps()
+			sim.checkRecovery()
+		})
+		return err
+	})
+}
+
+func TestOwnerKeepsWritingWhenSealingSiteIsCutOff(t *testing.T) {
+	runInParallel(t, 60, func(stepCount uint64) error {
+		_, err := runSimulation(1, nil, func(sim *simulation) {
+			started := newFixture(sim)
+			writer, sealer := started.mounts[0], started.mounts[2]
+			sealer.startTask(func() { sealer.sealTree(started.source, subject{started.target, "b"}, 0) })
+			sim.runUntilStep(int(stepCount)+1, time.Second)
+			heal := cutSite(sealer.site)
+			writer.runTask(func() {
+				if reply := writer.saveFile(started.sourceFile, true); reply.Code != pb.Code_CODE_OK {
+					sim.reportViolation("the owner's write to the source ended with %v", reply)
+				}
+			})
+			heal()
 			sim.extents.runSweeps()
 			sim.checkRecovery()
 		})

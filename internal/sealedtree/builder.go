@@ -259,13 +259,15 @@ func (build *builder) addChildrenAndContent(node *builtNode) (fullPack *pack, er
 	return open, nil
 }
 
-// storePack does nothing if stored is nil.
+// storePack does nothing if stored is nil. The draft's write lease keeps the pack at the mount's site until the root's site has it.
 func (build *builder) storePack(stored *pack) error {
 	if stored == nil {
 		return nil
 	}
 	stored.extent.Length, stored.extent.ClaimFile = uint32(len(stored.data)), build.draft
-	return build.cluster.PutExtent(&pb.ExtentClaim{Extent: stored.extent, File: build.draft}, stored.data)
+	claim := &pb.ExtentClaim{Extent: stored.extent.CloneVT(), File: build.draft, Fence: firstFence}
+	stored.extent.Site = fragment.GetHome(build.draft)
+	return build.cluster.PutExtent(claim, stored.data)
 }
 
 // storeManifest returns the seal of the walked tree, and all its extents.

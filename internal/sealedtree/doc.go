@@ -16,6 +16,7 @@ import "github.com/guhl-pictures/roamfs/internal/pb"
 
 // Cluster is one mount's access to the shards and extents. Its errors unwrap to a syscall.Errno.
 type Cluster interface {
+	GetSite() uint32
 	// Call returns the successful reply to a request about message.Fragment. A deleted fragment gives ESTALE.
 	Call(message *pb.Message) (*pb.Reply, error)
 	// Mutate applies mutation at most once. It keeps no lease, so the mount's caches are recalled like any others.

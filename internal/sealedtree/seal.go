@@ -33,7 +33,7 @@ type SealOptions struct {
 // Seal publishes a sealed tree with the content of options.Source and returns its root. The sites finish
 // the copies by themselves. The caller has checked that the user may change the name.
 func Seal(cluster Cluster, options SealOptions) (root uint64, err error) {
-	draft, err := createDraft(cluster, options.Caller, options.Source, &pb.Inode{Mode: options.Mode, Uid: options.UID, Gid: options.GID, Seal: new(pb.Seal)})
+	draft, err := createDraft(cluster, options.Caller, fragment.GetFragmentID(options.Source), &pb.Inode{Mode: options.Mode, Uid: options.UID, Gid: options.GID, Seal: new(pb.Seal)})
 	if err != nil {
 		return 0, err
 	}
@@ -74,7 +74,18 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 		return nil, err
 	}
 	batches := batchReferences(extents, build.draft, 0)
-	return seal, addReferences(build.cluster, append(batches, batchCopies(extents, build.draft, build.options.CopySites)...))
+	for _, batch := range batches {
+		for _, reference := range batch.References {
+			if reference.Extent.ClaimFile == build.draft { // The root's site may have to fetch the packs from the mount's.
+				reference.Extent = reference.Extent.CloneVT()
+				reference.Extent.Site = build.cluster.GetSite()
+			}
+		}
+	}
+	if err := addReferences(build.cluster, batches); err != nil {
+		return nil, err
+	}
+	return seal, addReferences(build.cluster, batchCopies(extents, build.draft, build.options.CopySites))
 }
 
 // listWriters returns the files that any mount has open for writing, or none without isNeeded.
@@ -95,9 +106,9 @@ func (build *builder) thawFragments() {
 	})
 }
 
-// createDraft creates a draft at the mount's site, in a shard that seed selects.
-func createDraft(cluster Cluster, caller *pb.Credentials, seed uint64, template *pb.Inode) (uint64, error) {
-	reply, err := callTree(cluster, seed, pb.Class_CLASS_DEMAND, &pb.TreeRequest{Credentials: caller, Kind: &pb.TreeRequest_CreateDraft{CreateDraft: template}})
+// createDraft creates a draft in the shard of source: at the owner of source if it will be sealed, and otherwise at the mount's site.
+func createDraft(cluster Cluster, caller *pb.Credentials, source uint64, template *pb.Inode) (uint64, error) {
+	reply, err := callTree(cluster, source, pb.Class_CLASS_DEMAND, &pb.TreeRequest{Credentials: caller, Kind: &pb.TreeRequest_CreateDraft{CreateDraft: template}})
 	return reply.GetCreated(), err
 }
 

@@ -36,7 +36,7 @@ func newSealing() sealing {
 func (leader *Leader) serveTreeRequest(request *pb.Message, tree *pb.TreeRequest) *pb.Reply {
 	switch kind := tree.GetKind().(type) {
 	case *pb.TreeRequest_CreateDraft:
-		return leader.serveCreateDraft(request)
+		return leader.serveCreateDraft(request, kind.CreateDraft)
 	case *pb.TreeRequest_Freeze:
 		return leader.serveRouted(request, leader.serveFreeze, leader.relayToOwner)
 	case *pb.TreeRequest_Thaw:
@@ -75,17 +75,29 @@ func (leader *Leader) startSealingTasks() {
 	leader.startOnce(lockCompleteCopies, leader.completeCopies)
 }
 
-func (leader *Leader) serveCreateDraft(request *pb.Message) *pb.Reply {
-	if request.From.Mount == 0 {
+// serveCreateDraft puts a sealed root at the owner of its source. That site can then end the freezes of
+// its fragments although the sealing mount is cut off. Any other draft is at its mount's site.
+func (leader *Leader) serveCreateDraft(request *pb.Message, template *pb.Inode) *pb.Reply {
+	if template == nil {
 		return makeErrno(syscall.EINVAL)
 	}
+	if request.From.Mount != 0 {
+		leader.enrollHolder(getHolder(request.From)) // Only a registered mount can keep an orphan.
+		template.Writer = &pb.Writer{Mount: request.From.Mount}
+	}
+	if template.Seal == nil {
+		return leader.createDraft(request)
+	}
+	return leader.serveRouted(request, leader.createDraft, leader.relayToOwner)
+}
+
+func (leader *Leader) createDraft(request *pb.Message) *pb.Reply {
 	if !leader.env.HasFreeSpace() {
 		return makeErrno(syscall.ENOSPC)
 	}
-	leader.enrollHolder(getHolder(request.From)) // Only a registered mount can keep an orphan.
 	tree := request.GetTreeRequest()
 	result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_CreateDraft{CreateDraft: &pb.CreateDraft{
-		Origin: &pb.Origin{Mount: request.From.Mount, Site: request.From.Site, Credentials: tree.Credentials},
+		Origin: &pb.Origin{Mount: tree.GetCreateDraft().Writer.GetMount(), Site: request.From.Site, Credentials: tree.Credentials},
 		TimeNs: leader.env.GetWallTime(), Template: tree.GetCreateDraft(),
 	}}})
 	return &pb.Reply{Code: result.Code, Errno: uint32(result.Errno), Created: result.Created}

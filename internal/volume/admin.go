@@ -47,7 +47,7 @@ func addStoredBytes(bytesBySite map[uint32]uint64, grant *pb.Grant) {
 
 // Locate returns the location of id. It does not count as use.
 func (volume *Volume) Locate(ctx context.Context, id uint64) (Location, error) {
-	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{getFragmentID(id)}, ExplainPlacement: true})
+	reply, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{fragment.GetFragmentID(id)}, ExplainPlacement: true})
 	if err != nil {
 		return Location{}, err
 	}

@@ -19,7 +19,7 @@ func (handler sessionHandler) ListReferenced(orphans []uint64) (referenced []uin
 	}
 	if slices.ContainsFunc(orphans, fragment.IsSealed) {
 		for _, state := range volume.states.listStates() {
-			if root := getFragmentID(state.id); root != state.id && slices.Contains(orphans, root) {
+			if root := fragment.GetFragmentID(state.id); root != state.id && slices.Contains(orphans, root) {
 				referenced = append(referenced, root)
 			}
 		}

@@ -122,6 +122,8 @@ type treeCluster struct {
 	progress Progress
 }
 
+func (cluster *treeCluster) GetSite() uint32 { return cluster.volume.GetSite() }
+
 func (cluster *treeCluster) Call(message *pb.Message) (*pb.Reply, error) {
 	return cluster.volume.session.Call(cluster.ctx, message)
 }

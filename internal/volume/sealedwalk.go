@@ -10,14 +10,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/sealedtree"
 )
 
-// getFragmentID returns the fragment that stores id: id itself, or the root of its sealed tree.
-func getFragmentID(id uint64) uint64 {
-	if fragment.IsSealed(id) {
-		return fragment.GetSealedRoot(id)
-	}
-	return id
-}
-
 // checkMovable explains why a sealed root cannot be moved or held.
 func checkMovable(subtree Subtree) error {
 	if fragment.IsSealed(subtree.Root) {

@@ -25,7 +25,7 @@ type TreeCount struct {
 
 // ListSubdirectories returns the entries of directory that are directories. It does not count as use.
 func (volume *Volume) ListSubdirectories(ctx context.Context, directory uint64) ([]*pb.Entry, error) {
-	grant, err := volume.inspectFragment(ctx, getFragmentID(directory))
+	grant, err := volume.inspectFragment(ctx, fragment.GetFragmentID(directory))
 	if err != nil {
 		return nil, err
 	}

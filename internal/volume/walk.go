@@ -72,7 +72,7 @@ type walk struct {
 }
 
 func (walk *walk) visitAll(ctx context.Context) error {
-	root, err := walk.volume.inspectFragment(ctx, getFragmentID(walk.subtree.Root))
+	root, err := walk.volume.inspectFragment(ctx, fragment.GetFragmentID(walk.subtree.Root))
 	if err != nil {
 		return err
 	}
