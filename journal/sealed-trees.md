@@ -18,7 +18,7 @@ is in the root's inode, a large one in extents. Inline content is copied into th
 are shared. The nodes get new IDs that contain the root's, with a bit that says "sealed". A mount answers for them from
 the manifest, with no request and no lease. The root never moves.
 
-**Atomicity.** The sealing mount creates the future root as a *draft*: an orphan whose write lease it holds. It then
+**Atomicity.** The sealing mount creates the future root as a *draft*: an orphan at the owner of the source, whose write lease it holds. It then
 *freezes* the source from the top down, hundreds of fragments per log entry. The reply to a freeze brings the fragments, so this is
 also the walk. A freeze holds back changes but no reads, and recalls no read lease. This is two-phase locking, so the
 manifest is the tree at one instant. One ordinary transaction then publishes the draft under the name. It needs the draft's

@@ -122,3 +122,15 @@ check_mutant deletion-before-repair SecondLoss 'gone before the repair|is delete
 
 check_mutant lost-pin-holder RecoveryFromSiteLoss 'recovery keeps failing' \
   shard/pins.go 'range fragment.ListSites(siteMask &^ leader.removedSites)' 'range fragment.ListSites(siteMask)'
+
+check_mutant freeze RandomSealing 'differs from its source|has been replaced' \
+  state/freeze.go 'return IsFrozen(inode) && inode.Freeze.Draft != operation.Draft && changesTree(operation)' 'return false'
+
+check_mutant retired-freeze RandomSealing 'has been replaced' \
+  state/freeze.go 'command.IsSealed && inode.Freeze.IsFinal' 'false'
+
+check_mutant extent-reference RandomSealing 'lacks the extent|missing or detached extent' \
+  shard/holders.go '; !isReleased(verdict) {' '; false {'
+
+check_mutant pin-of-copy CopyOutlives 'the path of the copy fails|timeout of' \
+  shard/copies.go 'return fragment.IsSealed(directory) && (' 'return false && ('

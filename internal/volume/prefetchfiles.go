@@ -43,7 +43,7 @@ func (walk *walk) processFiles(ctx context.Context, files []uint64) error {
 	nodesByRoot := map[uint64][]uint64{}
 	for _, id := range files {
 		if fragment.IsSealed(id) {
-			nodesByRoot[fragment.GetFragmentID(id)] = append(nodesByRoot[getFragmentID(id)], id)
+			nodesByRoot[fragment.GetFragmentID(id)] = append(nodesByRoot[fragment.GetFragmentID(id)], id)
 		} else {
 			fragments = append(fragments, id)
 		}
