@@ -17,8 +17,17 @@ import (
 // toolLayout resembles a source tree.
 var toolLayout = treeLayout{[]int{10, 10, 10}, 100_000, 128, 16 * kibibyte}
 
+// largeTreeCases share one tree with toolLayout.
+var largeTreeCases = []string{"tar", "find", "ls", "git", "cp", "rm", "move"}
+
 // ListToolNames returns the cases of RunTools.
-func ListToolNames() []string { return []string{"tar", "find", "ls", "git", "cp", "rm", "move"} }
+func ListToolNames() []string {
+	names := slices.Clone(largeTreeCases)
+	for _, change := range changeCases {
+		names = append(names, change.name)
+	}
+	return names
+}
 
 // toolRun has one tree on a local disk, and copies of it in the cluster.
 type toolRun struct {
@@ -42,17 +51,23 @@ func (l Launcher) RunTools(ctx context.Context, options SuiteOptions) (*SuiteRep
 	}
 	defer os.RemoveAll(scratch) //nolint:errcheck // A leftover temporary file does not change the result.
 	run := &toolRun{SuiteOptions: options, scratch: scratch, report: &SuiteReport{Scenario: "tools", Seed: options.Seed}}
-	run.tree = options.scaleLayout(toolLayout).buildTree(options.Seed, rand.New(rand.NewPCG(options.Seed, 0)))
-	if err := run.prepareScratch(ctx); err != nil {
-		return nil, err
+	measurements := []func(context.Context, string) error{run.measureChanges}
+	if slices.ContainsFunc(largeTreeCases, run.isSelected) {
+		run.tree = options.scaleLayout(toolLayout).buildTree(options.Seed, rand.New(rand.NewPCG(options.Seed, 0)))
+		if err := run.prepareScratch(ctx); err != nil {
+			return nil, err
+		}
+		measurements = append(measurements, run.measureSite)
 	}
 	topology := options.buildTopology()
 	topology.Sites[0].MountCount, topology.Sites[1].MountCount = new(uint32(4)), new(uint32(4))
 	return run.report, l.runScenario(ctx, topology, func(e *environment) error {
 		run.environment = e
-		for _, site := range []string{sourceSite, destinationSite} {
-			if err := run.measureSite(ctx, site); err != nil {
-				return err
+		for _, measure := range measurements {
+			for _, site := range []string{sourceSite, destinationSite} {
+				if err := measure(ctx, site); err != nil {
+					return err
+				}
 			}
 		}
 		return nil
@@ -133,7 +148,7 @@ func (r *toolRun) measureSite(ctx context.Context, site string) error {
 		if !r.isSelected(tool) {
 			continue
 		}
-		if err := r.verifyTree(ctx, getRoot(3)+suffix); err != nil {
+		if err := r.tree.verifyFiles(ctx, getRoot(3)+suffix); err != nil {
 			return err
 		}
 	}
@@ -142,14 +157,14 @@ func (r *toolRun) measureSite(ctx context.Context, site string) error {
 			return err
 		}
 	}
-	if err := r.verifyTree(ctx, sourceRoot); err != nil {
+	if err := r.tree.verifyFiles(ctx, sourceRoot); err != nil {
 		return err
 	}
 	return r.measureTool(ctx, "rm", site, false, "rm", "-r", getRoot(1))
 }
 
-func (r *toolRun) verifyTree(ctx context.Context, root string) error {
-	_, err := runThreads(ctx, readerCount, r.tree.listFiles(), func(file shotbench.File, buffer []byte) (int64, error) {
+func (t tree) verifyFiles(ctx context.Context, root string) error {
+	_, err := runThreads(ctx, readerCount, t.listFiles(), func(file shotbench.File, buffer []byte) (int64, error) {
 		return file.Verify(root, buffer)
 	})
 	return err

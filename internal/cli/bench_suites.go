@@ -27,9 +27,9 @@ func newBenchShapesCommand() *cobra.Command {
 }
 
 func newBenchToolsCommand() *cobra.Command {
-	return newSuiteCommand("tools", "Time tar, find, ls, git, cp, rm and move on 100,000 files",
+	return newSuiteCommand("tools", "Time standard programs and saves at the owner and from another site",
 		`Write a tree of 100,000 small files at vancouver, and run each program on it at vancouver and
-at tokyo. The programs must be installed.`, bench.ListToolNames(), bench.Launcher.RunTools)
+at tokyo. The programs must be installed. chmod, rm-large, rm-read, save and tiles use small trees of their own.`, bench.ListToolNames(), bench.Launcher.RunTools)
 }
 
 type suiteFunction func(bench.Launcher, context.Context, bench.SuiteOptions) (*bench.SuiteReport, error)
