@@ -72,7 +72,7 @@ func getPriority(message *pb.Message) priority {
 		return priorityControl
 	case *pb.Message_Read, *pb.Message_Load, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren:
 		return priorityRead
-	case *pb.Message_Mutation, *pb.Message_Move, *pb.Message_ExpectRemoval:
+	case *pb.Message_Mutation, *pb.Message_Move:
 		return priorityMutation
 	default:
 		return priorityControl

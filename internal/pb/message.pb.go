@@ -318,7 +318,6 @@ type Message struct {
 	//	*Message_Move
 	//	*Message_Load
 	//	*Message_WorkingSet
-	//	*Message_ExpectRemoval
 	//	*Message_Recalls
 	//	*Message_Probe
 	//	*Message_AuditExtents
@@ -522,15 +521,6 @@ func (x *Message) GetWorkingSet() *StoredWorkingSet {
 	return nil
 }
 
-func (x *Message) GetExpectRemoval() *ExpectRemoval {
-	if x != nil {
-		if x, ok := x.Body.(*Message_ExpectRemoval); ok {
-			return x.ExpectRemoval
-		}
-	}
-	return nil
-}
-
 func (x *Message) GetRecalls() *Recalls {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Recalls); ok {
@@ -725,10 +715,6 @@ type Message_WorkingSet struct {
 	WorkingSet *StoredWorkingSet `protobuf:"bytes,91,opt,name=working_set,json=workingSet,proto3,oneof"`
 }
 
-type Message_ExpectRemoval struct {
-	ExpectRemoval *ExpectRemoval `protobuf:"bytes,27,opt,name=expect_removal,json=expectRemoval,proto3,oneof"`
-}
-
 type Message_Recalls struct {
 	// Requests to lease holders and write lease holders.
 	Recalls *Recalls `protobuf:"bytes,23,opt,name=recalls,proto3,oneof"`
@@ -818,8 +804,6 @@ func (*Message_Move) isMessage_Body() {}
 func (*Message_Load) isMessage_Body() {}
 
 func (*Message_WorkingSet) isMessage_Body() {}
-
-func (*Message_ExpectRemoval) isMessage_Body() {}
 
 func (*Message_Recalls) isMessage_Body() {}
 
@@ -3336,45 +3320,6 @@ func (x *Move) GetIsLoan() bool {
 	return false
 }
 
-// ExpectRemoval is a hint for placement: the sender will probably remove the directory
-// Message.fragment with its files. It fails with EBUSY while another site uses the directory, or
-// just after it has moved.
-type ExpectRemoval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExpectRemoval) Reset() {
-	*x = ExpectRemoval{}
-	mi := &file_message_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExpectRemoval) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExpectRemoval) ProtoMessage() {}
-
-func (x *ExpectRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExpectRemoval.ProtoReflect.Descriptor instead.
-func (*ExpectRemoval) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
-}
-
 // AuditExtents asks what the sender's site must do with its replicas of extents. The reply has one
 // verdict per claim.
 type AuditExtents struct {
@@ -3387,7 +3332,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3344,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3357,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -3441,7 +3386,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3398,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3411,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -3503,7 +3448,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3460,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3473,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -3574,7 +3519,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3531,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3544,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -3659,7 +3604,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3616,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3629,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -3736,7 +3681,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3693,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3706,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -3796,7 +3741,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3808,7 +3753,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3821,7 +3766,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -3848,7 +3793,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +3805,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3818,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -3897,7 +3842,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +3854,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +3867,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -3957,7 +3902,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +3914,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +3927,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -4002,7 +3947,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +3959,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +3972,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Row) GetKey() []byte {
@@ -4053,7 +3998,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4010,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4023,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -4099,7 +4044,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4056,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4069,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -4153,7 +4098,7 @@ type EnsureAnchor struct {
 
 func (x *EnsureAnchor) Reset() {
 	*x = EnsureAnchor{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4110,7 @@ func (x *EnsureAnchor) String() string {
 func (*EnsureAnchor) ProtoMessage() {}
 
 func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4123,7 @@ func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsureAnchor.ProtoReflect.Descriptor instead.
 func (*EnsureAnchor) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EnsureAnchor) GetDirectory() uint64 {
@@ -4208,7 +4153,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4165,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4178,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -4260,7 +4205,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4217,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4230,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{43}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -4312,7 +4257,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xf8\f\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xbe\f\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -4337,8 +4282,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04move\x18\x16 \x01(\v2\f.roamfs.MoveH\x00R\x04move\x12\"\n" +
 	"\x04load\x18Z \x01(\v2\f.roamfs.LoadH\x00R\x04load\x12;\n" +
 	"\vworking_set\x18[ \x01(\v2\x18.roamfs.StoredWorkingSetH\x00R\n" +
-	"workingSet\x12>\n" +
-	"\x0eexpect_removal\x18\x1b \x01(\v2\x15.roamfs.ExpectRemovalH\x00R\rexpectRemoval\x12+\n" +
+	"workingSet\x12+\n" +
 	"\arecalls\x18\x17 \x01(\v2\x0f.roamfs.RecallsH\x00R\arecalls\x12%\n" +
 	"\x05probe\x18\x18 \x01(\v2\r.roamfs.ProbeH\x00R\x05probe\x12;\n" +
 	"\raudit_extents\x18\x19 \x01(\v2\x14.roamfs.AuditExtentsH\x00R\fauditExtents\x12+\n" +
@@ -4358,7 +4302,7 @@ const file_message_proto_rawDesc = "" +
 	"\x0ffind_references\x180 \x01(\v2\x16.roamfs.FindReferencesH\x00R\x0efindReferences\x128\n" +
 	"\ftree_request\x18< \x01(\v2\x13.roamfs.TreeRequestH\x00R\vtreeRequest\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04bodyJ\x04\b\x1a\x10\x1b\"\xb1\b\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xb1\b\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -4572,8 +4516,7 @@ const file_message_proto_rawDesc = "" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x17\n" +
-	"\ais_loan\x18\x04 \x01(\bR\x06isLoan\"\x0f\n" +
-	"\rExpectRemoval\"O\n" +
+	"\ais_loan\x18\x04 \x01(\bR\x06isLoan\"O\n" +
 	"\fAuditExtents\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\"_\n" +
@@ -4672,7 +4615,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_message_proto_goTypes = []any{
 	(Class)(0),               // 0: roamfs.Class
 	(Code)(0),                // 1: roamfs.Code
@@ -4704,50 +4647,49 @@ var file_message_proto_goTypes = []any{
 	(*FindReferences)(nil),   // 27: roamfs.FindReferences
 	(*Inspect)(nil),          // 28: roamfs.Inspect
 	(*Move)(nil),             // 29: roamfs.Move
-	(*ExpectRemoval)(nil),    // 30: roamfs.ExpectRemoval
-	(*AuditExtents)(nil),     // 31: roamfs.AuditExtents
-	(*ExtentClaim)(nil),      // 32: roamfs.ExtentClaim
-	(*TransactionID)(nil),    // 33: roamfs.TransactionID
-	(*Origin)(nil),           // 34: roamfs.Origin
-	(*Prepare)(nil),          // 35: roamfs.Prepare
-	(*Resolve)(nil),          // 36: roamfs.Resolve
-	(*QueryDecision)(nil),    // 37: roamfs.QueryDecision
-	(*Stage)(nil),            // 38: roamfs.Stage
-	(*Deliver)(nil),          // 39: roamfs.Deliver
-	(*Transfer)(nil),         // 40: roamfs.Transfer
-	(*Row)(nil),              // 41: roamfs.Row
-	(*PullMoves)(nil),        // 42: roamfs.PullMoves
-	(*RevokePin)(nil),        // 43: roamfs.RevokePin
-	(*EnsureAnchor)(nil),     // 44: roamfs.EnsureAnchor
-	(*FindChildren)(nil),     // 45: roamfs.FindChildren
-	(*ChildLink)(nil),        // 46: roamfs.ChildLink
-	(*Pointer)(nil),          // 47: roamfs.Pointer
-	(*Load)(nil),             // 48: roamfs.Load
-	(*StoredWorkingSet)(nil), // 49: roamfs.StoredWorkingSet
-	(*SetPin)(nil),           // 50: roamfs.SetPin
-	(*Push)(nil),             // 51: roamfs.Push
-	(*Recover)(nil),          // 52: roamfs.Recover
-	(*LinkEstimate)(nil),     // 53: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 54: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 55: roamfs.RecoveryReply
-	(*Inode)(nil),            // 56: roamfs.Inode
-	(*Entry)(nil),            // 57: roamfs.Entry
-	(*Operation)(nil),        // 58: roamfs.Operation
-	(*CommitWrite)(nil),      // 59: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 60: roamfs.SetAttributes
-	(*Seal)(nil),             // 61: roamfs.Seal
-	(*FreezeTree)(nil),       // 62: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 63: roamfs.AddReferences
-	(*DetachChildren)(nil),   // 64: roamfs.DetachChildren
-	(*Lock)(nil),             // 65: roamfs.Lock
-	(*Extent)(nil),           // 66: roamfs.Extent
-	(*ParentLink)(nil),       // 67: roamfs.ParentLink
+	(*AuditExtents)(nil),     // 30: roamfs.AuditExtents
+	(*ExtentClaim)(nil),      // 31: roamfs.ExtentClaim
+	(*TransactionID)(nil),    // 32: roamfs.TransactionID
+	(*Origin)(nil),           // 33: roamfs.Origin
+	(*Prepare)(nil),          // 34: roamfs.Prepare
+	(*Resolve)(nil),          // 35: roamfs.Resolve
+	(*QueryDecision)(nil),    // 36: roamfs.QueryDecision
+	(*Stage)(nil),            // 37: roamfs.Stage
+	(*Deliver)(nil),          // 38: roamfs.Deliver
+	(*Transfer)(nil),         // 39: roamfs.Transfer
+	(*Row)(nil),              // 40: roamfs.Row
+	(*PullMoves)(nil),        // 41: roamfs.PullMoves
+	(*RevokePin)(nil),        // 42: roamfs.RevokePin
+	(*EnsureAnchor)(nil),     // 43: roamfs.EnsureAnchor
+	(*FindChildren)(nil),     // 44: roamfs.FindChildren
+	(*ChildLink)(nil),        // 45: roamfs.ChildLink
+	(*Pointer)(nil),          // 46: roamfs.Pointer
+	(*Load)(nil),             // 47: roamfs.Load
+	(*StoredWorkingSet)(nil), // 48: roamfs.StoredWorkingSet
+	(*SetPin)(nil),           // 49: roamfs.SetPin
+	(*Push)(nil),             // 50: roamfs.Push
+	(*Recover)(nil),          // 51: roamfs.Recover
+	(*LinkEstimate)(nil),     // 52: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 53: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 54: roamfs.RecoveryReply
+	(*Inode)(nil),            // 55: roamfs.Inode
+	(*Entry)(nil),            // 56: roamfs.Entry
+	(*Operation)(nil),        // 57: roamfs.Operation
+	(*CommitWrite)(nil),      // 58: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 59: roamfs.SetAttributes
+	(*Seal)(nil),             // 60: roamfs.Seal
+	(*FreezeTree)(nil),       // 61: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 62: roamfs.AddReferences
+	(*DetachChildren)(nil),   // 63: roamfs.DetachChildren
+	(*Lock)(nil),             // 64: roamfs.Lock
+	(*Extent)(nil),           // 65: roamfs.Extent
+	(*ParentLink)(nil),       // 66: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	47, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	46, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	8,  // 5: roamfs.Message.read:type_name -> roamfs.Read
 	10, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
@@ -4755,92 +4697,91 @@ var file_message_proto_depIdxs = []int32{
 	25, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
 	28, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
 	29, // 10: roamfs.Message.move:type_name -> roamfs.Move
-	48, // 11: roamfs.Message.load:type_name -> roamfs.Load
-	49, // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
-	30, // 13: roamfs.Message.expect_removal:type_name -> roamfs.ExpectRemoval
-	24, // 14: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	26, // 15: roamfs.Message.probe:type_name -> roamfs.Probe
-	31, // 16: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	35, // 17: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	36, // 18: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	37, // 19: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	38, // 20: roamfs.Message.stage:type_name -> roamfs.Stage
-	39, // 21: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	42, // 22: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	43, // 23: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	44, // 24: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
-	45, // 25: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	50, // 26: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	51, // 27: roamfs.Message.push:type_name -> roamfs.Push
-	27, // 28: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	15, // 29: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	52, // 30: roamfs.Message.recover:type_name -> roamfs.Recover
-	1,  // 31: roamfs.Reply.code:type_name -> roamfs.Code
-	47, // 32: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	9,  // 33: roamfs.Reply.grants:type_name -> roamfs.Grant
-	22, // 34: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,  // 35: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	47, // 36: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	46, // 37: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	53, // 38: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	49, // 39: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
-	7,  // 40: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	6,  // 41: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	54, // 42: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	55, // 43: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	56, // 44: roamfs.Grant.inode:type_name -> roamfs.Inode
-	57, // 45: roamfs.Grant.entries:type_name -> roamfs.Entry
-	12, // 46: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	19, // 47: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	11, // 48: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	19, // 49: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	19, // 50: roamfs.Mutation.released:type_name -> roamfs.LeaseStamp
-	13, // 51: roamfs.Mutation.create:type_name -> roamfs.Create
-	16, // 52: roamfs.Mutation.link:type_name -> roamfs.Link
-	17, // 53: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	18, // 54: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	58, // 55: roamfs.Mutation.update:type_name -> roamfs.Operation
-	14, // 56: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	59, // 57: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	60, // 58: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	56, // 59: roamfs.Create.template:type_name -> roamfs.Inode
-	61, // 60: roamfs.Publish.seal:type_name -> roamfs.Seal
-	12, // 61: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	56, // 62: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	62, // 63: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	63, // 64: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	64, // 65: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	57, // 66: roamfs.Link.entry:type_name -> roamfs.Entry
-	57, // 67: roamfs.Remove.entry:type_name -> roamfs.Entry
-	57, // 68: roamfs.Rename.source:type_name -> roamfs.Entry
-	57, // 69: roamfs.Rename.target:type_name -> roamfs.Entry
-	21, // 70: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	23, // 71: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	19, // 72: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	19, // 73: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	19, // 74: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	65, // 75: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	58, // 76: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	65, // 77: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	32, // 78: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	66, // 79: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	12, // 80: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	11, // 81: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	33, // 82: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	34, // 83: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	58, // 84: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	19, // 85: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	33, // 86: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	33, // 87: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	32, // 88: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	41, // 89: roamfs.Transfer.rows:type_name -> roamfs.Row
-	67, // 90: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	57, // 91: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	47, // 11: roamfs.Message.load:type_name -> roamfs.Load
+	48, // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	24, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	26, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
+	30, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	34, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	35, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	36, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	37, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
+	38, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	41, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	42, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	43, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
+	44, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	49, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	50, // 26: roamfs.Message.push:type_name -> roamfs.Push
+	27, // 27: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	15, // 28: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	51, // 29: roamfs.Message.recover:type_name -> roamfs.Recover
+	1,  // 30: roamfs.Reply.code:type_name -> roamfs.Code
+	46, // 31: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	9,  // 32: roamfs.Reply.grants:type_name -> roamfs.Grant
+	22, // 33: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,  // 34: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	46, // 35: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	45, // 36: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	52, // 37: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	48, // 38: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	7,  // 39: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	6,  // 40: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	53, // 41: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	54, // 42: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	55, // 43: roamfs.Grant.inode:type_name -> roamfs.Inode
+	56, // 44: roamfs.Grant.entries:type_name -> roamfs.Entry
+	12, // 45: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	19, // 46: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	11, // 47: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	19, // 48: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
+	19, // 49: roamfs.Mutation.released:type_name -> roamfs.LeaseStamp
+	13, // 50: roamfs.Mutation.create:type_name -> roamfs.Create
+	16, // 51: roamfs.Mutation.link:type_name -> roamfs.Link
+	17, // 52: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	18, // 53: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	57, // 54: roamfs.Mutation.update:type_name -> roamfs.Operation
+	14, // 55: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	58, // 56: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	59, // 57: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	55, // 58: roamfs.Create.template:type_name -> roamfs.Inode
+	60, // 59: roamfs.Publish.seal:type_name -> roamfs.Seal
+	12, // 60: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	55, // 61: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	61, // 62: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	62, // 63: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	63, // 64: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	56, // 65: roamfs.Link.entry:type_name -> roamfs.Entry
+	56, // 66: roamfs.Remove.entry:type_name -> roamfs.Entry
+	56, // 67: roamfs.Rename.source:type_name -> roamfs.Entry
+	56, // 68: roamfs.Rename.target:type_name -> roamfs.Entry
+	21, // 69: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	23, // 70: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	19, // 71: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	19, // 72: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	19, // 73: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	64, // 74: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	57, // 75: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	64, // 76: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	31, // 77: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	65, // 78: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	12, // 79: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	11, // 80: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	32, // 81: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	33, // 82: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	57, // 83: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	19, // 84: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	32, // 85: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	32, // 86: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	31, // 87: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	40, // 88: roamfs.Transfer.rows:type_name -> roamfs.Row
+	66, // 89: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	56, // 90: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -4862,7 +4803,6 @@ func file_message_proto_init() {
 		(*Message_Move)(nil),
 		(*Message_Load)(nil),
 		(*Message_WorkingSet)(nil),
-		(*Message_ExpectRemoval)(nil),
 		(*Message_Recalls)(nil),
 		(*Message_Probe)(nil),
 		(*Message_AuditExtents)(nil),
@@ -4909,7 +4849,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -68,7 +68,7 @@ func (sim *simulation) checkOwners(shard uint32, ids []uint64) {
 				if sim.isLostExtent(extent) {
 					continue
 				}
-				if sim.extents.getReplica(extent.Site, extent) == nil || slice.FileOffset < fragment.AttachedLength && extent.Site != owner.site {
+				if sim.extents.getReplica(extent.Site, extent) == nil || slice.FileOffset < fragment.AttachedLength && extent.Site != owner.site && !owner.inode.GetLastMove().GetIsLoan() {
 					sim.reportViolation("%s at site %d references the missing or detached extent %v", fragment.Format(id), owner.site, extent)
 				}
 			}
@@ -146,6 +146,10 @@ func (sim *simulation) listAnchors(site *site) []uint64 {
 	return anchors
 }
 
+func (group *group) isBorrowed(id uint64) bool {
+	return group.view.GetInode(id).GetLastMove().GetIsLoan()
+}
+
 // findPendingWork returns an error if a transaction, a handoff or the pinning of a path is in progress.
 func (sim *simulation) findPendingWork() error {
 	for _, site := range sim.sites {
@@ -157,7 +161,7 @@ func (sim *simulation) findPendingWork() error {
 			}
 			counts := []int{
 				len(rows.ListIntentFragments(0, 1)), len(rows.ListDecisions(1)), transferCount,
-				len(rows.ListAnchorRequests(0, 1)), len(rows.ListGatherRequests(0, 1)), group.leader.leader.GetStatus().MovesInFlight,
+				len(rows.ListAnchorRequests(0, 1)), len(slices.DeleteFunc(rows.ListGatherRequests(0, math.MaxInt), group.isBorrowed)), group.leader.leader.GetStatus().MovesInFlight,
 				len(rows.ListFreezingDrafts(0, 1)), len(rows.ListIncompleteCopies(0, 1)), len(rows.ListPendingHolders(0, 1)),
 			}
 			if slices.Max(counts) > 0 {
@@ -173,6 +177,9 @@ func (sim *simulation) findGarbage() error {
 	for _, site := range sim.sites {
 		anchors := sim.listAnchors(site)
 		for _, group := range site.groups {
+			if ids := group.view.ListGatherRequests(0, 1); len(ids) > 0 {
+				return fmt.Errorf("site %d has not returned %s", site.number, fragment.Format(ids[0]))
+			}
 			if err := errors.Join(group.findGarbageRow(anchors), findLeaderGarbage(reflect.ValueOf(group.leader.leader).Elem())); err != nil {
 				return fmt.Errorf("shard %d of site %d: %w", group.shard, site.number, err)
 			}

@@ -35,7 +35,7 @@ func newWorkload(sim *simulation) *workload {
 		{8, load.readRandomly}, {1, load.walkRandomPath}, {3, load.writeRandomFile}, {2, load.createRandomly}, {1, load.createBufferedFiles},
 		{1, load.linkRandomFile}, {2, load.removeRandomEntry}, {3, load.renameRandomEntry}, {1, load.changeAttributes},
 		{1, load.lockRandomFile}, {3, load.moveRandomFragments}, {1, load.reportUsage}, {1, load.openRandomFile}, {1, load.loadRandomFragments},
-		{1, load.expectRandomRemoval},
+		{1, load.borrowRandomFragments},
 	} {
 		load.operations = append(load.operations, slices.Repeat([]func(*mount){kind.run}, kind.weight*drawElement(sim, []int{0, 1, 1, 1, 3}))...)
 	}
@@ -134,10 +134,9 @@ func (load *workload) loadRandomFragments(mount *mount) {
 	}
 }
 
-func (load *workload) expectRandomRemoval(mount *mount) {
-	if directory := load.drawFragment(true); directory != 0 {
-		mount.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_ExpectRemoval{ExpectRemoval: new(pb.ExpectRemoval)}})
-	}
+func (load *workload) borrowRandomFragments(mount *mount) {
+	ids := load.drawShardFragments()
+	mount.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: mount.site.number, IsLoan: true}}})
 }
 
 func (load *workload) createRandomly(mount *mount) {

@@ -86,8 +86,6 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 		return leader.serveRouted(request, leader.serveInspect, leader.relayToOwner)
 	case *pb.Message_Move:
 		return leader.serveRouted(request, leader.serveMove, leader.relayToOwner)
-	case *pb.Message_ExpectRemoval:
-		return leader.serveRouted(request, leader.serveExpectRemoval, leader.relayToOwner)
 	case *pb.Message_AuditExtents:
 		return leader.serveAuditRequest(request)
 	case *pb.Message_TreeRequest:

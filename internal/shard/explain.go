@@ -40,16 +40,14 @@ func (leader *Leader) explainPlacement(inode *pb.Inode) string {
 		return "staying: the root never moves by itself"
 	case state.IsOrphan(inode):
 		return "staying: it has no name"
+	case getLender(inode) != 0:
+		return "on loan: it returns to " + leader.formatSites(getLender(inode)) + " after the changes here" + leader.explainObstacles(inode)
 	}
 	return "staying: " + leader.explainDemand(inode) + leader.explainObstacles(inode) + leader.explainMoveFailure(inode.Id)
 }
 
 func (leader *Leader) explainDemand(inode *pb.Inode) string {
-	directory := inode.Id
-	if !fragment.IsDirectory(directory) {
-		directory = inode.Links[0].Directory
-	}
-	sites, demand := leader.demand.ListUsers(directory, leader.env.Now())
+	sites, demand := leader.demand.ListUsers(getUsageDirectory(inode), leader.env.Now())
 	switch {
 	case len(sites) == 0:
 		return "no site is using its directory"

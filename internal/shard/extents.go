@@ -95,17 +95,20 @@ func (leader *Leader) attachExtents(run *execution) (unmark func(), failure *pb.
 	return unmark, nil
 }
 
-// gatherExtents copies the extents that files left behind when they moved here.
+// gatherExtents copies the extents that files left behind when they moved here, and returns expired loans.
 func (leader *Leader) gatherExtents() {
 	scanBatches(leader.view.ListGatherRequests, func(files []uint64) {
 		for _, file := range files {
 			if leader.isBackingOff(file) {
 				continue
 			}
-			if epoch := leader.view.GetInode(file).GetEpoch(); leader.gatherFile(file) == nil {
-				leader.adoptExtents(file, &pb.AdoptExtents{Epoch: epoch})
+			if inode := leader.view.GetInode(file); getLender(inode) != 0 {
+				leader.returnIfDue(inode)
+			} else {
+				leader.keepFragment(file)
 			}
 		}
+		leader.scheduler.Yield()
 	})
 }
 

@@ -145,17 +145,28 @@ func (leader *Leader) stageBatch(peer *peer) {
 			leader.finishMove(attempt, nil)
 			continue
 		}
-		if failure := leader.checkSpace(peer.site, countMovedBytes(inode, peer.site)); failure != nil {
+		if attempt.candidate.EndsLoan = getLender(inode) == peer.site; attempt.candidate.EndsLoan {
+			attempt.candidate.StartsLoan = false
+		}
+		movedBytes := uint64(inode.InlineLength)
+		if !attempt.candidate.StartsLoan {
+			movedBytes = countMovedBytes(inode, peer.site)
+		}
+		if failure := leader.checkSpace(peer.site, movedBytes); failure != nil {
 			leader.status.MovesStaging--
 			leader.recordLackOfSpace(inode.Id, failure)
 			leader.finishMove(attempt, failure)
+			continue
+		}
+		if attempt.candidate.Epoch = inode.Epoch; attempt.candidate.StartsLoan {
+			batch = append(batch, attempt)
 			continue
 		}
 		if !attempt.hasCompacted && len(leader.selectSlices(inode, compactionForMove)) > 0 {
 			leader.compactBeforeStaging(attempt)
 			continue
 		}
-		attempt.candidate.Epoch, attempt.candidate.Staged = inode.Epoch, state.ListDetachedExtents(inode.Slices, peer.site)
+		attempt.candidate.Staged = state.ListDetachedExtents(inode.Slices, peer.site)
 		for _, extent := range attempt.candidate.Staged {
 			byteCount += int(extent.Length)
 		}
@@ -195,6 +206,9 @@ func (leader *Leader) serveMove(request *pb.Message) *pb.Reply {
 	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
+	if command.IsLoan {
+		return leader.serveLoan(command.DestinationSite, command.Fragments)
+	}
 	reply := &pb.Reply{Space: leader.getSpace(command.DestinationSite)}
 	var candidates []*pb.ReleaseCandidate
 	var parents []uint64
@@ -232,10 +246,15 @@ func (leader *Leader) serveMove(request *pb.Message) *pb.Reply {
 	return reply
 }
 
-// settleArrivals completes a move with wait at its destination: all extents are here and all paths pinned.
+// settleArrivals completes a move at its destination: it ends the loans and, with wait, returns when all
+// extents are here and all paths pinned.
 func (leader *Leader) settleArrivals(command *pb.Move, owned []*pb.ReleaseCandidate, parents []uint64) (failure *pb.Reply) {
 	if !command.Wait {
+		leader.scheduler.Go(func() { leader.keepLoans(owned) })
 		return nil
+	}
+	if failure := leader.keepLoans(owned); failure != nil {
+		return failure
 	}
 	for _, candidate := range owned {
 		if failure := leader.gatherFile(candidate.Fragment); failure != nil {

@@ -92,6 +92,7 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 		leader.removeLockTickets(request.Fragment, lock)
 	}
 	leader.noticeContentChange(run.operations, result)
+	leader.followWrite(request.Fragment, mutation, result)
 	leader.waitForPinRenewals(run, result)
 	leader.waitForLeaderLease()
 	return leader.makeMutationReply(request, run, result)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -20,17 +22,23 @@ const (
 	demandRecheckInterval = 2 * time.Second
 )
 
-// usageBuffer sums the reports of this site's mounts for one heartbeat interval.
+// usageBuffer sums the reports of this site's mounts for one heartbeat interval, and has placement's other records.
 type usageBuffer struct {
 	// bySite has the sums by owner site and directory. The element for this site has all use: a
 	// mount still names the previous owner of a fragment that moved here under its lease.
 	bySite map[uint32]map[uint64]*pb.Usage
 	// checkedParents has the directories that followDescendants has examined within demandRecheckInterval.
 	checkedParents map[uint64]bool
+	writes         *placement.WriteTracker
+	// recallSeries is indexed by mount.
+	recallSeries *simplelru.LRU[uint64, recallSeries]
 }
 
 func newUsageBuffer() usageBuffer {
-	return usageBuffer{bySite: map[uint32]map[uint64]*pb.Usage{}, checkedParents: map[uint64]bool{}}
+	return usageBuffer{
+		bySite: map[uint32]map[uint64]*pb.Usage{}, checkedParents: map[uint64]bool{},
+		writes: placement.NewWriteTracker(), recallSeries: newLRU[uint64, recallSeries](maxRecentCount),
+	}
 }
 
 func addSaturating(sum *uint32, value uint32) {
@@ -130,12 +138,7 @@ func (leader *Leader) followDemand(demand placement.Demand) {
 	if demand.Directory != fragment.RootID {
 		members = append(members, demand.Directory)
 	}
-	leader.view.ScanChildren(&pb.ParentLink{Directory: demand.Directory}, func(entry *pb.Entry) bool {
-		if !fragment.IsDirectory(entry.Child) {
-			members = append(members, entry.Child)
-		}
-		return true
-	})
+	members = leader.appendFiles(members, demand.Directory, math.MaxInt)
 	var candidates []*pb.ReleaseCandidate
 	var byteCount uint64
 	wallTime, nextCheck := leader.env.GetWallTime(), 2*demand.Duration

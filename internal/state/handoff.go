@@ -34,12 +34,10 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 			continue
 		}
 		unreferenced := RelocateExtents(inode.Id, inode.Slices, candidate.Staged, destination)
-		if len(ListDetachedExtents(inode.Slices, destination)) > 0 {
+		if !candidate.StartsLoan && len(ListDetachedExtents(inode.Slices, destination)) > 0 {
 			continue // The file was written after its extents were staged.
 		}
-		inode.LastMove = &pb.MoveRecord{
-			SourceSite: state.site, TimeNs: command.TimeNs, ReversalCount: candidate.ReversalCount, Reason: candidate.Reason,
-		}
+		inode.LastMove = state.buildMoveRecord(inode.LastMove, candidate, command.TimeNs)
 		for _, row := range state.releaseFragment(inode, destination) {
 			if transferBytes >= maxTransferBytes {
 				state.appendTransfer(destination, transfer)
@@ -57,6 +55,18 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 	return result
 }
 
+// buildMoveRecord returns the successor of previous. Both may be nil.
+func (state *machine) buildMoveRecord(previous *pb.MoveRecord, candidate *pb.ReleaseCandidate, timeNs int64) *pb.MoveRecord {
+	if candidate.EndsLoan {
+		return previous.GetBeforeLoan()
+	}
+	record := &pb.MoveRecord{SourceSite: state.site, TimeNs: timeNs, ReversalCount: candidate.ReversalCount, Reason: candidate.Reason}
+	if candidate.StartsLoan {
+		record.IsLoan, record.BeforeLoan = true, previous
+	}
+	return record
+}
+
 // releaseFragment replaces inode by a pointer and returns the rows to transfer.
 func (state *machine) releaseFragment(inode *pb.Inode, destination uint32) []*pb.Row {
 	inode.Epoch++
@@ -64,9 +74,7 @@ func (state *machine) releaseFragment(inode *pb.Inode, destination uint32) []*pb
 	if IsOrphan(inode) {
 		state.store.Delete(makeKey(tableOrphan, inode.Id))
 	}
-	if !fragment.IsDirectory(inode.Id) {
-		state.store.Delete(makeKey(tableGatherRequest, inode.Id))
-	}
+	state.store.Delete(makeKey(tableGatherRequest, inode.Id))
 	state.store.Set(makeKey(tablePointer, inode.Id), Encode(&pb.Pointer{
 		Fragment: inode.Id, Site: destination, Epoch: inode.Epoch, SourceSite: state.site,
 	}))
@@ -128,7 +136,7 @@ func (state *machine) installFragment(inode *pb.Inode, source uint32) {
 	state.requestAnchors(inode.Links)
 	if IsOrphan(inode) {
 		state.setFlag(makeKey(tableOrphan, inode.Id), true)
-	} else if len(ListForeignExtents(inode.Slices, state.site)) > 0 {
+	} else if inode.LastMove.GetIsLoan() || len(ListForeignExtents(inode.Slices, state.site)) > 0 {
 		state.setFlag(makeKey(tableGatherRequest, inode.Id), true)
 	}
 	state.appendMove(&pb.Pointer{Fragment: inode.Id, Site: state.site, Epoch: inode.Epoch, SourceSite: source})

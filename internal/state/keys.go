@@ -10,7 +10,7 @@ import (
 const (
 	tableAnchorRequest = 'a' // directory: the log index at which the site last may have lacked a pin on it
 	tableFragment      = 'f' // fragment, row kind, suffix: the rows that a handoff carries
-	tableGatherRequest = 'g' // file: it arrived without some of its extents
+	tableGatherRequest = 'g' // fragment: it arrived on loan, or without some of its extents
 	tableChildLink     = 'l' // directory, name, 0, child -> file type: links of owned and pinned fragments
 	tableCounter       = 'm' // counter, site -> value
 	tableIntent        = 'n' // fragment -> IntentList

@@ -173,7 +173,7 @@ func (view View) GetAnchorRequestIndex(directory uint64) uint64 {
 	return index
 }
 
-// ListGatherRequests returns up to limit files above after that arrived without some of their extents.
+// ListGatherRequests returns up to limit fragments above after that arrived on loan, or without some of their extents.
 func (view View) ListGatherRequests(after uint64, limit int) []uint64 {
 	return view.listIDs(tableGatherRequest, after, limit)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/session"
@@ -63,7 +64,7 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 		return Listing{}, err
 	}
 	if !fragment.IsSealed(directory) {
-		volume.observeListing(view)
+		volume.changes.recordListing(directory, clock.Now())
 	}
 	volume.observeAccess(ctx, prefetch.KindListing, directory, view)
 	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon, IsSealed: fragment.IsSealed(directory)}

@@ -93,7 +93,6 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 			return syscall.EISDIR
 		}
 		remove := &pb.Remove{Directory: name.Directory, Entry: current[0]}
-		volume.observeRemoval(name.Directory, child)
 		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Remove{Remove: remove}}, child)
 	})
 }

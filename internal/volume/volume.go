@@ -72,7 +72,7 @@ type Volume struct {
 	names       nameLocks
 	usage       usageCounter
 	creates     createHistory
-	removals    removalStreak
+	changes     changeStreak
 	lostCreates lostCreates
 	// releases has the key of each write lease that is being released on request.
 	releases sync.Map
@@ -222,7 +222,7 @@ func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (
 	if err := checkUnsealed(mutation); err != nil {
 		return nil, err
 	}
-	return volume.session.Mutate(ctx, mutation, func(affected []uint64) {
+	reply, err := volume.session.Mutate(ctx, mutation, func(affected []uint64) {
 		var names []Name
 		// The name of a buffered create has been visible since that create returned.
 		if mutation.GetCreate().GetFile() == 0 {
@@ -234,6 +234,10 @@ func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (
 		}
 		volume.config.Invalidator.PrepareMutation(affected, names)
 	})
+	if err == nil {
+		volume.observeMutation(mutation, reply)
+	}
+	return reply, err
 }
 
 func newUpdate(caller *pb.Credentials, operation *pb.Operation) *pb.Mutation {
