@@ -25,13 +25,15 @@ A removed site is told so. The gateways ignore it, which looks like a cut, so th
 - I first let a repaired site mean "deleted" for good. After a second loss, a search for a fragment that went from the first site to the
   second ends at the first. Between `site remove` and the repair, an audit would then have freed the only copy of a sealed tree. Nothing counts
   as deleted now while any removed site is unrepaired, even if only the site map knows of it so far.
+- A tree that a seal has just replaced is read-only until it is deleted. If its top is lost, the rest gets a path again, and could never be removed.
+  I cleared that mark only if the sealing site was the lost one; the seeded simulation showed at once that any other can be. The repair now clears it wherever a path exists.
 - A hint can say that a fragment is on its way from the lost site. Its destination would have waited for ever.
 - A directory above 1 MiB spans several transfers. Both ends can be left with a part of its rows.
 
 ## Measured
 
 Three sites with default links, 30,000 files in 300 directories, and two moves of 10,000 files cut by `sim site destroy`. One run each,
-on a 32-core VM at a load average above 150. All surviving files were read back and compared.
+on a 32-core VM at a load average above 150. All surviving files were read back and compared. The repair has since gained a pause of 1 s per round.
 
 | Lost site | `site remove` | Reclaimed | `fsck --repair` | Freed names | Rebuilt directories |
 |---|---|---|---|---|---|

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"path"
+	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -40,13 +41,19 @@ func (sites observation) getLink() *pb.ParentLink {
 	return links[0]
 }
 
-// addPaths appends the path of each of names to paths, even if it fails to read some ancestors.
-func (recovery *Recovery) addPaths(ctx context.Context, paths *[]string, names []lookupKey) (err error) {
-	links := map[uint64]*pb.ParentLink{fragment.RootID: nil}
+// ancestry has the first link of some fragments and of their ancestors, and which of those a transaction is changing.
+type ancestry struct {
+	links      map[uint64]*pb.ParentLink
+	isChanging map[uint64]bool
+}
+
+// readAncestry reads one level per round. Its result is incomplete after a failure.
+func (recovery *Recovery) readAncestry(ctx context.Context, names []lookupKey) (tree ancestry, err error) {
+	tree = ancestry{map[uint64]*pb.ParentLink{fragment.RootID: nil}, map[uint64]bool{}}
 	var level []uint64
 	addToLevel := func(id uint64) {
-		if _, isKnown := links[id]; !isKnown && id != 0 {
-			links[id], level = nil, append(level, id)
+		if _, isKnown := tree.links[id]; !isKnown && id != 0 {
+			tree.links[id], level = nil, append(level, id)
 		}
 	}
 	for _, name := range names {
@@ -56,23 +63,46 @@ func (recovery *Recovery) addPaths(ctx context.Context, paths *[]string, names [
 		current, readErr := recovery.readFragments(ctx, level)
 		err, level = cmp.Or(err, readErr), nil
 		for key, sites := range current.fragments {
-			links[key.fragment] = sites.getLink()
-			addToLevel(links[key.fragment].GetDirectory())
+			tree.links[key.fragment], tree.isChanging[key.fragment] = sites.getLink(), !sites.isSettled()
+			addToLevel(tree.links[key.fragment].GetDirectory())
 		}
 	}
-	for _, name := range names {
-		*paths = append(*paths, formatPath(links, name))
-	}
-	return err
+	return tree, err
 }
 
-func formatPath(links map[uint64]*pb.ParentLink, name lookupKey) string {
-	id, suffix := name.fragment, name.name
-	for depth := 0; links[id] != nil && depth < len(links); depth++ { // The links may form a cycle.
-		id, suffix = links[id].Directory, path.Join(string(links[id].Name), suffix)
+// listAncestors returns id and its ancestors, as far as they have links.
+func (tree ancestry) listAncestors(id uint64) []uint64 {
+	ids := []uint64{id}
+	for ; tree.links[id] != nil && len(ids) <= len(tree.links); ids = append(ids, id) { // The links may form a cycle.
+		id = tree.links[id].Directory
 	}
-	if id == fragment.RootID {
-		return "/" + suffix
+	return ids
+}
+
+func (tree ancestry) hasPath(id uint64) bool {
+	return slices.Contains(tree.listAncestors(id), fragment.RootID)
+}
+
+func (tree ancestry) isPathChanging(id uint64) bool {
+	return slices.ContainsFunc(tree.listAncestors(id), func(ancestor uint64) bool { return tree.isChanging[ancestor] })
+}
+
+func (tree ancestry) formatPath(name lookupKey) string {
+	ids, suffix := tree.listAncestors(name.fragment), name.name
+	for _, id := range ids[:len(ids)-1] {
+		suffix = path.Join(string(tree.links[id].Name), suffix)
 	}
-	return path.Join(fragment.Format(id), suffix)
+	if top := ids[len(ids)-1]; top != fragment.RootID {
+		return path.Join(fragment.Format(top), suffix)
+	}
+	return "/" + suffix
+}
+
+// addPaths appends the path of each of names to paths, even if it fails to read some ancestors.
+func (recovery *Recovery) addPaths(ctx context.Context, paths *[]string, names []lookupKey) error {
+	tree, err := recovery.readAncestry(ctx, names)
+	for _, name := range names {
+		*paths = append(*paths, tree.formatPath(name))
+	}
+	return err
 }

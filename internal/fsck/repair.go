@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -18,8 +19,10 @@ import (
 const (
 	// Without concurrent changes, a repair rebuilds directories, repairs names, breaks cycles, and then finds nothing.
 	maxRepairRoundCount = 12
-	maxRepairsPerStep   = 256
-	lostAndFoundName    = "lost+found"
+	// roundPause lets the transactions of a round complete, because an audit skips the fragments that have an intent.
+	roundPause        = time.Second
+	maxRepairsPerStep = 256
+	lostAndFoundName  = "lost+found"
 )
 
 // damagedName is an entry without a link, or a link without an entry.
@@ -41,6 +44,8 @@ type damageList struct {
 	names           []damagedName
 	cycleMembers    []uint64
 	incompleteFiles []uint64
+	// retired has the owners' records of the fragments that sealed trees have replaced.
+	retired []siteRecord
 }
 
 // isIncomplete reports whether a file or a sealed tree needs extents that only removedSites, a bit set, had.
@@ -132,6 +137,9 @@ func (recovery *Recovery) RepairNames(ctx context.Context, owner *pb.Credentials
 				return err
 			}))
 		}
+		if err := recovery.Sleep(ctx, roundPause); err != nil {
+			return err
+		}
 	}
 	return fmt.Errorf("names are still damaged after %d rounds: repeat the repair", maxRepairRoundCount)
 }
@@ -171,7 +179,10 @@ func (repair *namespaceRepair) runRound(ctx context.Context, damage *damageList)
 		}
 		planned = append(planned, next)
 	}
-	return len(planned) > 0, repair.applyRepairs(ctx, planned)
+	if len(planned) == 0 {
+		return repair.reinstateFragments(ctx, damage.retired)
+	}
+	return true, repair.applyRepairs(ctx, planned)
 }
 
 // plannedRepair goes to site, which owns the directory that gets the entry or, without a link, loses it.

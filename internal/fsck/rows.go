@@ -79,7 +79,7 @@ func scanRecords(view state.View, read *pb.FsckRead, transfers map[uint64][]*pb.
 }
 
 func buildRecord(inode *pb.Inode) *pb.FsckRecord {
-	record := &pb.FsckRecord{Fragment: inode.Id, Epoch: inode.Epoch, Version: inode.Version, Links: inode.Links, Mode: inode.Mode, Uid: inode.Uid, Seal: summarizeSeal(inode.Seal)}
+	record := &pb.FsckRecord{Fragment: inode.Id, Epoch: inode.Epoch, Version: inode.Version, Links: inode.Links, Mode: inode.Mode, Uid: inode.Uid, IsRetired: inode.Freeze.GetIsRetired(), Seal: summarizeSeal(inode.Seal)}
 	isListed := map[extentID]bool{}
 	for _, slice := range inode.Slices {
 		if id := getExtentID(slice.Extent); !isListed[id] {

@@ -137,6 +137,7 @@ func (audit *audit) checkFragment(id uint64, sites observation, extents []extent
 		audit.damage.addIncompleteFile(record)
 	}
 	if audit.damage != nil {
+		audit.damage.addIfRetired(owners[0])
 		return extents
 	}
 	if isSealedTree(record) {

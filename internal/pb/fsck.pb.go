@@ -240,7 +240,9 @@ type FsckRecord struct {
 	Mode uint32 `protobuf:"varint,70,opt,name=mode,proto3" json:"mode,omitempty"`
 	Uid  uint32 `protobuf:"varint,71,opt,name=uid,proto3" json:"uid,omitempty"`
 	// pin is the site's path pin. It is set only in answer to a key.
-	Pin           *Inode `protobuf:"bytes,72,opt,name=pin,proto3" json:"pin,omitempty"`
+	Pin *Inode `protobuf:"bytes,72,opt,name=pin,proto3" json:"pin,omitempty"`
+	// is_retired is Freeze.is_retired.
+	IsRetired     bool `protobuf:"varint,73,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *FsckRecord) GetPin() *Inode {
 		return x.Pin
 	}
 	return nil
+}
+
+func (x *FsckRecord) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
+	}
+	return false
 }
 
 // FsckTransfer is a copy of a fragment in an outbox.
@@ -626,7 +635,7 @@ const file_fsck_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\n" +
 	" \x03(\v2\x11.roamfs.ReferenceR\n" +
-	"references\"\xd4\x03\n" +
+	"references\"\xf3\x03\n" +
 	"\n" +
 	"FsckRecord\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
@@ -644,7 +653,9 @@ const file_fsck_proto_rawDesc = "" +
 	"\x04seal\x18\x14 \x01(\v2\f.roamfs.SealR\x04seal\x12\x12\n" +
 	"\x04mode\x18F \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18G \x01(\rR\x03uid\x12\x1f\n" +
-	"\x03pin\x18H \x01(\v2\r.roamfs.InodeR\x03pin\"U\n" +
+	"\x03pin\x18H \x01(\v2\r.roamfs.InodeR\x03pin\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18I \x01(\bR\tisRetired\"U\n" +
 	"\fFsckTransfer\x12)\n" +
 	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"R\n" +

@@ -40,6 +40,7 @@ type Recover struct {
 	//	*Recover_CreateDirectory
 	//	*Recover_RepairNames
 	//	*Recover_Finish
+	//	*Recover_Reinstate
 	Step isRecover_Step `protobuf_oneof:"step"`
 	// pin_sites, which the shard's leader sets, is Inode.pin_sites of each directory that the step restores.
 	PinSites      uint32 `protobuf:"fixed32,16,opt,name=pin_sites,json=pinSites,proto3" json:"pin_sites,omitempty"`
@@ -154,6 +155,15 @@ func (x *Recover) GetFinish() bool {
 	return false
 }
 
+func (x *Recover) GetReinstate() *ReinstateFragments {
+	if x != nil {
+		if x, ok := x.Step.(*Recover_Reinstate); ok {
+			return x.Reinstate
+		}
+	}
+	return nil
+}
+
 func (x *Recover) GetPinSites() uint32 {
 	if x != nil {
 		return x.PinSites
@@ -197,6 +207,10 @@ type Recover_Finish struct {
 	Finish bool `protobuf:"varint,8,opt,name=finish,proto3,oneof"`
 }
 
+type Recover_Reinstate struct {
+	Reinstate *ReinstateFragments `protobuf:"bytes,9,opt,name=reinstate,proto3,oneof"`
+}
+
 func (*Recover_Fence) isRecover_Step() {}
 
 func (*Recover_Reclaim) isRecover_Step() {}
@@ -210,6 +224,8 @@ func (*Recover_CreateDirectory) isRecover_Step() {}
 func (*Recover_RepairNames) isRecover_Step() {}
 
 func (*Recover_Finish) isRecover_Step() {}
+
+func (*Recover_Reinstate) isRecover_Step() {}
 
 // ReclaimFragments empties the outboxes for the removed sites, and installs the listed copies from them.
 type ReclaimFragments struct {
@@ -353,6 +369,51 @@ func (x *RebuiltDirectory) GetEntries() []*Entry {
 	return nil
 }
 
+// ReinstateFragments ends the retirement of fragments that a sealed tree had replaced, and that have a path again.
+type ReinstateFragments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fragments     []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReinstateFragments) Reset() {
+	*x = ReinstateFragments{}
+	mi := &file_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReinstateFragments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReinstateFragments) ProtoMessage() {}
+
+func (x *ReinstateFragments) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReinstateFragments.ProtoReflect.Descriptor instead.
+func (*ReinstateFragments) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReinstateFragments) GetFragments() []uint64 {
+	if x != nil {
+		return x.Fragments
+	}
+	return nil
+}
+
 type RepairNames struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Repairs       []*NameRepair          `protobuf:"bytes,1,rep,name=repairs,proto3" json:"repairs,omitempty"`
@@ -362,7 +423,7 @@ type RepairNames struct {
 
 func (x *RepairNames) Reset() {
 	*x = RepairNames{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +435,7 @@ func (x *RepairNames) String() string {
 func (*RepairNames) ProtoMessage() {}
 
 func (x *RepairNames) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +448,7 @@ func (x *RepairNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairNames.ProtoReflect.Descriptor instead.
 func (*RepairNames) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RepairNames) GetRepairs() []*NameRepair {
@@ -413,7 +474,7 @@ type NameRepair struct {
 
 func (x *NameRepair) Reset() {
 	*x = NameRepair{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +486,7 @@ func (x *NameRepair) String() string {
 func (*NameRepair) ProtoMessage() {}
 
 func (x *NameRepair) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +499,7 @@ func (x *NameRepair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRepair.ProtoReflect.Descriptor instead.
 func (*NameRepair) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NameRepair) GetDirectory() uint64 {
@@ -487,7 +548,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +560,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +573,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryReply) GetStranded() []*Pointer {
@@ -554,7 +615,7 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\x06roamfs\x1a\x0efragment.proto\"\x8e\x03\n" +
+	"\x0erecovery.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xca\x03\n" +
 	"\aRecover\x12#\n" +
 	"\rremoved_sites\x18\x01 \x01(\aR\fremovedSites\x12\x16\n" +
 	"\x05fence\x18\x02 \x01(\bH\x00R\x05fence\x124\n" +
@@ -563,7 +624,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\arebuild\x18\x05 \x01(\v2\x1a.roamfs.RebuildDirectoriesH\x00R\arebuild\x12:\n" +
 	"\x10create_directory\x18\x06 \x01(\v2\r.roamfs.InodeH\x00R\x0fcreateDirectory\x128\n" +
 	"\frepair_names\x18\a \x01(\v2\x13.roamfs.RepairNamesH\x00R\vrepairNames\x12\x18\n" +
-	"\x06finish\x18\b \x01(\bH\x00R\x06finish\x12\x1b\n" +
+	"\x06finish\x18\b \x01(\bH\x00R\x06finish\x12:\n" +
+	"\treinstate\x18\t \x01(\v2\x1a.roamfs.ReinstateFragmentsH\x00R\treinstate\x12\x1b\n" +
 	"\tpin_sites\x18\x10 \x01(\aR\bpinSitesB\x06\n" +
 	"\x04step\";\n" +
 	"\x10ReclaimFragments\x12'\n" +
@@ -572,7 +634,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\vdirectories\x18\x01 \x03(\v2\x18.roamfs.RebuiltDirectoryR\vdirectories\"`\n" +
 	"\x10RebuiltDirectory\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12'\n" +
-	"\aentries\x18\x02 \x03(\v2\r.roamfs.EntryR\aentries\";\n" +
+	"\aentries\x18\x02 \x03(\v2\r.roamfs.EntryR\aentries\"2\n" +
+	"\x12ReinstateFragments\x12\x1c\n" +
+	"\tfragments\x18\x01 \x03(\x06R\tfragments\";\n" +
 	"\vRepairNames\x12,\n" +
 	"\arepairs\x18\x01 \x03(\v2\x12.roamfs.NameRepairR\arepairs\"\xa0\x01\n" +
 	"\n" +
@@ -602,39 +666,41 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_recovery_proto_goTypes = []any{
 	(*Recover)(nil),            // 0: roamfs.Recover
 	(*ReclaimFragments)(nil),   // 1: roamfs.ReclaimFragments
 	(*RebuildDirectories)(nil), // 2: roamfs.RebuildDirectories
 	(*RebuiltDirectory)(nil),   // 3: roamfs.RebuiltDirectory
-	(*RepairNames)(nil),        // 4: roamfs.RepairNames
-	(*NameRepair)(nil),         // 5: roamfs.NameRepair
-	(*RecoveryReply)(nil),      // 6: roamfs.RecoveryReply
-	(*Inode)(nil),              // 7: roamfs.Inode
-	(*Pointer)(nil),            // 8: roamfs.Pointer
-	(*Entry)(nil),              // 9: roamfs.Entry
-	(*ParentLink)(nil),         // 10: roamfs.ParentLink
+	(*ReinstateFragments)(nil), // 4: roamfs.ReinstateFragments
+	(*RepairNames)(nil),        // 5: roamfs.RepairNames
+	(*NameRepair)(nil),         // 6: roamfs.NameRepair
+	(*RecoveryReply)(nil),      // 7: roamfs.RecoveryReply
+	(*Inode)(nil),              // 8: roamfs.Inode
+	(*Pointer)(nil),            // 9: roamfs.Pointer
+	(*Entry)(nil),              // 10: roamfs.Entry
+	(*ParentLink)(nil),         // 11: roamfs.ParentLink
 }
 var file_recovery_proto_depIdxs = []int32{
 	1,  // 0: roamfs.Recover.reclaim:type_name -> roamfs.ReclaimFragments
 	2,  // 1: roamfs.Recover.rebuild:type_name -> roamfs.RebuildDirectories
-	7,  // 2: roamfs.Recover.create_directory:type_name -> roamfs.Inode
-	4,  // 3: roamfs.Recover.repair_names:type_name -> roamfs.RepairNames
-	8,  // 4: roamfs.ReclaimFragments.copies:type_name -> roamfs.Pointer
-	3,  // 5: roamfs.RebuildDirectories.directories:type_name -> roamfs.RebuiltDirectory
-	7,  // 6: roamfs.RebuiltDirectory.inode:type_name -> roamfs.Inode
-	9,  // 7: roamfs.RebuiltDirectory.entries:type_name -> roamfs.Entry
-	5,  // 8: roamfs.RepairNames.repairs:type_name -> roamfs.NameRepair
-	9,  // 9: roamfs.NameRepair.entry:type_name -> roamfs.Entry
-	9,  // 10: roamfs.NameRepair.current:type_name -> roamfs.Entry
-	10, // 11: roamfs.NameRepair.link:type_name -> roamfs.ParentLink
-	8,  // 12: roamfs.RecoveryReply.stranded:type_name -> roamfs.Pointer
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 2: roamfs.Recover.create_directory:type_name -> roamfs.Inode
+	5,  // 3: roamfs.Recover.repair_names:type_name -> roamfs.RepairNames
+	4,  // 4: roamfs.Recover.reinstate:type_name -> roamfs.ReinstateFragments
+	9,  // 5: roamfs.ReclaimFragments.copies:type_name -> roamfs.Pointer
+	3,  // 6: roamfs.RebuildDirectories.directories:type_name -> roamfs.RebuiltDirectory
+	8,  // 7: roamfs.RebuiltDirectory.inode:type_name -> roamfs.Inode
+	10, // 8: roamfs.RebuiltDirectory.entries:type_name -> roamfs.Entry
+	6,  // 9: roamfs.RepairNames.repairs:type_name -> roamfs.NameRepair
+	10, // 10: roamfs.NameRepair.entry:type_name -> roamfs.Entry
+	10, // 11: roamfs.NameRepair.current:type_name -> roamfs.Entry
+	11, // 12: roamfs.NameRepair.link:type_name -> roamfs.ParentLink
+	9,  // 13: roamfs.RecoveryReply.stranded:type_name -> roamfs.Pointer
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -651,6 +717,7 @@ func file_recovery_proto_init() {
 		(*Recover_CreateDirectory)(nil),
 		(*Recover_RepairNames)(nil),
 		(*Recover_Finish)(nil),
+		(*Recover_Reinstate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -658,7 +725,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

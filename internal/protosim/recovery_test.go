@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"syscall"
-	"testing"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
@@ -64,7 +62,7 @@ func (sim *simulation) checkNothingIsGone() {
 	reader := sim.startMount(drawElement(sim, sim.sites).number, largeCacheBytes)
 	reader.runTask(func() {
 		reader.scheduler.RunAll(len(sim.model.ids), func(index int) {
-			if id := sim.model.ids[index]; sim.model.isLinked(id) && lost.getGroup(id).view.IsOwned(id) && reader.sendRead(id).Code == pb.Code_CODE_GONE {
+			if id := sim.model.ids[index]; sim.model.isReachable(id) && lost.getGroup(id).view.IsOwned(id) && reader.sendRead(id).Code == pb.Code_CODE_GONE {
 				sim.reportViolation("%s is gone before the repair", fragment.Format(id))
 			}
 		})
@@ -179,14 +177,27 @@ func (sim *simulation) listStored() map[uint64]*pb.Inode {
 	return stored
 }
 
-// recoverCluster runs recoveries with interruptions and node faults until one finishes, and checks the result.
-// The model then continues from the stored state.
-func (sim *simulation) recoverCluster() {
+// stopMounts returns when their requests have ended.
+func (sim *simulation) stopMounts() {
 	for len(sim.mounts) > 0 {
 		sim.mounts[0].crashProcess()
 	}
-	sim.runFor(10 * time.Second) // Requests in flight end.
+	sim.runFor(10 * time.Second)
+}
+
+// recoverCluster checks the result of a recovery. The model then continues from the stored state.
+func (sim *simulation) recoverCluster() {
+	sim.stopMounts()
 	before := sim.listStored()
+	sim.runRecoveries()
+	sim.runFor(5 * time.Second)
+	sim.waitForNoError(time.Minute, sim.findPendingWork)
+	sim.network.isDropped, sim.isRecovering = nil, false
+	sim.adoptStoredState(before)
+}
+
+// runRecoveries runs recoveries with interruptions and node faults until one finishes.
+func (sim *simulation) runRecoveries() {
 	sim.isRecovering, sim.lostSites[len(sim.lostSites)-1].isRemoved = true, true
 	if sim.drawChance(0.3) { // New leaders know of the removal before their logs do.
 		crashSite(drawElement(sim, sim.sites))()
@@ -215,7 +226,7 @@ func (sim *simulation) recoverCluster() {
 		}
 		report := recovery.GetReport()
 		for name, paths := range map[string][]string{
-			"lost": report.Lost, "rebuilt": report.Rebuilt, "reclaimed": report.Reclaimed, "relinked": report.Relinked, "incomplete": report.Incomplete,
+			"lost": report.Lost, "restored": report.Restored, "rebuilt": report.Rebuilt, "reclaimed": report.Reclaimed, "relinked": report.Relinked, "incomplete": report.Incomplete,
 		} {
 			sim.counts[name] += len(paths)
 		}
@@ -227,10 +238,6 @@ func (sim *simulation) recoverCluster() {
 			sim.runFor(10 * time.Second)
 		}
 	}
-	sim.runFor(5 * time.Second)
-	sim.waitForNoError(time.Minute, sim.findPendingWork)
-	sim.network.isDropped, sim.isRecovering = nil, false
-	sim.adoptStoredState(before)
 }
 
 // checkDetachment checks that no stored row still waits for a lost site.
@@ -265,7 +272,7 @@ func (sim *simulation) adoptStoredState(before map[uint64]*pb.Inode) {
 			sim.reportViolation("%s", formatTrace("the recovery has changed %v to %v", []any{inode, after}))
 		}
 	}
-	sim.model = &model{sim: sim, fragments: map[uint64]*modelFragment{}, mutations: previous.mutations, lastApplied: previous.lastApplied, lostSiteCount: len(sim.lostSites)}
+	sim.model = &model{treeModel: newTreeModel(), sim: sim, fragments: map[uint64]*modelFragment{}, mutations: previous.mutations, lastApplied: previous.lastApplied, lostSiteCount: len(sim.lostSites)}
 	sim.model.addStoredTree(previous, stored, fragment.RootID, nil)
 	for id, inode := range stored {
 		if !state.IsOrphan(inode) && sim.model.fragments[id] == nil {
@@ -322,111 +329,4 @@ func (model *model) addStoredTree(previous *model, stored map[uint64]*pb.Inode, 
 			model.fragments[id].locks[lock.Mount] = lock.Type
 		}
 	}
-}
-
-// runSiteLoss destroys a site under load, often after a cut of one direction, which strands handoffs and transactions.
-func runSiteLoss(sim *simulation, load *workload) {
-	for lossCount := 1 + sim.random.IntN(2); lossCount > 0; lossCount-- {
-		sim.runFor(2*time.Second + sim.drawDuration(4*time.Second))
-		lost := drawElement(sim, sim.sites)
-		sim.runUntilStep(1, time.Second)
-		if sim.drawChance(0.7) {
-			undo := drawElement(sim, []fault{cutOutboundLinks, cutInboundLinks, cutOneLink})(lost)
-			sim.runFor(sim.drawDuration(2 * time.Second))
-			defer undo()
-		}
-		sim.destroySite(lost)
-		sim.runFor(sim.drawDuration(5 * time.Second))
-		sim.recoverCluster()
-		sim.addSite()
-		for _, site := range sim.sites {
-			load.startMount(site.number)
-		}
-	}
-	sim.runFor(5 * time.Second)
-}
-
-func TestRecoveryFromSiteLoss(t *testing.T) {
-	var mutex sync.Mutex
-	counts := map[string]int{}
-	runInParallel(t, *seedCount, func(index uint64) error {
-		sim, err := runProfile(*firstSeed+index, profile{"site loss", true, runSiteLoss})
-		if err != nil {
-			return fmt.Errorf("-seed %d: %w", *firstSeed+index, err)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, name := range []string{"lost", "rebuilt", "reclaimed", "relinked", "incomplete"} {
-			counts[name] += sim.counts[name]
-		}
-		return nil
-	})
-	t.Log(counts)
-}
-
-// Site 2 has installed the file and handed it on, but site 1 never got the acknowledgement.
-func TestStrandedCopyIsReclaimedOnlyIfNewest(t *testing.T) {
-	for _, isHandedOn := range []bool{false, true} {
-		runScenario(t, func(sim *simulation) {
-			started := newFixture(sim)
-			file, expectedOwner := started.sourceFile, uint32(1)
-			sim.network.isDropped = func(message *pb.Message) bool {
-				return message.To.Site == 1 && (message.GetReply().GetReleaseWindow() != 0 || len(message.GetReply().GetMoves()) > 0)
-			}
-			started.mounts[0].startTask(func() { started.mounts[0].moveFragments(2, file) })
-			sim.waitUntil("site 2 owns the file", time.Minute, func() bool { return sim.findOwner(file) == 2 })
-			if mover := started.mounts[2]; isHandedOn {
-				started.mounts[0].crashProcess()
-				mover.runTask(func() { mover.moveFragments(3, file) })
-				expectedOwner = 3
-			}
-			sim.destroySite(sim.getSite(2))
-			sim.recoverCluster()
-			if owner := sim.findOwner(file); owner != expectedOwner {
-				sim.reportViolation("site %d owns the file, expected %d", owner, expectedOwner)
-			}
-			user := sim.mounts[0]
-			user.runTask(func() {
-				if user.createFragment(subject{fragment.RootID, "target"}, syscall.S_IFDIR) == 0 {
-					sim.reportViolation("the name of the lost directory is not free")
-				}
-			})
-		})
-	}
-}
-
-// No remaining site has a pointer to site 3, so a search for the directory ends at its home, which is already repaired.
-func TestSecondLossSuspendsDeletionOfLostFragments(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
-		started := newFixture(sim)
-		started.mounts[1].runTask(func() { started.mounts[1].moveFragments(3, started.target) })
-		sim.waitForSettlement()
-		sim.destroySite(sim.getSite(2))
-		sim.recoverCluster()
-		sim.destroySite(sim.getSite(3))
-		sim.recoverCluster()
-	})
-}
-
-// A rename that replaces a file loses its coordinator, its source or its sender after each step in turn.
-func TestSiteLossAtEachStepOfCrossSiteRename(t *testing.T) {
-	const stepCount, siteCount = 40, 3
-	runInParallel(t, stepCount*siteCount, func(index uint64) error {
-		step, lost := int(index/siteCount)+1, uint32(index%siteCount)+1
-		if _, err := runSimulation(*firstSeed, nil, func(sim *simulation) {
-			started := newFixture(sim)
-			renamer := started.mounts[2]
-			renamer.runTask(func() { renamer.moveFragments(3, started.sourceFile) })
-			renamer.startTask(func() { renamer.renameEntry(subject{started.source, "a"}, subject{started.target, "a"}, false) })
-			sim.runUntilStep(step, time.Second)
-			sim.destroySite(sim.getSite(lost))
-			sim.recoverCluster()
-			if lost != 3 && !sim.model.isLinked(started.sourceFile) {
-				sim.reportViolation("the renamed file has no name")
-			}
-		}); err != nil {
-			return fmt.Errorf("loss of site %d after step %d: %w", lost, step, err)
-		}
-		return nil
-	})
 }

@@ -184,7 +184,7 @@ func (sim *simulation) checkSealedExtents() {
 		}
 		for _, extent := range sim.model.sealed[root].extents {
 			for _, site := range append(fragment.ListSites(sim.getSeal(root).GetCompleteSites()), extent.Site) {
-				if sim.extents.getReplica(site, extent) == nil {
+				if sim.extents.getReplica(site, extent) == nil && !slices.Contains(sim.lostSites, sim.getSite(site)) {
 					sim.reportViolation("site %d lacks the extent %v of the sealed tree %s", site, extent, fragment.Format(root))
 				}
 			}

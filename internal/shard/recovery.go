@@ -76,7 +76,7 @@ func (leader *Leader) serveRecover(request *pb.Recover) *pb.Reply {
 	case *pb.Recover_Fence:
 		leader.finishFence()
 		reply.Stranded, reply.SealedCopies = leader.view.ListStranded(), leader.listSealedCopies()
-	case *pb.Recover_Reclaim, *pb.Recover_Finish:
+	case *pb.Recover_Reclaim, *pb.Recover_Reinstate, *pb.Recover_Finish:
 		reply.Fragments = leader.proposeRecovery(request)
 	case *pb.Recover_Rebuild:
 		for _, directory := range step.Rebuild.Directories {

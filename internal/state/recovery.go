@@ -53,6 +53,13 @@ func (state *machine) applyRecover(command *pb.Recover) *Result {
 				result.Fragments = append(result.Fragments, directory.Inode.Id)
 			}
 		}
+	case *pb.Recover_Reinstate:
+		for _, inode := range state.GetInodes(step.Reinstate.Fragments) {
+			if inode.GetFreeze().GetIsRetired() {
+				inode.Freeze = nil
+				state.store.Set(makeInodeKey(inode.Id), Encode(inode))
+			}
+		}
 	case *pb.Recover_Finish:
 		state.setCounter(counterRepairedSites, 0, uint64(state.GetRepairedSites()|command.RemovedSites))
 	}
@@ -153,7 +160,7 @@ func ListExtentsAt(inode *pb.Inode, siteMask uint32) []*pb.Extent {
 
 // DependsOnSites reports whether DetachSites with siteMask would change inode.
 func DependsOnSites(inode *pb.Inode, siteMask uint32) bool {
-	usedSites := inode.PinSites | 1<<inode.HoldSite | 1<<inode.Writer.GetSite() | inode.Seal.GetCopySites() | 1<<getRetiringSite(inode)
+	usedSites := inode.PinSites | 1<<inode.HoldSite | 1<<inode.Writer.GetSite() | inode.Seal.GetCopySites()
 	for _, lock := range inode.Locks {
 		usedSites |= 1 << lock.Site
 	}
@@ -165,18 +172,7 @@ func DependsOnSites(inode *pb.Inode, siteMask uint32) bool {
 	return usedSites&siteMask != 0
 }
 
-// getRetiringSite returns the home of the sealed tree that has replaced inode, or 0.
-func getRetiringSite(inode *pb.Inode) uint32 {
-	if !inode.Freeze.GetIsRetired() {
-		return 0
-	}
-	return fragment.GetHome(inode.Freeze.Draft)
-}
-
 func (edit *change) detachSites(inode *pb.Inode, siteMask uint32) {
-	if siteMask&(1<<getRetiringSite(inode)) != 0 {
-		inode.Freeze = nil // It may be all that is left of that tree, and must be removable.
-	}
 	if seal := inode.Seal; seal != nil {
 		seal.CopySites, seal.CompleteSites = seal.CopySites&^siteMask, seal.CompleteSites&^siteMask
 		edit.indexIncompleteCopies(inode)
