@@ -7,6 +7,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/guhl-pictures/roamfs/internal/bench"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
@@ -38,6 +39,15 @@ func TestWalksThroughAChangingDirectoryAreCurrent(t *testing.T) {
 		harness.RequireNoError(t, errors.Join(err, sourceErr, readerErr))
 		if !actual.ModTime().Equal(expected.ModTime()) || actual.Mode().Perm() != mode {
 			t.Fatalf("tokyo has mtime %v and mode %v, expected %v and %v", actual.ModTime(), actual.Mode().Perm(), expected.ModTime(), mode)
+		}
+	}
+}
+
+func TestPublishScenarioReadsNothingStale(t *testing.T) {
+	report := runFailureScenario[bench.PublishReport](t, "publish", "versions", "farm", "--sites", "2", "--duration", "3s")
+	for _, name := range []string{"versions: unchanged files", "versions: one publish", "farm: ls -l"} {
+		if report.Latencies[name].Succeeded == 0 {
+			t.Errorf("got %+v, expected successful calls of %q", report.Latencies, name)
 		}
 	}
 }

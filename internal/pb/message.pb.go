@@ -1264,9 +1264,11 @@ type Read struct {
 	// is_walk, for a directory and without list, accepts a grant with is_path_only.
 	IsWalk bool `protobuf:"varint,70,opt,name=is_walk,json=isWalk,proto3" json:"is_walk,omitempty"`
 	// is_local_only fails the read with EAGAIN if it would have to wait for another site's reply.
-	IsLocalOnly   bool `protobuf:"varint,71,opt,name=is_local_only,json=isLocalOnly,proto3" json:"is_local_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLocalOnly bool `protobuf:"varint,71,opt,name=is_local_only,json=isLocalOnly,proto3" json:"is_local_only,omitempty"`
+	// brings_attributes makes a listing that crosses the WAN bring the files that the sender's site lacks, without content.
+	BringsAttributes bool `protobuf:"varint,72,opt,name=brings_attributes,json=bringsAttributes,proto3" json:"brings_attributes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -1383,6 +1385,13 @@ func (x *Read) GetIsLocalOnly() bool {
 	return false
 }
 
+func (x *Read) GetBringsAttributes() bool {
+	if x != nil {
+		return x.BringsAttributes
+	}
+	return false
+}
+
 // Grant is the state of a fragment at one instant between a request and its reply. Without a
 // stamp it may answer that request only.
 type Grant struct {
@@ -1404,8 +1413,8 @@ type Grant struct {
 	// pin_stamp, if not 0, is a lease on that pin, which recalls name by fragment.GetPinKey. It does
 	// not cover the entry.
 	PinStamp uint64 `protobuf:"varint,15,opt,name=pin_stamp,json=pinStamp,proto3" json:"pin_stamp,omitempty"`
-	// path_stamp, if not 0, is a peer shard's lease on a directory's permissions and parent link, which
-	// survives changes of its entries. Recalls name it by fragment.GetPathKey.
+	// path_stamp, if not 0, is a peer shard's lease on a directory's permissions, extended attributes and
+	// parent link, which survives changes of its entries. Recalls name it by fragment.GetPathKey.
 	PathStamp uint64 `protobuf:"varint,70,opt,name=path_stamp,json=pathStamp,proto3" json:"path_stamp,omitempty"`
 	// name_stamp, if not 0, is such a lease on the absence of missing_name. Recalls name
 	// it by fragment.GetNameKey.
@@ -4341,7 +4350,7 @@ const file_message_proto_rawDesc = "" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xaa\x03\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xd7\x03\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -4355,7 +4364,8 @@ const file_message_proto_rawDesc = "" +
 	"\vneeds_lease\x18\x0e \x01(\bR\n" +
 	"needsLease\x12\x17\n" +
 	"\ais_walk\x18F \x01(\bR\x06isWalk\x12\"\n" +
-	"\ris_local_only\x18G \x01(\bR\visLocalOnlyJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"\ris_local_only\x18G \x01(\bR\visLocalOnly\x12+\n" +
+	"\x11brings_attributes\x18H \x01(\bR\x10bringsAttributesJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xc9\x03\n" +
 	"\x05Grant\x12#\n" +

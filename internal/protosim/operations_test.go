@@ -62,6 +62,7 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 	read := &pb.Read{
 		Name: []byte(asked.name), List: asked.list, Content: !fragment.IsDirectory(id), Uncached: asked.isUncached,
 		KnownDataVersion: cache.GetKnownDataVersion(id), NeedsLease: asked.needsLease, IsWalk: asked.isWalk, IsLocalOnly: asked.isLocalOnly,
+		BringsAttributes: asked.list && startTick%2 == 0,
 	}
 	if !asked.isUncached && sim.drawChance(0.3) {
 		read.BringsNeighbors = true

@@ -150,3 +150,32 @@ func TestRemoteCreateReleasesTheLeaseOnItsName(t *testing.T) {
 		}
 	})
 }
+
+func TestLookupDuringABurstOfChangesCostsThemNoRecall(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		directory := sim.startChangingDirectory()
+		directory.reader.runTask(func() { directory.reader.readFragment(directory.id, query{name: "c", isWalk: true}) })
+		duration := directory.measureTask(directory.writer, func() { directory.writer.createFragment(subject{directory.id, "d"}, syscall.S_IFREG) })
+		if duration > longOneWayDelay {
+			sim.reportViolation("the create took %v, expected at most %v", duration, longOneWayDelay)
+		}
+	})
+}
+
+func TestRepeatedListingBringsTheNewFiles(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		directory := sim.startChangingDirectory()
+		reader := directory.reader
+		duration := directory.measureTask(reader, func() {
+			reply := reader.callShard(&pb.Message{Fragment: directory.id, Body: &pb.Message_Read{Read: &pb.Read{List: true, BringsAttributes: true}}})
+			for _, entry := range reply.Grants[0].Entries {
+				if child := reader.callShard(&pb.Message{Fragment: entry.Child, Body: &pb.Message_Read{Read: new(pb.Read)}}); child.Code != pb.Code_CODE_OK {
+					sim.reportViolation("the read of %q failed: %v", entry.Name, child)
+				}
+			}
+		})
+		if duration > 3*longOneWayDelay {
+			sim.reportViolation("the listing and the attributes of its files took %v, expected at most %v", duration, 3*longOneWayDelay)
+		}
+	})
+}

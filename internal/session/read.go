@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
+
+// relistingTimeout is how long after a listing a miss of that directory predicts another one, with a stat of each file.
+const relistingTimeout = 10 * time.Second
 
 // fetchTable coalesces the concurrent misses of one shard.
 type fetchTable struct {
@@ -19,6 +23,9 @@ type fetchTable struct {
 	lastNumber uint64
 	// unleased has only remote directories. For a local one, a request costs more than the wait for another.
 	unleased lease.UnleasedSet
+	// lastListed is the directory that was last listed, at listedAt.
+	lastListed uint64
+	listedAt   clock.Instant
 }
 
 type fetchKey struct {
@@ -45,6 +52,9 @@ func (session *Session) Read(ctx context.Context, id uint64, query Query) (View,
 	shard.mutex.Lock()
 	shard.queryCount++
 	view, isCached := shard.peekLocked(id, query, now)
+	if query.List && !query.IsExact {
+		shard.fetches.lastListed, shard.fetches.listedAt = id, now
+	}
 	shard.mutex.Unlock()
 	if !isCached {
 		view, isCached = shard.peekPinned(id, query, now)
@@ -194,6 +204,7 @@ func (shard *shard) buildReadLocked(id uint64, query Query) *pb.Read {
 	}
 	if retained, _ := shard.cache.GetRetained(id); fragment.IsDirectory(id) {
 		read.BringsNeighbors = retained == nil
+		read.BringsAttributes = !query.IsWalk && id == shard.fetches.lastListed && clock.Now().Sub(shard.fetches.listedAt) < relistingTimeout
 	} else {
 		read.Content, read.IsContentOptional = true, !query.Content
 	}

@@ -73,7 +73,7 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, BringsNeighbors: original.BringsNeighbors,
 		KnownDataVersion: leader.cache.GetKnownDataVersion(id), NeedsLease: original.NeedsLease,
 	}
-	read.IsWalk = original.IsWalk && mount == 0
+	read.IsWalk, read.BringsAttributes = original.IsWalk, original.BringsAttributes
 	if leader.loads[id] != nil {
 		read.BringsNeighbors = false // A mount is already loading this part of the tree.
 	}

@@ -168,6 +168,8 @@ func (leader *Leader) isEarlyRefresh(request *pb.Message) bool {
 	minPause := burstGap
 	if request.Class >= pb.Class_CLASS_PREFETCH {
 		minPause = quietDuration
+	} else if request.GetRead().KnownDataVersion == 0 {
+		return false // The peer has no listing to guess from.
 	}
 	recent, found := leader.contention.Peek(request.Fragment)
 	return found && leader.env.Now().Sub(recent.lastMutation) < minPause
@@ -226,7 +228,7 @@ func (leader *Leader) readByPathLease(request *pb.Message) *pb.Reply {
 }
 
 // readLocally serves Read.is_local_only, by which a mount verifies a guessed entry. After a failure it asks
-// the owner for that entry. The reply to that brings a file, and a directory is fetched meanwhile.
+// the owner for that entry, while the child is fetched.
 func (leader *Leader) readLocally(request *pb.Message) *pb.Reply {
 	id := request.Fragment
 	if leader.waitForLeaderLease(); leader.view.IsOwned(id) {
@@ -235,7 +237,7 @@ func (leader *Leader) readLocally(request *pb.Message) *pb.Reply {
 	if reply := leader.readCached(request); reply != nil {
 		return reply
 	}
-	if fragment.IsDirectory(id) && !leader.fetches[id].isUsableFor(request.Class) {
+	if !leader.fetches[id].isUsableFor(request.Class) {
 		leader.startFetch(id, request.GetRead(), getReader(request), request.Class)
 	}
 	return makeErrno(syscall.EAGAIN)

@@ -32,6 +32,8 @@ func (leader *Leader) addNeighbors(reply *pb.Reply, read *pb.Read, session *leas
 		leader.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, fragment.MaxInlineLength)
 	} else if read.BringsNeighbors && !leader.isShared(missed.Inode.Id) {
 		leader.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, min(max(stallBytes/fileDivisor, pushedFileBytes), maxGrantedBytes))
+	} else if read.BringsAttributes {
+		leader.addListedFiles(reply, session, missed.Entries, 0, max(stallBytes/fileDivisor, pushedFileBytes))
 	}
 	if !read.BringsNeighbors {
 		return

@@ -38,7 +38,8 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	leader.noticeRead(inode, mount)
 	session := leader.getSession(holder)
 	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site}
-	if state.FindLeaseConflict(intents) == nil && !leader.isEarlyRefresh(request) {
+	isEarly := leader.isEarlyRefresh(request)
+	if state.FindLeaseConflict(intents) == nil && !isEarly {
 		leader.stampGrant(grant, session, mount)
 	}
 	leader.stampParts(grant, session, read.Name, intents)
@@ -60,7 +61,7 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	if holder.Mount == 0 {
 		leader.addNeighbors(reply, read, session, holder.Site)
 	}
-	if peer := leader.getPeer(holder.Site); peer != nil && grant.Stamp == 0 && fragment.IsDirectory(id) && request.Class < pb.Class_CLASS_PREFETCH {
+	if peer := leader.getPeer(holder.Site); peer != nil && grant.Stamp == 0 && !isEarly && fragment.IsDirectory(id) && request.Class < pb.Class_CLASS_PREFETCH {
 		leader.startExclusive(lockKey{lockDelayedPush, id, uint64(holder.Site)}, func() { leader.pushAfterMutations(id, peer) })
 	}
 	return leader.attachSession(reply, session, request)

@@ -179,7 +179,7 @@ func (volume *Volume) GetXattr(ctx context.Context, id uint64, name string) ([]b
 
 // readXattrs does not trust a path pin, because a change of extended attributes revokes none. No pin answers a listing.
 func (volume *Volume) readXattrs(ctx context.Context, id uint64) ([]*pb.Xattr, error) {
-	view, _, err := volume.readAttributes(ctx, id, session.Query{})
+	view, _, err := volume.readAttributes(ctx, id, session.Query{IsWalk: fragment.IsDirectory(id)})
 	if err == nil && view.IsPinned {
 		view, err = volume.session.Read(ctx, id, session.Query{List: true, IsExact: true})
 	}
