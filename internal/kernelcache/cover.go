@@ -22,6 +22,8 @@ const (
 	expiryMargin = 2 * ReplyMargin
 	// fillTimeout is how long a recall waits for the READ requests that began under the lease.
 	fillTimeout = 500 * time.Millisecond
+	// lookupTimeout is how long a recall or a write waits for the lookups of lowerSize.
+	lookupTimeout = 2 * time.Second
 	// minPageLifetime is the time that a thread gets to use a page before a recall drops it.
 	minPageLifetime = 2 * time.Millisecond
 	// leaseTimeout ends the wait of a request for a lease that a reachable owner does not grant.
@@ -143,6 +145,8 @@ type leaseWait struct {
 	file         uint64
 	start        instant
 	attemptCount int
+	// onDemand, if not nil, precedes each call of AcquireReadLease.
+	onDemand func()
 	// result is not nil while a requestLease of waitForLease is running.
 	result chan error
 }
@@ -184,6 +188,9 @@ func (wait *leaseWait) requestLease(ctx context.Context) error {
 		_, err := cache.backend.GetAttributes(ctx, wait.file)
 		return err
 	default:
+		if wait.onDemand != nil {
+			wait.onDemand()
+		}
 		return cache.backend.AcquireReadLease(ctx, wait.file)
 	}
 }

@@ -78,7 +78,9 @@ func (cache *Cache) dropPages(file uint64) {
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		mustDrop, hadLastPage = pages.mayExist || len(pages.fills) > 0, pages.size.hasLastPage && !pages.size.isLastPageIdle
-		pages.mayExist, pages.size.hasLastPage = false, false
+		if pages.mayExist, pages.size.hasLastPage = false, false; hadLastPage {
+			pages.size.droppedAt = getNow() // A write waits for this drop from now on.
+		}
 	})
 	if mustDrop {
 		cache.dropRange(file, wholeFile)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -27,18 +28,23 @@ type fill struct {
 	isCovered bool
 	// isOutdated states that a drop has left out its pages since it began to read.
 	isOutdated bool
+	// waitingSince is when its first attempt failed, or 0.
+	waitingSince instant
 	// wakeup ends its wait for a lease.
 	wakeup chan struct{}
 }
 
 // FillPages is read for a READ of thread into the page cache of file. It returns only bytes that a lease
-// covers, because the kernel serves them until they are dropped. It may call read repeatedly.
-func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, read ReadFunc, buffer []byte, offset uint64) (int, error) {
+// covers, because the kernel serves them until they are dropped. It may call read repeatedly. While it waits
+// for a lease that is withheld, it calls prefetch once, on another goroutine.
+func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, read ReadFunc, prefetch func(), buffer []byte, offset uint64) (int, error) {
 	current := &fill{byteRange: byteRange{offset, offset + uint64(len(buffer))}, wakeup: make(chan struct{}, 1)}
 	cache.updateNode(file, func(node *node) { node.pages.fills = append(node.pages.fills, current) })
-	for wait := cache.beginLeaseWait(file); ; {
+	wait := cache.beginLeaseWait(file)
+	for wait.onDemand = sync.OnceFunc(func() { go prefetch() }); ; {
 		length, err := cache.attemptFill(ctx, file, thread, current, func() (int, volume.Attributes, error) { return read(ctx, buffer, offset) }, wait.start)
 		if errors.Is(err, errNotCovered) {
+			cache.updateNode(file, func(*node) { current.waitingSince = wait.start })
 			if err = wait.waitForLease(ctx, current.wakeup); err == nil {
 				continue
 			}
@@ -56,15 +62,19 @@ func (pages *pageState) removeFill(removed *fill) {
 
 func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32, current *fill, read func() (int, volume.Attributes, error), receivedAt instant) (int, error) {
 	var isCovered, isDrained bool
+	var writeNumber uint64
+	if current.waitingSince != 0 {
+		cache.waitWhile(file, fillTimeout, func(pages *pageState) bool { return pages.preparedCount > 0 && !pages.size.isDraining })
+	}
 	invalidationCount := cache.invalidationCount.Load()
 	horizon := cache.backend.GetLeaseHorizon(file)
 	cache.updateNode(file, func(node *node) {
 		if isDrained = node.pages.size.isDraining && current.start >= node.pages.size.announced; isDrained {
-			node.pages.commitFill(current, true, thread)
+			node.pages.commitFill(current, node.pages.size.announced, thread)
 			return
 		}
 		isCovered = node.pages.isFinishingLookups || cache.extendCover(file, &node.pages, horizon, invalidationCount)
-		current.isCovered, current.isOutdated = isCovered, false
+		current.isCovered, current.isOutdated, writeNumber = isCovered, false, node.pages.writeNumber
 	})
 	if isDrained {
 		return 0, nil
@@ -88,8 +98,8 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		switch {
 		case err != nil:
 		case pages.size.isZeroedByLookup(filled): // The failure lets the lookup finish. The kernel repeats a read-ahead.
-			err = fmt.Errorf("the kernel is still storing an older size of file %s: %w", fragment.Format(file), syscall.EIO)
-		case current.isOutdated || !current.isCovered:
+			err = fmt.Errorf("the kernel is still storing the size that file %s had under an expired lease: %w", fragment.Format(file), syscall.EHOSTUNREACH)
+		case current.isOutdated || !current.isCovered, isShort && (pages.preparedCount > 0 || pages.writeNumber != writeNumber):
 			err = errNotCovered
 		}
 		if current.isCovered = false; err != nil {
@@ -99,18 +109,24 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 			pages.version = getDataVersion(&attributes)
 		}
 		pages.version.isBuffered = pages.version.isBuffered || attributes.IsBuffered
-		pages.commitFill(current, isShort, thread)
+		pages.commitFill(current, attributes.Size, thread)
 	})
 	return length, err
 }
 
 // commitFill precedes the reply. From then on a drop includes the pages, and blocks until the reply is written.
-func (pages *pageState) commitFill(committed *fill, isShort bool, thread uint32) {
+func (pages *pageState) commitFill(committed *fill, fileSize uint64, thread uint32) {
 	pages.removeFill(committed)
-	if pages.mayExist, pages.filledAt = true, getNow(); !isShort {
+	if pages.mayExist, pages.filledAt = true, getNow(); committed.waitingSince != 0 {
+		pages.priorityUntil = max(pages.priorityUntil, pages.filledAt+min(pages.filledAt-committed.waitingSince, instant(fillTimeout)))
+	}
+	if fileSize >= committed.end {
 		return
 	}
 	size := &pages.size
+	if !size.hasLastPage && size.droppedAt <= size.settledAt || fileSize < size.paddedSize {
+		size.paddedSize = fileSize
+	}
 	if size.hasLastPage && committed.start > size.lastPageOffset {
 		size.unblockedAt = getNow()
 	} else {

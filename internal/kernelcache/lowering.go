@@ -2,6 +2,7 @@ package kernelcache
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -42,9 +43,12 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 		time.Sleep(delay)
 		return errNotCovered
 	}
+	cache.waitForWrites(file)
 	start := getNow()
 	kernelSize, err := cache.refreshKernelSize(ctx, file)
 	switch {
+	case errors.Is(err, errNotCovered):
+		return err
 	case err != nil && receivedAt > markedAt.addDuration(ReplyMargin):
 		return nil // No notification has raced with the request, so the kernel applies the size of its reply.
 	case err != nil:
@@ -53,11 +57,11 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		if kernelSize > attributes.Size {
-			err = pages.size.recordMismatch(file)
+			err = pages.size.recordMismatch(file, pages.writeCount > 0)
 			return
 		}
 		isUnchanged := pages.revocationCount == 0 && pages.recallCount <= invalidationCount && !pages.size.isTruncatedSince(start)
-		if pages.size.mismatchCount = 0; isUnchanged && pages.size.uncertainUntil < getNow() {
+		if pages.size.mismatchCount, pages.size.loweredAt = 0, start; isUnchanged && pages.size.uncertainUntil < getNow() {
 			pages.size.uncertainUntil = 0
 		}
 	})
@@ -66,8 +70,9 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 
 // recordMismatch returns the error of a lookup that the kernel has ignored. It ignores all of them
 // until a truncation has dropped its pages, which waits for the READ. Only a failure of that ends the wait.
-func (size *sizeState) recordMismatch(file uint64) error {
-	if size.mismatchCount == 0 || size.isTruncatedSince(size.mismatchedAt) {
+// A write has the inode's lock, so with isWriting no truncation is in progress.
+func (size *sizeState) recordMismatch(file uint64, isWriting bool) error {
+	if size.mismatchCount == 0 || size.truncatedAt <= size.loweredAt || isWriting || size.isTruncatedSince(size.mismatchedAt) {
 		size.mismatchCount, size.mismatchedAt = 0, getNow()
 	}
 	if size.mismatchCount++; size.mismatchCount < minMismatchCount || getNow() < size.mismatchedAt.addDuration(mismatchTimeout) {
@@ -86,6 +91,16 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 		err  error
 	}
 	const lookupCount = 2
+	var isWriting bool
+	cache.updateNode(file, func(node *node) {
+		if isWriting = node.pages.preparedCount > 0 || node.pages.size.misplacedAt != 0; !isWriting {
+			node.pages.size.pendingLookupCount += lookupCount
+			node.openCount += lookupCount // The counts must outlive a concurrent close.
+		}
+	})
+	if isWriting {
+		return 0, errNotCovered
+	}
 	results := make(chan result, 2*lookupCount)
 	for range lookupCount {
 		go func() {
@@ -98,6 +113,8 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 			})
 			cache.updateNode(file, func(node *node) {
 				node.pages.size.lookups = slices.DeleteFunc(node.pages.size.lookups, func(other *sizeLookup) bool { return other == lookup })
+				node.pages.size.pendingLookupCount--
+				node.openCount--
 			})
 			results <- result{size, err}
 		}()
@@ -116,7 +133,7 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 // answered, waits for one. It requires changeMutex.
 func (cache *Cache) finishLookups(file uint64) {
 	cache.checkNotification(cache.kernel.InvalidateAttributes(file)) // Later replies are ignored.
-	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
+	cache.waitWhile(file, lookupTimeout, func(pages *pageState) bool {
 		isTruncating := pages.size.truncatedAt != 0 && getNow() < pages.size.truncatedAt.addDuration(settleDuration)
 		if pages.isFinishingLookups = (len(pages.size.lookups) > 0 || isTruncating && pages.filledAt != 0) && pages.hasGrace(); pages.isFinishingLookups {
 			pages.wakeFills(0)

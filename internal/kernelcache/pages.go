@@ -2,7 +2,6 @@ package kernelcache
 
 import (
 	"sync"
-	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/volume"
@@ -21,9 +20,14 @@ type pageState struct {
 	userCount int
 	// writeCount counts the writes in progress that bypass the page cache.
 	writeCount int
+	// preparedCount counts those that may have changed the file. writeNumber increases at each change of it.
+	preparedCount int
+	writeNumber   uint64
 	// fills are the READ requests that have locked pages and no result yet. The latest got one at filledAt.
 	fills    []*fill
 	filledAt instant
+	// priorityUntil is when the READ requests after one that has waited stop delaying writers.
+	priorityUntil instant
 
 	// horizon is the end of the lease that covers the pages and the size while userCount is not 0. It is 0
 	// once they are revoked. checkAt is when checkLease next runs, or 0.
@@ -38,7 +42,8 @@ type pageState struct {
 	// waitingCount counts those that still wait for READ requests, and have sent no notification.
 	waitingCount int
 
-	size sizeState
+	size        sizeState
+	restoration restorationState
 }
 
 type dataVersion struct {
@@ -59,6 +64,8 @@ func (pages *pageState) isOutdated(attributes *volume.Attributes) bool {
 type HandleKind struct {
 	// NeedsNoLease states that the file is sealed, or that the handle can neither read nor write at the kernel's file size.
 	NeedsNoLease bool
+	// IsAppending states that the handle has O_APPEND.
+	IsAppending bool
 	// IsTruncated states that the kernel drops all pages and sets its size to 0 after the reply.
 	IsTruncated bool
 	// IsCreated states that the reply has the attributes, which the kernel applies in any case.
@@ -69,6 +76,9 @@ type HandleKind struct {
 // grant must precede. It reports whether the file has no lease or was recalled recently.
 func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isContended bool) {
 	cache, file := grant.cache, attributes.ID
+	if kind.IsAppending {
+		defer cache.addAppender(file, !kind.IsTruncated && !kind.IsCreated && getLeaseHorizon(attributes) != 0)
+	}
 	var isFinished, isCovered, mustRevoke bool
 	pages := cache.updatePages(file, func(node *node) {
 		node.openCount++
@@ -116,71 +126,14 @@ func (cache *Cache) Release(file uint64, kind HandleKind) {
 		if node.openCount--; !kind.NeedsNoLease {
 			node.pages.userCount--
 		}
+		if kind.IsAppending {
+			node.pages.restoration.appenderCount--
+		}
 	})
 }
 
 // IsOpen reports whether file has a handle. Its attributes must then come from FetchAttributes.
 func (cache *Cache) IsOpen(file uint64) bool { return cache.updatePages(file, func(*node) {}) != nil }
-
-// WriteStart relates the offset of a WRITE to the kernel's file size.
-type WriteStart struct {
-	// IsAtMarker states that the kernel took the offset from the marker, so the write is an append.
-	// MayBeAtEnd states that the offset is a size that the kernel has had.
-	IsAtMarker, MayBeAtEnd bool
-	// isAtEnd states that it is the present one.
-	isAtEnd     bool
-	recallCount uint64
-}
-
-// BeginWrite precedes a write that bypasses the page cache. FinishWrite must follow.
-func (cache *Cache) BeginWrite(file, kernelOffset uint64) (start WriteStart) {
-	cache.updateNode(file, func(node *node) {
-		size := &node.pages.size
-		node.pages.writeCount++
-		start = WriteStart{IsAtMarker: size.markedAt != 0 && isMarker(kernelOffset), isAtEnd: kernelOffset == size.announced, recallCount: node.pages.recallCount}
-		start.MayBeAtEnd = start.isAtEnd || size.markedAt != 0 && kernelOffset == size.lastRealSize
-	})
-	return start
-}
-
-// IsOvertaken reports whether a write began at the kernel's size, and file has been recalled since.
-func (cache *Cache) IsOvertaken(file uint64, start WriteStart) (isOvertaken bool) {
-	cache.updateNode(file, func(node *node) { isOvertaken = start.isAtEnd && node.pages.recallCount != start.recallCount })
-	return isOvertaken
-}
-
-// FinishWrite drops the pages of length bytes that were written at offset. kernelOffset is the offset of
-// the request, which differs for an append if the kernel's size was outdated or marked.
-func (cache *Cache) FinishWrite(file, offset, kernelOffset uint64, length int) {
-	var mustDrop, mustRevoke, mustSettle bool
-	kernelEnd := kernelOffset + uint64(length)
-	cache.updateNode(file, func(node *node) {
-		pages := &node.pages
-		if length == 0 {
-			return
-		}
-		// The kernel then raises its size to kernelEnd, which the file never had.
-		mustRevoke = offset != kernelOffset && pages.userCount > 0 && (!pages.size.isMarked || pages.size.hasLastPage)
-		mustDrop = pages.mayExist || len(pages.fills) > 0
-		if mustSettle = !mustRevoke && pages.size.hasLastPage && kernelEnd > pages.size.lowerBound; mustSettle {
-			pages.size.hasLastPage = false
-		}
-	})
-	if mustRevoke {
-		cache.revokeFile(file)
-	} else if mustDrop {
-		cache.dropRange(file, byteRange{offset, offset + uint64(length)})
-	}
-	if mustSettle {
-		time.Sleep(localSettleDuration)
-	}
-	cache.updateNode(file, func(node *node) {
-		if node.pages.writeCount--; length > 0 {
-			node.pages.version.isBuffered = true
-			node.pages.size.recordWrite(kernelEnd, offset != kernelOffset)
-		}
-	})
-}
 
 // updatePages is updateNode. It returns the state of the pages if the file is then open.
 func (cache *Cache) updatePages(file uint64, update func(*node)) (pages *pageState) {

@@ -23,8 +23,8 @@ const (
 	SizeMarker = 3 << 60
 	// settleDuration is the time that a running thread gets between two of those steps.
 	settleDuration = 20 * time.Millisecond
-	// localSettleDuration separates dropping the last page from the end of a local write past it.
-	localSettleDuration = time.Millisecond
+	// threadPollInterval is the period of a wait for a thread that has just been answered.
+	threadPollInterval = time.Millisecond
 )
 
 func isMarker(offset uint64) bool {
@@ -50,8 +50,15 @@ type sizeState struct {
 	// The lookups of lowerSize have been ignored mismatchCount times in a row, first at mismatchedAt.
 	mismatchCount int
 	mismatchedAt  instant
+	// loweredAt is the start of the latest one that was not. The kernel had finished all earlier truncations.
+	loweredAt instant
 	// lookups are those of lowerSize that were answered and have not returned.
 	lookups []*sizeLookup
+	// pendingLookupCount also counts those that were not answered yet.
+	pendingLookupCount int
+	// misplacedAt is 0 unless misplacedThread may still raise the size, after an append at another offset than the kernel's.
+	misplacedAt     instant
+	misplacedThread uint32
 	// imposedUntil is the time by which the kernel has applied the replies that would replace even a later marker.
 	imposedUntil instant
 	markTimer    *time.Timer
@@ -59,13 +66,16 @@ type sizeState struct {
 	// hasLastPage states that the kernel may have a page that is padded with zeros. isLastPageIdle states
 	// that the only handle is still being opened, so no thread holds that page.
 	hasLastPage, isLastPageIdle bool
+	// paddedSize is the lowest file size at which such a page was filled.
+	paddedSize uint64
 	// lastPageOffset is that of the lowest such READ. unblockedAt is when a higher one was answered after it.
 	lastPageOffset uint64
 	unblockedAt    instant
 	// isDraining states that a READ past the announced size is answered at once.
 	isDraining bool
-	// droppedAt is when such a page, which a thread may still hold, was last dropped.
-	droppedAt instant
+	// droppedAt is when such a page, which a thread may still hold, was last dropped. No thread holds
+	// one that was dropped before settledAt.
+	droppedAt, settledAt instant
 	// readers has the threads that read the size after a recent reply, with the time of that reply.
 	readers map[uint32]instant
 	// pendingReplyCount counts those replies to a GETATTR that are not written yet.
@@ -155,11 +165,12 @@ func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bo
 func (cache *Cache) recordImposedSize(file uint64, pages *pageState, size uint64) {
 	if size >= SizeMarker {
 		pages.size.announced = size
+		cache.scheduleRestoration(file, pages)
 		return
 	}
 	pages.size.imposedUntil = getNow().addDuration(ReplyMargin)
 	if pages.size.announceSize(size); pages.userCount > 0 && pages.horizon == 0 {
-		cache.scheduleMark(file, &pages.size, localSettleDuration)
+		cache.scheduleMark(file, &pages.size, threadPollInterval)
 	}
 }
 
@@ -237,30 +248,16 @@ func (cache *Cache) markSize(file uint64) {
 	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool { return pages.size.pendingReplyCount > 0 })
 	var hasUsers bool
 	var settleTime instant
-	var readers map[uint32]instant
 	cache.updateNode(file, func(node *node) {
-		size := &node.pages.size
-		if hasUsers = node.pages.userCount > 0; size.droppedAt != 0 {
-			settleTime = size.droppedAt.addDuration(settleDuration)
-		}
-		if !size.isMarked && node.sent.expiry > getNow() { // A stat(2) may have found its cached attributes valid.
+		// A stat(2) may have found its cached attributes valid.
+		if hasUsers = node.pages.userCount > 0; !node.pages.size.isMarked && node.sent.expiry > getNow() {
 			settleTime = getNow().addDuration(settleDuration)
 		}
-		if size.unblockedAt != 0 { // The threads that this reply woke are unknown.
-			settleTime = max(settleTime, size.unblockedAt.addDuration(ReplyMargin/2))
-		}
-		readers, size.readers = size.readers, nil
 	})
 	if !hasUsers {
 		return
 	}
-	time.Sleep(settleTime.getRemainingTime())
-	for thread, repliedAt := range readers {
-		time.Sleep(repliedAt.addDuration(settleDuration).getRemainingTime())
-		for getNow() < repliedAt.addDuration(ReplyMargin) && isThreadRunnable(thread) {
-			time.Sleep(localSettleDuration)
-		}
-	}
+	cache.waitForSizeReaders(file, settleTime)
 	var marker uint64
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
@@ -272,8 +269,39 @@ func (cache *Cache) markSize(file uint64) {
 		if size.markedAt < size.imposedUntil {
 			cache.scheduleMark(file, size, settleDuration)
 		}
+		cache.scheduleRestoration(file, &node.pages)
 	})
 	cache.notifySize(file, marker)
+}
+
+// waitForSizeReaders returns, not before settleTime, when the threads that took a dropped page or were answered
+// have read the size. It requires changeMutex.
+func (cache *Cache) waitForSizeReaders(file uint64, settleTime instant) {
+	var readers map[uint32]instant
+	var droppedAt instant
+	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
+		if droppedAt = size.droppedAt; droppedAt != 0 {
+			settleTime = max(settleTime, droppedAt.addDuration(settleDuration))
+		}
+		if size.unblockedAt != 0 { // The threads that this reply woke are unknown.
+			settleTime = max(settleTime, size.unblockedAt.addDuration(ReplyMargin/2))
+		}
+		readers, size.readers = size.readers, nil
+	})
+	time.Sleep(settleTime.getRemainingTime())
+	for thread, repliedAt := range readers {
+		waitForThread(thread, repliedAt)
+	}
+	cache.updateNode(file, func(node *node) { node.pages.size.settledAt = droppedAt })
+}
+
+// waitForThread returns when thread has used the reply that it got at repliedAt.
+func waitForThread(thread uint32, repliedAt instant) {
+	time.Sleep(repliedAt.addDuration(settleDuration).getRemainingTime())
+	for getNow() < repliedAt.addDuration(ReplyMargin) && isThreadRunnable(thread) {
+		time.Sleep(threadPollInterval)
+	}
 }
 
 // isThreadRunnable reports whether thread has or waits for a processor. Otherwise it has used its latest reply.

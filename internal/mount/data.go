@@ -31,7 +31,9 @@ func (fs *fileSystem) readFile(request request) error {
 		err = handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
 	} else {
 		var length int
-		length, err = fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle.Read), buffer, input.Offset)
+		offset := input.Offset // The request's buffer is reused after the reply.
+		prefetch := func() { _, _, _ = handle.Read(uninterruptible, make([]byte, fusedev.MaxTransferSize), offset) }
+		length, err = fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle.Read), prefetch, buffer, input.Offset)
 		request.TruncateOutput(length)
 	}
 	if err != nil {
@@ -57,11 +59,12 @@ func (fs *fileSystem) writeFile(request request) error {
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		ctx = unprivilegedWrite
 	}
-	offset, err := fs.storeWrite(ctx, request, input, data, fs.cache.BeginWrite(request.id, input.Offset))
+	write := fs.cache.BeginWrite(request.id, request.Pid, input.Offset, len(data), input.Flags&syscall.O_APPEND != 0)
+	offset, err := fs.storeWrite(volume.WithWriteHook(ctx, write), request, input, data, write)
 	if err != nil {
 		data = nil
 	}
-	fs.cache.FinishWrite(request.id, offset, input.Offset, len(data))
+	write.Finish(offset, len(data))
 	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // RWF_DSYNC sets it for one call, and no FSYNC follows a direct write.
 		err = handle.Sync(uninterruptible)
 	}

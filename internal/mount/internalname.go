@@ -97,7 +97,10 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (
 	name, removeName := fs.internalNames.addName(func(request request) error {
 		var attributes volume.Attributes
 		grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
+			// While a mutation of this mount is pending, attributes have no horizon although the lease is kept.
+			horizon := fs.backend.GetLeaseHorizon(file)
 			attributes, err = fs.backend.GetAttributes(uninterruptible, file)
+			attributes.BufferHorizon = max(attributes.BufferHorizon, horizon)
 			return attributes, err
 		}, kernelcache.SizeToKernel, request.getRequester())
 		if err != nil {

@@ -111,6 +111,11 @@ func (backend *memoryBackend) changeRemotely(id uint64, isExpired bool, change f
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	if backend.leased[id] && !isExpired {
+		if wait := backend.invalidator.GetRecallWait(id); wait != nil {
+			backend.mutex.Unlock()
+			wait()
+			backend.mutex.Lock()
+		}
 		backend.recalled = id
 		backend.mutex.Unlock()
 		backend.invalidator.InvalidateFragments([]uint64{id})
@@ -223,7 +228,8 @@ func (file *memoryFile) ReadVector(ctx context.Context, buffer []byte, offset ui
 	return err
 }
 
-func (file *memoryFile) Write(_ context.Context, data []byte, offset uint64) error {
+func (file *memoryFile) Write(ctx context.Context, data []byte, offset uint64) error {
+	volume.RunWriteHook(ctx)
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()
@@ -231,10 +237,11 @@ func (file *memoryFile) Write(_ context.Context, data []byte, offset uint64) err
 	return nil
 }
 
-func (file *memoryFile) Append(_ context.Context, data []byte) (uint64, error) {
+func (file *memoryFile) Append(ctx context.Context, data []byte) (uint64, error) {
 	if data[0] == rejectedByte {
 		return 0, syscall.ENOSPC
 	}
+	volume.RunWriteHook(ctx)
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()

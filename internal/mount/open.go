@@ -75,6 +75,7 @@ func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, 
 	number, file := fs.files.addHandle(request.Unique)
 	*file = openFile{handle: handle, kind: kernelcache.HandleKind{
 		NeedsNoLease: attributes.IsSealed || flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND,
+		IsAppending:  flags&syscall.O_APPEND != 0 && !isReadOnly(flags),
 		IsTruncated:  flags&syscall.O_TRUNC != 0 && request.Opcode == fusedev.OpOpen, IsCreated: request.Opcode == fusedev.OpCreate,
 	}}
 	isContended := grant.Open(attributes, file.kind)

@@ -31,12 +31,12 @@ const (
 )
 
 // storeWrite writes data where its caller expects it, and returns that offset.
-func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fuse.WriteIn, data []byte, start kernelcache.WriteStart) (uint64, error) {
+func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fuse.WriteIn, data []byte, write *kernelcache.Write) (uint64, error) {
 	handle, offset := fs.getHandle(input.Fh), input.Offset
 	switch {
-	case start.IsAtMarker || input.Flags&syscall.O_APPEND != 0:
+	case write.IsAtMarker || input.Flags&syscall.O_APPEND != 0:
 		return handle.Append(ctx, data)
-	case !start.MayBeAtEnd:
+	case !write.MayBeAtEnd:
 		return offset, handle.Write(ctx, data, offset)
 	}
 	err := handle.WriteAtEnd(ctx, data, offset)
@@ -46,7 +46,7 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	switch source := getOffsetSource(request.Pid); {
 	case source == offsetFromKernel:
 		return handle.Append(ctx, data)
-	case source == offsetUnknown && fs.cache.IsOvertaken(request.id, start):
+	case source == offsetUnknown && write.IsOvertaken():
 		return offset, err // A repetition finds the marker.
 	}
 	return offset, handle.Write(ctx, data, offset)

@@ -31,9 +31,10 @@ var testFile, otherFile = fragment.NewID(testSite, 0, 1, false), fragment.NewID(
 
 // fakeSite is three nodes whose messages the test scripts. They answer only heartbeats by themselves.
 type fakeSite struct {
-	t        *testing.T
-	session  *Session
-	received chan receivedMessage
+	recallWait func()
+	t          *testing.T
+	session    *Session
+	received   chan receivedMessage
 	// leader answers heartbeats. If it is 0, no node does.
 	leader atomic.Uint32
 	// conns has the connection on which each node got the hello.
@@ -213,6 +214,8 @@ func (site *fakeSite) InvalidateFragments(fragments []uint64) {
 
 func (site *fakeSite) InvalidateShard(uint32) { site.InvalidateFragments(nil) }
 func (*fakeSite) ListWritable() []uint64      { return nil }
+
+func (site *fakeSite) GetRecallWait(uint64) func() { return site.recallWait }
 
 func (*fakeSite) ListReferenced([]uint64) []uint64 { return nil }
 func (*fakeSite) WaitForCloses(uint64)             {}

@@ -15,6 +15,7 @@ import (
 type nullHandler struct{}
 
 func (nullHandler) InvalidateFragments([]uint64)     {}
+func (nullHandler) GetRecallWait(uint64) func()      { return nil }
 func (nullHandler) InvalidateShard(uint32)           {}
 func (nullHandler) ListWritable() []uint64           { return nil }
 func (nullHandler) ListReferenced([]uint64) []uint64 { return nil }

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -29,6 +31,24 @@ type invalidation struct {
 	// predecessors must be done before the acknowledgement.
 	predecessors map[*invalidation]struct{}
 	done         chan struct{}
+}
+
+// receiveRecalls applies each recall when the Handler permits it.
+func (shard *shard) receiveRecalls(node uint32, message *pb.Recalls) {
+	isReset := len(message.Recalls) == 0
+	message.Recalls = slices.DeleteFunc(message.Recalls, func(recall *pb.LeaseStamp) bool {
+		wait := shard.session.handler.GetRecallWait(recall.Fragment)
+		if wait != nil {
+			go func() {
+				wait()
+				shard.applyRecalls(node, &pb.Recalls{Session: message.Session, Recalls: []*pb.LeaseStamp{recall}})
+			}()
+		}
+		return wait != nil
+	})
+	if isReset || len(message.Recalls) > 0 {
+		shard.applyRecalls(node, message)
+	}
 }
 
 // startInvalidationLocked handles required, which a message of node caused. isReset states that the

@@ -180,7 +180,7 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 	}
 }
 
-func (shard *shard) receiveRecalls(node uint32, recalls *pb.Recalls) {
+func (shard *shard) applyRecalls(node uint32, recalls *pb.Recalls) {
 	shard.mutex.Lock()
 	isNewLeader := shard.recordAnswerLocked(node, recalls.Session)
 	shard.startInvalidationLocked(node, recalls.Session, shard.cache.Recall(shard.address.Site, recalls), len(recalls.Recalls) == 0)

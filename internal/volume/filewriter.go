@@ -138,10 +138,11 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, chan
 		if err := writer.prepareChange(ctx, handle); err != nil {
 			return err
 		}
-		authority, _ := writer.getAuthority()
-		view, isCached := writer.volume.session.PeekKept(authority, false)
-		if view, isHeld := writer.resolveView(view); isCached && isHeld {
-			return writer.applyChange(handle, view.Inode, change)
+		if writer.peekLeasedInode() != nil {
+			RunWriteHook(ctx) // The lease can end while it waits.
+			if base := writer.peekLeasedInode(); base != nil {
+				return writer.applyChange(handle, base, change)
+			}
 		}
 		unleased, err := writer.revalidateLease(ctx)
 		if err != nil {
@@ -150,9 +151,20 @@ func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, chan
 		if unleased != nil {
 			// The read lease is withheld for another mount's mutation, which may be waiting for the
 			// write lease. The change needs none if it is committed before it is acknowledged.
+			RunWriteHook(ctx)
 			return cmp.Or(writer.applyChange(handle, unleased, change), writer.commitBuffer(commitAndRelease))
 		}
 	}
+}
+
+// peekLeasedInode returns the committed inode if the write lease and a read lease are held, and otherwise nil.
+func (writer *fileWriter) peekLeasedInode() *pb.Inode {
+	authority, _ := writer.getAuthority()
+	view, isCached := writer.volume.session.PeekKept(authority, false)
+	if view, isHeld := writer.resolveView(view); isCached && isHeld {
+		return view.Inode
+	}
+	return nil
 }
 
 func (writer *fileWriter) applyChange(handle *Handle, base *pb.Inode, change func(base *pb.Inode) error) error {

@@ -74,6 +74,8 @@ type Name struct {
 // be outdated only if its call began before the method's call did. The Invalidator must order
 // itself against such calls: it waits until their results are in its caches, or it keeps them out.
 type Invalidator interface {
+	// GetRecallWait is that of session.Handler.
+	GetRecallWait(id uint64) (wait func())
 	// InvalidateFragments removes the attributes, the bytes, the listing and all names, missing
 	// ones too, of each fragment. It runs for a recall, and must not wait for a mutation.
 	InvalidateFragments(fragments []uint64)

@@ -129,6 +129,7 @@ func (handler sessionHandler) RunMaintenance() {
 type nullInvalidator struct{}
 
 func (nullInvalidator) InvalidateFragments([]uint64)     {}
+func (nullInvalidator) GetRecallWait(uint64) func()      { return nil }
 func (nullInvalidator) InvalidateShard(uint32)           {}
 func (nullInvalidator) PrepareMutation([]uint64, []Name) {}
 

@@ -1,0 +1,149 @@
+package kernelcache
+
+import (
+	"math"
+	"os"
+)
+
+// A thread in splice(2) takes a page and then reads the size, so a page that is padded with zeros must be out of
+// use before anything reports a larger size. A write therefore drops that page before it changes the file, and
+// until its reply no READ is answered short and no lookup stores a size.
+
+// Write is a write in progress that bypasses the page cache.
+type Write struct {
+	// IsAtMarker states that the kernel took the offset from the marker, so the write is an append.
+	// MayBeAtEnd states that the offset is a size that the kernel has had.
+	IsAtMarker, MayBeAtEnd bool
+	// isAtEnd states that it is the present one.
+	isAtEnd    bool
+	isPrepared bool
+
+	cache       *Cache
+	file        uint64
+	thread      uint32
+	recallCount uint64
+	// kernelOffset is the offset of the request. The write ends at or before maxEnd.
+	kernelOffset, maxEnd uint64
+}
+
+// BeginWrite precedes thread's write of length bytes. Finish must follow.
+func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, length int, isAppend bool) *Write {
+	write := &Write{cache: cache, file: file, thread: thread, kernelOffset: kernelOffset, maxEnd: kernelOffset + uint64(length)}
+	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
+		node.pages.writeCount++
+		size.misplacedAt = 0 // The inode's lock has ordered this write after that one.
+		write.IsAtMarker, write.isAtEnd, write.recallCount = size.markedAt != 0 && isMarker(kernelOffset), kernelOffset == size.announced, node.pages.recallCount
+		write.MayBeAtEnd = write.isAtEnd || size.markedAt != 0 && kernelOffset == size.lastRealSize
+	})
+	if isAppend || write.MayBeAtEnd {
+		write.maxEnd = math.MaxUint64
+	}
+	return write
+}
+
+// IsOvertaken reports whether the write began at the kernel's size, and its file has been recalled since.
+func (write *Write) IsOvertaken() (isOvertaken bool) {
+	write.cache.updateNode(write.file, func(node *node) { isOvertaken = write.isAtEnd && node.pages.recallCount != write.recallCount })
+	return isOvertaken
+}
+
+// PrepareWrite implements volume.WriteHook.
+func (write *Write) PrepareWrite() {
+	if write.isPrepared {
+		return
+	}
+	cache, file := write.cache, write.file
+	if cache.hasWaitingReaders(file) {
+		cache.serveWaitingReaders(file)
+	}
+	var mustSettle bool
+	var pages *pageState
+	// A lookup of the old size would overwrite the new bytes of its last page with zeros.
+	deadline := getNow().addDuration(lookupTimeout)
+	cache.waitWhile(file, leaseTimeout, func(current *pageState) bool {
+		size := &current.size
+		if size.pendingLookupCount > 0 && current.horizon != 0 && getNow() < deadline {
+			current.wakeFills(0)
+			return true
+		}
+		pages, write.isPrepared = current, true
+		pages.preparedCount++
+		pages.writeNumber++
+		mustSettle = write.maxEnd > size.paddedSize && (size.hasLastPage || size.droppedAt > size.settledAt)
+		return false
+	})
+	if mustSettle {
+		cache.dropPadding(file, pages)
+	}
+}
+
+// dropPadding returns once no thread holds a page with zeros past the end of file.
+func (cache *Cache) dropPadding(file uint64, pages *pageState) {
+	pages.changeMutex.Lock()
+	defer pages.changeMutex.Unlock()
+	var mustDrop bool
+	var start uint64
+	cache.updateNode(file, func(*node) {
+		mustDrop, start = pages.size.hasLastPage, pages.size.paddedSize&^uint64(os.Getpagesize()-1)
+		pages.size.hasLastPage = false
+	})
+	if mustDrop {
+		cache.dropRange(file, byteRange{start, wholeFile.end})
+		cache.updateNode(file, func(*node) { pages.size.droppedAt = getNow() })
+	}
+	cache.waitForSizeReaders(file, 0)
+}
+
+// Finish drops the pages of length bytes that were written at offset. That differs from the offset of
+// the request for an append, if the kernel's size was outdated or marked.
+func (write *Write) Finish(offset uint64, length int) {
+	cache, file := write.cache, write.file
+	isMisplaced := length > 0 && offset != write.kernelOffset
+	var mustDrop, mustRevoke bool
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		// The kernel then raises its size to a value that the file never had.
+		mustRevoke = isMisplaced && pages.userCount > 0 && !pages.size.isMarked
+		mustDrop = length > 0 && (pages.mayExist || len(pages.fills) > 0)
+	})
+	if mustRevoke {
+		cache.revokeFile(file)
+	} else if mustDrop {
+		cache.dropRange(file, byteRange{offset, offset + uint64(length)})
+	}
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		if pages.writeCount--; write.isPrepared {
+			pages.preparedCount--
+			pages.writeNumber++
+		}
+		if length > 0 {
+			pages.version.isBuffered = true
+			pages.size.recordWrite(write.kernelOffset+uint64(length), isMisplaced)
+		}
+		if isMisplaced {
+			pages.size.misplacedAt, pages.size.misplacedThread, pages.restoration.delay = getNow(), write.thread, 0
+			cache.scheduleRestoration(file, pages)
+		}
+	})
+}
+
+// waitForWrites returns when no write of this mount is about to raise the kernel's size of file, or after a timeout.
+func (cache *Cache) waitForWrites(file uint64) {
+	var misplacedAt instant
+	var thread uint32
+	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
+		misplacedAt, thread = pages.size.misplacedAt, pages.size.misplacedThread
+		return pages.preparedCount > 0 || misplacedAt != 0 && getNow() < misplacedAt.addDuration(settleDuration)
+	})
+	if misplacedAt == 0 {
+		return
+	}
+	waitForThread(thread, misplacedAt)
+	cache.updateNode(file, func(node *node) {
+		if node.pages.size.misplacedAt == misplacedAt {
+			node.pages.size.misplacedAt = 0
+		}
+	})
+}
