@@ -33,6 +33,8 @@ type egress struct {
 	direct          contact
 	onward          []contact
 	rate            int64
+	// silentSince is the start of the silence that another node reported at reportTime, which is 0 without a report.
+	silentSince, reportTime time.Duration
 }
 
 func (e *egress) getAddress() nodeAddress { return e.nodeAddress }
@@ -118,9 +120,12 @@ func (g *Gateway) GetPollConn(node uint32) *transport.Conn {
 }
 
 func (l *link) answerPoll() *pb.GatewayReport {
+	silence := l.getSilence()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.activateAndReport()
+	report := l.activateAndReport()
+	report.SilenceNs = int64(silence)
+	return report
 }
 
 func (l *link) activateAndReport() *pb.GatewayReport {
@@ -143,6 +148,8 @@ func (l *link) receiveReport(node uint32, report *pb.GatewayReport) {
 	for _, e := range l.egresses.members {
 		if e.node == node {
 			l.applyReport(e, report)
+			e.reportTime = l.gateway.getTime()
+			e.silentSince = e.reportTime - time.Duration(max(report.SilenceNs, 0))
 		}
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -108,13 +109,33 @@ func (g *Gateway) GetSilence(site uint32) time.Duration {
 	return 0
 }
 
-// getSilence returns for how long no route has completed a round trip while this process was running.
+// getSilence returns for how long no route has completed a round trip, as far as a running node of this site has seen.
 func (l *link) getSilence() time.Duration {
 	l.mutex.Lock()
-	lastTime := max(l.contactTime, l.refusalOrigin)
+	lastTime := max(l.contactTime, l.getSilenceOrigin())
 	l.mutex.Unlock()
 	l.gateway.visitRelays(l.site, func(route contact) { lastTime = max(lastTime, route.time) })
 	return l.gateway.getTime() - lastTime
+}
+
+// getSilenceOrigin is refusalOrigin, or an earlier time if all other live nodes have since reported a longer silence.
+// Otherwise a restart would repeat the timeout of the calls that fail over to this node. The caller holds the mutex.
+func (l *link) getSilenceOrigin() time.Duration {
+	const unknown = time.Duration(math.MinInt64)
+	origin := unknown
+	for _, e := range l.egresses.members {
+		switch {
+		case e.peer == nil || !e.isAlive():
+		case e.reportTime <= l.refusalOrigin:
+			return l.refusalOrigin
+		default:
+			origin = max(origin, e.silentSince)
+		}
+	}
+	if origin == unknown {
+		return l.refusalOrigin
+	}
+	return min(origin, l.refusalOrigin)
 }
 
 func (l *link) checkReachability() error {

@@ -454,8 +454,10 @@ type GatewayReport struct {
 	// onward are the links of the remote site, which make it a possible relay.
 	Onward         []*GatewayContact `protobuf:"bytes,2,rep,name=onward,proto3" json:"onward,omitempty"`
 	BytesPerSecond int64             `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// silence_ns is the time for which the sender knows that no route has completed a round trip.
+	SilenceNs     int64 `protobuf:"varint,4,opt,name=silence_ns,json=silenceNs,proto3" json:"silence_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayReport) Reset() {
@@ -505,6 +507,13 @@ func (x *GatewayReport) GetOnward() []*GatewayContact {
 func (x *GatewayReport) GetBytesPerSecond() int64 {
 	if x != nil {
 		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *GatewayReport) GetSilenceNs() int64 {
+	if x != nil {
+		return x.SilenceNs
 	}
 	return 0
 }
@@ -594,11 +603,13 @@ const file_gateway_proto_rawDesc = "" +
 	"arrival_ns\x18\x01 \x01(\x03R\tarrivalNs\x12%\n" +
 	"\x0ereceived_bytes\x18\x02 \x01(\x03R\rreceivedBytes\x12\x1f\n" +
 	"\vis_degraded\x18\x03 \x01(\bR\n" +
-	"isDegraded\"\x99\x01\n" +
+	"isDegraded\"\xb8\x01\n" +
 	"\rGatewayReport\x12.\n" +
 	"\x06direct\x18\x01 \x01(\v2\x16.roamfs.GatewayContactR\x06direct\x12.\n" +
 	"\x06onward\x18\x02 \x03(\v2\x16.roamfs.GatewayContactR\x06onward\x12(\n" +
-	"\x10bytes_per_second\x18\x03 \x01(\x03R\x0ebytesPerSecond\"K\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x03R\x0ebytesPerSecond\x12\x1d\n" +
+	"\n" +
+	"silence_ns\x18\x04 \x01(\x03R\tsilenceNs\"K\n" +
 	"\x10GatewayPromotion\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12#\n" +
 	"\x05class\x18\x02 \x01(\x0e2\r.roamfs.ClassR\x05classB-Z+github.com/guhl-pictures/roamfs/internal/pbb\x06proto3"

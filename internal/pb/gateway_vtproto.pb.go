@@ -199,6 +199,7 @@ func (m *GatewayReport) CloneVT() *GatewayReport {
 	r := new(GatewayReport)
 	r.Direct = m.Direct.CloneVT()
 	r.BytesPerSecond = m.BytesPerSecond
+	r.SilenceNs = m.SilenceNs
 	if rhs := m.Onward; rhs != nil {
 		tmpContainer := make([]*GatewayContact, len(rhs))
 		for k, v := range rhs {
@@ -674,6 +675,11 @@ func (m *GatewayReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilenceNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceNs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.BytesPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesPerSecond))
 		i--
@@ -952,6 +958,9 @@ func (m *GatewayReport) SizeVT() (n int) {
 	}
 	if m.BytesPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BytesPerSecond))
+	}
+	if m.SilenceNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1817,6 +1826,25 @@ func (m *GatewayReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BytesPerSecond |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceNs", wireType)
+			}
+			m.SilenceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2767,6 +2795,25 @@ func (m *GatewayReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BytesPerSecond |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceNs", wireType)
+			}
+			m.SilenceNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

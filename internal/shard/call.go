@@ -126,7 +126,7 @@ func (leader *Leader) callShard(to *pb.Address, request *pb.Message) *pb.Reply {
 	hasHeartbeats := to.Site != leader.config.Site && to.Shard == leader.config.Shard
 	for {
 		now := leader.env.Now()
-		if leader.isUnreachable(to.Site) || !hasHeartbeats && now.Sub(open.lastAnswer) > fragment.RefusalTimeout {
+		if leader.isUnreachable(to.Site) || !hasHeartbeats && now.Sub(open.lastAnswer) > fragment.RefusalTimeout && !leader.isResuming() {
 			return makeRefusal("shard %d of %s does not answer %s", to.Shard, leader.formatSites(to.Site), leader.formatSites(leader.config.Site))
 		}
 		if now >= open.retryAt {

@@ -20,6 +20,7 @@ func (leader *Leader) Receive(message *pb.Message) {
 	if leader.isStopped || message.From == nil || message.From.Site != leader.config.Site && leader.getPeer(message.From.Site) == nil {
 		return
 	}
+	leader.detectPause()
 	switch body := message.Body.(type) {
 	case nil:
 	case *pb.Message_Reply:

@@ -119,6 +119,8 @@ type Leader struct {
 	random    *rand.Rand
 	status    Status
 	isStopped bool
+	// lastRun is the latest start of the tasks. No silence counts before resumptionEnd.
+	lastRun, resumptionEnd clock.Instant
 	// isReady is false while the leader creates the root directory.
 	isReady bool
 
@@ -235,6 +237,7 @@ func (leader *Leader) RunTimers() clock.Instant {
 }
 
 func (leader *Leader) runTasks() {
+	leader.detectPause()
 	leader.scheduler.Run()
 	leader.table.TakeUnsent(func(holder lease.Holder, recalls *pb.Recalls) {
 		leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: recalls}})

@@ -98,7 +98,25 @@ func (leader *Leader) isRecovering(site uint32) bool {
 	return peer != nil && leader.env.Now() < peer.recoveryEnd
 }
 
+// detectPause notices that this process has not run. The maintenance task wakes it more often than that.
+func (leader *Leader) detectPause() {
+	now := leader.env.Now()
+	if leader.lastRun != 0 && now.Sub(leader.lastRun) > suspicionTimeout {
+		leader.resumptionEnd = now.Add(electionAllowance)
+	}
+	leader.lastRun = now
+}
+
+// isResuming reports whether a silence may be this process's own pause. By the end of that time
+// the others have answered, or the leader has learned that it is deposed.
+func (leader *Leader) isResuming() bool {
+	return leader.resumptionEnd != 0 && leader.env.Now() < leader.resumptionEnd
+}
+
 func (leader *Leader) isUnreachable(site uint32) bool {
+	if leader.isResuming() {
+		return false
+	}
 	silence := leader.getSilence(site)
 	return silence >= fragment.RefusalTimeout || silence >= fragment.CutTimeout && leader.config.GetSiteSilence(site) >= fragment.CutTimeout
 }
