@@ -48,6 +48,34 @@ A recall revokes it, and so does a timer 500 ms before the lease ends. A closed 
   that lock, and the lookups that the READ needed queued behind the expiration. After a node's failure, one mount stalled for 28 s, 4 s at a time.
 - The demand for a lease first applied to the reads of a writer too, and deadlocked the seeded simulation: no recall may wait for such a read.
 
+## Local writes and contended files
+
+The history check found these once all system calls were in it.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `splice` returned zeros for a block that its own mount was appending | First taken for a stall beyond the 1 ms that a local append waited. But no stall is needed: between the write and its reply, the second lookup of a READ can store the new size over the old padded page. | A hook under the write lease drops that page and waits 20 ms before the write takes effect. Short READs and lookups wait for its reply. |
+| `EIO` from `splice`, during an append of the same mount | A lookup of the old size was still waiting to zero the page. | The same hook waits for the lookups. |
+| `SIGBUS` without a cut | During a mutation of the mount, attributes have no horizon, so every lookup was ignored, which counted as a truncation. | Lookups use the kept lease. Only an unfinished truncation ends the wait. |
+| Calls of 10 to 16 s | See below. | |
+| A position above 2^61 after each append, for good | Nothing but a read replaced the marker. | A file with an `O_APPEND` handle fetches its size after each recall. |
+
+`bench promises --profiles methods,rwf-append --faults clock-jump --duration 50s`, calls on the appended files, in seconds, one run each at a load of about 100:
+
+| | Page reads: median | p99 | Longest | Appends: p99 |
+|---|---|---|---|---|
+| Before | 0.24 | 8.6 | 12.2 | 3.2 |
+| A recall waits for the following READs of a call, whose bytes are prefetched | 0.16 | 7.1 | 10.1 | 4.1 |
+| And the next writer yields to a demanded lease | 0.20 | 3.2 | 5.4 | 3.1 |
+
+The guess that each READ of a call cost one turn among the writers explained only a small part. A trace showed single READs whose demands
+returned without a lease four times in a row: the owner granted it between two writers, and the next one's recall overtook the grant.
+The simulation of that case also found that two writers at a proxy could keep a demand waiting for good.
+
+Two sites 150 ms apart took turns to append through `open(path, "a+")`. With pauses of 0.5 s and 1 s all 24 positions were exact; with 0.1 s or none, 2 of 24.
+Leaving out the marker for such descriptors was rejected: the position would be plausible but still wrong, and `sendfile` would end early.
+Failing the write with `EINTR` to have it repeated was too, because stdio does not repeat it.
+
 ## Figures
 
 Two mounts at one site, three alternating runs.
@@ -64,6 +92,7 @@ Two mounts at one site, three alternating runs.
 - Pages have no timeout, so a paused or killed mount process leaves them in use.
 - `stat`, `SEEK_END` and `filemap_splice_read` read the size some instructions after their check, under no lock. The marker is set 20 ms after the
   last such check can have happened, and later, up to 250 ms, while a thread that was just answered is runnable.
+- `fuse_direct_io` removes the pages of a write before it sends the request, so not even their reference counts show who still holds the padded one.
 - The position after an append is the kernel's size plus the length, and the reply has no field to correct it.
 - `fuse_write_flags` does not pass `IOCB_APPEND`. An `RWF_APPEND` that began at the exact size looks like a `pwrite` there. If the size has changed once
   the write lease arrives, `/proc/TID/syscall` tells for `pwritev2`, and the control blocks in `/proc/TID/mem` for `io_submit`. io_uring

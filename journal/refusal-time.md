@@ -51,3 +51,12 @@ The timeout cannot be shorter while heartbeats, and the polls of an idle gateway
 
 On real processes at 150 ms, a leader was killed 2.2 s into a cut, and an `open` waited behind a local `mkdir`. Its refusal took 5.73 s before and 2.90 s after.
 `TestFailoverInCutDelaysNoSystemCall` fails the leader at random times, and `TestFailoverInCutDelaysNoRefusal` no longer exempts moves.
+
+## A node's own pause or restart
+
+A rename was refused with no cut, on a mount that had been paused. The mount was the first suspect, but the text was a shard's: its leader had been
+paused for 4.5 s, and took that for the silence of another shard before it learned that it was deposed. A leader that has not run for 1.5 s now
+refuses nothing for 1 s (`TestLeaderDoesNotCountItsOwnPauseAsSilence`).
+
+A read of an extent was refused 5.8 s into a cut. It had failed over to a node that started 2.6 s into the cut, and whose gateway counted its 3 s from
+that start. The gateways' reports now carry their silence, and a node that has started or resumed continues the shortest one of its site.

@@ -15,6 +15,7 @@
 //     both, and its next open compares them with the attributes.
 //   - The kernel's file size is raised before a GETATTR reports a larger one, unless the kernel must
 //     apply new permissions from that reply. It is exact before a short READ is answered.
+//   - A write of this mount drops the padded last page before it extends the file (write.go).
 //   - No call returns the marker or a page's padding, unless its thread stalls between two steps in the
 //     kernel for longer than settleDuration while the size changes (size.go, lowering.go).
 package kernelcache

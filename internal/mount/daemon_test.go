@@ -74,10 +74,10 @@ type ReplyDelay struct {
 	Duration time.Duration
 }
 
-// Counts are the numbers of requests by opcode and of Handle.Sync calls.
+// Counts are the numbers of requests by opcode, of Handle.Sync calls, and of waits for a withheld lease.
 type Counts struct {
-	Requests [fusedev.OpcodeCount]int64
-	Syncs    int64
+	Requests       [fusedev.OpcodeCount]int64
+	Syncs, Demands int64
 }
 
 func runDaemon(mountPoint string) error {
@@ -156,7 +156,7 @@ func (daemon *Daemon) TakeCounts(_ bool, counts *Counts) error {
 	for opcode := range counts.Requests {
 		counts.Requests[opcode] = daemon.requestCounts[opcode].Swap(0)
 	}
-	counts.Syncs = daemon.backend.syncCount.Swap(0)
+	counts.Syncs, counts.Demands = daemon.backend.syncCount.Swap(0), daemon.backend.demandCount.Swap(0)
 	return nil
 }
 

@@ -25,8 +25,8 @@ const cutOffDelay = 3 * memoryLeaseDuration / 2
 // Modification times never change, so the kernel cannot detect a change by itself.
 type memoryBackend struct {
 	Backend
-	invalidator volume.Invalidator
-	syncCount   atomic.Int64
+	invalidator            volume.Invalidator
+	syncCount, demandCount atomic.Int64
 	// turn orders remote changes and AcquireReadLease.
 	turn             sync.Mutex
 	overtakingAppend atomic.Pointer[[]byte]
@@ -42,6 +42,7 @@ type memoryBackend struct {
 	horizons map[uint64]clock.Instant
 	// refusalTime is zero unless the mount is cut off. Reads of files then wait until it, and fail.
 	refusalTime time.Time
+	contention  Contention
 }
 
 type memoryFile struct {
@@ -54,7 +55,7 @@ type memoryFile struct {
 }
 
 func (backend *memoryBackend) getHorizonLocked(id uint64) clock.Instant {
-	if id == backend.recalled {
+	if id == backend.recalled || backend.contention.DemandDelay != 0 && !backend.leased[id] && !fragment.IsDirectory(id) {
 		return 0
 	}
 	backend.leased[id], backend.horizons[id] = true, clock.Now().Add(memoryLeaseDuration)
@@ -73,6 +74,16 @@ func (backend *memoryBackend) GetLeaseHorizon(file uint64) clock.Instant {
 func (backend *memoryBackend) AcquireReadLease(ctx context.Context, file uint64) error {
 	backend.turn.Lock()
 	defer backend.turn.Unlock()
+	backend.mutex.Lock()
+	delay := backend.contention.DemandDelay
+	backend.mutex.Unlock()
+	if delay != 0 && backend.GetLeaseHorizon(file) == 0 {
+		backend.demandCount.Add(1)
+		time.Sleep(delay)
+		backend.mutex.Lock()
+		backend.leased[file] = true
+		backend.mutex.Unlock()
+	}
 	_, err := backend.GetAttributes(ctx, file)
 	time.Sleep(time.Millisecond)
 	return err
@@ -94,6 +105,9 @@ func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
 	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, UID: uint32(syscall.Getuid()), LinkCount: 1, Horizon: backend.getHorizonLocked(id), IsSealed: fragment.IsSealed(id)}
 	if file := backend.files[id]; file != nil {
 		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|file.mode, uint64(len(file.data)), file.version
+		if backend.contention.IsMutating {
+			attributes.Horizon = 0
+		}
 	}
 	return attributes
 }

@@ -31,7 +31,7 @@ var testFile, otherFile = fragment.NewID(testSite, 0, 1, false), fragment.NewID(
 
 // fakeSite is three nodes whose messages the test scripts. They answer only heartbeats by themselves.
 type fakeSite struct {
-	recallWait func()
+	recallWait atomic.Pointer[func()]
 	t          *testing.T
 	session    *Session
 	received   chan receivedMessage
@@ -215,7 +215,12 @@ func (site *fakeSite) InvalidateFragments(fragments []uint64) {
 func (site *fakeSite) InvalidateShard(uint32) { site.InvalidateFragments(nil) }
 func (*fakeSite) ListWritable() []uint64      { return nil }
 
-func (site *fakeSite) GetRecallWait(uint64) func() { return site.recallWait }
+func (site *fakeSite) GetRecallWait(uint64) func() {
+	if wait := site.recallWait.Load(); wait != nil {
+		return *wait
+	}
+	return nil
+}
 
 func (*fakeSite) ListReferenced([]uint64) []uint64 { return nil }
 func (*fakeSite) WaitForCloses(uint64)             {}

@@ -249,3 +249,23 @@ func TestLeasedPinAnswersAnEntryOnlyWhileItsChildIsLeased(t *testing.T) {
 		t.Errorf("the lookup gave %+v after the recall of the child, expected a miss", view)
 	}
 }
+
+func TestLeaseIsServedUntilTheHandlerPermitsItsRecall(t *testing.T) {
+	site := startFakeSite(t)
+	outcome := site.startRead(testFile)
+	site.sendGrant(site.receiveAfter(receivedMessage{}), 1, 1)
+	site.requireVersion(outcome, 1)
+
+	permitted := make(chan struct{})
+	site.recallWait.Store(new(func() { <-permitted }))
+	site.sendRecalls(testSession, &pb.LeaseStamp{Fragment: testFile, Stamp: 2})
+	site.requireNoAck()
+	if _, isCached := site.session.Peek(testFile, Query{}); !isCached {
+		t.Error("the lease is not served during the handler's wait")
+	}
+	close(permitted)
+	close(receiveValue(t, site.invalidations).finish)
+	if ack := site.receiveAck(); len(ack.Recalls) != 1 || ack.Recalls[0].Fragment != testFile {
+		t.Errorf("got {%v}, expected the delayed recall", ack)
+	}
+}

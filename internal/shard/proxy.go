@@ -6,6 +6,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -37,14 +38,19 @@ type proxy struct {
 	watcherCounts counterMap
 	// recalledWriters has, by fragment, the mount that the owner last asked to release its write
 	// lease. That mount's reads join no fetch, because the fetch may be waiting for the release.
-	recalledWriters *simplelru.LRU[uint64, uint64]
+	recalledWriters *simplelru.LRU[uint64, recalledWriter]
+}
+
+type recalledWriter struct {
+	mount    uint64
+	probedAt clock.Instant
 }
 
 func newProxy(maxCacheBytes int) proxy {
 	return proxy{
 		cache: lease.NewCache(maxCacheBytes), fetches: map[uint64]*fetch{}, subjectFetches: map[fetchSubject]*fetch{},
 		listingFetches: map[uint64]*fetch{}, loads: map[uint64]*remoteLoad{}, cachedSets: newLRU[lockKey, cachedSet](maxCachedSetCount),
-		watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, uint64](maxRecentCount),
+		watcherCounts: counterMap{}, recalledWriters: newLRU[uint64, recalledWriter](maxRecentCount),
 	}
 }
 
@@ -124,19 +130,21 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 	}
 	if read.NeedsLease {
 		defer leader.demandLease(id)()
-		leader.waitUntilThawed(id)
 	}
 	// joined may bring a lease. own began after this read, so it answers it without one too.
 	var joined, own *fetch
 	lastEarlierNumber, mount := leader.fetchCount, getReader(request)
 	leader.waitForFetchSpacing(getFetchSubject(id, read))
 	for hasTriedPin := false; ; leader.waitForProgress(id, cmp.Or(own, joined)) {
+		if read.NeedsLease {
+			leader.waitUntilThawed(id) // No lease is granted during a local mount's mutation.
+		}
 		leader.waitForLeaderLease()
 		if leader.view.IsOwned(id) {
 			return makeCode(pb.Code_CODE_NOT_OWNER)
 		}
 		writer, isRecalled := leader.recalledWriters.Peek(id)
-		mayBlockFetch := isRecalled && writer == mount
+		mayBlockFetch := isRecalled && writer.mount == mount
 		if own != nil && own.mount != mount && (mayBlockFetch || own.isWriterOnly()) {
 			own = leader.startFetch(id, read, mount, request.Class)
 		}
@@ -166,7 +174,7 @@ func (leader *Leader) serveProxyRead(request *pb.Message) *pb.Reply {
 			}
 		}
 		if own == nil && (joined == nil || joined.reply != nil || mayBlockFetch) {
-			if own = leader.subjectFetches[getFetchSubject(id, read)]; mayBlockFetch || !own.isUsableFor(request.Class) || own.number <= lastEarlierNumber {
+			if own = leader.subjectFetches[getFetchSubject(id, read)]; mayBlockFetch || read.NeedsLease || !own.isUsableFor(request.Class) || own.number <= lastEarlierNumber {
 				own = leader.startFetch(id, read, mount, request.Class)
 			}
 		}

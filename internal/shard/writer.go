@@ -93,6 +93,7 @@ func (leader *Leader) waitForTurnToWrite(run *execution) (failure *pb.Reply) {
 	if leader.env.Now().Sub(run.receivedAt) > suspicionTimeout && !leader.sendProbes(run.origin.Site, probe, maxProbeCount) {
 		return makeCode(pb.Code_CODE_BUSY)
 	}
+	leader.yieldToLeaseDemands(probe.Fragment)
 	return nil
 }
 
@@ -187,7 +188,7 @@ func (leader *Leader) probeMount(key watchKey) bool {
 // relayProbe passes an owner's probe to a mount of this site. It returns nil if the mount is silent.
 func (leader *Leader) relayProbe(probe *pb.Probe) *pb.Reply {
 	if probe.ReleaseFence != 0 {
-		leader.recalledWriters.Add(probe.Fragment, probe.Mount)
+		leader.recalledWriters.Add(probe.Fragment, recalledWriter{probe.Mount, leader.env.Now()})
 		leader.changed.Notify(probe.Fragment)
 	}
 	open := leader.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: probe}})
