@@ -62,7 +62,8 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 		}
 		// A timeout on a file that other mounts keep changing would delay each change.
 		isContended := node.contendedUntil != 0 && !fragment.IsDirectory(attributes.ID) && getNow() < node.contendedUntil
-		if node.sent.recordReply(attributes); isContended || node.sent.isChanging() {
+		delaysRestoration := node.pages.restoration.appenderCount > 0 && node.pages.userCount > 0
+		if node.sent.recordReply(attributes); isContended || delaysRestoration || node.sent.isChanging() {
 			return
 		}
 		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Horizon, maxAttributeValidity); timeout > 0 {

@@ -9,7 +9,7 @@ import (
 // The kernel takes the offset of an append, checks it against RLIMIT_FSIZE and derives the descriptor's position
 // from its own size, all without a request. So a file with such a descriptor does not keep the marker until the next read.
 
-// minRestorationDelay is doubled for each attempt, up to contentionDuration, while other mounts keep changing the file.
+// minRestorationDelay is doubled for each attempt, up to contentionDuration, while only other mounts change the file.
 const minRestorationDelay = 2 * time.Millisecond
 
 type restorationState struct {

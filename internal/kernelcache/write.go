@@ -3,6 +3,7 @@ package kernelcache
 import (
 	"math"
 	"os"
+	"time"
 )
 
 // A thread in splice(2) takes a page and then reads the size, so a page that is padded with zeros must be out of
@@ -73,8 +74,17 @@ func (write *Write) PrepareWrite() {
 		mustSettle = write.maxEnd > size.paddedSize && (size.hasLastPage || size.droppedAt > size.settledAt)
 		return false
 	})
-	if mustSettle {
+	if !mustSettle {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
 		cache.dropPadding(file, pages)
+	}()
+	select {
+	case <-done:
+	case <-time.After(lookupTimeout): // The write-back of a dirty page can wait for this write, if too many stores are queued.
 	}
 }
 
@@ -119,11 +129,11 @@ func (write *Write) Finish(offset uint64, length int) {
 			pages.writeNumber++
 		}
 		if length > 0 {
-			pages.version.isBuffered = true
+			pages.version.isBuffered, pages.restoration.delay = true, 0
 			pages.size.recordWrite(write.kernelOffset+uint64(length), isMisplaced)
 		}
 		if isMisplaced {
-			pages.size.misplacedAt, pages.size.misplacedThread, pages.restoration.delay = getNow(), write.thread, 0
+			pages.size.misplacedAt, pages.size.misplacedThread = getNow(), write.thread
 			cache.scheduleRestoration(file, pages)
 		}
 	})
