@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -45,8 +46,9 @@ type sizeState struct {
 	markedAt instant
 	// marker is the highest size that the kernel was given as a marker, or by an append at one.
 	marker uint64
-	// lastRealSize is what the marker replaced, or the end of a later write that began there.
-	lastRealSize uint64
+	// formerSizes are the latest that a marker replaced, and the ends of writes that began at one. A write takes
+	// its offset before it waits for a READ, so it can arrive after several changes.
+	formerSizes []uint64
 	// The lookups of lowerSize have been ignored mismatchCount times in a row, first at mismatchedAt.
 	mismatchCount int
 	mismatchedAt  instant
@@ -98,11 +100,18 @@ func (size *sizeState) announceSize(value uint64) {
 func (size *sizeState) recordWrite(end uint64, isWrong bool) {
 	if size.announced = max(size.announced, end); isWrong {
 		if size.marker = max(size.marker, end); end < SizeMarker {
-			size.lastRealSize = end
+			size.addFormerSize(end)
 		}
 		size.uncertainUntil = getNow().addDuration(ReplyMargin)
 	} else {
 		size.lowerBound = max(size.lowerBound, end)
+	}
+}
+
+func (size *sizeState) addFormerSize(value uint64) {
+	const maxCount = 16
+	if size.formerSizes = append(size.formerSizes, value); len(size.formerSizes) > maxCount {
+		size.formerSizes = slices.Delete(size.formerSizes, 0, 1)
 	}
 }
 
@@ -262,7 +271,7 @@ func (cache *Cache) markSize(file uint64) {
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
 		if marker = max(size.marker, SizeMarker); size.announced < SizeMarker {
-			size.lastRealSize = size.announced
+			size.addFormerSize(size.announced)
 		}
 		size.announced, size.marker, size.isMarked, size.markedAt = marker, marker, true, getNow()
 		node.sent.content.size, node.sent.recalledExpiry = math.MaxUint64, node.sent.expiry

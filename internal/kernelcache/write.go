@@ -3,6 +3,7 @@ package kernelcache
 import (
 	"math"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -15,9 +16,11 @@ type Write struct {
 	// IsAtMarker states that the kernel took the offset from the marker, so the write is an append.
 	// MayBeAtEnd states that the offset is a size that the kernel has had.
 	IsAtMarker, MayBeAtEnd bool
-	// isAtEnd states that it is the present one.
-	isAtEnd    bool
-	isPrepared bool
+	// isAtEnd states that it is the present one, and followsMarker that the marker has only just replaced it.
+	isAtEnd, followsMarker bool
+	// mayPrecedeGrowth states that the kernel can have taken it for an extension only before the latest growth.
+	mayPrecedeGrowth bool
+	isPrepared       bool
 
 	cache       *Cache
 	file        uint64
@@ -35,7 +38,11 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 		node.pages.writeCount++
 		size.misplacedAt = 0 // The inode's lock has ordered this write after that one.
 		write.IsAtMarker, write.isAtEnd, write.recallCount = size.markedAt != 0 && isMarker(kernelOffset), kernelOffset == size.announced, node.pages.recallCount
-		write.MayBeAtEnd = write.isAtEnd || size.markedAt != 0 && kernelOffset == size.lastRealSize
+		if write.MayBeAtEnd = write.isAtEnd; !write.isAtEnd && slices.Contains(size.formerSizes, kernelOffset) {
+			write.MayBeAtEnd, write.followsMarker = true, getNow() < size.markedAt.addDuration(settleDuration)
+			// A READ that it has waited for has replaced the marker.
+			write.mayPrecedeGrowth = size.announced >= write.maxEnd || size.announced > kernelOffset && getNow() < node.pages.filledAt.addDuration(ReplyMargin)
+		}
 	})
 	if isAppend || write.MayBeAtEnd {
 		write.maxEnd = math.MaxUint64
@@ -44,7 +51,11 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 }
 
 // IsOvertaken reports whether the write began at the kernel's size, and its file has been recalled since.
-func (write *Write) IsOvertaken() (isOvertaken bool) {
+// isExtension reports whether the kernel has taken it for a write past its size.
+func (write *Write) IsOvertaken(isExtension func() bool) (isOvertaken bool) {
+	if write.followsMarker || write.mayPrecedeGrowth && isExtension() {
+		return true
+	}
 	write.cache.updateNode(write.file, func(node *node) { isOvertaken = write.isAtEnd && node.pages.recallCount != write.recallCount })
 	return isOvertaken
 }

@@ -45,7 +45,7 @@ func TestRecallRacingFirstLookupInvalidatesAttributes(t *testing.T) {
 	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("file", "1")
-	mount.runDuringDelayedReply(ReplyDelay{fusedev.OpLookup, shortDelay},
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: shortDelay},
 		func() { mount.getSize("file") }, func() { mount.writeRemotely("file", "22") })
 	mount.expectSize("file", 2)
 }
@@ -58,7 +58,7 @@ func TestRecallRacingLookupInvalidatesName(t *testing.T) {
 					mount.expectSize("file", 1)
 					time.Sleep(memoryLeaseDuration)
 				}
-				mount.runDuringDelayedReply(ReplyDelay{fusedev.OpLookup, shortDelay},
+				mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: shortDelay},
 					func() { mount.getSize("file") }, func() { mount.callDaemon("RemoveName", "file") })
 				mount.expectSize("file", -1)
 			})
@@ -69,7 +69,7 @@ func TestRecallRacingLookupInvalidatesName(t *testing.T) {
 func TestRecallRacingListingInvalidatesName(t *testing.T) {
 	runOnEachKernel(t, func(t *testing.T, mount *testMount) {
 		mount.addFile("file", "1")
-		mount.runDuringDelayedReply(ReplyDelay{fusedev.OpReaddirplus, shortDelay}, func() {
+		mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpReaddirplus, Duration: shortDelay}, func() {
 			if _, err := os.ReadDir(mount.root); err != nil {
 				t.Error(err)
 			}
@@ -84,7 +84,7 @@ func TestRecallDoesNotWaitForCreateInSameDirectory(t *testing.T) {
 		mount.expectSize("file", 1)
 		mount.openFile("first", os.O_CREATE|os.O_WRONLY) // The next CREATE is not answered with ESTALE.
 		isCreated := make(chan struct{})
-		mount.runDuringDelayedReply(ReplyDelay{fusedev.OpCreate, 3 * memoryLeaseDuration}, func() {
+		mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpCreate, Duration: 3 * memoryLeaseDuration}, func() {
 			defer close(isCreated)
 			if err := os.WriteFile(mount.getPath("second"), nil, 0o666); err != nil {
 				t.Error(err)
@@ -105,7 +105,7 @@ func TestReplyWrittenAfterLeaseExpiryIsRevoked(t *testing.T) {
 	runOnEachKernel(t, func(_ *testing.T, mount *testMount) {
 		mount.addFile("file", "1")
 		for name, content := range map[string]string{"file": "22", "created": "333"} {
-			mount.runDuringDelayedReply(ReplyDelay{fusedev.OpLookup, memoryLeaseDuration},
+			mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: memoryLeaseDuration},
 				func() { mount.getSize(name) }, func() { mount.addFile(name, content) })
 			time.Sleep(kernelcache.ReplyMargin) // Revocation follows the reply, so it races with its caller.
 			mount.expectSize(name, int64(len(content)))
@@ -216,7 +216,7 @@ func TestCreateOpensFileThatAnotherMountCreated(t *testing.T) {
 		if expected != nil {
 			flags |= os.O_EXCL
 		}
-		mount.runDuringDelayedReply(ReplyDelay{fusedev.OpLookup, shortDelay}, func() {
+		mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: shortDelay}, func() {
 			file, err := os.OpenFile(mount.getPath(name), flags, 0o666)
 			if _ = file.Close(); !errors.Is(err, expected) {
 				t.Errorf("open of %q returned %v, expected %v", name, err, expected)

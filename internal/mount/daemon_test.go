@@ -72,6 +72,8 @@ type RemoteWrite struct {
 type ReplyDelay struct {
 	Opcode   uint32
 	Duration time.Duration
+	// IsBeforeHandler delays the request instead.
+	IsBeforeHandler bool
 }
 
 // Counts are the numbers of requests by opcode, of Handle.Sync calls, and of waits for a withheld lease.
@@ -106,14 +108,18 @@ func runDaemon(mountPoint string) error {
 		if request.Opcode < fusedev.OpcodeCount {
 			daemon.requestCounts[request.Opcode].Add(1)
 		}
-		errno := daemon.fs.serveRequest(request)
-		if delay := daemon.nextDelay.Load(); delay != nil && delay.Opcode == request.Opcode && daemon.nextDelay.CompareAndSwap(delay, nil) {
-			daemon.isDelayed <- struct{}{}
-			time.Sleep(delay.Duration)
-		}
-		return errno
+		daemon.applyDelay(request.Opcode, true)
+		defer daemon.applyDelay(request.Opcode, false)
+		return daemon.fs.serveRequest(request)
 	})
 	return errors.Join(err, mount.device.Unmount())
+}
+
+func (daemon *Daemon) applyDelay(opcode uint32, isBeforeHandler bool) {
+	if delay := daemon.nextDelay.Load(); delay != nil && delay.Opcode == opcode && delay.IsBeforeHandler == isBeforeHandler && daemon.nextDelay.CompareAndSwap(delay, nil) {
+		daemon.isDelayed <- struct{}{}
+		time.Sleep(delay.Duration)
+	}
 }
 
 func (daemon *Daemon) CanExpireNames() bool {

@@ -25,12 +25,12 @@ func TestInvalidationKeepsDentriesAttached(t *testing.T) {
 			mount.writeRemotely("other", "")
 		},
 		"recall during a lookup": func(mount *testMount) {
-			mount.runDuringDelayedReply(ReplyDelay{fusedev.OpLookup, shortDelay},
+			mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: shortDelay},
 				func() { mount.getSize("missing") }, func() { mount.writeRemotely("other", "") })
 		},
 		"late reply": func(mount *testMount) {
 			time.Sleep(memoryLeaseDuration)
-			mount.runDuringDelayedReply(ReplyDelay{fusedev.OpLookup, kernelcache.ReplyMargin}, func() { mount.getSize("file") }, func() {})
+			mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: kernelcache.ReplyMargin}, func() { mount.getSize("file") }, func() {})
 			time.Sleep(kernelcache.ReplyMargin)
 		},
 		"mutation that the kernel does not repeat": func(mount *testMount) {
@@ -60,7 +60,7 @@ func TestBlockedDirectoryServesNoCachedName(t *testing.T) {
 		directory := mount.openFile(".", os.O_RDONLY)
 		mount.expectSize("removed", 1)
 		mount.expectSize("created", -1)
-		mount.runDuringDelayedReply(ReplyDelay{fusedev.OpLookup, memoryLeaseDuration}, func() { mount.getSize("slow") }, func() {
+		mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: memoryLeaseDuration}, func() { mount.getSize("slow") }, func() {
 			mount.callDaemon("RemoveName", "removed")
 			mount.writeRemotely("created", "22")
 			if err := syscall.Faccessat(int(directory.Fd()), "removed", 0, 0); err == nil {

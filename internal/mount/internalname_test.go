@@ -15,7 +15,7 @@ func TestSizeIsLoweredWhileTheRootIsLocked(t *testing.T) {
 	file := mount.openFile("file", os.O_RDONLY)
 	mount.writeRemotely("file", "new")
 	isCreated := make(chan struct{})
-	mount.runDuringDelayedReply(ReplyDelay{fusedev.OpCreate, 3 * memoryLeaseDuration}, func() {
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpCreate, Duration: 3 * memoryLeaseDuration}, func() {
 		defer close(isCreated)
 		if err := os.WriteFile(mount.getPath("created"), nil, 0o666); err != nil {
 			t.Error(err)

@@ -231,10 +231,10 @@ func (file *memoryFile) WriteAtEnd(ctx context.Context, data []byte, size uint64
 	return file.Write(ctx, data, size)
 }
 
-// submitWrite writes data with io_submit(2), and waits for it.
-func submitWrite(file *os.File, data []byte, offset uint64, flags int) error {
+// submitWrite writes data with io_submit(2), and waits for it. With isMixed, the call also has an empty write without flags.
+func submitWrite(file *os.File, data []byte, offset uint64, flags int, isMixed bool) error {
 	var aioContext uintptr
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&aioContext)), 0); errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 2, uintptr(unsafe.Pointer(&aioContext)), 0); errno != 0 {
 		return errno
 	}
 	// The words of struct iocb: the flags, IOCB_CMD_PWRITE with the descriptor, the buffer and the offset.
@@ -243,7 +243,11 @@ func submitWrite(file *os.File, data []byte, offset uint64, flags int) error {
 	defer pinner.Unpin()
 	pinner.Pin(&data[0])
 	block[3] = uint64(uintptr(unsafe.Pointer(&data[0])))
-	_, _, submitErrno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, 1, uintptr(unsafe.Pointer(&block)))
+	blocks := []*[8]uint64{block}
+	if isMixed {
+		blocks = append(blocks, &[8]uint64{2: block[2]})
+	}
+	_, _, submitErrno := unix.Syscall(unix.SYS_IO_SUBMIT, aioContext, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
 	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, aioContext, 0, 0); cmp.Or(submitErrno, errno) != 0 {
 		return cmp.Or(submitErrno, errno)
 	}
@@ -261,7 +265,7 @@ func TestWriteAtTheEndThatARemoteAppendOvertakes(t *testing.T) {
 			_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("c")}, 1, flags)
 			return err
 		},
-		"io_submit": func(file *os.File, flags int) error { return submitWrite(file, []byte("c"), 1, flags) },
+		"io_submit": func(file *os.File, flags int) error { return submitWrite(file, []byte("c"), 1, flags, false) },
 	}
 	for method, write := range methods {
 		for flags, expected := range map[int]string{0: "acb", unix.RWF_APPEND: "abbc"} {
@@ -272,6 +276,40 @@ func TestWriteAtTheEndThatARemoteAppendOvertakes(t *testing.T) {
 			checkError(t, write(file, flags))
 			mount.expectContent(name, expected)
 		}
+	}
+}
+
+// The kernel can hold a write for long after it has chosen the offset, as behind a READ of that page.
+func TestAppendFlagOfAWriteThatArrivesAfterRemoteAppends(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the mount needs root to read the system call of another process")
+	}
+	for expected, write := range map[string]func(file *os.File) error{
+		"abbc": func(file *os.File) error {
+			_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("c")}, 0, unix.RWF_APPEND)
+			return err
+		},
+		// Like that of io_uring, this write fails.
+		"abb": func(file *os.File) error { return submitWrite(file, []byte("c"), 0, unix.RWF_APPEND, true) },
+	} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			mount := startMount(t, directReadsVariable+"=1")
+			mount.addFile("file", "a")
+			file := mount.openFile("file", os.O_RDWR)
+			delay := ReplyDelay{Opcode: fusedev.OpWrite, Duration: 3 * time.Second, IsBeforeHandler: true}
+			mount.runDuringDelayedReply(delay, func() {
+				if err := write(file); err != nil {
+					t.Error(err)
+				}
+			}, func() {
+				mount.writeRemotely("file", "ab")
+				data, err := readWithSendfile(file, 100, 0)
+				expectBytes(t, "sendfile", data, err, "ab")
+				mount.writeRemotely("file", "abb")
+			})
+			mount.expectContent("file", expected)
+		})
 	}
 }
 
@@ -309,7 +347,7 @@ func TestRecallWaitsForADelayedPage(t *testing.T) {
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.addFile("file", "old")
 	file := mount.openFile("file", os.O_RDONLY)
-	mount.runDuringDelayedReply(ReplyDelay{fusedev.OpRead, memoryLeaseDuration}, func() { _, _ = readWithSendfile(file, 3, 0) }, func() {
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpRead, Duration: memoryLeaseDuration}, func() { _, _ = readWithSendfile(file, 3, 0) }, func() {
 		mount.writeRemotely("file", "new")
 		data, err := readWithSendfile(file, 3, 0)
 		expectBytes(t, "sendfile", data, err, "new")

@@ -44,13 +44,13 @@ func TestStatThatOverlapsALocalExtensionSeesTheRemoteSize(t *testing.T) {
 
 			// The reply to the stat is computed before the call begins, and written before it ends.
 			var caller sync.WaitGroup
-			mount.runDuringDelayedReply(ReplyDelay{fusedev.OpGetattr, shortDelay}, func() {
+			mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpGetattr, Duration: shortDelay}, func() {
 				var status unix.Stat_t
 				if err := unix.Fstat(int(file.Fd()), &status); err != nil || status.Size != 20 {
 					t.Errorf("size is %d (error %v), expected 20", status.Size, err)
 				}
 			}, func() {
-				mount.callDaemon("DelayReply", ReplyDelay{call.opcode, kernelcache.ReplyMargin})
+				mount.callDaemon("DelayReply", ReplyDelay{Opcode: call.opcode, Duration: kernelcache.ReplyMargin})
 				caller.Go(func() {
 					if err := call.run(path, file); err != nil {
 						t.Error(err)

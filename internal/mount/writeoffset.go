@@ -46,7 +46,7 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	switch source := getOffsetSource(request.Pid); {
 	case source == offsetFromKernel:
 		return handle.Append(ctx, data)
-	case source == offsetUnknown && write.IsOvertaken():
+	case source == offsetUnknown && write.IsOvertaken(func() bool { return isWaitingForExtension(request.Pid) }):
 		return offset, err // A repetition finds the marker.
 	}
 	return offset, handle.Write(ctx, data, offset)
@@ -59,7 +59,7 @@ func getOffsetSource(thread uint32) offsetSource {
 	if strings.HasPrefix(string(name), "iou-") {
 		return offsetUnknown
 	}
-	fields := readSystemCall(thread)
+	fields := strings.Fields(readWhenAsleep(thread, "syscall", "running\n"))
 	if len(fields) <= argumentCount {
 		return offsetFromCaller
 	}
@@ -80,12 +80,18 @@ func getOffsetSource(thread uint32) offsetSource {
 	return offsetFromCaller
 }
 
-// readSystemCall returns the number and the arguments, which the kernel shows only once thread sleeps.
-func readSystemCall(thread uint32) []string {
+// isWaitingForExtension reports whether the kernel keeps thread waiting for an asynchronous write, as it does
+// only for one past its cached size.
+func isWaitingForExtension(thread uint32) bool {
+	return strings.Contains(readWhenAsleep(thread, "wchan", "0"), "fuse_direct_IO")
+}
+
+// readWhenAsleep returns the file name of thread in /proc, which has runningText until thread sleeps.
+func readWhenAsleep(thread uint32, name, runningText string) string {
 	for deadline := time.Now().Add(kernelcache.ReplyMargin); ; time.Sleep(time.Millisecond) {
-		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread))
-		if string(line) != "running\n" || time.Now().After(deadline) {
-			return strings.Fields(string(line))
+		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", thread, name))
+		if string(content) != runningText || time.Now().After(deadline) {
+			return string(content)
 		}
 	}
 }
