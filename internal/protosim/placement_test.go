@@ -124,3 +124,29 @@ func TestSeriesOfChangesRecallsTheFilesOfADirectoryTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestWriteLeaseThatCrossedTheWANStaysForItsTenure(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		owner, far, file := fixture.owner, fixture.far, fixture.files[1]
+		owner.runTask(func() { owner.applyMutation(makeUpdate(&pb.Operation{Fragment: file, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: 1}}})) })
+		var heldDuration time.Duration
+		writeUntilRecalled := func(writer *mount) {
+			writer.writeFile(file, false, func(*buffer) *pb.Reply {
+				start := fixture.loop.GetElapsedTime()
+				if writer.waitForRecall(file, writer.getWriteLease(file).activeFence, time.Second); writer == owner {
+					heldDuration = fixture.loop.GetElapsedTime() - start
+				}
+				return nil
+			})
+		}
+		far.startTask(func() {
+			writeUntilRecalled(far)
+			writeUntilRecalled(far)
+		})
+		fixture.runFor(2 * longRoundTrip)
+		owner.runTask(func() { writeUntilRecalled(owner) })
+		if heldDuration < 3*longRoundTrip/2 || heldDuration > 4*longRoundTrip {
+			fixture.reportViolation("the owner's mount kept the write lease for %v, expected the rest of its tenure", heldDuration)
+		}
+	})
+}

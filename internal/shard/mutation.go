@@ -130,7 +130,9 @@ func (leader *Leader) executeMutation(run *execution, mutation *pb.Mutation) (*s
 		return leader.recordFailure(run, makeErrno(syscall.EAGAIN))
 	}
 	if mutation.GetUpdate().GetAcquireWrite() != nil {
-		if failure := leader.waitForTurnToWrite(run); failure != nil {
+		finishCrossing := leader.waitForTenure(run)
+		failure := leader.waitForTurnToWrite(run)
+		if finishCrossing(); failure != nil {
 			return nil, failure
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
@@ -30,6 +31,8 @@ type usageBuffer struct {
 	// checkedParents has the directories that followDescendants has examined within demandRecheckInterval.
 	checkedParents map[uint64]bool
 	writes         *placement.WriteTracker
+	// leaseCrossings has, by file, when its write lease was last taken from one site for another.
+	leaseCrossings *simplelru.LRU[uint64, clock.Instant]
 	// recallSeries is indexed by mount.
 	recallSeries *simplelru.LRU[uint64, recallSeries]
 }
@@ -38,6 +41,7 @@ func newUsageBuffer() usageBuffer {
 	return usageBuffer{
 		bySite: map[uint32]map[uint64]*pb.Usage{}, checkedParents: map[uint64]bool{},
 		writes: placement.NewWriteTracker(), recallSeries: newLRU[uint64, recallSeries](maxRecentCount),
+		leaseCrossings: newLRU[uint64, clock.Instant](maxRecentCount),
 	}
 }
 
