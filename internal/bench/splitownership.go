@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -107,6 +108,9 @@ type splitRun struct {
 	files []setFile
 	// moves has the Move calls that the cut interrupts.
 	moves errgroup.Group
+	// isCut is set before the first link is cut. abort ends the round after a move has failed without that cause.
+	isCut atomic.Bool
+	abort context.CancelCauseFunc
 	// mutex guards result while files are probed.
 	mutex sync.Mutex
 }
@@ -125,13 +129,15 @@ func (r *splitRun) measureCut(ctx context.Context) error {
 	if err := r.prepareFiles(ctx); err != nil {
 		return err
 	}
-	if err := r.cutHandoffs(ctx); err != nil {
-		return err
+	ctx, r.abort = context.WithCancelCause(ctx)
+	defer r.abort(nil)
+	if err := r.cutHandoffs(ctx); err != nil || ctx.Err() != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	r.reportProgress("Round %s: cut at %+v", r.round.name, r.result.Steps)
 	unusable := r.probeDuringCut(ctx)
 	err := r.moves.Wait()
-	if err != nil && (r.round.isRelayed || !errors.Is(err, syscall.EHOSTUNREACH)) {
+	if err != nil {
 		return err
 	}
 	if r.result.AuditDuring, err = fsck.Run(ctx, r.admin, fsck.Options{}); err != nil {
@@ -202,7 +208,7 @@ func (r *splitRun) cutHandoffs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.round.isRelayed {
+	if r.isCut.Store(true); r.round.isRelayed {
 		err = r.cutLink(sourceSite, destinationSite, false)
 	} else {
 		err = r.isolateSite(destinationSite)

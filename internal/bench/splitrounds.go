@@ -2,8 +2,11 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/admin"
@@ -187,6 +190,7 @@ func (r *splitRun) cutLink(from, to string, isOneWay bool) error {
 
 // cutDirection also removes the route through a relay, which leads over the link of the other two sites.
 func (r *splitRun) cutDirection(from, to string) error {
+	r.isCut.Store(true)
 	if err := r.cutLink(destinationSite, thirdSite, false); err != nil {
 		return err
 	}
@@ -200,7 +204,7 @@ func (r *splitRun) startMoves(ctx context.Context) error {
 	for sets := range slices.Chunk(r.sets, len(r.round.routes)) {
 		for _, set := range sets {
 			mover := r.newClient(set.source)
-			r.moves.Go(func() error { return moveSets(ctx, mover, set.destination, set.fileSet) })
+			r.moves.Go(func() error { return r.checkMoveResult(moveSets(ctx, mover, set.destination, set.fileSet)) })
 			startedCount += uint64(len(set.files))
 		}
 		_, err := r.waitForStatus(ctx, "all handoffs have started", func(status clusterStatus) bool {
@@ -211,6 +215,19 @@ func (r *splitRun) startMoves(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkMoveResult accepts only a refusal that the cut explains. Any other failure aborts the round, which
+// would otherwise cut fewer handoffs than it reports.
+func (r *splitRun) checkMoveResult(err error) error {
+	if err == nil || r.isCut.Load() && !r.round.isRelayed && errors.Is(err, syscall.EHOSTUNREACH) {
+		return nil
+	}
+	if !r.isCut.Load() {
+		err = fmt.Errorf("a move failed before the cut: %w", err)
+	}
+	r.abort(err)
+	return err
 }
 
 func countStarted(source admin.Mobility) uint64 {

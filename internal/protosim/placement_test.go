@@ -128,7 +128,9 @@ func TestSeriesOfChangesRecallsTheFilesOfADirectoryTogether(t *testing.T) {
 func TestWriteLeaseThatCrossedTheWANStaysForItsTenure(t *testing.T) {
 	runPlacementScenario(t, func(fixture *placementFixture) {
 		owner, far, file := fixture.owner, fixture.far, fixture.files[1]
-		owner.runTask(func() { owner.applyMutation(makeUpdate(&pb.Operation{Fragment: file, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: 1}}})) })
+		owner.runTask(func() {
+			owner.applyMutation(makeUpdate(&pb.Operation{Fragment: file, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: 1}}}))
+		})
 		var heldDuration time.Duration
 		writeUntilRecalled := func(writer *mount) {
 			writer.writeFile(file, false, func(*buffer) *pb.Reply {
