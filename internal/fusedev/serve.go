@@ -32,6 +32,8 @@ const (
 	// A reader polls for pollDuration before it sleeps, if its previous wait was below busyWaitLimit.
 	pollDuration  = 50 * time.Microsecond
 	busyWaitLimit = 200 * time.Microsecond
+	// While a worker shares its caller's processor, the others check the device every standbyInterval, so that no request wakes them.
+	standbyInterval = 200 * time.Microsecond
 	// parkTimeout is how long an unneeded worker keeps its buffers.
 	parkTimeout = 10 * time.Second
 )
@@ -55,16 +57,22 @@ type server struct {
 	readerCount, workerCount atomic.Int32
 	// parkedCount is the part of workerCount that is parked. startCount numbers the workers.
 	parkedCount, startCount atomic.Int32
+	// colocatedCount counts the replies of workers on their caller's processor.
+	colocatedCount atomic.Uint32
+	mayColocate    bool
 }
 
 type worker struct {
 	*server
 	request Request
 	// backlog counts the consecutive requests that needed no wait.
-	backlog  int
-	lastWait time.Duration
-	order    orderState
-	iovecs   []unix.Iovec
+	backlog    int
+	lastWait   time.Duration
+	order      orderState
+	colocation colocation
+	// seenColocatedCount is colocatedCount at the latest own such reply or standby.
+	seenColocatedCount uint32
+	iovecs             []unix.Iovec
 }
 
 // Serve passes requests to handle, concurrently, until the file system is unmounted or ctx ends.
@@ -84,7 +92,7 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 	coreShare := runtime.GOMAXPROCS(0) / coresPerReader
 	server := &server{
 		device: device, handle: handle, waiters: waiters, unpark: make(chan struct{}),
-		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), mayPoll: coreShare > 0,
+		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), mayPoll: coreShare > 0, mayColocate: coreShare > 0 && device.hasColocation && canLeaveIdlePolicy(),
 		interrupts: interruptTable{cancels: map[uint64]context.CancelFunc{}},
 	}
 	server.ctx, server.stop = context.WithCancelCause(ctx)
@@ -147,7 +155,9 @@ func (worker *worker) serveRequest(request *Request) {
 	if worker.workerCount.Load() > maxBufferCount {
 		request.releaseInputBuffer()
 	}
-	worker.stopReading()
+	if worker.stopReading(); worker.mayColocate {
+		worker.colocation.recordRequest(request.Pid, worker.lastWait)
+	}
 	errno := worker.handle(request)
 	worker.order.finishRequest()
 	if errno != 0 {
@@ -182,6 +192,7 @@ func (worker *worker) parkIfAbove(limit int32) bool {
 }
 
 func (worker *worker) waitUntilUnparked() bool {
+	worker.colocation.leaveProcessor()
 	worker.parkedCount.Add(1)
 	defer worker.parkedCount.Add(-1)
 	select {
@@ -196,6 +207,9 @@ func (worker *worker) waitUntilUnparked() bool {
 // receiveRequest fills worker.request. It returns false if the worker must exit.
 func (worker *worker) receiveRequest() bool {
 	if worker.tryRead() {
+		if worker.lastWait = 0; worker.colocation.isActive {
+			return true
+		}
 		// Workers in handlers count too. Most are readers again before another could be woken.
 		if worker.backlog++; worker.backlog%backlogThreshold == 0 && worker.workerCount.Load()-worker.parkedCount.Load() < worker.readerLimit {
 			worker.addReader()
@@ -205,14 +219,21 @@ func (worker *worker) receiveRequest() bool {
 	worker.backlog = 0
 	isBusy := worker.mayPoll && worker.lastWait < busyWaitLimit
 	for start := time.Now(); worker.ctx.Err() == nil; {
-		switch {
-		case isBusy && time.Since(start) < pollDuration:
+		isPolling := isBusy && time.Since(start) < pollDuration
+		if !isPolling {
+			worker.colocation.leaveProcessor()
+		}
+		switch colocatedCount := worker.colocatedCount.Load(); {
+		case isPolling:
 			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		case worker.readerCount.Load() > idleReaderCount:
 			if !worker.parkIfAbove(idleReaderCount) {
 				return false
 			}
 			isBusy, start = worker.mayPoll, time.Now()
+		case colocatedCount != worker.seenColocatedCount:
+			worker.seenColocatedCount = colocatedCount
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(standbyInterval))), nil) // A signal only shortens it.
 		default:
 			if err := worker.waiters.waitForRequest(); err != nil {
 				worker.stop(err)
