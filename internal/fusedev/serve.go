@@ -32,6 +32,10 @@ const (
 	// A reader polls for pollDuration before it sleeps, if its previous wait was below busyWaitLimit.
 	pollDuration  = 50 * time.Microsecond
 	busyWaitLimit = 200 * time.Microsecond
+	// It polls for longPollDuration while the moving average of its waits, each at most maxCountedWait, is below busyWaitLimit.
+	longPollDuration  = 250 * time.Microsecond
+	maxCountedWait    = time.Millisecond
+	averagedWaitCount = 8
 	// While a worker shares its caller's processor, the others check the device every standbyInterval, so that no request wakes them.
 	standbyInterval = 200 * time.Microsecond
 	// parkTimeout is how long an unneeded worker keeps its buffers.
@@ -66,10 +70,10 @@ type worker struct {
 	*server
 	request Request
 	// backlog counts the consecutive requests that needed no wait.
-	backlog    int
-	lastWait   time.Duration
-	order      orderState
-	colocation colocation
+	backlog               int
+	lastWait, averageWait time.Duration
+	order                 orderState
+	colocation            colocation
 	// seenColocatedCount is colocatedCount at the latest own such reply or standby.
 	seenColocatedCount uint32
 	iovecs             []unix.Iovec
@@ -217,9 +221,9 @@ func (worker *worker) receiveRequest() bool {
 		return true
 	}
 	worker.backlog = 0
-	isBusy := worker.mayPoll && worker.lastWait < busyWaitLimit
+	pollLimit := worker.getPollLimit()
 	for start := time.Now(); worker.ctx.Err() == nil; {
-		isPolling := isBusy && time.Since(start) < pollDuration
+		isPolling := time.Since(start) < pollLimit
 		if !isPolling {
 			worker.colocation.leaveProcessor()
 		}
@@ -230,7 +234,9 @@ func (worker *worker) receiveRequest() bool {
 			if !worker.parkIfAbove(idleReaderCount) {
 				return false
 			}
-			isBusy, start = worker.mayPoll, time.Now()
+			if start = time.Now(); worker.mayPoll {
+				pollLimit = pollDuration
+			}
 		case colocatedCount != worker.seenColocatedCount:
 			worker.seenColocatedCount = colocatedCount
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(standbyInterval))), nil) // A signal only shortens it.
@@ -241,10 +247,22 @@ func (worker *worker) receiveRequest() bool {
 		}
 		if worker.tryRead() {
 			worker.lastWait = time.Since(start)
+			worker.averageWait += (min(worker.lastWait, maxCountedWait) - worker.averageWait) / averagedWaitCount
 			return true
 		}
 	}
 	return false
+}
+
+func (worker *worker) getPollLimit() time.Duration {
+	switch {
+	case worker.mayPoll && worker.averageWait < busyWaitLimit:
+		return longPollDuration
+	case worker.mayPoll && worker.lastWait < busyWaitLimit:
+		return pollDuration
+	default:
+		return 0
+	}
 }
 
 func (worker *worker) tryRead() bool {
