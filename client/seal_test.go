@@ -87,6 +87,11 @@ func TestSealOfTreeWithSealedTreesAndOutsideLinks(t *testing.T) {
 		}
 	}
 
+	cold := dialSite(t, cluster, 1)
+	if info, err := cold.Stat(ctx, "/library"); err != nil || info.Mode() != fs.ModeDir|0o755 {
+		t.Errorf("stat of the root of a large manifest returned %v and error %v, expected a directory with mode 0755", info, err)
+	}
+
 	for number := range uint32(3) {
 		cluster.StopNode(cluster.GetConfig(1).GetSite(1).Nodes[number].Number)
 	}

@@ -363,7 +363,7 @@ func (x *Inode) GetIsDetached() bool {
 // Seal describes a sealed tree. A lease does not cover copy_sites and complete_sites.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The compressed Manifest is inline_manifest, or the concatenation of manifest_extents.
+	// The compressed Manifest is inline_manifest, or the concatenation of manifest_extents. The first then has only the root, without entries.
 	InlineManifest  []byte    `protobuf:"bytes,1,opt,name=inline_manifest,json=inlineManifest,proto3" json:"inline_manifest,omitempty"`
 	ManifestExtents []*Extent `protobuf:"bytes,2,rep,name=manifest_extents,json=manifestExtents,proto3" json:"manifest_extents,omitempty"`
 	NodeCount       uint64    `protobuf:"varint,3,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`

@@ -287,6 +287,9 @@ func (build *builder) storeManifest() (*pb.Seal, []*pb.Extent, error) {
 	var packs []*pack
 	if len(compressed) <= fragment.MaxInlineManifestLength {
 		seal.InlineManifest, compressed = compressed, nil
+	} else {
+		top := state.Encode(&pb.SealedNode{Inode: build.nodes[0].Inode})
+		seal.InlineManifest = getEncoder().EncodeAll(state.Encode(&pb.Manifest{Nodes: [][]byte{top}}), nil)
 	}
 	for data := range slices.Chunk(compressed, packBytes) {
 		packs = append(packs, &pack{build.cluster.NewExtent(), data})

@@ -54,13 +54,21 @@ type Node struct {
 
 // Load reads the manifest of root. readAll returns the concatenated bytes of extents.
 func Load(root *pb.Inode, readAll func(extents []*pb.Extent) ([]byte, error)) (*Tree, error) {
-	compressed := root.Seal.GetInlineManifest()
-	if extents := root.Seal.GetManifestExtents(); len(extents) > 0 {
-		var err error
-		if compressed, err = readAll(extents); err != nil {
-			return nil, err
-		}
+	extents := root.Seal.GetManifestExtents()
+	if len(extents) == 0 {
+		return LoadInline(root)
 	}
+	compressed, err := readAll(extents)
+	if err != nil {
+		return nil, err
+	}
+	return decodeTree(root, compressed)
+}
+
+// LoadInline returns the part of the tree that the fragment root holds. With manifest extents, that is only the root's attributes.
+func LoadInline(root *pb.Inode) (*Tree, error) { return decodeTree(root, root.Seal.GetInlineManifest()) }
+
+func decodeTree(root *pb.Inode, compressed []byte) (*Tree, error) {
 	manifest := new(pb.Manifest)
 	encoded, err := getDecoder().DecodeAll(compressed, nil)
 	if err == nil {

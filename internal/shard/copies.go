@@ -61,7 +61,6 @@ func (leader *Leader) serveCountPending(holder uint64) *pb.Reply {
 	if failure := leader.copyFailures[holder]; count.PendingBytes > 0 && failure.GetErrno() == uint32(syscall.ENOSPC) {
 		return failure.CloneVT()
 	}
-	leader.startOnce(lockCopyPending, leader.copyPendingExtents)
 	return &pb.Reply{Tree: count}
 }
 

@@ -26,7 +26,8 @@ type sealing struct {
 	// draftRefusals has the failure of the last query about each draft whose owner does not answer.
 	draftRefusals map[uint64]*pb.Reply
 	// copyFailures has the last failure of each holder that has pending references.
-	copyFailures map[uint64]*pb.Reply
+	copyFailures      map[uint64]*pb.Reply
+	hasResumedSealing bool
 }
 
 func newSealing() sealing {
@@ -66,13 +67,16 @@ func makeTreeMessage(id uint64, request *pb.TreeRequest) *pb.Message {
 	return &pb.Message{Class: pb.Class_CLASS_DEMAND, Fragment: id, Body: &pb.Message_TreeRequest{TreeRequest: request}}
 }
 
-// startSealingTasks resumes the stored work that no task is doing.
+// startSealingTasks looks for freezes and pending references only once. Those of this term start their own tasks.
 func (leader *Leader) startSealingTasks() {
+	if leader.startOnce(lockCompleteCopies, leader.completeCopies); leader.hasResumedSealing {
+		return
+	}
+	leader.hasResumedSealing = true
 	for _, draft := range leader.view.ListFreezingDrafts(0, math.MaxInt) {
 		leader.watchDraft(draft)
 	}
 	leader.startOnce(lockCopyPending, leader.copyPendingExtents)
-	leader.startOnce(lockCompleteCopies, leader.completeCopies)
 }
 
 // serveCreateDraft puts a sealed root at the owner of its source. That site can then end the freezes of
@@ -226,6 +230,7 @@ func (leader *Leader) proposeFreeze(caller *pb.Credentials, freeze *pb.FreezeTre
 	}
 	if reply == nil {
 		leader.proposeCommand(&pb.Command{Kind: &pb.Command_FreezeFragments{FreezeFragments: &pb.FreezeFragments{Request: freeze, Credentials: caller}}})
+		leader.watchDraft(freeze.Draft)
 	}
 	return reply
 }

@@ -42,6 +42,7 @@ func (leader *Leader) serveAddReferences(request *pb.Message, add *pb.AddReferen
 		return makeErrno(syscall.EINVAL)
 	}
 	if leader.changeReferences(&pb.ChangeReferences{Added: references, IsPending: add.IsDeferred}); add.IsDeferred {
+		leader.startOnce(lockCopyPending, leader.copyPendingExtents)
 		return new(pb.Reply)
 	}
 	return replyOrSuccess(leader.stageClaims(makeReferenceClaims(references), pb.Class_CLASS_MIGRATION))

@@ -125,11 +125,30 @@ func (volume *Volume) readView(ctx context.Context, id uint64, query session.Que
 			return session.View{}, err
 		}
 	}
-	tree, err := volume.loadTree(ctx, root)
+	load := volume.loadTree
+	if id == root && query.Name == "" && !query.List {
+		load = volume.loadTop
+	}
+	tree, err := load(ctx, root)
 	if err != nil {
 		return session.View{}, err
 	}
 	return volume.viewSealedNode(tree, id, query)
+}
+
+// loadTop returns a tree that has at least the attributes of root. "ls -l" of many snapshots must not fetch their manifests.
+func (volume *Volume) loadTop(ctx context.Context, root uint64) (*sealedtree.Tree, error) {
+	if tree := volume.trees.findTree(root); tree != nil {
+		return tree, nil
+	}
+	view, err := volume.session.Read(ctx, root, session.Query{IsExact: true})
+	if err != nil {
+		return nil, err
+	}
+	if len(view.Inode.Seal.GetManifestExtents()) > 0 {
+		return sealedtree.LoadInline(view.Inode)
+	}
+	return volume.loadTree(ctx, root)
 }
 
 // peekView is Session.Peek for any inode.
