@@ -87,15 +87,15 @@ func (r *sealRun) measureStep(name string, run func() error) (seconds float64, e
 	return r.report.Seconds[name], nil
 }
 
-// sumExtentBytes returns the size of all replicas at all sites.
-func (r *sealRun) sumExtentBytes(ctx context.Context) (byteCount uint64, err error) {
+// countExtentBytes returns the size of all replicas, by site index.
+func (r *sealRun) countExtentBytes(ctx context.Context) (byteCounts [2]uint64, err error) {
 	status, err := r.getStatus(ctx)
-	for _, site := range status.Sites {
+	for index, site := range status.Sites {
 		for _, node := range site.Nodes {
-			byteCount += node.ExtentBytes
+			byteCounts[index] += node.ExtentBytes
 		}
 	}
-	return byteCount, err
+	return byteCounts, err
 }
 
 func (r *sealRun) measureSeals(ctx context.Context) error {
@@ -114,22 +114,22 @@ func (r *sealRun) measureSeals(ctx context.Context) error {
 	for _, step := range []struct{ name, site, newPath string }{
 		{"snapshot", sourceSite, "/snapshot"}, {"snapshot_from_other_site", destinationSite, "/remote"}, {"seal", sourceSite, ""},
 	} {
-		bytesBefore, err := r.sumExtentBytes(ctx)
+		bytesBefore, err := r.countExtentBytes(ctx)
 		if err != nil {
 			return err
 		}
 		seconds, err := r.measureStep(step.name, func() error {
 			return r.newClient(step.site).Seal(ctx, r.set.root, client.SealOptions{As: step.newPath})
 		})
-		bytesAfter, sumErr := r.sumExtentBytes(ctx)
+		bytesAfter, sumErr := r.countExtentBytes(ctx)
 		if err != nil || sumErr != nil {
 			return errors.Join(err, sumErr)
 		}
-		addedBytes := (max(bytesAfter, bytesBefore) - bytesBefore) / 3
+		addedBytes := uint64(max(int64(bytesAfter[0]-bytesBefore[0]), int64(bytesAfter[1]-bytesBefore[1]), 0)) / 3
 		r.report.addTarget(fmt.Sprintf("%s takes at most %s for %d files", step.name, maxSealTime, sealTargetFileCount),
 			seconds <= maxSealTime.Seconds(), "%.2f s for %d files", seconds, len(r.set.files))
 		r.report.addPromise(step.name+" copies no extent", addedBytes <= inlineBytes+uint64(r.set.getFragmentCount())*maxManifestBytesPerFile,
-			"it stores %s, for %s of inline content", humanize.IBytes(addedBytes), humanize.IBytes(inlineBytes))
+			"no site stores over %s more, for %s of inline content", humanize.IBytes(addedBytes), humanize.IBytes(inlineBytes))
 	}
 	return nil
 }
@@ -190,7 +190,8 @@ func (r *sealRun) measureCopy(ctx context.Context) error {
 // waitForExtentBytes returns the size of all replicas once it is at most limit, or after reclamationTimeout.
 func (r *sealRun) waitForExtentBytes(ctx context.Context, limit uint64) (byteCount uint64, err error) {
 	for deadline := time.Now().Add(reclamationTimeout); ; {
-		if byteCount, err = r.sumExtentBytes(ctx); err != nil || byteCount <= limit || time.Now().After(deadline) || !sleepUntil(ctx, time.Now().Add(time.Second)) {
+		bySite, err := r.countExtentBytes(ctx)
+		if byteCount = bySite[0] + bySite[1]; err != nil || byteCount <= limit || time.Now().After(deadline) || !sleepUntil(ctx, time.Now().Add(time.Second)) {
 			return byteCount, err
 		}
 	}

@@ -66,7 +66,9 @@ func Load(root *pb.Inode, readAll func(extents []*pb.Extent) ([]byte, error)) (*
 }
 
 // LoadInline returns the part of the tree that the fragment root holds. With manifest extents, that is only the root's attributes.
-func LoadInline(root *pb.Inode) (*Tree, error) { return decodeTree(root, root.Seal.GetInlineManifest()) }
+func LoadInline(root *pb.Inode) (*Tree, error) {
+	return decodeTree(root, root.Seal.GetInlineManifest())
+}
 
 func decodeTree(root *pb.Inode, compressed []byte) (*Tree, error) {
 	manifest := new(pb.Manifest)

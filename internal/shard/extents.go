@@ -171,7 +171,8 @@ func (leader *Leader) serveAudit(request *pb.Message) *pb.Reply {
 }
 
 // decideVerdict decides what site does with an extent of inode, which is nil if it is not owned here.
-// An extent is kept if a command may still make site its owner.
+// An extent is kept if a command may still make site its owner. A sealed root keeps what it has references
+// to, whose claims have no fence.
 func (leader *Leader) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site uint32) pb.ExtentVerdict {
 	file, id := claim.File, fragment.GetExtentID(claim.Extent)
 	switch {
@@ -181,7 +182,7 @@ func (leader *Leader) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site
 		return pb.ExtentVerdict_EXTENT_VERDICT_FREE
 	case inode == nil:
 		return pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN
-	case leader.moves[file] != nil || leader.stagingCounts[id] > 0 || fragment.IsSealed(file):
+	case leader.moves[file] != nil || leader.stagingCounts[id] > 0 || fragment.IsSealed(file) && claim.Fence == 0:
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 	case inode.Writer != nil && inode.Writer.Fence == claim.Fence:
 		leader.watchIdleHolders(inode)

@@ -45,7 +45,13 @@ func (leader *Leader) serveAddReferences(request *pb.Message, add *pb.AddReferen
 		leader.startOnce(lockCopyPending, leader.copyPendingExtents)
 		return new(pb.Reply)
 	}
-	return replyOrSuccess(leader.stageClaims(makeReferenceClaims(references), pb.Class_CLASS_MIGRATION))
+	claims := makeReferenceClaims(references)
+	failure := leader.stageClaims(claims, pb.Class_CLASS_MIGRATION)
+	// A remote mount's site needs the packs that it wrote only until this one has them.
+	leader.suggestAudits(slices.DeleteFunc(slices.Clone(claims), func(claim *pb.ExtentClaim) bool {
+		return claim.Extent.Site == leader.config.Site || !fragment.IsSealed(claim.File)
+	}))
+	return replyOrSuccess(failure)
 }
 
 // stageExtents makes extents durable at this site, for the files of claims.
