@@ -71,8 +71,11 @@ type node struct {
 	// parentNodeID is the directory under which the kernel knows a directory.
 	parentNodeID uint64
 	directoryState
-	// missingNames has the negative dentries of a sealed directory.
+	// missingNames has the negative dentries of a sealed or detached directory.
 	missingNames map[string]struct{}
+	// detachedRoot, if not 0, is the node ID of a nameless directory above this node. That one lists its tree in detachedNodeIDs.
+	detachedRoot    uint64
+	detachedNodeIDs map[uint64]struct{}
 
 	pages pageState
 }

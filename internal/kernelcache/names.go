@@ -46,8 +46,9 @@ func (grant *Grant) AddLookup(name Name, child uint64, horizon clock.Instant, ca
 		}
 		return UnlimitedTimeout
 	}
+	var detachedRoot uint64
 	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
-		timeout = grant.addNameLocked(directory, name, child, horizon)
+		timeout, detachedRoot = grant.addNameLocked(directory, name, child, horizon), directory.detachedRoot
 		if record, isRecorded := directory.names[name.Name]; timeout == 0 && isRecorded {
 			record.isSuperseded = true
 			directory.names[name.Name] = record
@@ -55,6 +56,7 @@ func (grant *Grant) AddLookup(name Name, child uint64, horizon clock.Instant, ca
 			grant.cache.addRevalidation(directory, caller, record.grantedAt)
 		}
 	})
+	grant.cache.recordDetachedName(detachedRoot, name, child)
 	return timeout
 }
 
@@ -63,7 +65,11 @@ func (grant *Grant) AddListedName(name Name, child uint64, horizon clock.Instant
 	if grant.cache.isSealedName(name) {
 		return UnlimitedTimeout
 	}
-	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) { timeout = grant.addNameLocked(directory, name, child, horizon) })
+	var detachedRoot uint64
+	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
+		timeout, detachedRoot = grant.addNameLocked(directory, name, child, horizon), directory.detachedRoot
+	})
+	grant.cache.recordDetachedName(detachedRoot, name, child)
 	return timeout
 }
 

@@ -26,10 +26,15 @@ type dentryTable struct {
 // RecordDentry records that a reply resolves name to nodeID, a result of AddInode.
 func (cache *Cache) RecordDentry(name Name, nodeID uint64) {
 	table := &cache.dentries
-	if table.getNodeID(name) != nodeID {
-		table.mutex.Lock()
-		defer table.mutex.Unlock()
-		table.setLocked(name, nodeID)
+	previous := table.getNodeID(name)
+	if previous == nodeID {
+		return
+	}
+	table.mutex.Lock()
+	table.setLocked(name, nodeID)
+	table.mutex.Unlock()
+	if id := cache.GetFragmentID(previous); fragment.IsSealedRoot(cache.GetFragmentID(nodeID)) && fragment.IsDirectory(id) && !fragment.IsSealed(id) {
+		cache.trackDetachedTrees(previous)
 	}
 }
 
@@ -100,10 +105,14 @@ func (cache *Cache) ListReferenced(orphans []uint64) []uint64 {
 		time.Sleep(forgetDelay)
 	}
 	referenced := slices.DeleteFunc(known, cache.isForgotten)
-	for _, id := range referenced {
-		if fragment.IsSealedRoot(id) {
-			cache.dropSealedNames(ctx, id)
-		}
+	directories := slices.DeleteFunc(slices.Clone(referenced), func(id uint64) bool { return !fragment.IsDirectory(id) })
+	var roots []uint64
+	for _, id := range slices.DeleteFunc(slices.Clone(directories), fragment.IsSealed) {
+		roots = append(roots, cache.listNodeIDs(id)...)
+	}
+	cache.trackDetachedTrees(roots...)
+	for _, id := range directories {
+		cache.dropTreeNames(ctx, id)
 	}
 	return referenced
 }

@@ -15,7 +15,7 @@ func (cache *Cache) isSealedName(name Name) bool {
 	return fragment.IsSealed(cache.GetFragmentID(name.DirectoryNodeID))
 }
 
-// recordMissingName records a negative dentry of a sealed directory. The kernel does not report its eviction.
+// recordMissingName records a negative dentry of a sealed or detached directory. The kernel does not report its eviction.
 func (cache *Cache) recordMissingName(name Name) {
 	cache.updateNode(name.DirectoryNodeID, func(directory *node) {
 		if directory.missingNames == nil || len(directory.missingNames) >= maxNameCount {
@@ -25,10 +25,10 @@ func (cache *Cache) recordMissingName(name Name) {
 	})
 }
 
-// dropSealedNames removes the dentries below root, which has no name any more, unless a file of its tree is open. Each
+// dropTreeNames removes the dentries below root, which has no name any more, unless a file of its tree is open. Each
 // keeps the root's inode, and so the tree's space. Dropping the root's own dentry has reached only those unused at that time.
-func (cache *Cache) dropSealedNames(ctx context.Context, root uint64) {
-	nodeIDs := cache.selectNodeIDs(func(id uint64) bool { return fragment.IsSealed(id) && fragment.GetSealedRoot(id) == root })
+func (cache *Cache) dropTreeNames(ctx context.Context, root uint64) {
+	nodeIDs := cache.listTreeNodeIDs(root)
 	if slices.ContainsFunc(nodeIDs, cache.IsOpen) {
 		return
 	}
