@@ -57,6 +57,7 @@ The history check found these once all system calls were in it.
 | `splice` returned zeros for a block that its own mount was appending | First taken for a stall beyond the 1 ms that a local append waited. But no stall is needed: between the write and its reply, the second lookup of a READ can store the new size over the old padded page. | A hook under the write lease drops that page and waits 20 ms before the write takes effect. Short READs and lookups wait for its reply. |
 | `EIO` from `splice`, during an append of the same mount | A lookup of the old size was still waiting to zero the page. | The same hook waits for the lookups. |
 | `SIGBUS` without a cut | During a mutation of the mount, attributes have no horizon, so every lookup was ignored, which counted as a truncation. | Lookups use the kept lease. Only an unfinished truncation ends the wait. |
+| An io_uring `RWF_APPEND` overwrote a saved append, twice in 160,000 operations | The kernel had read the size before a recall, and the WRITE arrived after the marker, so it passed for a `pwrite`. | The last 16 sizes are kept. `fuse_direct_IO` blocks its caller only for a write past the cached size, so `/proc/TID/wchan` tells which size the kernel saw. |
 | Calls of 10 to 16 s | See below. | |
 | A position above 2^61 after each append, for good | Nothing but a read replaced the marker. | A file with an `O_APPEND` handle fetches its size after each recall. |
 
