@@ -145,6 +145,8 @@ type leaseWait struct {
 	file         uint64
 	start        instant
 	attemptCount int
+	// isWithheld states that an ordinary read is unlikely to get a lease.
+	isWithheld bool
 	// onDemand, if not nil, precedes each call of AcquireReadLease.
 	onDemand func()
 	// result is not nil while a requestLease of waitForLease is running.
@@ -184,13 +186,14 @@ func (wait *leaseWait) requestLease(ctx context.Context) error {
 	switch horizon := cache.backend.GetLeaseHorizon(wait.file); {
 	case horizon.Sub(clock.Now()) > expiryMargin:
 		return nil
-	case horizon == 0 && wait.attemptCount == 1: // An ordinary read is shared with other mounts, and delays no writer.
+	case horizon == 0 && wait.attemptCount == 1 && !wait.isWithheld: // An ordinary read is shared with other mounts, and delays no writer.
 		_, err := cache.backend.GetAttributes(ctx, wait.file)
 		return err
 	default:
 		if wait.onDemand != nil {
 			wait.onDemand()
 		}
+		defer cache.updateNode(wait.file, func(node *node) { node.pages.demandedAt = getNow() })
 		return cache.backend.AcquireReadLease(ctx, wait.file)
 	}
 }

@@ -39,8 +39,11 @@ type fill struct {
 // for a lease that is withheld, it calls prefetch once, on another goroutine.
 func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, read ReadFunc, prefetch func(), buffer []byte, offset uint64) (int, error) {
 	current := &fill{byteRange: byteRange{offset, offset + uint64(len(buffer))}, wakeup: make(chan struct{}, 1)}
-	cache.updateNode(file, func(node *node) { node.pages.fills = append(node.pages.fills, current) })
 	wait := cache.beginLeaseWait(file)
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		pages.fills, wait.isWithheld = append(pages.fills, current), pages.demandedAt != 0 && wait.start < pages.demandedAt.addDuration(contentionDuration)
+	})
 	for wait.onDemand = sync.OnceFunc(func() { go prefetch() }); ; {
 		length, err := cache.attemptFill(ctx, file, thread, current, func() (int, volume.Attributes, error) { return read(ctx, buffer, offset) }, wait.start)
 		if errors.Is(err, errNotCovered) {

@@ -28,6 +28,8 @@ type pageState struct {
 	filledAt instant
 	// priorityUntil is when the READ requests after one that has waited stop delaying writers.
 	priorityUntil instant
+	// demandedAt is when a request last had to demand a lease.
+	demandedAt instant
 
 	// horizon is the end of the lease that covers the pages and the size while userCount is not 0. It is 0
 	// once they are revoked. checkAt is when checkLease next runs, or 0.

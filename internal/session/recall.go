@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/lease"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -39,15 +40,36 @@ func (shard *shard) receiveRecalls(node uint32, message *pb.Recalls) {
 	message.Recalls = slices.DeleteFunc(message.Recalls, func(recall *pb.LeaseStamp) bool {
 		wait := shard.session.handler.GetRecallWait(recall.Fragment)
 		if wait != nil {
+			shard.mutex.Lock()
+			defer shard.mutex.Unlock()
+			shard.delayedRecalls = append(shard.delayedRecalls, recall)
 			go func() {
 				wait()
 				shard.applyRecalls(node, &pb.Recalls{Session: message.Session, Recalls: []*pb.LeaseStamp{recall}})
+				shard.mutex.Lock()
+				defer shard.mutex.Unlock()
+				shard.delayedRecalls = slices.DeleteFunc(shard.delayedRecalls, func(other *pb.LeaseStamp) bool { return other == recall })
 			}()
 		}
 		return wait != nil
 	})
 	if isReset || len(message.Recalls) > 0 {
 		shard.applyRecalls(node, message)
+	}
+}
+
+// skipRenewalLocked removes a renewal that repeats a delayed recall, as if it had been lost. Of two heartbeats in a row, one renews.
+func (shard *shard) skipRenewalLocked(reply *pb.Reply) {
+	if reply.Renewal == nil {
+		return
+	}
+	isRepeated := slices.ContainsFunc(shard.delayedRecalls, func(delayed *pb.LeaseStamp) bool {
+		return slices.ContainsFunc(reply.Renewal.Recalls, func(recall *pb.LeaseStamp) bool { return recall.Fragment == delayed.Fragment })
+	})
+	if now := clock.Now(); isRepeated && now.Sub(shard.lastRenewal) < 3*lease.RenewalInterval/2 {
+		reply.Renewal = nil
+	} else {
+		shard.lastRenewal = now
 	}
 }
 

@@ -24,8 +24,8 @@ const (
 
 // Handler receives the events of a Session.
 type Handler interface {
-	// GetRecallWait must not block. Unless it returns nil, the lease on id stays in use until wait returns or a
-	// heartbeat's reply repeats the recall.
+	// GetRecallWait must not block. Unless it returns nil, the lease on id stays in use until wait returns, which
+	// must take at most lease.RenewalInterval.
 	GetRecallWait(id uint64) (wait func())
 	// InvalidateFragments and InvalidateShard return once the caches below the session are invalid.
 	// The session has already stopped serving the leases.

@@ -258,7 +258,11 @@ func TestLeaseIsServedUntilTheHandlerPermitsItsRecall(t *testing.T) {
 
 	permitted := make(chan struct{})
 	site.recallWait.Store(new(func() { <-permitted }))
-	site.sendRecalls(testSession, &pb.LeaseStamp{Fragment: testFile, Stamp: 2})
+	recall := &pb.LeaseStamp{Fragment: testFile, Stamp: 2}
+	site.sendRecalls(testSession, recall)
+	for _, repeated := range [][]*pb.LeaseStamp{nil, {recall}} {
+		site.sendReply(receivedMessage{new(pb.Message), 1}, &pb.Reply{Session: testSession, Renewal: &pb.Renewal{Recalls: repeated}})
+	}
 	site.requireNoAck()
 	if _, isCached := site.session.Peek(testFile, Query{}); !isCached {
 		t.Error("the lease is not served during the handler's wait")

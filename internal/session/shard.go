@@ -47,6 +47,10 @@ type shard struct {
 	// usage waits for the next heartbeat.
 	usage []*pb.Usage
 
+	// delayedRecalls are those for which the Handler still waits. lastRenewal is when a renewal was last accepted.
+	delayedRecalls []*pb.LeaseStamp
+	lastRenewal    clock.Instant
+
 	invalidations invalidationTable
 	fetches       fetchTable
 }
@@ -170,6 +174,7 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 	if pending != nil {
 		shard.removeRequestLocked(pending, reply)
 	}
+	shard.skipRenewalLocked(reply)
 	shard.startInvalidationLocked(node, reply.Session, shard.cache.Accept(shard.address.Site, reply), false)
 	if pending != nil {
 		pending.reply <- reply
