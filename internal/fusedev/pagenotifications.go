@@ -32,3 +32,8 @@ func (device *Device) HasPageNotification(nodeID uint64) bool {
 	defer counter.mutex.Unlock()
 	return counter.counts[nodeID] > 0
 }
+
+// BeginPageDrop makes HasPageNotification true until finish, for a system call of this process that drops the pages of an inode.
+func (device *Device) BeginPageDrop(nodeID uint64) (finish func()) {
+	return device.pageNotifications.addNotification(nodeID)
+}

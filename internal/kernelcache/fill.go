@@ -40,10 +40,16 @@ type fill struct {
 func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, read ReadFunc, prefetch func(), buffer []byte, offset uint64) (int, error) {
 	current := &fill{byteRange: byteRange{offset, offset + uint64(len(buffer))}, wakeup: make(chan struct{}, 1)}
 	wait := cache.beginLeaseWait(file)
+	var refusal error
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		pages.fills, wait.isWithheld = append(pages.fills, current), pages.demandedAt != 0 && wait.start < pages.demandedAt.addDuration(contentionDuration)
+		if refusal = pages.refused.takeRepeatedError(current, thread); refusal == nil {
+			pages.fills, wait.isWithheld = append(pages.fills, current), pages.demandedAt != 0 && wait.start < pages.demandedAt.addDuration(contentionDuration)
+		}
 	})
+	if refusal != nil {
+		return 0, refusal
+	}
 	for wait.onDemand = sync.OnceFunc(func() { go prefetch() }); ; {
 		length, err := cache.attemptFill(ctx, file, thread, current, func() (int, volume.Attributes, error) { return read(ctx, buffer, offset) }, wait.start)
 		if errors.Is(err, errNotCovered) {
@@ -53,7 +59,10 @@ func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, r
 			}
 		}
 		if err != nil {
-			cache.updateNode(file, func(node *node) { node.pages.removeFill(current) })
+			cache.updateNode(file, func(node *node) {
+				node.pages.removeFill(current)
+				node.pages.recordRefusal(current, thread, err)
+			})
 		}
 		return length, err
 	}
@@ -121,6 +130,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 func (pages *pageState) commitFill(committed *fill, fileSize uint64, thread uint32) {
 	pages.removeFill(committed)
 	if pages.mayExist, pages.filledAt = true, getNow(); committed.waitingSince != 0 {
+		pages.waitedFill.start, pages.waitedFill.end = committed.waitingSince, pages.filledAt
 		pages.priorityUntil = max(pages.priorityUntil, pages.filledAt+min(pages.filledAt-committed.waitingSince, instant(fillTimeout)))
 	}
 	if fileSize >= committed.end {

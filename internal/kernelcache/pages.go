@@ -26,6 +26,9 @@ type pageState struct {
 	// fills are the READ requests that have locked pages and no result yet. The latest got one at filledAt.
 	fills    []*fill
 	filledAt instant
+	refused  *refusedFill
+	// waitedFill is the duration of the latest that had to wait.
+	waitedFill struct{ start, end instant }
 	// priorityUntil is when the READ requests after one that has waited stop delaying writers.
 	priorityUntil instant
 	// demandedAt is when a request last had to demand a lease.

@@ -48,7 +48,7 @@ type sizeState struct {
 	marker uint64
 	// formerSizes are the latest that a marker replaced, and the ends of writes that began at one. A write takes
 	// its offset before it waits for a READ, so it can arrive after several changes.
-	formerSizes []uint64
+	formerSizes []formerSize
 	// The lookups of lowerSize have been ignored mismatchCount times in a row, first at mismatchedAt.
 	mismatchCount int
 	mismatchedAt  instant
@@ -66,7 +66,7 @@ type sizeState struct {
 	markTimer    *time.Timer
 
 	// hasLastPage states that the kernel may have a page that is padded with zeros. isLastPageIdle states
-	// that the only handle is still being opened, so no thread holds that page.
+	// that the only handle is still being opened, so no thread holds that page or has read the size.
 	hasLastPage, isLastPageIdle bool
 	// paddedSize is the lowest file size at which such a page was filled.
 	paddedSize uint64
@@ -108,9 +108,15 @@ func (size *sizeState) recordWrite(end uint64, isWrong bool) {
 	}
 }
 
+type formerSize struct {
+	value      uint64
+	replacedAt instant
+}
+
 func (size *sizeState) addFormerSize(value uint64) {
 	const maxCount = 16
-	if size.formerSizes = append(size.formerSizes, value); len(size.formerSizes) > maxCount {
+	size.formerSizes = slices.DeleteFunc(size.formerSizes, func(former formerSize) bool { return former.value == value })
+	if size.formerSizes = append(size.formerSizes, formerSize{value, getNow()}); len(size.formerSizes) > maxCount {
 		size.formerSizes = slices.Delete(size.formerSizes, 0, 1)
 	}
 }
@@ -270,7 +276,7 @@ func (cache *Cache) markSize(file uint64) {
 	var marker uint64
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
-		if marker = max(size.marker, SizeMarker); size.announced < SizeMarker {
+		if marker = max(size.marker, SizeMarker); size.announced < SizeMarker && !size.isLastPageIdle {
 			size.addFormerSize(size.announced)
 		}
 		size.announced, size.marker, size.isMarked, size.markedAt = marker, marker, true, getNow()

@@ -38,10 +38,12 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 		node.pages.writeCount++
 		size.misplacedAt = 0 // The inode's lock has ordered this write after that one.
 		write.IsAtMarker, write.isAtEnd, write.recallCount = size.markedAt != 0 && isMarker(kernelOffset), kernelOffset == size.announced, node.pages.recallCount
-		if write.MayBeAtEnd = write.isAtEnd; !write.isAtEnd && slices.Contains(size.formerSizes, kernelOffset) {
-			write.MayBeAtEnd, write.followsMarker = true, getNow() < size.markedAt.addDuration(settleDuration)
-			// A READ that it has waited for has replaced the marker.
-			write.mayPrecedeGrowth = size.announced >= write.maxEnd || size.announced > kernelOffset && getNow() < node.pages.filledAt.addDuration(ReplyMargin)
+		index := slices.IndexFunc(size.formerSizes, func(former formerSize) bool { return former.value == kernelOffset })
+		if write.MayBeAtEnd = write.isAtEnd; !write.isAtEnd && index >= 0 {
+			settleTime, waited := size.formerSizes[index].replacedAt.addDuration(settleDuration), node.pages.waitedFill
+			write.MayBeAtEnd, write.followsMarker = true, getNow() < settleTime
+			// It may have been behind a READ since then, which has replaced the marker with any size.
+			write.mayPrecedeGrowth = size.announced >= write.maxEnd || waited.end != 0 && waited.start < settleTime && getNow() < waited.end.addDuration(ReplyMargin)
 		}
 	})
 	if isAppend || write.MayBeAtEnd {

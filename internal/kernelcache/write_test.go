@@ -2,6 +2,7 @@ package kernelcache
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"syscall"
@@ -86,5 +87,22 @@ func TestShortReadThatOverlapsAnAppendIsRepeated(t *testing.T) {
 	})
 	if length != 110 {
 		t.Errorf("the page has %d bytes and padding, expected 110", length)
+	}
+}
+
+func TestRepeatedPageFaultIsRefusedWithoutARequest(t *testing.T) {
+	file := openLeasedFile(100)
+	requestCount := 0
+	for range 2 * refusalCycle {
+		_, err := file.cache.FillPages(t.Context(), file.id, 1, func(context.Context, []byte, uint64) (int, volume.Attributes, error) {
+			requestCount++
+			return 0, volume.Attributes{}, syscall.EHOSTUNREACH
+		}, func() {}, make([]byte, 4096), 0)
+		if !errors.Is(err, syscall.EHOSTUNREACH) {
+			t.Errorf("the READ returned %v, expected EHOSTUNREACH", err)
+		}
+	}
+	if requestCount != refusalCycle {
+		t.Errorf("%d of %d READs made a request, expected half", requestCount, 2*refusalCycle)
 	}
 }

@@ -21,6 +21,8 @@ import (
 type Contention struct {
 	// DemandDelay, if not 0, is the duration of AcquireReadLease, without which a file gets no new lease.
 	DemandDelay time.Duration
+	// StoreDelay is how long the stores of a mapping wait for the write lease.
+	StoreDelay time.Duration
 	// IsMutating gives attributes no horizon although the lease is kept, as during a mutation of this mount.
 	IsMutating bool
 }
@@ -29,6 +31,33 @@ func (daemon *Daemon) SetContention(contention Contention, _ *bool) error {
 	daemon.backend.mutex.Lock()
 	defer daemon.backend.mutex.Unlock()
 	daemon.backend.contention = contention
+	return nil
+}
+
+// lookupCounter counts the calls of LookUpFile in progress.
+type lookupCounter struct {
+	kernelcache.Backend
+	count *atomic.Int64
+}
+
+func (counter lookupCounter) LookUpFile(file uint64, onReply func(uint64)) (uint64, error) {
+	counter.count.Add(1)
+	defer counter.count.Add(-1)
+	return counter.Backend.LookUpFile(file, onReply)
+}
+
+// WaitForLookups keeps the lease of every file meanwhile, so that no page is dropped.
+func (daemon *Daemon) WaitForLookups(timeout time.Duration, _ *bool) error {
+	for deadline := time.Now().Add(timeout); daemon.lookupCount.Load() > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%d lookups are in progress after %v, expected none", daemon.lookupCount.Load(), timeout)
+		}
+		daemon.backend.mutex.Lock()
+		for id := range daemon.backend.files {
+			daemon.backend.getHorizonLocked(id)
+		}
+		daemon.backend.mutex.Unlock()
+	}
 	return nil
 }
 
@@ -71,6 +100,26 @@ func TestLastPageIsReadWhileAMutationOfThisMountWaits(t *testing.T) {
 	mount.callDaemon("SetContention", Contention{IsMutating: true})
 	data, err := readWithSendfile(file, 100, 0)
 	expectBytes(t, "sendfile", data, err, "content")
+}
+
+func TestLoweringTheSizeDoesNotWaitForTheLeaseOfADirtyPage(t *testing.T) {
+	t.Parallel()
+	const storeDelay = 5 * time.Second
+	pageSize := os.Getpagesize()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", "old")
+	file := mount.openFile("file", os.O_RDWR)
+	mount.writeRemotely("file", strings.Repeat("x", 1<<20))
+	time.Sleep(memoryLeaseDuration) // The new size is stored only after the old timeout.
+	mapping, err := unix.Mmap(int(file.Fd()), 0, pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	checkError(t, err)
+	mount.callDaemon("SetContention", Contention{StoreDelay: storeDelay})
+	mapping[0] = 'y' // A full page leaves the marker in place.
+	if size, err := file.Seek(0, io.SeekEnd); err != nil || size != 1<<20 {
+		t.Errorf("SEEK_END returned %d and error %v, expected %d", size, err, 1<<20)
+	}
+	mount.callDaemon("WaitForLookups", storeDelay/2)
+	checkError(t, unix.Munmap(mapping))
 }
 
 func TestCallOfManyReadsDoesNotQueueBehindWritersForEach(t *testing.T) {

@@ -48,6 +48,7 @@ func TestMain(m *testing.M) {
 
 // Daemon is the RPC service of the process that serves the mount.
 type Daemon struct {
+	lookupCount atomic.Int64
 	*fusedev.Device
 	backend       *memoryBackend
 	fs            *fileSystem
@@ -96,6 +97,7 @@ func runDaemon(mountPoint string) error {
 	mount.cache = kernelcache.New(daemon, slog.Default())
 	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}, horizons: map[uint64]clock.Instant{}}
 	daemon.fs = newFileSystem(mount, daemon.backend)
+	mount.cache.SetBackend(lookupCounter{cacheBackend{daemon.backend, daemon.fs}, &daemon.lookupCount})
 	if err := rpc.Register(daemon); err != nil {
 		return err
 	}

@@ -93,6 +93,8 @@ type cacheBackend struct {
 
 func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (kernelSize uint64, err error) {
 	fs := backend.fs
+	// The lookup writes dirty pages back, and a recall waits for it. So that write must not wait for a lease.
+	defer fs.device.BeginPageDrop(file)()
 	var fetchErr atomic.Pointer[error]
 	name, removeName := fs.internalNames.addName(func(request request) error {
 		var attributes volume.Attributes

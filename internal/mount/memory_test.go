@@ -265,6 +265,10 @@ func (file *memoryFile) Append(ctx context.Context, data []byte) (uint64, error)
 }
 
 func (file *memoryFile) ApplyPatch(_ context.Context, patch filebuffer.Patch) error {
+	file.backend.mutex.Lock()
+	delay := file.backend.contention.StoreDelay
+	file.backend.mutex.Unlock()
+	time.Sleep(delay)
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()
