@@ -23,6 +23,9 @@ const (
 	settleDelay     = 1500 * time.Millisecond
 	publishInterval = 200 * time.Millisecond
 	tileLength      = 64 * kibibyte
+	// The reads of repeatedShapeName are made at the writing site first, handoverDelay earlier.
+	repeatedShapeName = "tiles"
+	handoverDelay     = 5 * time.Second
 	// partialShare is the share of each large file that the partial readers read.
 	partialShare = 0.03
 )
@@ -83,7 +86,8 @@ var (
 		{"mmap", treeLayout{[]int{3, 4}, 1200, 4 * kibibyte, 4 * mebibyte}, shapeRead.readMappings},
 		{"tenth", treeLayout{[]int{5, 10}, 5000, kibibyte, mebibyte}, shapeRead.readTenth},
 		{"heads", textureLayout, shapeRead.readHeads},
-		{"tiles", textureLayout, shapeRead.readTiles},
+		{"tiles-unseen", textureLayout, shapeRead.readTiles},
+		{repeatedShapeName, textureLayout, shapeRead.readTiles},
 		{"published", treeLayout{[]int{200}, 10_000, 64, 16 * kibibyte}, shapeRead.readWhilePublishing},
 	}
 )
@@ -137,7 +141,8 @@ func (l Launcher) RunShapes(ctx context.Context, options SuiteOptions) (*SuiteRe
 			if !options.isSelected(s.name) {
 				continue
 			}
-			random := rand.New(rand.NewPCG(options.Seed, uint64(index)))
+			source := rand.NewPCG(options.Seed, uint64(index))
+			random := rand.New(source)
 			read := shapeRead{
 				tree: options.scaleLayout(s.layout).buildTree(options.Seed, random), random: random,
 				root: e.getPath(destinationSite, 1, s.name), sourceRoot: e.getPath(sourceSite, 1, s.name),
@@ -147,6 +152,13 @@ func (l Launcher) RunShapes(ctx context.Context, options SuiteOptions) (*SuiteRe
 			}
 			if err := read.tree.writeFiles(ctx, read.sourceRoot); err != nil {
 				return fmt.Errorf("write %s: %w", s.name, err)
+			}
+			if s.name == repeatedShapeName {
+				earlier := shapeRead{tree: read.tree, random: rand.New(new(*source)), root: read.sourceRoot}
+				if _, err := s.read(earlier, ctx); err != nil {
+					return fmt.Errorf("read %s at its own site: %w", s.name, err)
+				}
+				time.Sleep(handoverDelay)
 			}
 			result, err := e.measureCase(s.name, func() (int64, error) { return s.read(read, ctx) })
 			if err != nil {

@@ -20,8 +20,9 @@ func newBenchShapesCommand() *cobra.Command {
   huge       one thread reads one file of 1 GiB
   mmap       16 threads read a whole tree through mmap
   tenth      16 threads read a tenth of the directories
-  heads, tiles
+  heads, tiles-unseen
              16 threads read 3% of each large file: its start, or random tiles of 64 KiB
+  tiles      the same tiles, after they have been read at the writing site
   published  every site reads a library that vancouver publishes to five times a second`,
 		bench.ListShapeNames(), bench.Launcher.RunShapes)
 }

@@ -41,8 +41,6 @@ type Options struct {
 	// read a local file 1.4 times as fast. It is off because each page fault of a mapping then reads that
 	// much too. Set it on hosts that stream large files (journal/read-path.md).
 	ReadAheadKiB uint32
-	// HasColocation lets a worker serve a lone caller on that caller's processor (colocation.go).
-	HasColocation bool
 	// Capabilities are the fuse.CAP_* bits to enable where the kernel offers them.
 	Capabilities uint64
 }
@@ -60,8 +58,7 @@ type Device struct {
 	// capabilities is the result of the INIT exchange.
 	capabilities uint64
 	// pageLimit is the number of pages and buffer segments that one request can have.
-	pageLimit     int
-	hasColocation bool
+	pageLimit int
 	// orderStates has the *orderState of each worker as a key.
 	orderStates       sync.Map
 	pageNotifications notificationCounter
@@ -84,7 +81,7 @@ func Mount(mountPoint string, options Options) (*Device, error) {
 		return nil, err
 	}
 	// descriptor is still blocking, so NewFile keeps it out of the runtime's epoll set.
-	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint, pageLimit: pageLimit, hasColocation: options.HasColocation}
+	device := &Device{file: os.NewFile(uintptr(descriptor), devicePath), descriptor: descriptor, mountPoint: mountPoint, pageLimit: pageLimit}
 	if err := device.initializeConnection(options); err != nil {
 		return nil, errors.Join(err, device.Close(), DetachMountPoint(mountPoint))
 	}

@@ -23,21 +23,15 @@ func (worker *worker) writeReply(errno syscall.Errno, parts [][]byte) {
 	for _, part := range parts {
 		worker.appendPart(header, part)
 	}
-	isQuick := header.Length <= smallReplySize && !worker.colocation.isActive
-	if isQuick {
+	isSmall := header.Length <= smallReplySize
+	if isSmall {
 		worker.readerCount.Add(1)
 	}
-	if worker.colocation.isActive {
-		worker.seenColocatedCount = worker.colocatedCount.Add(1)
-		errno = writeAsIdleThread(request.descriptor, worker.iovecs)
-	} else {
-		_, _, errno = unix.Syscall(unix.SYS_WRITEV, uintptr(request.descriptor), uintptr(unsafe.Pointer(&worker.iovecs[0])), uintptr(len(worker.iovecs)))
-	}
-	if errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(request.descriptor), uintptr(unsafe.Pointer(&worker.iovecs[0])), uintptr(len(worker.iovecs))); errno != 0 {
 		worker.checkReply(errno)
 	}
 	clear(worker.iovecs)
-	if !isQuick {
+	if !isSmall {
 		worker.readerCount.Add(1)
 	}
 }

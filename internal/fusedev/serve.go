@@ -32,12 +32,6 @@ const (
 	// A reader polls for pollDuration before it sleeps, if its previous wait was below busyWaitLimit.
 	pollDuration  = 50 * time.Microsecond
 	busyWaitLimit = 200 * time.Microsecond
-	// It polls for longPollDuration while the moving average of its waits, each at most maxCountedWait, is below busyWaitLimit.
-	longPollDuration  = 250 * time.Microsecond
-	maxCountedWait    = time.Millisecond
-	averagedWaitCount = 8
-	// While a worker shares its caller's processor, the others check the device every standbyInterval, so that no request wakes them.
-	standbyInterval = 200 * time.Microsecond
 	// parkTimeout is how long an unneeded worker keeps its buffers.
 	parkTimeout = 10 * time.Second
 )
@@ -61,22 +55,16 @@ type server struct {
 	readerCount, workerCount atomic.Int32
 	// parkedCount is the part of workerCount that is parked. startCount numbers the workers.
 	parkedCount, startCount atomic.Int32
-	// colocatedCount counts the replies of workers on their caller's processor.
-	colocatedCount atomic.Uint32
-	mayColocate    bool
 }
 
 type worker struct {
 	*server
 	request Request
 	// backlog counts the consecutive requests that needed no wait.
-	backlog               int
-	lastWait, averageWait time.Duration
-	order                 orderState
-	colocation            colocation
-	// seenColocatedCount is colocatedCount at the latest own such reply or standby.
-	seenColocatedCount uint32
-	iovecs             []unix.Iovec
+	backlog  int
+	lastWait time.Duration
+	order    orderState
+	iovecs   []unix.Iovec
 }
 
 // Serve passes requests to handle, concurrently, until the file system is unmounted or ctx ends.
@@ -96,7 +84,7 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 	coreShare := runtime.GOMAXPROCS(0) / coresPerReader
 	server := &server{
 		device: device, handle: handle, waiters: waiters, unpark: make(chan struct{}),
-		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), mayPoll: coreShare > 0, mayColocate: coreShare > 0 && device.hasColocation && canLeaveIdlePolicy(),
+		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), mayPoll: coreShare > 0,
 		interrupts: interruptTable{cancels: map[uint64]context.CancelFunc{}},
 	}
 	server.ctx, server.stop = context.WithCancelCause(ctx)
@@ -159,9 +147,7 @@ func (worker *worker) serveRequest(request *Request) {
 	if worker.workerCount.Load() > maxBufferCount {
 		request.releaseInputBuffer()
 	}
-	if worker.stopReading(); worker.mayColocate {
-		worker.colocation.recordRequest(request.Pid, worker.lastWait)
-	}
+	worker.stopReading()
 	errno := worker.handle(request)
 	worker.order.finishRequest()
 	if errno != 0 {
@@ -196,7 +182,6 @@ func (worker *worker) parkIfAbove(limit int32) bool {
 }
 
 func (worker *worker) waitUntilUnparked() bool {
-	worker.colocation.leaveProcessor()
 	worker.parkedCount.Add(1)
 	defer worker.parkedCount.Add(-1)
 	select {
@@ -211,9 +196,6 @@ func (worker *worker) waitUntilUnparked() bool {
 // receiveRequest fills worker.request. It returns false if the worker must exit.
 func (worker *worker) receiveRequest() bool {
 	if worker.tryRead() {
-		if worker.lastWait = 0; worker.colocation.isActive {
-			return true
-		}
 		// Workers in handlers count too. Most are readers again before another could be woken.
 		if worker.backlog++; worker.backlog%backlogThreshold == 0 && worker.workerCount.Load()-worker.parkedCount.Load() < worker.readerLimit {
 			worker.addReader()
@@ -221,25 +203,16 @@ func (worker *worker) receiveRequest() bool {
 		return true
 	}
 	worker.backlog = 0
-	pollLimit := worker.getPollLimit()
+	isBusy := worker.mayPoll && worker.lastWait < busyWaitLimit
 	for start := time.Now(); worker.ctx.Err() == nil; {
-		isPolling := time.Since(start) < pollLimit
-		if !isPolling {
-			worker.colocation.leaveProcessor()
-		}
-		switch colocatedCount := worker.colocatedCount.Load(); {
-		case isPolling:
+		switch {
+		case isBusy && time.Since(start) < pollDuration:
 			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		case worker.readerCount.Load() > idleReaderCount:
 			if !worker.parkIfAbove(idleReaderCount) {
 				return false
 			}
-			if start = time.Now(); worker.mayPoll {
-				pollLimit = pollDuration
-			}
-		case colocatedCount != worker.seenColocatedCount:
-			worker.seenColocatedCount = colocatedCount
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(standbyInterval))), nil) // A signal only shortens it.
+			isBusy, start = worker.mayPoll, time.Now()
 		default:
 			if err := worker.waiters.waitForRequest(); err != nil {
 				worker.stop(err)
@@ -247,22 +220,10 @@ func (worker *worker) receiveRequest() bool {
 		}
 		if worker.tryRead() {
 			worker.lastWait = time.Since(start)
-			worker.averageWait += (min(worker.lastWait, maxCountedWait) - worker.averageWait) / averagedWaitCount
 			return true
 		}
 	}
 	return false
-}
-
-func (worker *worker) getPollLimit() time.Duration {
-	switch {
-	case worker.mayPoll && worker.averageWait < busyWaitLimit:
-		return longPollDuration
-	case worker.mayPoll && worker.lastWait < busyWaitLimit:
-		return pollDuration
-	default:
-		return 0
-	}
 }
 
 func (worker *worker) tryRead() bool {

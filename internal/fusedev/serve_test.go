@@ -3,10 +3,8 @@ package fusedev
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,44 +14,31 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// serveStatfs returns a mount point whose statfs calls onRequest and fails with EDOM.
-func serveStatfs(t testing.TB, options Options, onRequest func()) string {
-	mountPoint := t.TempDir()
-	options.Source = "test"
-	device, err := Mount(mountPoint, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	result := make(chan error, 1)
-	go func() {
-		result <- device.Serve(t.Context(), func(request *Request) syscall.Errno {
-			if request.Opcode != OpStatfs {
-				return unix.ENOSYS
-			}
-			onRequest()
-			return unix.EDOM
-		})
-	}()
-	t.Cleanup(func() {
-		if err := errors.Join(<-result, device.Unmount(), device.Close()); err != nil {
-			t.Error(err)
-		}
-	})
-	return mountPoint
-}
-
 // Each handler waits for the last request, as one in a notification waits for a READ.
 func TestRequestsAreReadWhileAnyNumberOfHandlersBlock(t *testing.T) {
 	const callerCount = 1500
+	mountPoint := t.TempDir()
+	device, err := Mount(mountPoint, Options{Source: "test"})
+	if err != nil {
+		t.Fatal(err)
+	}
 	arrivals, finishArrivals := context.WithTimeout(t.Context(), 20*time.Second)
 	defer finishArrivals()
 	var arrivalCount atomic.Int32
-	mountPoint := serveStatfs(t, Options{}, func() {
-		if arrivalCount.Add(1) == callerCount {
-			finishArrivals()
-		}
-		<-arrivals.Done()
-	})
+	serving, stopServing := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() {
+		result <- device.Serve(serving, func(request *Request) syscall.Errno {
+			if request.Opcode != OpStatfs {
+				return unix.ENOSYS
+			}
+			if arrivalCount.Add(1) == callerCount {
+				finishArrivals()
+			}
+			<-arrivals.Done()
+			return unix.EDOM
+		})
+	}()
 	var callers sync.WaitGroup
 	for range callerCount {
 		callers.Go(func() {
@@ -66,25 +51,9 @@ func TestRequestsAreReadWhileAnyNumberOfHandlersBlock(t *testing.T) {
 	if errors.Is(arrivals.Err(), context.DeadlineExceeded) {
 		t.Errorf("fewer than %d requests were in handlers at once", callerCount)
 	}
-}
-
-// BenchmarkSequentialRequests needs an idle machine, and root for colocation. pause is the caller's work between its requests.
-func BenchmarkSequentialRequests(b *testing.B) {
-	for _, pause := range []time.Duration{0, 100 * time.Microsecond} {
-		for _, hasColocation := range []bool{false, true} {
-			b.Run(fmt.Sprintf("pause=%v/colocation=%v", pause, hasColocation), func(b *testing.B) {
-				mountPoint := serveStatfs(b, Options{HasColocation: hasColocation}, func() {})
-				runtime.LockOSThread()
-				defer runtime.UnlockOSThread()
-				for b.Loop() {
-					if err := unix.Statfs(mountPoint, &unix.Statfs_t{}); !errors.Is(err, unix.EDOM) {
-						b.Fatalf("statfs returned %v, expected the handler's EDOM", err)
-					}
-					for start := time.Now(); time.Since(start) < pause; {
-					}
-				}
-			})
-		}
+	stopServing()
+	if err := errors.Join(<-result, device.Unmount(), device.Close()); err != nil {
+		t.Error(err)
 	}
 }
 

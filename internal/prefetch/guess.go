@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"cmp"
 	"container/heap"
 	"math"
 	"math/bits"
@@ -47,10 +48,12 @@ func (queue *candidateHeap) Pop() any {
 // selectAccount returns the account that may pay for a guess at site, or nil. What the mount's own site has
 // cached of another needs no credit for the WAN.
 func (plan *planner) selectAccount(site uint32, isAbsent bool) *account {
-	if budget := plan.accounts[site]; site != plan.site && budget != nil && budget.credit > 0 {
-		return budget
+	if site != plan.site {
+		if budget := plan.getAccount(site); budget.hasCredit() {
+			return budget
+		}
 	}
-	if budget := plan.accounts[plan.site]; budget.credit > 0 && (site == plan.site || !isAbsent) {
+	if budget := plan.accounts[plan.site]; budget.hasCredit() && (site == plan.site || !isAbsent) {
 		return budget
 	}
 	return nil
@@ -60,7 +63,7 @@ func (plan *planner) selectAccount(site uint32, isAbsent bool) *account {
 func (plan *planner) planGuesses() {
 	var maxStallBytes int64
 	for _, budget := range plan.accounts {
-		if budget != nil && budget.credit > 0 && (plan.hasRoom(budget, pb.Class_CLASS_PREFETCH) || plan.hasRoom(budget, pb.Class_CLASS_SPECULATIVE)) {
+		if budget != nil && budget.hasCredit() && (plan.hasRoom(budget, pb.Class_CLASS_PREFETCH) || plan.hasRoom(budget, pb.Class_CLASS_SPECULATIVE)) {
 			maxStallBytes = max(maxStallBytes, budget.stallBytes)
 		}
 	}
@@ -172,6 +175,9 @@ func (plan *planner) requestCandidate(best *candidate) bool {
 	if best.isListing {
 		return plan.requestListing(best.dir, best.probability)
 	}
+	if !plan.scoreFiles(best) { // Better candidates may have used up the credit.
+		return false
+	}
 	maxContent := uint32(smallContentLength)
 	if best.mayFetchContent {
 		maxContent = fragment.MaxInlineLength
@@ -190,17 +196,25 @@ func (plan *planner) getLoadOptions(site uint32, isAbsent bool, probability floa
 }
 
 // loadNode requests target as a guess, and calls finish at the end.
-func (plan *planner) loadNode(target *node, options loadOptions, probability float64, byteCount int64, finish func()) {
+func (plan *planner) loadNode(target *node, options loadOptions, byteCount int64, finish func()) {
 	target.isLoading = true
-	share := target.chargeGuess(options.budget, probability, byteCount)
+	correctCharge := target.chargeRequest(options.budget, options.class, byteCount)
 	plan.loadFragment(target.id, options, byteCount, func(wanShare float64) {
-		if target.isLoading = false; options.budget.isWAN && wanShare > 1 {
-			target.chargeGuess(options.budget, 1-share, int64((wanShare-1)*float64(byteCount)))
-		} else if options.budget.isWAN {
-			target.refundBytes(int64((1 - wanShare) * share * float64(byteCount)))
-		}
+		target.isLoading = false
+		correctCharge(wanShare)
 		finish()
 	})
+}
+
+// isAbsent reports whether a load of target has failed because it avoided the WAN. The site of a
+// fragment that the mount has never had was a guess, and so is the new one.
+func (plan *planner) isAbsent(target *node, options loadOptions) bool {
+	if options.avoidsWAN && target.inode == nil && target.site == plan.site {
+		if target.site = fragment.GetHome(target.id); target.site == plan.site {
+			target.site = cmp.Or(plan.lastStalledSite, plan.site)
+		}
+	}
+	return options.avoidsWAN && target.site != plan.site
 }
 
 func (plan *planner) requestListing(dir *directory, probability float64) bool {
@@ -216,8 +230,8 @@ func (plan *planner) requestListing(dir *directory, probability float64) bool {
 	if wasKnown {
 		options.maxEntries = uint32(min(2*max(dir.inode.EntryCount, guessedEntryCount), plan.maxNodeCount))
 	}
-	plan.loadNode(&dir.node, options, probability, dir.getListingCost(), func() {
-		if isListed := plan.expandDirectory(dir); !isListed && options.avoidsWAN && dir.site != plan.site {
+	plan.loadNode(&dir.node, options, dir.getListingCost()-directoryCost+2*fileCost, func() {
+		if isListed := plan.expandDirectory(dir); !isListed && plan.isAbsent(&dir.node, options) {
 			dir.isAbsent = true
 		} else if !isListed {
 			dir.hasFailed = wasKnown || dir.inode == nil
@@ -238,7 +252,7 @@ func (plan *planner) requestFile(target *file, probability float64, maxContent u
 		return cost == 0
 	}
 	if target.inode != nil && target.hasContent {
-		if options.avoidsWAN && target.site != plan.site {
+		if options.avoidsWAN && target.site != plan.site || plan.awaitedAsk != nil && options.budget.isWAN {
 			return false
 		}
 		end := min(target.fetchedEnd+maxRangeBytes, plan.getExpectedEnd(target.inode))
@@ -253,12 +267,12 @@ func (plan *planner) requestFile(target *file, probability float64, maxContent u
 		options.maxContent = 1 << (max(bits.Len32(affordable)-1, 0) &^ 1)
 		byteCount += min(int64(options.maxContent), plan.meanInlineLength)
 	}
-	plan.loadNode(&target.node, options, probability, byteCount, func() {
+	plan.loadNode(&target.node, options, byteCount, func() {
 		plan.refreshFile(target)
 		isLoaded := target.hasContent || target.inode != nil && !hadInode
 		if isLoaded {
 			plan.meanInlineLength += (int64(target.inode.InlineLength) - plan.meanInlineLength) / 16
-		} else if options.avoidsWAN && target.site != plan.site {
+		} else if plan.isAbsent(&target.node, options) {
 			target.parent.isAbsent = true
 		} else {
 			target.isLoading = true // It is being written or has gone, so it is not tried again.
@@ -271,13 +285,8 @@ func (plan *planner) requestFile(target *file, probability float64, maxContent u
 // requestRange requests bytes of target as a guess.
 func (plan *planner) requestRange(target *file, part Range, budget *account, probability float64, isForMount bool) {
 	byteCount := int64(part.End - part.Start)
-	share := target.chargeGuess(budget, probability, byteCount)
 	added := &request{file: target.inode, ranges: []Range{part}, isForMount: isForMount, budget: budget, class: getClass(probability)}
-	plan.loadRanges(added, byteCount, func(wanShare float64) {
-		if budget.isWAN {
-			target.refundBytes(int64((1 - min(wanShare, 1)) * share * float64(byteCount)))
-		}
-	})
+	plan.loadRanges(added, byteCount, target.chargeRequest(budget, added.class, byteCount))
 }
 
 // observeClose records how far a large file was read from its start.

@@ -73,7 +73,9 @@ type planner struct {
 	maxMountBytes          int64
 	now, lastUse, lastMiss clock.Instant
 	// accounts is indexed by site.
-	accounts [fragment.MaxSite + 1]*account
+	accounts        [fragment.MaxSite + 1]*account
+	wanCredit       credit
+	lastStalledSite uint32
 	round
 	evidence
 	recorder
@@ -99,7 +101,7 @@ func (plan *planner) getAccount(site uint32) *account {
 		return plan.accounts[site]
 	}
 	if plan.accounts[site] == nil {
-		plan.accounts[site] = &account{isWAN: true}
+		plan.accounts[site] = &account{isWAN: true, credit: &plan.wanCredit}
 	}
 	plan.accounts[site].setLink(plan.view.GetLink(site))
 	return plan.accounts[site]
@@ -107,27 +109,17 @@ func (plan *planner) getAccount(site uint32) *account {
 
 // clearCredit ends the guesses until the next stall.
 func (plan *planner) clearCredit() {
-	for _, budget := range plan.accounts {
-		if budget != nil {
-			budget.credit = min(budget.credit, 0)
-		}
-	}
-}
-
-func (plan *planner) forgetEvidence() {
-	plan.evidence = evidence{tree: newTree(plan.view)}
-	for _, budget := range plan.accounts {
-		if budget != nil {
-			budget.credit = 0
-		}
-	}
+	plan.wanCredit, *plan.accounts[plan.site].credit = credit{}, credit{}
 }
 
 // observeAccess takes the accesses in the order of their ends.
 func (plan *planner) observeAccess(access *Access) {
-	if plan.now = max(plan.now, access.time); plan.now.Sub(plan.lastUse) > evidenceTimeout {
-		plan.forgetEvidence()
-	} else if uint64(len(plan.files)+len(plan.directories)) > plan.maxNodeCount {
+	plan.now = max(plan.now, access.time)
+	isAfterPause := plan.now.Sub(plan.lastUse) > evidenceTimeout
+	if isAfterPause {
+		plan.clearCredit()
+	}
+	if isAfterPause || uint64(len(plan.files)+len(plan.directories)) > plan.maxNodeCount {
 		plan.evidence = evidence{tree: newTree(plan.view)}
 	}
 	if plan.lastUse = plan.now; access.Kind == KindClose {
@@ -144,6 +136,8 @@ func (plan *planner) observeAccess(access *Access) {
 		// What the site has cached of another one arrives in much less than a round trip.
 		if stalled = plan.getAccount(access.MissedSite); access.time.Sub(access.MissedAt) < stalled.roundTrip/2 {
 			stalled = plan.accounts[plan.site]
+		} else if stalled.isWAN {
+			plan.lastStalledSite = access.MissedSite
 		}
 		stalled.recordStall(access.MissedAt, access.time)
 	}
@@ -186,6 +180,9 @@ func (plan *planner) observeFile(used *file, access *Access, stalled *account, i
 	used.refundBytes(int64(access.Length))
 	if stalled != nil && stalled.isWAN && access.Kind == KindRead && access.ReadAhead.End == 0 {
 		plan.queueSegment(used, access.Offset, stalled)
+	}
+	if stalled != nil && stalled.isWAN && access.Kind == KindRead && (access.Offset == 0 || access.IsSequential) {
+		plan.growWindow(used, access.Offset, stalled)
 	}
 	if access.ReadAhead.End != 0 {
 		plan.addSegment(used, access.ReadAhead, plan.getAccount(access.MissedSite), 1)

@@ -1,6 +1,7 @@
 package prefetch
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"syscall"
@@ -52,6 +53,8 @@ type recording struct {
 	members  map[uint64]*workingset.Member
 	useCount int
 	heads    []head
+	// process is the one that began the recording.
+	process uint32
 	// commonPath leads from the root to the directory above all opened files. branches has its children that lead to them.
 	commonPath []uint64
 	branches   map[uint64]struct{}
@@ -76,6 +79,8 @@ type recorder struct {
 	storeLimiter *rate.Limiter
 	// storeCount is the number of requests about sets that are in flight.
 	storeCount int
+	// awaitedAsk is the first request of a recording while it is in flight. Guesses of extents wait for it.
+	awaitedAsk *request
 }
 
 func newRecorder() recorder {
@@ -93,20 +98,23 @@ func (plan *planner) findRecording(access *Access) *recording {
 		return nil
 	}
 	recorded := getRunning(access.Thread)
-	if _, isKnown := plan.byThread.Peek(access.Thread); recorded != nil || access.Kind != KindOpen && (isKnown || len(plan.recordings) == 0) {
+	beginsTask := func() bool { return access.Kind == KindOpen && plan.now.Sub(recorded.lastUse) > recordingPause }
+	if _, isKnown := plan.byThread.Peek(access.Thread); recorded != nil && !beginsTask() || access.Kind != KindOpen && (isKnown || len(plan.recordings) == 0) {
 		return recorded
 	}
 	process, parent := plan.view.GetProcess(access.Thread)
-	if process != 0 {
-		recorded = getRunning(process)
-	}
+	recorded = cmp.Or(getRunning(process), recorded)
 	for count := 0; recorded == nil && parent > 1 && count < maxAncestorCount; count++ {
 		if recorded = getRunning(parent); recorded == nil {
 			_, parent = plan.view.GetProcess(parent)
 		}
 	}
+	// A child that starts after a pause continues its parent's task. The process itself has been given another.
+	if recorded != nil && recorded.process == process && beginsTask() {
+		recorded = nil
+	}
 	if recorded == nil && access.Kind == KindOpen && len(plan.recordings) < maxRecordingCount {
-		recorded = &recording{members: map[uint64]*workingset.Member{}, startedAt: plan.now, storedAt: plan.now}
+		recorded = &recording{members: map[uint64]*workingset.Member{}, process: process, startedAt: plan.now, storedAt: plan.now}
 		plan.recordings = append(plan.recordings, recorded)
 	}
 	if plan.byThread.Add(access.Thread, recorded); process != 0 {
@@ -216,7 +224,7 @@ func (plan *planner) planRecordings() {
 			// A process that finds everything in the mount needs no set.
 			if asked := &recorded.heads[index]; !asked.isAsked && recorded.hasMissed {
 				asked.isAsked = true
-				plan.askForSet(asked.key)
+				plan.askForSet(asked.key, asked.depth == 0)
 			}
 		}
 		// One that never pauses is stored each time its age has doubled.
@@ -229,7 +237,7 @@ func (plan *planner) planRecordings() {
 }
 
 // callWorkingSet sends a request about a set, and passes the decoded answer to callback. That is empty if there is none.
-func (plan *planner) callWorkingSet(key setKey, content []byte, callback func(key setKey, set *workingset.Set)) {
+func (plan *planner) callWorkingSet(key setKey, content []byte, callback func(key setKey, set *workingset.Set)) *request {
 	added := &request{directory: key.directory, workingSet: &pb.StoredWorkingSet{Name: []byte(key.name), Content: content}}
 	added.callbacks = append(added.callbacks, func(float64) {
 		if plan.storeCount--; added.err != nil || callback == nil {
@@ -243,18 +251,22 @@ func (plan *planner) callWorkingSet(key setKey, content []byte, callback func(ke
 	})
 	plan.storeCount++
 	plan.addRequest(added)
+	return added
 }
 
-func (plan *planner) askForSet(key setKey) {
+func (plan *planner) askForSet(key setKey, isFirst bool) {
 	if askedAt, found := plan.askedAt.Peek(key.directory); found && plan.now.Sub(askedAt) < recordingPause || plan.findReplay(key) != nil {
 		return
 	}
 	plan.askedAt.Add(key.directory, plan.now)
-	plan.callWorkingSet(key, nil, func(found setKey, set *workingset.Set) {
+	asked := plan.callWorkingSet(key, nil, func(found setKey, set *workingset.Set) {
 		if len(set.Accesses) > 0 {
 			plan.startReplay(found, set)
 		}
 	})
+	if isFirst && plan.awaitedAsk == nil {
+		plan.awaitedAsk, asked.callbacks = asked, append(asked.callbacks, func(float64) { plan.awaitedAsk = nil })
+	}
 }
 
 // storeRecording merges what is new in recorded into the sets of its heads.

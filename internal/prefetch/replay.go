@@ -89,6 +89,7 @@ func (plan *planner) startReplay(key setKey, set *workingset.Set) {
 		}
 	}
 	plan.replays = append(plan.replays[max(len(plan.replays)+1-maxReplayCount, 0):], started)
+	plan.segments = nil
 	plan.clearCredit() // The stalls so far were on the way to this set.
 }
 

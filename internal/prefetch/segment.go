@@ -4,11 +4,14 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/clock"
+	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 const (
 	// tailLength of a file that is larger than one segment comes with the first miss. Many formats have their index there.
-	tailLength = 1 << 20
+	tailLength = 256 << 10
+	// windowGrowth multiplies the window of a sequential reader at each stall.
+	windowGrowth = 4
 	// A segment that has waited for credit or room for segmentTimeout is dropped. At most maxSegmentCount wait.
 	segmentTimeout  = time.Second
 	maxSegmentCount = 256
@@ -47,10 +50,27 @@ func (plan *planner) queueSegment(target *file, offset uint64, budget *account) 
 	target.segments[offset/length] = struct{}{}
 }
 
+// growWindow follows a stall of a sequential reader of a large file. Its read-ahead alone would take a dozen round trips to fill the link.
+func (plan *planner) growWindow(target *file, offset uint64, budget *account) {
+	if target.inode.Size > uint64(budget.stallBytes) {
+		target.window = min(max(windowGrowth*target.window, maxRangeBytes), windowStalls*uint64(budget.stallBytes))
+		plan.addSegment(target, Range{offset, min(offset+target.window, target.inode.Size)}, budget, 0.5)
+	}
+}
+
 func (plan *planner) addSegment(target *file, part Range, budget *account, probability float64) {
 	if part.Start < part.End {
 		plan.segments = append(plan.segments[max(len(plan.segments)+1-maxSegmentCount, 0):], segment{target, part, budget, probability, plan.now})
 	}
+}
+
+func (plan *planner) mayRequestSegment(next *segment) bool {
+	class := getClass(next.probability)
+	if class == pb.Class_CLASS_SPECULATIVE {
+		return plan.hasRoom(next.budget, class) && next.budget.credit.byteCount > 0 && plan.awaitedAsk == nil
+	}
+	// A sequential reader's window is certain enough to need no credit.
+	return plan.hasRoom(next.budget, class) && (next.budget.hasCredit() || next.probability == 1)
 }
 
 // planSegments requests the queued segments, the latest first.
@@ -58,8 +78,7 @@ func (plan *planner) planSegments() {
 	remaining := plan.segments[:0]
 	for index := len(plan.segments) - 1; index >= 0; index-- {
 		next := &plan.segments[index]
-		// A sequential reader's window is certain enough to need no credit.
-		for next.Start < next.End && (next.budget.credit > 0 || next.probability == 1) && plan.hasRoom(next.budget, getClass(next.probability)) {
+		for next.Start < next.End && plan.mayRequestSegment(next) {
 			part := Range{next.Start, min(next.Start+maxRangeBytes, next.End)}
 			if next.Start = part.End; next.probability == 1 {
 				plan.loadRanges(&request{file: next.file.inode, ranges: []Range{part}, budget: next.budget, class: getClass(1)}, int64(part.End-part.Start), func(float64) {})

@@ -60,8 +60,10 @@ type file struct {
 	parent *directory
 	name   []byte
 	// hasContent states that the mount has had the inline content. Extents are requested up to fetchedEnd.
-	hasContent          bool
-	fetchedEnd          uint64
+	hasContent bool
+	fetchedEnd uint64
+	// window is what the latest stall of a sequential reader has requested.
+	window              uint64
 	isOpened, isPending bool
 	// segments has the parts of the file that have been requested because of a miss in them.
 	segments map[uint64]struct{}
@@ -232,7 +234,7 @@ func (known *tree) estimateChildren(dir *directory, inherited float64, now clock
 	}
 	recency, visitCount := 1/(1+now.Sub(dir.lastVisit).Seconds()), float64(dir.visitCount+1)
 	newFiles := max(float64(dir.visitedFiles), (fileFanout-float64(dir.visitedFiles))/(visitCount*visitCount))
-	newSubdirectories := (2*float64(dir.ordinalSum) + subdirectoryFanout/visitCount) / visitCount
+	newSubdirectories := (2*float64(dir.ordinalSum) + subdirectoryFanout/visitCount*min(float64(known.fileParentCount+1)/visitCount, 1)) / visitCount
 	return estimate{
 		max(result.file, recency*getShare(newFiles, len(dir.files)-dir.visitedFiles)),
 		max(result.subdirectory, recency*getShare(newSubdirectories, len(dir.subdirectories)-dir.visitedSubdirectories)),
