@@ -73,6 +73,13 @@ The guess that each READ of a call cost one turn among the writers explained onl
 returned without a lease four times in a row: the owner granted it between two writers, and the next one's recall overtook the grant.
 The simulation of that case also found that two writers at a proxy could keep a demand waiting for good.
 
+Three more causes showed only under faults. A heartbeat's reply repeats the recall, and ended half of the waits early. A lookup that lowers the size
+writes dirty pages back, which waited for the write lease: 25 of 19,000 revocations took their whole timeout of 2 s, and 0 of 13,000 once that WRITE returned
+at once. And a fault in a Go program was refused again and again for 7 s; the inferred cause is the runtime's preemption signal (`refusal.go`).
+
+Still open: at load averages of 250 to 450 on 32 cores, runs with all profiles had 6 to 25 calls above 10 s, appends as well as reads. At a site that is not
+the owner, a demand waits for each write lease that the site's mounts have already requested, and so for the whole queue.
+
 Two sites 150 ms apart took turns to append through `open(path, "a+")`. With pauses of 0.5 s and 1 s all 24 positions were exact; with 0.1 s or none, 2 of 24.
 Leaving out the marker for such descriptors was rejected: the position would be plausible but still wrong, and `sendfile` would end early.
 Failing the write with `EINTR` to have it repeated was too, because stdio does not repeat it.
