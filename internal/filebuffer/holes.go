@@ -40,7 +40,7 @@ func (buffer *Buffer) FindData(base *pb.Inode, offset uint64) Range {
 // GetAllocatedBytes returns the size of the file without its holes, or more.
 func (buffer *Buffer) GetAllocatedBytes(base *pb.Inode) uint64 {
 	size, storedBytes := buffer.GetSize(base), uint64(base.InlineLength)
-	if len(base.Slices)+len(buffer.slices) > maxSummedSlices {
+	if base.OmittedSliceCount > 0 || len(base.Slices)+len(buffer.slices) > maxSummedSlices {
 		return size
 	}
 	for _, fileSlices := range [][]*pb.Slice{base.Slices, buffer.slices} {

@@ -19,32 +19,38 @@ func appendClipped(result, slices []*pb.Slice, start, end uint64) []*pb.Slice {
 		return result
 	}
 	first := sort.Search(len(slices), func(index int) bool { return GetSliceEnd(slices[index]) > start })
-	for _, slice := range slices[first:] {
-		if slice.FileOffset >= end {
-			break
-		}
-		if from, to := max(slice.FileOffset, start), min(GetSliceEnd(slice), end); to-from < uint64(slice.Length) {
-			slice = &pb.Slice{
-				FileOffset:   from,
-				Length:       uint32(to - from),
-				ExtentOffset: slice.ExtentOffset + uint32(from-slice.FileOffset),
-				Extent:       slice.Extent,
-			}
-		}
-		result = append(result, slice)
+	count := sort.Search(len(slices)-first, func(index int) bool { return slices[first+index].FileOffset >= end })
+	if count > 0 {
+		result = append(result, slices[first:first+count]...)
+		added := result[len(result)-count:]
+		added[0] = clipSlice(added[0], start, end)
+		added[count-1] = clipSlice(added[count-1], start, end)
 	}
 	return result
 }
 
+func clipSlice(slice *pb.Slice, start, end uint64) *pb.Slice {
+	from, to := max(slice.FileOffset, start), min(GetSliceEnd(slice), end)
+	if to-from == uint64(slice.Length) {
+		return slice
+	}
+	return &pb.Slice{FileOffset: from, Length: uint32(to - from), ExtentOffset: slice.ExtentOffset + uint32(from-slice.FileOffset), Extent: slice.Extent}
+}
+
 // OverlaySlices returns lower with the ranges of upper replaced. Both are sorted and have no overlaps.
 func OverlaySlices(lower, upper []*pb.Slice) []*pb.Slice {
-	result := make([]*pb.Slice, 0, len(lower)+len(upper))
+	return PatchSlices(lower, &pb.SlicePatch{RetainedSize: MaxFileSize, Slices: upper})
+}
+
+// PatchSlices returns the result of patch on base, which it does not change.
+func PatchSlices(base []*pb.Slice, patch *pb.SlicePatch) []*pb.Slice {
+	result := make([]*pb.Slice, 0, len(base)+2*len(patch.Slices))
 	var offset uint64
-	for _, slice := range upper {
-		result = append(appendClipped(result, lower, offset, slice.FileOffset), slice)
+	for _, slice := range patch.Slices {
+		result = append(appendClipped(result, base, offset, min(slice.FileOffset, patch.RetainedSize)), slice)
 		offset = GetSliceEnd(slice)
 	}
-	return appendClipped(result, lower, offset, MaxFileSize)
+	return appendClipped(result, base, offset, patch.RetainedSize)
 }
 
 // ExtentID identifies an extent as a map key.

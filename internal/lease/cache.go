@@ -219,7 +219,7 @@ func (cache *Cache) Accept(grantorSite uint32, reply *pb.Reply) Invalidation {
 
 func (cache *Cache) storeGrant(session *heldSession, grant *pb.Grant) bool {
 	id := grant.Inode.Id
-	if session.isOvertaken(id, grant.Stamp) {
+	if session.isOvertaken(id, grant.Stamp) || grant.Inode.OmittedSliceCount > 0 {
 		return false
 	}
 	cached := cache.objects[id]

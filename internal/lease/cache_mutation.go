@@ -71,9 +71,8 @@ func (cache *Cache) endKeptLease(mutation *pb.Mutation, kept *pb.LeaseStamp, rep
 	index := slices.IndexFunc(reply.GetGrants(), func(grant *pb.Grant) bool {
 		return grant.IsPatch && grant.Inode.Id == kept.Fragment && grant.Stamp == kept.Stamp
 	})
-	if isPatched = isIntact && index >= 0 && reply.Session == kept.Session; isPatched {
-		cached.applyPatch(reply.Grants[index])
-	} else if isIntact || !cached.isLeased() {
+	isPatched = isIntact && index >= 0 && reply.Session == kept.Session && cached.applyPatch(reply.Grants[index])
+	if !isPatched && (isIntact || !cached.isLeased()) {
 		// Patches of other mutations may have advanced data_version past this one's change.
 		cached.stamp = 0
 		cached.discardData()
@@ -82,12 +81,35 @@ func (cache *Cache) endKeptLease(mutation *pb.Mutation, kept *pb.LeaseStamp, rep
 	return isPatched
 }
 
-func (cached *object) applyPatch(grant *pb.Grant) {
+// applyPatch returns false, and changes nothing, if cached lacks the slices that grant omits.
+func (cached *object) applyPatch(grant *pb.Grant) (isApplied bool) {
 	if grant.Inode.Version >= cached.inode.Version {
+		inode := completeInode(grant, cached.inode)
+		if inode == nil {
+			return false
+		}
 		if grant.Inode.DataVersion != cached.inode.DataVersion {
 			cached.content, cached.hasContent = nil, false
 		}
-		cached.inode = grant.Inode
+		cached.inode = inode
 	}
 	cached.mergeData(grant)
+	return true
+}
+
+// completeInode returns the inode of grant with all its slices, or nil if they do not follow from those of base.
+// A handoff changes the sites in the slices, but not the version.
+func completeInode(grant *pb.Grant, base *pb.Inode) *pb.Inode {
+	patch, fileSlices := grant.SlicePatch, base.Slices
+	switch {
+	case patch == nil:
+		return grant.Inode
+	case base.Epoch != grant.Inode.Epoch || base.Version != patch.BaseVersion && base.Version != patch.Version:
+		return nil
+	case base.Version != patch.Version && (len(patch.Slices) > 0 || patch.RetainedSize < base.Size):
+		fileSlices = fragment.PatchSlices(fileSlices, patch)
+	}
+	inode := grant.Inode.CloneVT()
+	inode.Slices, inode.OmittedSliceCount = fileSlices, 0
+	return inode
 }

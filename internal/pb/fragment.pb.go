@@ -122,9 +122,12 @@ type Inode struct {
 	// is_draft marks an orphan directory that the holder of its write lease may still publish.
 	IsDraft bool `protobuf:"varint,42,opt,name=is_draft,json=isDraft,proto3" json:"is_draft,omitempty"`
 	// is_detached marks an orphan directory that kept its entries. Their children lose their links before it is deleted.
-	IsDetached    bool `protobuf:"varint,43,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDetached bool `protobuf:"varint,43,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
+	// omitted_slice_count is the number of slices that this copy lacks. It is 0 except in the stored row of a file
+	// with pages, and beside a Grant.slice_patch.
+	OmittedSliceCount uint32 `protobuf:"varint,80,opt,name=omitted_slice_count,json=omittedSliceCount,proto3" json:"omitted_slice_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Inode) Reset() {
@@ -358,6 +361,13 @@ func (x *Inode) GetIsDetached() bool {
 		return x.IsDetached
 	}
 	return false
+}
+
+func (x *Inode) GetOmittedSliceCount() uint32 {
+	if x != nil {
+		return x.OmittedSliceCount
+	}
+	return 0
 }
 
 // Seal describes a sealed tree. A lease does not cover copy_sites and complete_sites.
@@ -940,6 +950,76 @@ func (x *Slice) GetExtent() *Extent {
 	return nil
 }
 
+// SlicePatch discards the slices of a file from retained_size on, and then overlays slices.
+type SlicePatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The patch turns the slices of the inode with base_version into those of version.
+	BaseVersion   uint64   `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Version       uint64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	RetainedSize  uint64   `protobuf:"varint,3,opt,name=retained_size,json=retainedSize,proto3" json:"retained_size,omitempty"`
+	Slices        []*Slice `protobuf:"bytes,4,rep,name=slices,proto3" json:"slices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlicePatch) Reset() {
+	*x = SlicePatch{}
+	mi := &file_fragment_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlicePatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlicePatch) ProtoMessage() {}
+
+func (x *SlicePatch) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlicePatch.ProtoReflect.Descriptor instead.
+func (*SlicePatch) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SlicePatch) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *SlicePatch) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SlicePatch) GetRetainedSize() uint64 {
+	if x != nil {
+		return x.RetainedSize
+	}
+	return 0
+}
+
+func (x *SlicePatch) GetSlices() []*Slice {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
 // Writer is the exclusive write lease. Its holder may buffer writes to a file, or creates in a
 // directory, while it also has a valid read lease on an Inode that names it as the writer.
 type Writer struct {
@@ -961,7 +1041,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_fragment_proto_msgTypes[9]
+	mi := &file_fragment_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1053,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[9]
+	mi := &file_fragment_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1066,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{9}
+	return file_fragment_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Writer) GetMount() uint64 {
@@ -1056,7 +1136,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_fragment_proto_msgTypes[10]
+	mi := &file_fragment_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1148,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[10]
+	mi := &file_fragment_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1161,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{10}
+	return file_fragment_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lock) GetMount() uint64 {
@@ -1157,7 +1237,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_fragment_proto_msgTypes[11]
+	mi := &file_fragment_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1249,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[11]
+	mi := &file_fragment_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1262,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{11}
+	return file_fragment_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveRecord) GetSourceSite() uint32 {
@@ -1242,7 +1322,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1334,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[12]
+	mi := &file_fragment_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1347,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{12}
+	return file_fragment_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pointer) GetFragment() uint64 {
@@ -1339,7 +1419,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1431,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[13]
+	mi := &file_fragment_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1444,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{13}
+	return file_fragment_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Operation) GetFragment() uint64 {
@@ -1711,7 +1791,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1803,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[14]
+	mi := &file_fragment_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1816,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{14}
+	return file_fragment_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetAttributes) GetMode() uint32 {
@@ -1801,7 +1881,7 @@ type Privileges struct {
 
 func (x *Privileges) Reset() {
 	*x = Privileges{}
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1893,7 @@ func (x *Privileges) String() string {
 func (*Privileges) ProtoMessage() {}
 
 func (x *Privileges) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1906,7 @@ func (x *Privileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Privileges.ProtoReflect.Descriptor instead.
 func (*Privileges) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{15}
+	return file_fragment_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Privileges) GetSetId() bool {
@@ -1856,7 +1936,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1948,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1961,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{16}
+	return file_fragment_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetXattr) GetName() []byte {
@@ -1926,7 +2006,7 @@ type AcquireWrite struct {
 
 func (x *AcquireWrite) Reset() {
 	*x = AcquireWrite{}
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2018,7 @@ func (x *AcquireWrite) String() string {
 func (*AcquireWrite) ProtoMessage() {}
 
 func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2031,7 @@ func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireWrite.ProtoReflect.Descriptor instead.
 func (*AcquireWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{17}
+	return file_fragment_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcquireWrite) GetTruncate() bool {
@@ -1992,7 +2072,7 @@ type CommitWrite struct {
 
 func (x *CommitWrite) Reset() {
 	*x = CommitWrite{}
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2084,7 @@ func (x *CommitWrite) String() string {
 func (*CommitWrite) ProtoMessage() {}
 
 func (x *CommitWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2097,7 @@ func (x *CommitWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitWrite.ProtoReflect.Descriptor instead.
 func (*CommitWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{18}
+	return file_fragment_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitWrite) GetFence() uint64 {
@@ -2066,7 +2146,7 @@ type ContentChange struct {
 
 func (x *ContentChange) Reset() {
 	*x = ContentChange{}
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2158,7 @@ func (x *ContentChange) String() string {
 func (*ContentChange) ProtoMessage() {}
 
 func (x *ContentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2171,7 @@ func (x *ContentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChange.ProtoReflect.Descriptor instead.
 func (*ContentChange) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{19}
+	return file_fragment_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ContentChange) GetTruncateSize() uint64 {
@@ -2138,7 +2218,7 @@ type SetHold struct {
 
 func (x *SetHold) Reset() {
 	*x = SetHold{}
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2230,7 @@ func (x *SetHold) String() string {
 func (*SetHold) ProtoMessage() {}
 
 func (x *SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2243,7 @@ func (x *SetHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
 func (*SetHold) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{20}
+	return file_fragment_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetHold) GetSite() uint32 {
@@ -2187,7 +2267,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2279,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2292,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{21}
+	return file_fragment_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateInode) GetInode() *Inode {
@@ -2258,7 +2338,7 @@ type SetEntry struct {
 
 func (x *SetEntry) Reset() {
 	*x = SetEntry{}
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2350,7 @@ func (x *SetEntry) String() string {
 func (*SetEntry) ProtoMessage() {}
 
 func (x *SetEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2363,7 @@ func (x *SetEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEntry.ProtoReflect.Descriptor instead.
 func (*SetEntry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{22}
+	return file_fragment_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetEntry) GetEntry() *Entry {
@@ -2327,7 +2407,7 @@ type ChangeLink struct {
 
 func (x *ChangeLink) Reset() {
 	*x = ChangeLink{}
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2419,7 @@ func (x *ChangeLink) String() string {
 func (*ChangeLink) ProtoMessage() {}
 
 func (x *ChangeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2432,7 @@ func (x *ChangeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLink.ProtoReflect.Descriptor instead.
 func (*ChangeLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{23}
+	return file_fragment_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChangeLink) GetRemoved() *ParentLink {
@@ -2388,7 +2468,7 @@ type PublishDraft struct {
 
 func (x *PublishDraft) Reset() {
 	*x = PublishDraft{}
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2480,7 @@ func (x *PublishDraft) String() string {
 func (*PublishDraft) ProtoMessage() {}
 
 func (x *PublishDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2493,7 @@ func (x *PublishDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDraft.ProtoReflect.Descriptor instead.
 func (*PublishDraft) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{24}
+	return file_fragment_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PublishDraft) GetLink() *ParentLink {
@@ -2441,7 +2521,7 @@ type SetCopies struct {
 
 func (x *SetCopies) Reset() {
 	*x = SetCopies{}
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2533,7 @@ func (x *SetCopies) String() string {
 func (*SetCopies) ProtoMessage() {}
 
 func (x *SetCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2546,7 @@ func (x *SetCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCopies.ProtoReflect.Descriptor instead.
 func (*SetCopies) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{25}
+	return file_fragment_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetCopies) GetCopySites() uint32 {
@@ -2493,7 +2573,7 @@ type CheckParent struct {
 
 func (x *CheckParent) Reset() {
 	*x = CheckParent{}
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2585,7 @@ func (x *CheckParent) String() string {
 func (*CheckParent) ProtoMessage() {}
 
 func (x *CheckParent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2598,7 @@ func (x *CheckParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckParent.ProtoReflect.Descriptor instead.
 func (*CheckParent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{26}
+	return file_fragment_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckParent) GetParent() uint64 {
@@ -2538,7 +2618,7 @@ type FenceMount struct {
 
 func (x *FenceMount) Reset() {
 	*x = FenceMount{}
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2630,7 @@ func (x *FenceMount) String() string {
 func (*FenceMount) ProtoMessage() {}
 
 func (x *FenceMount) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2643,7 @@ func (x *FenceMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMount.ProtoReflect.Descriptor instead.
 func (*FenceMount) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{27}
+	return file_fragment_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FenceMount) GetMount() uint64 {
@@ -2585,7 +2665,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2677,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2690,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{28}
+	return file_fragment_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetPin) GetSite() uint32 {
@@ -2646,7 +2726,7 @@ type AdoptExtents struct {
 
 func (x *AdoptExtents) Reset() {
 	*x = AdoptExtents{}
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2738,7 @@ func (x *AdoptExtents) String() string {
 func (*AdoptExtents) ProtoMessage() {}
 
 func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2751,7 @@ func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptExtents.ProtoReflect.Descriptor instead.
 func (*AdoptExtents) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{29}
+	return file_fragment_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AdoptExtents) GetExtents() []*Extent {
@@ -2704,7 +2784,7 @@ type ReplaceSlices struct {
 
 func (x *ReplaceSlices) Reset() {
 	*x = ReplaceSlices{}
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2796,7 @@ func (x *ReplaceSlices) String() string {
 func (*ReplaceSlices) ProtoMessage() {}
 
 func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2809,7 @@ func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
 func (*ReplaceSlices) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{30}
+	return file_fragment_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplaceSlices) GetSources() []*Slice {
@@ -2762,7 +2842,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2854,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,14 +2867,14 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{31}
+	return file_fragment_proto_rawDescGZIP(), []int{32}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\"\xf8\x06\n" +
+	"\x0efragment.proto\x12\x06roamfs\"\xa8\a\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2827,7 +2907,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\x06freeze\x18) \x01(\v2\x0e.roamfs.FreezeR\x06freeze\x12\x19\n" +
 	"\bis_draft\x18* \x01(\bR\aisDraft\x12\x1f\n" +
 	"\vis_detached\x18+ \x01(\bR\n" +
-	"isDetached\"\xda\x02\n" +
+	"isDetached\x12.\n" +
+	"\x13omitted_slice_count\x18P \x01(\rR\x11omittedSliceCount\"\xda\x02\n" +
 	"\x04Seal\x12'\n" +
 	"\x0finline_manifest\x18\x01 \x01(\fR\x0einlineManifest\x129\n" +
 	"\x10manifest_extents\x18\x02 \x03(\v2\x0e.roamfs.ExtentR\x0fmanifestExtents\x12\x1d\n" +
@@ -2878,7 +2959,13 @@ const file_fragment_proto_rawDesc = "" +
 	"fileOffset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12#\n" +
 	"\rextent_offset\x18\x03 \x01(\rR\fextentOffset\x12&\n" +
-	"\x06extent\x18\x04 \x01(\v2\x0e.roamfs.ExtentR\x06extent\"\xd4\x01\n" +
+	"\x06extent\x18\x04 \x01(\v2\x0e.roamfs.ExtentR\x06extent\"\x95\x01\n" +
+	"\n" +
+	"SlicePatch\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
+	"\rretained_size\x18\x03 \x01(\x04R\fretainedSize\x12%\n" +
+	"\x06slices\x18\x04 \x03(\v2\r.roamfs.SliceR\x06slices\"\xd4\x01\n" +
 	"\x06Writer\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
@@ -3043,7 +3130,7 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_fragment_proto_goTypes = []any{
 	(LockType)(0),         // 0: roamfs.LockType
 	(*Inode)(nil),         // 1: roamfs.Inode
@@ -3055,79 +3142,81 @@ var file_fragment_proto_goTypes = []any{
 	(*Xattr)(nil),         // 7: roamfs.Xattr
 	(*Extent)(nil),        // 8: roamfs.Extent
 	(*Slice)(nil),         // 9: roamfs.Slice
-	(*Writer)(nil),        // 10: roamfs.Writer
-	(*Lock)(nil),          // 11: roamfs.Lock
-	(*MoveRecord)(nil),    // 12: roamfs.MoveRecord
-	(*Pointer)(nil),       // 13: roamfs.Pointer
-	(*Operation)(nil),     // 14: roamfs.Operation
-	(*SetAttributes)(nil), // 15: roamfs.SetAttributes
-	(*Privileges)(nil),    // 16: roamfs.Privileges
-	(*SetXattr)(nil),      // 17: roamfs.SetXattr
-	(*AcquireWrite)(nil),  // 18: roamfs.AcquireWrite
-	(*CommitWrite)(nil),   // 19: roamfs.CommitWrite
-	(*ContentChange)(nil), // 20: roamfs.ContentChange
-	(*SetHold)(nil),       // 21: roamfs.SetHold
-	(*CreateInode)(nil),   // 22: roamfs.CreateInode
-	(*SetEntry)(nil),      // 23: roamfs.SetEntry
-	(*ChangeLink)(nil),    // 24: roamfs.ChangeLink
-	(*PublishDraft)(nil),  // 25: roamfs.PublishDraft
-	(*SetCopies)(nil),     // 26: roamfs.SetCopies
-	(*CheckParent)(nil),   // 27: roamfs.CheckParent
-	(*FenceMount)(nil),    // 28: roamfs.FenceMount
-	(*SetPin)(nil),        // 29: roamfs.SetPin
-	(*AdoptExtents)(nil),  // 30: roamfs.AdoptExtents
-	(*ReplaceSlices)(nil), // 31: roamfs.ReplaceSlices
-	(*Purge)(nil),         // 32: roamfs.Purge
+	(*SlicePatch)(nil),    // 10: roamfs.SlicePatch
+	(*Writer)(nil),        // 11: roamfs.Writer
+	(*Lock)(nil),          // 12: roamfs.Lock
+	(*MoveRecord)(nil),    // 13: roamfs.MoveRecord
+	(*Pointer)(nil),       // 14: roamfs.Pointer
+	(*Operation)(nil),     // 15: roamfs.Operation
+	(*SetAttributes)(nil), // 16: roamfs.SetAttributes
+	(*Privileges)(nil),    // 17: roamfs.Privileges
+	(*SetXattr)(nil),      // 18: roamfs.SetXattr
+	(*AcquireWrite)(nil),  // 19: roamfs.AcquireWrite
+	(*CommitWrite)(nil),   // 20: roamfs.CommitWrite
+	(*ContentChange)(nil), // 21: roamfs.ContentChange
+	(*SetHold)(nil),       // 22: roamfs.SetHold
+	(*CreateInode)(nil),   // 23: roamfs.CreateInode
+	(*SetEntry)(nil),      // 24: roamfs.SetEntry
+	(*ChangeLink)(nil),    // 25: roamfs.ChangeLink
+	(*PublishDraft)(nil),  // 26: roamfs.PublishDraft
+	(*SetCopies)(nil),     // 27: roamfs.SetCopies
+	(*CheckParent)(nil),   // 28: roamfs.CheckParent
+	(*FenceMount)(nil),    // 29: roamfs.FenceMount
+	(*SetPin)(nil),        // 30: roamfs.SetPin
+	(*AdoptExtents)(nil),  // 31: roamfs.AdoptExtents
+	(*ReplaceSlices)(nil), // 32: roamfs.ReplaceSlices
+	(*Purge)(nil),         // 33: roamfs.Purge
 }
 var file_fragment_proto_depIdxs = []int32{
 	5,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
 	7,  // 1: roamfs.Inode.xattrs:type_name -> roamfs.Xattr
 	9,  // 2: roamfs.Inode.slices:type_name -> roamfs.Slice
-	10, // 3: roamfs.Inode.writer:type_name -> roamfs.Writer
-	11, // 4: roamfs.Inode.locks:type_name -> roamfs.Lock
-	12, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
+	11, // 3: roamfs.Inode.writer:type_name -> roamfs.Writer
+	12, // 4: roamfs.Inode.locks:type_name -> roamfs.Lock
+	13, // 5: roamfs.Inode.last_move:type_name -> roamfs.MoveRecord
 	2,  // 6: roamfs.Inode.seal:type_name -> roamfs.Seal
 	4,  // 7: roamfs.Inode.freeze:type_name -> roamfs.Freeze
 	8,  // 8: roamfs.Seal.manifest_extents:type_name -> roamfs.Extent
 	3,  // 9: roamfs.Seal.shares:type_name -> roamfs.SealShare
 	8,  // 10: roamfs.Slice.extent:type_name -> roamfs.Extent
-	0,  // 11: roamfs.Lock.type:type_name -> roamfs.LockType
-	12, // 12: roamfs.MoveRecord.before_loan:type_name -> roamfs.MoveRecord
-	15, // 13: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	17, // 14: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	18, // 15: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	19, // 16: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
-	11, // 17: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	21, // 18: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	26, // 19: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	22, // 20: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	23, // 21: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	24, // 22: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	27, // 23: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	28, // 24: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	29, // 25: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	30, // 26: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	32, // 27: roamfs.Operation.purge:type_name -> roamfs.Purge
-	31, // 28: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	25, // 29: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	16, // 30: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	16, // 31: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	20, // 32: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	9,  // 33: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	1,  // 34: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	6,  // 35: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	5,  // 36: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	5,  // 37: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	5,  // 38: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	2,  // 39: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	8,  // 40: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	9,  // 41: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	8,  // 42: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	9,  // 11: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
+	0,  // 12: roamfs.Lock.type:type_name -> roamfs.LockType
+	13, // 13: roamfs.MoveRecord.before_loan:type_name -> roamfs.MoveRecord
+	16, // 14: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	18, // 15: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	19, // 16: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	20, // 17: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	12, // 18: roamfs.Operation.set_lock:type_name -> roamfs.Lock
+	22, // 19: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	27, // 20: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	23, // 21: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	24, // 22: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	25, // 23: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	28, // 24: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	29, // 25: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	30, // 26: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	31, // 27: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	33, // 28: roamfs.Operation.purge:type_name -> roamfs.Purge
+	32, // 29: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	26, // 30: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	17, // 31: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	17, // 32: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	21, // 33: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	9,  // 34: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	1,  // 35: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	6,  // 36: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	5,  // 37: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	5,  // 38: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	5,  // 39: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	2,  // 40: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	8,  // 41: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	9,  // 42: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	8,  // 43: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -3135,7 +3224,7 @@ func file_fragment_proto_init() {
 	if File_fragment_proto != nil {
 		return
 	}
-	file_fragment_proto_msgTypes[13].OneofWrappers = []any{
+	file_fragment_proto_msgTypes[14].OneofWrappers = []any{
 		(*Operation_SetAttributes)(nil),
 		(*Operation_SetXattr)(nil),
 		(*Operation_AcquireWrite)(nil),
@@ -3155,15 +3244,15 @@ func file_fragment_proto_init() {
 		(*Operation_PublishDraft)(nil),
 		(*Operation_DetachSites)(nil),
 	}
-	file_fragment_proto_msgTypes[14].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[19].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

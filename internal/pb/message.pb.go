@@ -1423,7 +1423,9 @@ type Grant struct {
 	// is_path_only states that those leases answered. The permissions, the parent link and a missing name
 	// are current. The times and counts may not be, and an entry with a child is current only if that
 	// child has the link.
-	IsPathOnly    bool `protobuf:"varint,72,opt,name=is_path_only,json=isPathOnly,proto3" json:"is_path_only,omitempty"`
+	IsPathOnly bool `protobuf:"varint,72,opt,name=is_path_only,json=isPathOnly,proto3" json:"is_path_only,omitempty"`
+	// slice_patch is present exactly if inode omits its slices, which only the reply to a mutation may do.
+	SlicePatch    *SlicePatch `protobuf:"bytes,80,opt,name=slice_patch,json=slicePatch,proto3" json:"slice_patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,6 +1549,13 @@ func (x *Grant) GetIsPathOnly() bool {
 		return x.IsPathOnly
 	}
 	return false
+}
+
+func (x *Grant) GetSlicePatch() *SlicePatch {
+	if x != nil {
+		return x.SlicePatch
+	}
+	return nil
 }
 
 // Mutation is applied at most once per (mount, sequence). Message.fragment must be the first
@@ -4367,7 +4376,7 @@ const file_message_proto_rawDesc = "" +
 	"\ris_local_only\x18G \x01(\bR\visLocalOnly\x12+\n" +
 	"\x11brings_attributes\x18H \x01(\bR\x10bringsAttributesJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xc9\x03\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xfe\x03\n" +
 	"\x05Grant\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1d\n" +
@@ -4385,7 +4394,9 @@ const file_message_proto_rawDesc = "" +
 	"name_stamp\x18G \x01(\x04R\tnameStamp\x12!\n" +
 	"\fmissing_name\x18I \x01(\fR\vmissingName\x12 \n" +
 	"\fis_path_only\x18H \x01(\bR\n" +
-	"isPathOnlyB\x11\n" +
+	"isPathOnly\x123\n" +
+	"\vslice_patch\x18P \x01(\v2\x12.roamfs.SlicePatchR\n" +
+	"slicePatchB\x11\n" +
 	"\x0f_inline_content\"\xe5\x04\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
@@ -4684,16 +4695,17 @@ var file_message_proto_goTypes = []any{
 	(*RecoveryReply)(nil),    // 54: roamfs.RecoveryReply
 	(*Inode)(nil),            // 55: roamfs.Inode
 	(*Entry)(nil),            // 56: roamfs.Entry
-	(*Operation)(nil),        // 57: roamfs.Operation
-	(*CommitWrite)(nil),      // 58: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 59: roamfs.SetAttributes
-	(*Seal)(nil),             // 60: roamfs.Seal
-	(*FreezeTree)(nil),       // 61: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 62: roamfs.AddReferences
-	(*DetachChildren)(nil),   // 63: roamfs.DetachChildren
-	(*Lock)(nil),             // 64: roamfs.Lock
-	(*Extent)(nil),           // 65: roamfs.Extent
-	(*ParentLink)(nil),       // 66: roamfs.ParentLink
+	(*SlicePatch)(nil),       // 57: roamfs.SlicePatch
+	(*Operation)(nil),        // 58: roamfs.Operation
+	(*CommitWrite)(nil),      // 59: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 60: roamfs.SetAttributes
+	(*Seal)(nil),             // 61: roamfs.Seal
+	(*FreezeTree)(nil),       // 62: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 63: roamfs.AddReferences
+	(*DetachChildren)(nil),   // 64: roamfs.DetachChildren
+	(*Lock)(nil),             // 65: roamfs.Lock
+	(*Extent)(nil),           // 66: roamfs.Extent
+	(*ParentLink)(nil),       // 67: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
@@ -4741,57 +4753,58 @@ var file_message_proto_depIdxs = []int32{
 	54, // 42: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
 	55, // 43: roamfs.Grant.inode:type_name -> roamfs.Inode
 	56, // 44: roamfs.Grant.entries:type_name -> roamfs.Entry
-	12, // 45: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	19, // 46: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
-	11, // 47: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	19, // 48: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	19, // 49: roamfs.Mutation.released:type_name -> roamfs.LeaseStamp
-	13, // 50: roamfs.Mutation.create:type_name -> roamfs.Create
-	16, // 51: roamfs.Mutation.link:type_name -> roamfs.Link
-	17, // 52: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	18, // 53: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	57, // 54: roamfs.Mutation.update:type_name -> roamfs.Operation
-	14, // 55: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	58, // 56: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	59, // 57: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	55, // 58: roamfs.Create.template:type_name -> roamfs.Inode
-	60, // 59: roamfs.Publish.seal:type_name -> roamfs.Seal
-	12, // 60: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	55, // 61: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	61, // 62: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	62, // 63: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	63, // 64: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	56, // 65: roamfs.Link.entry:type_name -> roamfs.Entry
-	56, // 66: roamfs.Remove.entry:type_name -> roamfs.Entry
-	56, // 67: roamfs.Rename.source:type_name -> roamfs.Entry
-	56, // 68: roamfs.Rename.target:type_name -> roamfs.Entry
-	21, // 69: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	23, // 70: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	19, // 71: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	19, // 72: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	19, // 73: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
-	64, // 74: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	57, // 75: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	64, // 76: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	31, // 77: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	65, // 78: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	12, // 79: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	11, // 80: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	32, // 81: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	33, // 82: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	57, // 83: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	19, // 84: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
-	32, // 85: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	32, // 86: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	31, // 87: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	40, // 88: roamfs.Transfer.rows:type_name -> roamfs.Row
-	66, // 89: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	56, // 90: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	57, // 45: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	12, // 46: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	19, // 47: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	11, // 48: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	19, // 49: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
+	19, // 50: roamfs.Mutation.released:type_name -> roamfs.LeaseStamp
+	13, // 51: roamfs.Mutation.create:type_name -> roamfs.Create
+	16, // 52: roamfs.Mutation.link:type_name -> roamfs.Link
+	17, // 53: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	18, // 54: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	58, // 55: roamfs.Mutation.update:type_name -> roamfs.Operation
+	14, // 56: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	59, // 57: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	60, // 58: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	55, // 59: roamfs.Create.template:type_name -> roamfs.Inode
+	61, // 60: roamfs.Publish.seal:type_name -> roamfs.Seal
+	12, // 61: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	55, // 62: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	62, // 63: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	63, // 64: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	64, // 65: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	56, // 66: roamfs.Link.entry:type_name -> roamfs.Entry
+	56, // 67: roamfs.Remove.entry:type_name -> roamfs.Entry
+	56, // 68: roamfs.Rename.source:type_name -> roamfs.Entry
+	56, // 69: roamfs.Rename.target:type_name -> roamfs.Entry
+	21, // 70: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	23, // 71: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
+	19, // 72: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
+	19, // 73: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
+	19, // 74: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	65, // 75: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	58, // 76: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	65, // 77: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	31, // 78: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	66, // 79: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	12, // 80: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	11, // 81: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	32, // 82: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	33, // 83: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	58, // 84: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	19, // 85: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	32, // 86: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	32, // 87: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	31, // 88: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	40, // 89: roamfs.Transfer.rows:type_name -> roamfs.Row
+	67, // 90: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	56, // 91: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }

@@ -793,7 +793,9 @@ type Execute struct {
 	// created is the fragment that a participant prepared to create.
 	Created uint64 `protobuf:"fixed64,5,opt,name=created,proto3" json:"created,omitempty"`
 	// failure, if present, is recorded instead of applying the operations.
-	Failure       *Outcome `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *Outcome `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// allows_paging lets the command move the slices of a file into pages. Logs of format version 1 lack it.
+	AllowsPaging  bool `protobuf:"varint,80,opt,name=allows_paging,json=allowsPaging,proto3" json:"allows_paging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +872,58 @@ func (x *Execute) GetFailure() *Outcome {
 	return nil
 }
 
+func (x *Execute) GetAllowsPaging() bool {
+	if x != nil {
+		return x.AllowsPaging
+	}
+	return false
+}
+
+// SlicePage has adjacent slices of a file.
+type SlicePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slices        []*Slice               `protobuf:"bytes,1,rep,name=slices,proto3" json:"slices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlicePage) Reset() {
+	*x = SlicePage{}
+	mi := &file_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlicePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlicePage) ProtoMessage() {}
+
+func (x *SlicePage) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlicePage.ProtoReflect.Descriptor instead.
+func (*SlicePage) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SlicePage) GetSlices() []*Slice {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
 // Decision is a committed transaction whose participants have not all confirmed it.
 type Decision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -881,7 +935,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +947,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +960,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decision) GetTransaction() *TransactionID {
@@ -935,7 +989,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1001,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1014,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Participant) GetFragment() uint64 {
@@ -995,7 +1049,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1061,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1074,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Intent) GetPrepare() *Prepare {
@@ -1046,7 +1100,7 @@ type IntentList struct {
 
 func (x *IntentList) Reset() {
 	*x = IntentList{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1112,7 @@ func (x *IntentList) String() string {
 func (*IntentList) ProtoMessage() {}
 
 func (x *IntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1125,7 @@ func (x *IntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentList.ProtoReflect.Descriptor instead.
 func (*IntentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *IntentList) GetIntents() []*Intent {
@@ -1098,7 +1152,7 @@ type MountHistory struct {
 
 func (x *MountHistory) Reset() {
 	*x = MountHistory{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1164,7 @@ func (x *MountHistory) String() string {
 func (*MountHistory) ProtoMessage() {}
 
 func (x *MountHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1177,7 @@ func (x *MountHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountHistory.ProtoReflect.Descriptor instead.
 func (*MountHistory) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MountHistory) GetFloor() uint64 {
@@ -1173,7 +1227,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1239,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1252,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -1241,7 +1295,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1307,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1320,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Release) GetDestinationSite() uint32 {
@@ -1307,7 +1361,7 @@ type ReleaseCandidate struct {
 
 func (x *ReleaseCandidate) Reset() {
 	*x = ReleaseCandidate{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1373,7 @@ func (x *ReleaseCandidate) String() string {
 func (*ReleaseCandidate) ProtoMessage() {}
 
 func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1386,7 @@ func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCandidate.ProtoReflect.Descriptor instead.
 func (*ReleaseCandidate) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseCandidate) GetFragment() uint64 {
@@ -1396,7 +1450,7 @@ type Install struct {
 
 func (x *Install) Reset() {
 	*x = Install{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1462,7 @@ func (x *Install) String() string {
 func (*Install) ProtoMessage() {}
 
 func (x *Install) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1475,7 @@ func (x *Install) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Install.ProtoReflect.Descriptor instead.
 func (*Install) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Install) GetSourceSite() uint32 {
@@ -1455,7 +1509,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1521,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1534,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrimOutbox) GetDestinationSite() uint32 {
@@ -1509,7 +1563,7 @@ type UpdatePointers struct {
 
 func (x *UpdatePointers) Reset() {
 	*x = UpdatePointers{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1575,7 @@ func (x *UpdatePointers) String() string {
 func (*UpdatePointers) ProtoMessage() {}
 
 func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1588,7 @@ func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePointers.ProtoReflect.Descriptor instead.
 func (*UpdatePointers) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UpdatePointers) GetPeerSite() uint32 {
@@ -1575,7 +1629,7 @@ type ChangeRoster struct {
 
 func (x *ChangeRoster) Reset() {
 	*x = ChangeRoster{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1641,7 @@ func (x *ChangeRoster) String() string {
 func (*ChangeRoster) ProtoMessage() {}
 
 func (x *ChangeRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1654,7 @@ func (x *ChangeRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRoster.ProtoReflect.Descriptor instead.
 func (*ChangeRoster) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeRoster) GetSite() uint32 {
@@ -1652,7 +1706,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1718,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1731,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -1750,7 +1804,7 @@ const file_state_proto_rawDesc = "" +
 	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\"%\n" +
 	"\n" +
 	"CreateRoot\x12\x17\n" +
-	"\atime_ns\x18\x01 \x01(\x10R\x06timeNs\"\xf0\x01\n" +
+	"\atime_ns\x18\x01 \x01(\x10R\x06timeNs\"\x95\x02\n" +
 	"\aExecute\x12&\n" +
 	"\x06origin\x18\x01 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x121\n" +
@@ -1759,7 +1813,10 @@ const file_state_proto_rawDesc = "" +
 	"operations\x12,\n" +
 	"\bdecision\x18\x04 \x01(\v2\x10.roamfs.DecisionR\bdecision\x12\x18\n" +
 	"\acreated\x18\x05 \x01(\x06R\acreated\x12)\n" +
-	"\afailure\x18\x06 \x01(\v2\x0f.roamfs.OutcomeR\afailure\"|\n" +
+	"\afailure\x18\x06 \x01(\v2\x0f.roamfs.OutcomeR\afailure\x12#\n" +
+	"\rallows_paging\x18P \x01(\bR\fallowsPaging\"2\n" +
+	"\tSlicePage\x12%\n" +
+	"\x06slices\x18\x01 \x03(\v2\r.roamfs.SliceR\x06slices\"|\n" +
 	"\bDecision\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x127\n" +
 	"\fparticipants\x18\x02 \x03(\v2\x13.roamfs.ParticipantR\fparticipants\"S\n" +
@@ -1835,7 +1892,7 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),             // 0: roamfs.Command
 	(*CreateDraft)(nil),         // 1: roamfs.CreateDraft
@@ -1846,86 +1903,89 @@ var file_state_proto_goTypes = []any{
 	(*ClearAnchorRequests)(nil), // 6: roamfs.ClearAnchorRequests
 	(*CreateRoot)(nil),          // 7: roamfs.CreateRoot
 	(*Execute)(nil),             // 8: roamfs.Execute
-	(*Decision)(nil),            // 9: roamfs.Decision
-	(*Participant)(nil),         // 10: roamfs.Participant
-	(*Intent)(nil),              // 11: roamfs.Intent
-	(*IntentList)(nil),          // 12: roamfs.IntentList
-	(*MountHistory)(nil),        // 13: roamfs.MountHistory
-	(*Outcome)(nil),             // 14: roamfs.Outcome
-	(*Release)(nil),             // 15: roamfs.Release
-	(*ReleaseCandidate)(nil),    // 16: roamfs.ReleaseCandidate
-	(*Install)(nil),             // 17: roamfs.Install
-	(*TrimOutbox)(nil),          // 18: roamfs.TrimOutbox
-	(*UpdatePointers)(nil),      // 19: roamfs.UpdatePointers
-	(*ChangeRoster)(nil),        // 20: roamfs.ChangeRoster
-	(*Pin)(nil),                 // 21: roamfs.Pin
-	(*Prepare)(nil),             // 22: roamfs.Prepare
-	(*Resolve)(nil),             // 23: roamfs.Resolve
-	(*TransactionID)(nil),       // 24: roamfs.TransactionID
-	(*Inode)(nil),               // 25: roamfs.Inode
-	(*RevokePin)(nil),           // 26: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),    // 27: roamfs.StoredWorkingSet
-	(*Recover)(nil),             // 28: roamfs.Recover
-	(*Origin)(nil),              // 29: roamfs.Origin
-	(*FreezeTree)(nil),          // 30: roamfs.FreezeTree
-	(*Credentials)(nil),         // 31: roamfs.Credentials
-	(*Reference)(nil),           // 32: roamfs.Reference
-	(*Operation)(nil),           // 33: roamfs.Operation
-	(*Abandoned)(nil),           // 34: roamfs.Abandoned
-	(Code)(0),                   // 35: roamfs.Code
-	(*Extent)(nil),              // 36: roamfs.Extent
-	(*Deliver)(nil),             // 37: roamfs.Deliver
-	(*Pointer)(nil),             // 38: roamfs.Pointer
+	(*SlicePage)(nil),           // 9: roamfs.SlicePage
+	(*Decision)(nil),            // 10: roamfs.Decision
+	(*Participant)(nil),         // 11: roamfs.Participant
+	(*Intent)(nil),              // 12: roamfs.Intent
+	(*IntentList)(nil),          // 13: roamfs.IntentList
+	(*MountHistory)(nil),        // 14: roamfs.MountHistory
+	(*Outcome)(nil),             // 15: roamfs.Outcome
+	(*Release)(nil),             // 16: roamfs.Release
+	(*ReleaseCandidate)(nil),    // 17: roamfs.ReleaseCandidate
+	(*Install)(nil),             // 18: roamfs.Install
+	(*TrimOutbox)(nil),          // 19: roamfs.TrimOutbox
+	(*UpdatePointers)(nil),      // 20: roamfs.UpdatePointers
+	(*ChangeRoster)(nil),        // 21: roamfs.ChangeRoster
+	(*Pin)(nil),                 // 22: roamfs.Pin
+	(*Prepare)(nil),             // 23: roamfs.Prepare
+	(*Resolve)(nil),             // 24: roamfs.Resolve
+	(*TransactionID)(nil),       // 25: roamfs.TransactionID
+	(*Inode)(nil),               // 26: roamfs.Inode
+	(*RevokePin)(nil),           // 27: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),    // 28: roamfs.StoredWorkingSet
+	(*Recover)(nil),             // 29: roamfs.Recover
+	(*Origin)(nil),              // 30: roamfs.Origin
+	(*FreezeTree)(nil),          // 31: roamfs.FreezeTree
+	(*Credentials)(nil),         // 32: roamfs.Credentials
+	(*Reference)(nil),           // 33: roamfs.Reference
+	(*Operation)(nil),           // 34: roamfs.Operation
+	(*Slice)(nil),               // 35: roamfs.Slice
+	(*Abandoned)(nil),           // 36: roamfs.Abandoned
+	(Code)(0),                   // 37: roamfs.Code
+	(*Extent)(nil),              // 38: roamfs.Extent
+	(*Deliver)(nil),             // 39: roamfs.Deliver
+	(*Pointer)(nil),             // 40: roamfs.Pointer
 }
 var file_state_proto_depIdxs = []int32{
 	7,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
 	8,  // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	22, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	23, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	24, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
-	15, // 5: roamfs.Command.release:type_name -> roamfs.Release
-	17, // 6: roamfs.Command.install:type_name -> roamfs.Install
-	18, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
-	19, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
-	20, // 9: roamfs.Command.change_roster:type_name -> roamfs.ChangeRoster
-	25, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	26, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	23, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	24, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	25, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	16, // 5: roamfs.Command.release:type_name -> roamfs.Release
+	18, // 6: roamfs.Command.install:type_name -> roamfs.Install
+	19, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
+	20, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
+	21, // 9: roamfs.Command.change_roster:type_name -> roamfs.ChangeRoster
+	26, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	27, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
 	5,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
 	6,  // 13: roamfs.Command.clear_anchor_requests:type_name -> roamfs.ClearAnchorRequests
-	27, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	28, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
 	1,  // 15: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
 	2,  // 16: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
 	3,  // 17: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
 	4,  // 18: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	28, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
-	29, // 20: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	25, // 21: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	30, // 22: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	31, // 23: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	32, // 24: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	32, // 25: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	32, // 26: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	29, // 27: roamfs.Execute.origin:type_name -> roamfs.Origin
-	33, // 28: roamfs.Execute.operations:type_name -> roamfs.Operation
-	9,  // 29: roamfs.Execute.decision:type_name -> roamfs.Decision
-	14, // 30: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	24, // 31: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
-	10, // 32: roamfs.Decision.participants:type_name -> roamfs.Participant
-	22, // 33: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	11, // 34: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	14, // 35: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	34, // 36: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	35, // 37: roamfs.Outcome.code:type_name -> roamfs.Code
-	16, // 38: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	36, // 39: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	37, // 40: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	38, // 41: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	25, // 42: roamfs.Pin.inode:type_name -> roamfs.Inode
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	29, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
+	30, // 20: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	26, // 21: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	31, // 22: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	32, // 23: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	33, // 24: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	33, // 25: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	33, // 26: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	30, // 27: roamfs.Execute.origin:type_name -> roamfs.Origin
+	34, // 28: roamfs.Execute.operations:type_name -> roamfs.Operation
+	10, // 29: roamfs.Execute.decision:type_name -> roamfs.Decision
+	15, // 30: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	35, // 31: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	25, // 32: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
+	11, // 33: roamfs.Decision.participants:type_name -> roamfs.Participant
+	23, // 34: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	12, // 35: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	15, // 36: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	36, // 37: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	37, // 38: roamfs.Outcome.code:type_name -> roamfs.Code
+	17, // 39: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	38, // 40: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	39, // 41: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	40, // 42: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	26, // 43: roamfs.Pin.inode:type_name -> roamfs.Inode
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1960,14 +2020,14 @@ func file_state_proto_init() {
 		(*Command_ChangeReferences)(nil),
 		(*Command_Recover)(nil),
 	}
-	file_state_proto_msgTypes[20].OneofWrappers = []any{}
+	file_state_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,7 +24,7 @@ type ancestorWalk struct {
 
 // getAnchor returns the inode of a directory that this site owns or pins, or nil.
 func (leader *Leader) getAnchor(directory uint64) *pb.Inode {
-	if inode := leader.view.GetInode(directory); inode != nil {
+	if inode := leader.view.GetHeader(directory); inode != nil {
 		return inode
 	}
 	return leader.view.GetPin(directory).GetInode()

@@ -61,9 +61,9 @@ func (leader *Leader) noticeContentChange(operations []*pb.Operation, result *st
 	}
 }
 
-// noticeAudit queues inode, which may be nil, if it needs compaction.
+// noticeAudit queues the file with the header inode, which may be nil, if it may need compaction.
 func (leader *Leader) noticeAudit(inode *pb.Inode) {
-	if inode != nil && !leader.compactionQueue.Contains(inode.Id) && len(leader.selectSlices(inode, compactionForSpace)) > 0 {
+	if inode != nil && !leader.compactionQueue.Contains(inode.Id) && (inode.OmittedSliceCount > 0 || len(leader.selectSlices(inode, compactionForSpace)) > 0) {
 		leader.queueCompaction(inode.Id)
 	}
 }
@@ -97,7 +97,7 @@ func (leader *Leader) compactDueFiles() {
 // suggestRelease asks the writer of file, if there is one, to release its write lease, because all extents
 // that were stored under that lease are kept until it ends. Nobody waits for this, so a silent mount is not fenced.
 func (leader *Leader) suggestRelease(file uint64) {
-	if writer := leader.view.GetInode(file).GetWriter(); writer != nil {
+	if writer := leader.view.GetHeader(file).GetWriter(); writer != nil {
 		leader.scheduler.Go(func() {
 			leader.sendProbes(writer.Site, &pb.Probe{Mount: writer.Mount, Fragment: file, ReleaseFence: writer.Fence}, minProbeCount)
 		})

@@ -75,7 +75,7 @@ func (leader *Leader) attachExtents(run *execution) (unmark func(), failure *pb.
 	}
 	detached := listUnattachedExtents(commit.Change.Slices, leader.config.Site)
 	unmark = leader.stagingCounts.markExtents(detached...)
-	if inode := leader.view.GetInode(file); inode != nil && inode.Writer.GetFence() != commit.Fence {
+	if inode := leader.view.GetHeader(file); inode != nil && inode.Writer.GetFence() != commit.Fence {
 		return unmark, nil // The commit fails, and its extents may be gone.
 	}
 	if len(detached) == 0 {
@@ -130,7 +130,7 @@ func (leader *Leader) gatherFile(file uint64) (failure *pb.Reply) {
 			return makeRefusal("%s has extents of %s: %s", leader.formatSites(site), fragment.Format(file), leader.describeSilence(site))
 		}
 		if failure := leader.stageExtents(makeClaims(file, 0, extents), pb.Class_CLASS_MIGRATION); failure != nil {
-			if leader.view.GetInode(file).GetEpoch() != inode.Epoch {
+			if leader.view.GetHeader(file).GetEpoch() != inode.Epoch {
 				return nil // The file has left, and its next owner may have freed the extents.
 			}
 			leader.recordMoveFailure(file, failure)
@@ -162,7 +162,7 @@ func (leader *Leader) serveAudit(request *pb.Message) *pb.Reply {
 	inodes := map[uint64]*pb.Inode{}
 	for index, claim := range audit.Claims {
 		if inodes[claim.File] == nil {
-			inodes[claim.File] = leader.view.GetInode(claim.File)
+			inodes[claim.File] = leader.view.GetHeader(claim.File)
 			leader.noticeAudit(inodes[claim.File])
 		}
 		reply.Verdicts[index] = leader.decideVerdict(inodes[claim.File], claim, audit.Site)
@@ -170,7 +170,7 @@ func (leader *Leader) serveAudit(request *pb.Message) *pb.Reply {
 	return reply
 }
 
-// decideVerdict decides what site does with an extent of inode, which is nil if it is not owned here.
+// decideVerdict decides what site does with an extent of the header inode, which is nil if it is not owned here.
 // An extent is kept if a command may still make site its owner. A sealed root keeps what it has references
 // to, whose claims have no fence.
 func (leader *Leader) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site uint32) pb.ExtentVerdict {
@@ -187,9 +187,11 @@ func (leader *Leader) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site
 	case inode.Writer != nil && inode.Writer.Fence == claim.Fence:
 		leader.watchIdleHolders(inode)
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+	case !leader.view.MayUseExtent(inode, id):
+		return pb.ExtentVerdict_EXTENT_VERDICT_FREE
 	}
 	verdict := pb.ExtentVerdict_EXTENT_VERDICT_FREE
-	for _, slice := range inode.Slices {
+	for _, slice := range leader.view.AddSlices(inode).Slices {
 		if fragment.GetExtentID(slice.Extent) != id {
 			continue
 		}

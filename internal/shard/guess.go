@@ -38,7 +38,7 @@ func (leader *Leader) recallGuesses(ids []uint64, origin *pb.Origin) {
 			if session == nil || session.GetStamp(id) == 0 {
 				continue
 			}
-			directory := getUsageDirectory(leader.view.GetInode(id))
+			directory := getUsageDirectory(leader.view.GetHeader(id))
 			isSeries := !fragment.IsDirectory(id) && leader.extendRecallSeries(origin.Mount, id, peer) >= minRecallSeries
 			if isSeries || !leader.demand.HasUsed(directory, peer.site) {
 				leader.recallFiles(session, directory, id)

@@ -78,7 +78,7 @@ func (leader *Leader) waitForLockTurn(file uint64, requested *pb.Lock, site uint
 	defer func() { ticket.expiresAt = leader.env.Now().Add(grace) }()
 	leader.watchLockHolders(file, requested, requested.Mount)
 	for {
-		switch inode := leader.view.GetInode(file); {
+		switch inode := leader.view.GetHeader(file); {
 		case inode == nil:
 			return makeCode(pb.Code_CODE_NOT_OWNER)
 		case leader.isLockTurn(inode, requested):
@@ -104,7 +104,7 @@ func (leader *Leader) isLockRequestEarly(run *execution) bool {
 	if !run.operations[0].IsBlocking || run.operations[0].GetSetLock().GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
 		return false
 	}
-	inode := leader.view.GetInode(run.operations[0].Fragment)
+	inode := leader.view.GetHeader(run.operations[0].Fragment)
 	// A mount that has lost its locks must learn that first.
 	isFenced := run.operations[0].RequireLock && !state.HasLock(inode, run.origin.Mount)
 	return inode != nil && !isFenced && !leader.isLockTurn(inode, getRequestedLock(run))

@@ -54,7 +54,7 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	// current writer, which may be repeating its request, must not queue behind a request that waits for its release.
 	update := mutation.GetUpdate()
 	if (update.GetAcquireWrite() != nil || update.GetSetAttributes() != nil && !fragment.IsDirectory(request.Fragment)) &&
-		leader.view.GetInode(request.Fragment).GetWriter().GetMount() != mutation.Mount {
+		leader.view.GetHeader(request.Fragment).GetWriter().GetMount() != mutation.Mount {
 		defer leader.acquireLock(lockKey{lockAcquire, request.Fragment, 0})()
 	}
 	// So do renames to one name. A remote one would otherwise lose to each local one during its prepare.
@@ -101,7 +101,7 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 // planCurrentOperations is planOperations on the owned fragment id. It plans a rename for the file
 // that has the target name now, if Rename.replaces_any_file allows that.
 func (leader *Leader) planCurrentOperations(id uint64, mutation *pb.Mutation) ([]*pb.Operation, syscall.Errno) {
-	inode, rename := leader.view.GetInode(id), mutation.GetRename()
+	inode, rename := leader.view.GetHeader(id), mutation.GetRename()
 	if !rename.GetReplacesAnyFile() || inode.Mode&syscall.S_ISVTX != 0 {
 		return planOperations(mutation, inode)
 	}
@@ -191,7 +191,7 @@ func (leader *Leader) attemptExecution(run *execution) (*state.Result, *pb.Reply
 		return nil, failure
 	}
 	run.changedPathSites |= leader.getPinSites(local)
-	command := &pb.Execute{Origin: run.origin, TimeNs: run.timeNs, Operations: local}
+	command := &pb.Execute{Origin: run.origin, TimeNs: run.timeNs, Operations: local, AllowsPaging: true}
 	if len(participants) > 0 {
 		return leader.coordinateTransaction(run, command, participants, frozen)
 	}
@@ -214,7 +214,7 @@ func listLeasedFragments(operations []*pb.Operation) []uint64 {
 func (leader *Leader) clearObstacles(operations []*pb.Operation, origin *pb.Origin, mayWaitForIntents bool) (failure *pb.Reply) {
 	for index := 0; index < len(operations); index++ {
 		operation := operations[index]
-		inode, intents := leader.view.GetInode(operation.Fragment), leader.view.GetIntents(operation.Fragment)
+		inode, intents := leader.view.GetHeader(operation.Fragment), leader.view.GetIntents(operation.Fragment)
 		switch intent := state.FindConflict(intents, operation); {
 		case intent != nil && mayWaitForIntents:
 			failure = leader.waitForIntent(operation.Fragment, intent)
@@ -261,7 +261,7 @@ func (leader *Leader) makeMutationReply(request *pb.Message, run *execution, res
 		}
 	}
 	for _, id := range ids {
-		grant := &pb.Grant{Inode: leader.view.GetInode(id), OwnerSite: leader.config.Site}
+		grant := &pb.Grant{Inode: leader.view.GetHeader(id), OwnerSite: leader.config.Site}
 		switch kept := leader.getKeptSession(request, id); {
 		case grant.Inode == nil && id == result.Created:
 			grant.Inode = state.NewInode(id, run.operations[1].GetCreateInode().Inode, run.timeNs)
@@ -277,6 +277,7 @@ func (leader *Leader) makeMutationReply(request *pb.Message, run *execution, res
 			leader.noticeRead(grant.Inode, mutation.Mount)
 			leader.stampGrant(grant, session, mutation.Mount)
 		}
+		leader.addSlices(grant, result)
 		reply.Grants = append(reply.Grants, grant)
 	}
 	return leader.attachSession(reply, session, request)

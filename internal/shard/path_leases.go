@@ -125,7 +125,7 @@ func (leader *Leader) pushPathLeases(directory uint64) {
 		if session == nil || !session.IsRecalled(directory) {
 			continue
 		}
-		grant := &pb.Grant{Inode: leader.view.GetInode(directory), OwnerSite: leader.config.Site}
+		grant := &pb.Grant{Inode: leader.view.GetHeader(directory), OwnerSite: leader.config.Site}
 		if leader.stampParts(grant, session, nil, leader.view.GetIntents(directory)); grant.PathStamp != 0 {
 			reply := &pb.Reply{Session: session.Number, Grants: []*pb.Grant{grant}}
 			leader.sendOneWay(leader.getPeerAddress(peer.site), &pb.Message{RequestId: getPushID(peer.term), Body: &pb.Message_Reply{Reply: reply}})

@@ -13,7 +13,7 @@ import (
 func (leader *Leader) getPinSites(operations []*pb.Operation) (siteMask uint32) {
 	for _, operation := range operations {
 		if state.RevokesPins(operation) {
-			siteMask |= leader.view.GetInode(operation.Fragment).GetPinSites()
+			siteMask |= leader.view.GetHeader(operation.Fragment).GetPinSites()
 		}
 	}
 	return siteMask

@@ -63,7 +63,7 @@ func (leader *Leader) revokePins(operations []*pb.Operation) (unmark func(), fai
 		unmarks = append(unmarks, leader.revoking.markFragment(operation.Fragment))
 		// This site's own pin may have been leased before the directory moved here.
 		unmarks = append(unmarks, leader.endPinLeases(operation.Fragment))
-		if inode := leader.view.GetInode(operation.Fragment); inode.GetPinSites() != 0 {
+		if inode := leader.view.GetHeader(operation.Fragment); inode.GetPinSites() != 0 {
 			if failure := leader.revokeSitePins(inode, inode.PinSites); failure != nil {
 				return unmark, failure
 			}
@@ -117,7 +117,7 @@ func (leader *Leader) serveSetPin(request *pb.Message) *pb.Reply {
 	change := &pb.SetPin{Site: site, Remove: request.GetSetPin().Remove}
 	if change.Remove {
 		// The request may be older than the site's current pin, so that is revoked first.
-		inode := leader.view.GetInode(id)
+		inode := leader.view.GetHeader(id)
 		if failure := leader.revokeSitePins(inode, inode.PinSites&(1<<site)); failure != nil {
 			return failure
 		}
@@ -128,7 +128,7 @@ func (leader *Leader) serveSetPin(request *pb.Message) *pb.Reply {
 		return failure
 	}
 	reply := &pb.Reply{Code: result.Code, Errno: uint32(result.Errno)}
-	if inode := leader.view.GetInode(id); inode.GetPinSites()&(1<<site) != 0 && state.FindReadConflict(leader.view.GetIntents(id), new(pb.Read)) == nil {
+	if inode := leader.view.GetHeader(id); inode.GetPinSites()&(1<<site) != 0 && state.FindReadConflict(leader.view.GetIntents(id), new(pb.Read)) == nil {
 		reply.Grants = []*pb.Grant{{Inode: inode, OwnerSite: leader.config.Site}}
 	}
 	return reply

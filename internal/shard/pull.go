@@ -53,7 +53,7 @@ func (leader *Leader) followWrite(id uint64, mutation *pb.Mutation, result *stat
 	}
 	directory, peer, now := id, leader.getPeer(mutation.Site), leader.env.Now()
 	if !fragment.IsDirectory(id) {
-		directory = getUsageDirectory(leader.view.GetInode(id))
+		directory = getUsageDirectory(leader.view.GetHeader(id))
 	}
 	roundTripCount := 0
 	if peer != nil {

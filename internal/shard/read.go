@@ -100,7 +100,7 @@ func (leader *Leader) waitUntilReadable(request *pb.Message) (inode *pb.Inode, i
 	}
 	for isDraining := false; ; {
 		leader.waitForLeaderLease()
-		inode, intents = leader.view.GetInode(id), leader.view.GetIntents(id)
+		inode, intents = leader.view.GetHeader(id), leader.view.GetIntents(id)
 		intent := state.FindReadConflict(intents, read)
 		switch {
 		case intent != nil:
@@ -116,7 +116,7 @@ func (leader *Leader) waitUntilReadable(request *pb.Message) (inode *pb.Inode, i
 		case leader.orphans.purging[id] > 0, read.NeedsLease && leader.frozen[id] > 0:
 			leader.waitForChange(id, livenessPollInterval)
 		case inode.Writer == nil || inode.Writer.Mount == getReader(request):
-			return inode, intents, nil
+			return leader.view.AddSlices(inode), intents, nil
 		case request.Class >= pb.Class_CLASS_PREFETCH:
 			return nil, nil, makeErrno(syscall.EBUSY) // A guess must not interrupt a writer.
 		default:

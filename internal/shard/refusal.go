@@ -70,12 +70,12 @@ func (leader *Leader) checkObstacleSites(id uint64, operation *pb.Operation) (fa
 		}
 	}
 	if set := operation.GetSetEntry(); set.GetNamesCreated() && set.Entry.GetFileType() == syscall.S_IFDIR {
-		if site := leader.view.GetInode(id).GetHoldSite(); site != 0 && leader.isUnreachable(site) {
+		if site := leader.view.GetHeader(id).GetHoldSite(); site != 0 && leader.isUnreachable(site) {
 			return makeRefusal("%s is held at %s: %s", fragment.Format(id), leader.formatSites(site), leader.describeSilence(site))
 		}
 	}
 	if state.RevokesPins(operation) {
-		return leader.checkPinSites(id, leader.view.GetInode(id).GetPinSites())
+		return leader.checkPinSites(id, leader.view.GetHeader(id).GetPinSites())
 	}
 	return nil
 }

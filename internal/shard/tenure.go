@@ -18,7 +18,7 @@ const (
 // finish when the current lease has ended.
 func (leader *Leader) waitForTenure(run *execution) (finish func()) {
 	file := run.operations[0].Fragment
-	writer := leader.view.GetInode(file).GetWriter()
+	writer := leader.view.GetHeader(file).GetWriter()
 	if writer == nil || writer.Site == run.origin.Site {
 		return func() {}
 	}
@@ -32,7 +32,7 @@ func (leader *Leader) waitForTenure(run *execution) (finish func()) {
 	if crossedAt, isFound := leader.usage.leaseCrossings.Peek(file); isFound {
 		end = min(crossedAt, run.receivedAt).Add(tenure)
 	}
-	for leader.env.Now() < end && leader.view.GetInode(file).GetWriter().GetFence() == writer.Fence {
+	for leader.env.Now() < end && leader.view.GetHeader(file).GetWriter().GetFence() == writer.Fence {
 		leader.changed.Wait(leader.scheduler, file, end)
 	}
 	return func() { leader.usage.leaseCrossings.Add(file, leader.env.Now()) }

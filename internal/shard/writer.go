@@ -47,7 +47,7 @@ func (leader *Leader) recallWriter(id uint64, writer *pb.Writer) {
 func (leader *Leader) listLockHolders(file uint64, requested *pb.Lock, mount uint64) (holders []lease.Holder) {
 	requested = requested.CloneVT()
 	requested.Mount = mount
-	for _, lock := range state.ListConflictingLocks(leader.view.GetInode(file).GetLocks(), requested) {
+	for _, lock := range state.ListConflictingLocks(leader.view.GetHeader(file).GetLocks(), requested) {
 		if holder := (lease.Holder{Site: lock.Site, Mount: lock.Mount}); lock.Mount != mount && !slices.Contains(holders, holder) {
 			holders = append(holders, holder)
 		}
@@ -134,7 +134,7 @@ func (leader *Leader) watchIdleHolders(inode *pb.Inode) {
 }
 
 func (leader *Leader) isWatchNeeded(key watchKey) bool {
-	inode := leader.view.GetInode(key.fragment)
+	inode := leader.view.GetHeader(key.fragment)
 	isWriter := inode.GetWriter().GetMount() == key.holder.Mount
 	if key.releaseFence != 0 {
 		return isWriter && inode.Writer.Fence == key.releaseFence

@@ -25,6 +25,8 @@ type Result struct {
 	Parents []uint64
 	// Unreferenced lists extents that their site may no longer need.
 	Unreferenced []*pb.ExtentClaim
+	// SlicePatches has the change of each file whose slices were in pages, if one patch describes it.
+	SlicePatches map[uint64]*pb.SlicePatch
 	// RosterChange is the command, if it was one.
 	RosterChange *pb.ChangeRoster
 }

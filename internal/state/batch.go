@@ -32,6 +32,15 @@ func makeInodeKey(id uint64) []byte { return makeRowKey(id, rowInode) }
 
 // GetInodes is GetInode for each of ids.
 func (view View) GetInodes(ids []uint64) []*pb.Inode {
+	inodes := view.GetHeaders(ids)
+	for _, inode := range inodes {
+		view.AddSlices(inode)
+	}
+	return inodes
+}
+
+// GetHeaders is GetHeader for each of ids.
+func (view View) GetHeaders(ids []uint64) []*pb.Inode {
 	return getRows(view, ids, makeInodeKey, decodeRow[pb.Inode])
 }
 

@@ -17,17 +17,23 @@ type change struct {
 	timeNs int64
 	// isPrepared skips the checks that were made when the intent was stored.
 	isPrepared bool
+	// allowsPaging is Execute.allows_paging.
+	allowsPaging bool
 
 	inodes  []*changedInode
 	writes  []func()
 	created uint64
+	// sliceEdits has an element for each file whose slices are in pages.
+	sliceEdits map[uint64]*sliceEdit
 	// unreferenced becomes Result.Unreferenced.
 	unreferenced []*pb.ExtentClaim
 }
 
 type changedInode struct {
 	*pb.Inode
-	isPurged bool
+	// baseVersion is the stored version.
+	baseVersion uint64
+	isPurged    bool
 	// isAffected is false if the fragment is only checked, or the mount did not name it. A mount's floor does not cover such a fragment.
 	isAffected bool
 }
@@ -57,11 +63,11 @@ func (edit *change) loadInode(id uint64) *changedInode {
 	if index := slices.IndexFunc(edit.inodes, func(inode *changedInode) bool { return inode.Id == id }); index >= 0 {
 		return edit.inodes[index]
 	}
-	stored := edit.state.GetInode(id)
+	stored := edit.state.GetHeader(id)
 	if stored == nil {
 		return nil
 	}
-	edit.inodes = append(edit.inodes, &changedInode{Inode: stored})
+	edit.inodes = append(edit.inodes, &changedInode{Inode: stored, baseVersion: stored.Version})
 	return edit.inodes[len(edit.inodes)-1]
 }
 
@@ -164,6 +170,8 @@ func (edit *change) commitWrites() *Result {
 		if inode.isPurged {
 			edit.state.removeRows(inode.Id)
 		} else {
+			edit.recordSlicePatch(inode, result)
+			edit.storeSlices(inode.Inode)
 			edit.state.store.Set(makeRowKey(inode.Id, rowInode), Encode(inode.Inode))
 		}
 		result.Fragments = append(result.Fragments, inode.Id)
@@ -177,6 +185,7 @@ func (edit *change) purgeOrphan(inode *changedInode) {
 		return
 	}
 	inode.isPurged = true
+	edit.loadAllSlices(inode.Inode)
 	edit.endWriteLease(inode.Inode)
 	edit.unreferenced = append(edit.unreferenced, listClaims(inode.Id, inode.Slices)...)
 	edit.addWrite(func() {

@@ -75,7 +75,7 @@ func (state *machine) freezeFragments(command *pb.FreezeFragments) *Result {
 	result, draft, targets := new(Result), command.Request.Draft, command.Request.Targets
 	ids := ListFreezeTargets(targets)
 	haveIntents := state.HaveIntents(ids)
-	for index, inode := range state.GetInodes(ids) {
+	for index, inode := range state.GetHeaders(ids) {
 		if inode == nil || haveIntents[index] || inode.Writer != nil || inode.Freeze != nil && inode.Freeze.Draft != draft ||
 			HasFreeze(inode, draft, targets[index]) || CheckFreeze(command.Credentials, inode, targets[index]) != 0 {
 			continue
@@ -97,7 +97,7 @@ func ListFreezeTargets(targets []*pb.FreezeTarget) []uint64 {
 }
 
 func (state *machine) thawFragments(command *pb.ThawFragments) *Result {
-	for index, inode := range state.GetInodes(command.Fragments) {
+	for index, inode := range state.GetHeaders(command.Fragments) {
 		state.setFlag(makeKey(tableFreeze, command.Draft, command.Fragments[index]), false)
 		if !IsFrozen(inode) || inode.Freeze.Draft != command.Draft {
 			continue

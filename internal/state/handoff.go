@@ -29,14 +29,17 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 	}
 	transfer, transferBytes := new(pb.Transfer), 0
 	for _, candidate := range command.Candidates {
-		inode := state.GetInode(candidate.Fragment)
+		inode := state.GetHeader(candidate.Fragment)
 		if inode == nil || inode.Epoch != candidate.Epoch || !IsMovable(inode, state.GetIntents(inode.Id), destination) {
 			continue
 		}
+		edit := &change{state: state}
+		edit.loadAllSlices(inode)
 		unreferenced := RelocateExtents(inode.Id, inode.Slices, candidate.Staged, destination)
 		if !candidate.StartsLoan && len(ListDetachedExtents(inode.Slices, destination)) > 0 {
 			continue // The file was written after its extents were staged.
 		}
+		edit.storeSlices(inode)
 		inode.LastMove = state.buildMoveRecord(inode.LastMove, candidate, command.TimeNs)
 		for _, row := range state.releaseFragment(inode, destination) {
 			if transferBytes >= maxTransferBytes {
@@ -136,7 +139,7 @@ func (state *machine) installFragment(inode *pb.Inode, source uint32) {
 	state.requestAnchors(inode.Links)
 	if IsOrphan(inode) {
 		state.setFlag(makeKey(tableOrphan, inode.Id), true)
-	} else if inode.LastMove.GetIsLoan() || len(ListForeignExtents(inode.Slices, state.site)) > 0 {
+	} else if inode.LastMove.GetIsLoan() || len(ListForeignExtents(state.AddSlices(inode).Slices, state.site)) > 0 {
 		state.setFlag(makeKey(tableGatherRequest, inode.Id), true)
 	}
 	state.appendMove(&pb.Pointer{Fragment: inode.Id, Site: state.site, Epoch: inode.Epoch, SourceSite: source})
@@ -165,7 +168,7 @@ func (view View) GetTransfer(destination uint32, sequence uint64) []byte {
 // GetReceived returns the last installed element of the outbox that source has for this site.
 func (view View) GetReceived(source uint32) uint64 { return view.getCounter(counterReceived, source) }
 
-// ScanOutboxes calls visit for each fragment in an outbox. The destination has installed it if its
+// ScanOutboxes calls visit with the header of each fragment in an outbox. The destination has installed it if its
 // GetReceived is at least sequence.
 func (view View) ScanOutboxes(visit func(destination uint32, sequence uint64, inode *pb.Inode)) {
 	view.rows.Scan(makeKey(tableOutbox), nil, func(key, value []byte) bool {

@@ -39,6 +39,8 @@ const (
 	rowContent    = 'c'
 	rowHistory    = 'd' // suffix: mount
 	rowEntry      = 'e' // suffix: name -> child, file type
+	rowSlicePage  = 'f' // suffix: end offset -> SlicePage
+	rowExtentUses = 'g' // suffix: extent -> number of slices
 	rowWorkingSet = 'h' // suffix: name -> StoredWorkingSet
 	rowInode      = 'i'
 )

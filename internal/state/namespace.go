@@ -97,7 +97,7 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 // checkEntryCounts follows all operations, so that a rename within a full directory succeeds.
 func (edit *change) checkEntryCounts() error {
 	for _, inode := range edit.inodes {
-		if inode.EntryCount > fragment.MaxEntryCount && inode.EntryCount > edit.state.GetInode(inode.Id).EntryCount {
+		if inode.EntryCount > fragment.MaxEntryCount && inode.EntryCount > edit.state.GetHeader(inode.Id).EntryCount {
 			return syscall.ENOSPC
 		}
 	}

@@ -54,7 +54,7 @@ func (state *machine) applyRecover(command *pb.Recover) *Result {
 			}
 		}
 	case *pb.Recover_Reinstate:
-		for _, inode := range state.GetInodes(step.Reinstate.Fragments) {
+		for _, inode := range state.GetHeaders(step.Reinstate.Fragments) {
 			if inode.GetFreeze().GetIsRetired() {
 				inode.Freeze = nil
 				state.store.Set(makeInodeKey(inode.Id), Encode(inode))
@@ -98,10 +98,14 @@ func (state *machine) reclaimOutbox(destination uint32, command *pb.Recover) (re
 // hasAllRows is false for a fragment that spans several transfers, of which the first ones were trimmed.
 func hasAllRows(inode *pb.Inode, rows []*pb.Row) bool {
 	countByKind := map[byte]uint64{}
+	pagedCount := 0
 	for _, row := range rows {
-		countByKind[row.Key[rowKindIndex]]++
+		if countByKind[row.Key[rowKindIndex]]++; row.Key[rowKindIndex] == rowSlicePage {
+			pagedCount += len(decodePage(row.Value))
+		}
 	}
-	return countByKind[rowEntry] == inode.EntryCount && (inode.InlineLength == 0 || countByKind[rowContent] == 1)
+	return countByKind[rowEntry] == inode.EntryCount && pagedCount == int(inode.OmittedSliceCount) &&
+		(inode.InlineLength == 0 || countByKind[rowContent] == 1)
 }
 
 // rebuildDirectory returns false if the directory was deleted, or has been restored before.
@@ -184,6 +188,7 @@ func (edit *change) detachSites(inode *pb.Inode, siteMask uint32) {
 		inode.HoldSite = 0
 	}
 	inode.Locks = slices.DeleteFunc(inode.Locks, func(lock *pb.Lock) bool { return siteMask&(1<<lock.Site) != 0 })
+	edit.loadAllSlices(inode)
 	for _, slice := range inode.Slices {
 		slice.Extent.IsLost = slice.Extent.IsLost || siteMask&(1<<slice.Extent.Site) != 0
 	}

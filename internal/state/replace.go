@@ -1,8 +1,6 @@
 package state
 
 import (
-	"syscall"
-
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -13,6 +11,7 @@ func (edit *change) replaceSlices(inode *pb.Inode, operation *pb.ReplaceSlices) 
 	if inode.Epoch != operation.Epoch {
 		return errConflict
 	}
+	edit.loadPages(inode, operation.Sources, fragment.MaxFileSize)
 	var replacements []*pb.Slice
 	var copyOffset uint32
 	for _, source := range operation.Sources {
@@ -26,12 +25,7 @@ func (edit *change) replaceSlices(inode *pb.Inode, operation *pb.ReplaceSlices) 
 		}
 		copyOffset += source.Length
 	}
-	previous := inode.Slices
-	if inode.Slices = fragment.OverlaySlices(previous, replacements); len(inode.Slices) > fragment.MaxSliceCount {
-		return syscall.EFBIG
-	}
-	edit.unreferenced = append(edit.unreferenced, listClaims(inode.Id, subtractExtents(previous, inode.Slices))...)
-	return nil
+	return edit.patchSlices(inode, &pb.SlicePatch{RetainedSize: fragment.MaxFileSize, Slices: replacements})
 }
 
 // appendMerged appends next to slices of the same extent, or extends their last one in place.

@@ -17,7 +17,7 @@ func (state *machine) applyExecute(command *pb.Execute) *Result {
 	if earlier := state.FindOutcome(coordinator, command.Origin); earlier != nil {
 		return earlier
 	}
-	edit := &change{state: state, origin: command.Origin, timeNs: command.TimeNs, created: command.Created}
+	edit := &change{state: state, origin: command.Origin, timeNs: command.TimeNs, created: command.Created, allowsPaging: command.AllowsPaging}
 	if failure := command.Failure; failure != nil {
 		return edit.recordFailure(coordinator, &Result{Code: failure.Code, Errno: syscall.Errno(failure.Errno)})
 	}
@@ -43,7 +43,7 @@ func (edit *change) validateOperations(operations []*pb.Operation) error {
 func (edit *change) recordFailure(coordinator uint64, result *Result) *Result {
 	if edit.origin != nil && result.Code != pb.Code_CODE_BUSY && result.Code != pb.Code_CODE_NOT_OWNER {
 		outcome := &pb.Outcome{Sequence: edit.origin.Sequence, Code: result.Code, Errno: uint32(result.Errno)}
-		edit.recordHistory(edit.state.GetInode(coordinator), outcome)
+		edit.recordHistory(edit.state.GetHeader(coordinator), outcome)
 	}
 	return result
 }

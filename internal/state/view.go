@@ -76,9 +76,7 @@ func (view View) getCounter(counter uint64, site uint32) uint64 {
 }
 
 // GetInode returns the inode of id, or nil if this site does not own it.
-func (view View) GetInode(id uint64) *pb.Inode {
-	return getMessage[pb.Inode](view, makeRowKey(id, rowInode))
-}
+func (view View) GetInode(id uint64) *pb.Inode { return view.AddSlices(view.GetHeader(id)) }
 
 // IsOwned reports whether this site owns id.
 func (view View) IsOwned(id uint64) bool {
@@ -215,16 +213,21 @@ func (view View) IsReserved(sequence uint64) bool {
 // false. entries is complete for a directory.
 func (view View) ScanFragments(after uint64, visit func(inode *pb.Inode, entries []*pb.Entry) bool) {
 	var entries []*pb.Entry
+	var paged []*pb.Slice
 	var entriesOwner uint64
 	view.rows.Scan(makeKey(tableFragment), makeKey(tableFragment, after+1), func(key, value []byte) bool {
 		if id := getKeyNumber(key, 0); id != entriesOwner {
-			entries, entriesOwner = nil, id
+			entries, paged, entriesOwner = nil, nil, id
 		}
 		switch key[rowKindIndex] {
 		case rowEntry:
 			entries = append(entries, decodeEntry(bytes.Clone(key[rowKindIndex+1:]), value))
+		case rowSlicePage:
+			paged = append(paged, decodePage(value)...)
 		case rowInode:
-			return visit(decodeRow[pb.Inode](value), entries)
+			inode := decodeRow[pb.Inode](value)
+			inode.Slices, inode.OmittedSliceCount = append(inode.Slices, paged...), 0
+			return visit(inode, entries)
 		}
 		return true
 	})

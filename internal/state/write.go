@@ -110,6 +110,7 @@ func (edit *change) adoptExtents(inode *pb.Inode, operation *pb.AdoptExtents) er
 		return errConflict
 	}
 	extents := operation.Extents
+	edit.loadAllSlices(inode)
 	edit.unreferenced = append(edit.unreferenced, RelocateExtents(inode.Id, inode.Slices, extents, edit.state.site)...)
 	if len(extents) == 0 || len(ListForeignExtents(inode.Slices, edit.state.site)) == 0 {
 		edit.addWrite(func() { edit.state.store.Delete(makeKey(tableGatherRequest, inode.Id)) })
@@ -140,7 +141,7 @@ func (edit *change) changeContent(inode *pb.Inode, content *pb.ContentChange) er
 	case content.Size > fragment.MaxFileSize:
 		return syscall.EFBIG
 	}
-	retainedSize, previous := content.Size, inode.Slices
+	retainedSize := content.Size
 	if content.TruncateSize != nil {
 		retainedSize = min(retainedSize, content.GetTruncateSize())
 	}
@@ -149,11 +150,9 @@ func (edit *change) changeContent(inode *pb.Inode, content *pb.ContentChange) er
 	} else if retainedSize < uint64(inode.InlineLength) {
 		edit.setContent(inode, edit.state.GetContent(inode.Id)[:retainedSize])
 	}
-	inode.Slices = fragment.OverlaySlices(fragment.ClipSlices(previous, 0, retainedSize), content.Slices)
-	if len(inode.Slices) > fragment.MaxSliceCount {
-		return syscall.EFBIG
+	if err := edit.patchSlices(inode, &pb.SlicePatch{RetainedSize: retainedSize, Slices: content.Slices}); err != nil {
+		return err
 	}
-	edit.unreferenced = append(edit.unreferenced, listClaims(inode.Id, subtractExtents(previous, inode.Slices))...)
 	// The writer has already shown this ctime, and git, which records it before close(2), relies on it.
 	inode.Size, inode.MtimeNs, inode.CtimeNs = content.Size, content.MtimeNs, max(inode.CtimeNs+1, content.MtimeNs)
 	inode.DataVersion++
