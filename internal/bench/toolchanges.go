@@ -45,6 +45,8 @@ var changeCases = []changeCase{
 	{"rm-read", readLayout, (*toolRun).measureRemovalAfterRead},
 	{"save", sceneLayout, (*toolRun).measureSaves},
 	{"tiles", sceneLayout, (*toolRun).measureTiles},
+	{"own-tree", smallFileLayout, (*toolRun).measureOwnTree},
+	{"fsync", sceneLayout, (*toolRun).measureSyncs},
 }
 
 func (r *toolRun) measureChanges(ctx context.Context, site string) error {
@@ -92,8 +94,12 @@ func (r *toolRun) measureRemoval(ctx context.Context, name, site string, _ tree)
 	if err := r.measureTool(ctx, name, site, false, "rm", "-r", r.getCasePath(site, 1, name, site)); err != nil {
 		return err
 	}
-	if _, err := os.Lstat(r.getCasePath(sourceSite, 3, name, site)); !errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(fmt.Errorf("the tree of %s still exists after rm at %s", name, site), err)
+	return checkRemoved(r.getCasePath(sourceSite, 3, name, site))
+}
+
+func checkRemoved(path string) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("%s still exists after rm", path), err)
 	}
 	return nil
 }
