@@ -52,3 +52,24 @@ root. A pin already holds the whole inode, anchors the ancestors, and answers lo
 | Several claims per replica in the extent store | Anti-entropy would have to merge sets, and removals race with it. Raft already orders references. |
 | A new extent ID as an alias of the stored record | Checksums are seeded with the ID, and every cache would miss. |
 | Copy the bytes when unsealing | Deleting a 2 TB snapshot would need 2 TB of free space. |
+
+## What was wrong at first
+
+The seeded simulation runs the real `sealedtree` code, compares each published tree with the model at the instant of its
+publication, and checks all replicas whenever one is freed. 2,000 seeds found the first three; the others came from reading and from real mounts.
+
+| Guess | What happened | Change |
+|---|---|---|
+| Only freezing can wait for another seal, and it gives `EBUSY`. | Two snapshots into each other's sources waited for each other when they published (2 seeds). | Publishing a sealed tree gives `EBUSY` too. |
+| An intent on a directory need not conflict with its entries. | A create in a tree that was just unsealed, with its intent unresolved, got `ENOENT` (1 seed). | A prepared publication conflicts with everything. |
+| Pins on sealed roots need no collection. | The record of a revoked pin stayed for ever (2 of 80 seeds). | Only a valid pin, or one being renewed, is kept. |
+| An unseal can create its files with their slices and add their references in bulk. | After a crash in between, files of the abandoned draft would name freed extents, which `fsck` calls damage. | It commits the slices under the write lease, and the owner adds the references as in a handoff. |
+| The draft belongs at the sealing mount's site. | A cut would have left the owner unable to write its own frozen shot, and a tree sealed from afar would have left its site. | The draft is at the owner of the source. Inline content then crosses the WAN twice: 6.3 s against 3.4 s. |
+| The kernel forgets a replaced directory when the last process leaves it. | Dentries created below it afterwards kept it: 3 MB were still stored 150 s later. | The mount records and drops them. The space is back after 70 s. |
+| Any access to a sealed root may load its manifest. | `ls -l` of 30 nightly snapshots would fetch 30 manifests. | The root's inode also holds its own attributes. |
+
+## Figures
+
+`roamfs bench seal`, 100,000 files, at a load average of about 230 on 32 cores: seal 3.04 and 2.77 s, snapshot 3.13 and 3.36 s, each storing
+109 MiB for 106 MiB of inline content. A cold walk with `stat` over 150 ms takes 0.96 and 0.83 s. Unsealing takes 20 and 28 s, since each file is one
+ordinary create; a bulk operation would be faster, and was not needed.
