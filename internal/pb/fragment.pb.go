@@ -1999,7 +1999,9 @@ type AcquireWrite struct {
 	// require_lock is Operation.require_lock in logs of format version 1.
 	RequireLock bool `protobuf:"varint,2,opt,name=require_lock,json=requireLock,proto3" json:"require_lock,omitempty"`
 	// cleared is applied with truncate.
-	Cleared       *Privileges `protobuf:"bytes,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Cleared *Privileges `protobuf:"bytes,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// is_streaming states that the write which needs the lease closely followed the previous one.
+	IsStreaming   bool `protobuf:"varint,50,opt,name=is_streaming,json=isStreaming,proto3" json:"is_streaming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2053,6 +2055,13 @@ func (x *AcquireWrite) GetCleared() *Privileges {
 		return x.Cleared
 	}
 	return nil
+}
+
+func (x *AcquireWrite) GetIsStreaming() bool {
+	if x != nil {
+		return x.IsStreaming
+	}
+	return false
 }
 
 // CommitWrite fails with CODE_FENCED unless fence is the current write lease.
@@ -3052,11 +3061,12 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05flags\x18\x04 \x01(\rR\x05flags\"{\n" +
+	"\x05flags\x18\x04 \x01(\rR\x05flags\"\x9e\x01\n" +
 	"\fAcquireWrite\x12\x1a\n" +
 	"\btruncate\x18\x01 \x01(\bR\btruncate\x12!\n" +
 	"\frequire_lock\x18\x02 \x01(\bR\vrequireLock\x12,\n" +
-	"\acleared\x18\x03 \x01(\v2\x12.roamfs.PrivilegesR\acleared\"\x97\x01\n" +
+	"\acleared\x18\x03 \x01(\v2\x12.roamfs.PrivilegesR\acleared\x12!\n" +
+	"\fis_streaming\x182 \x01(\bR\visStreaming\"\x97\x01\n" +
 	"\vCommitWrite\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12-\n" +
 	"\x06change\x18\x02 \x01(\v2\x15.roamfs.ContentChangeR\x06change\x12\x18\n" +

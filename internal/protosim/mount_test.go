@@ -27,7 +27,9 @@ type mount struct {
 	id        uint64
 	scheduler *task.Scheduler
 	timer     timer
-	shards    []*mountShard
+	// isStreaming is sent with each AcquireWrite.
+	isStreaming bool
+	shards      []*mountShard
 
 	isCrashed, isPaused, isIsolated bool
 	pausedEvents                    []func()

@@ -125,12 +125,18 @@ func TestSeriesOfChangesRecallsTheFilesOfADirectoryTogether(t *testing.T) {
 	})
 }
 
-func TestWriteLeaseThatCrossedTheWANStaysForItsTenure(t *testing.T) {
+func TestOnlyAStreamKeepsAWriteLeaseThatCrossedTheWAN(t *testing.T) {
+	checkTenure(t, true)
+	checkTenure(t, false)
+}
+
+func checkTenure(t *testing.T, isStreaming bool) {
 	runPlacementScenario(t, func(fixture *placementFixture) {
 		owner, far, file := fixture.owner, fixture.far, fixture.files[1]
 		owner.runTask(func() {
 			owner.applyMutation(makeUpdate(&pb.Operation{Fragment: file, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: 1}}}))
 		})
+		owner.isStreaming = isStreaming
 		var heldDuration time.Duration
 		writeUntilRecalled := func(writer *mount) {
 			writer.writeFile(file, false, func(*buffer) *pb.Reply {
@@ -147,8 +153,8 @@ func TestWriteLeaseThatCrossedTheWANStaysForItsTenure(t *testing.T) {
 		})
 		fixture.runFor(2 * longRoundTrip)
 		owner.runTask(func() { writeUntilRecalled(owner) })
-		if heldDuration < 3*longRoundTrip/2 || heldDuration > 4*longRoundTrip {
-			fixture.reportViolation("the owner's mount kept the write lease for %v, expected the rest of its tenure", heldDuration)
+		if isStreaming != (heldDuration >= 3*longRoundTrip/2) || heldDuration > 4*longRoundTrip {
+			fixture.reportViolation("the owner's mount kept the write lease for %v with isStreaming %t", heldDuration, isStreaming)
 		}
 	})
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/clock"
 )
 
-// A write lease that has crossed the WAN stays for tenureRoundTrips, about what the crossing costs, before it
-// crosses again. Two sites that write one file would otherwise make one write each per crossing.
+// A write lease that has crossed the WAN for a stream of writes stays for tenureRoundTrips, about what the crossing
+// costs, before it crosses again. Two sites that write one file would otherwise make one write each per crossing.
 const (
 	tenureRoundTrips = 3
 	maxTenure        = 500 * time.Millisecond
@@ -35,5 +35,9 @@ func (leader *Leader) waitForTenure(run *execution) (finish func()) {
 	for leader.env.Now() < end && leader.view.GetHeader(file).GetWriter().GetFence() == writer.Fence {
 		leader.changed.Wait(leader.scheduler, file, end)
 	}
-	return func() { leader.usage.leaseCrossings.Add(file, leader.env.Now()) }
+	return func() {
+		if leader.usage.leaseCrossings.Remove(file); run.operations[0].GetAcquireWrite().GetIsStreaming() {
+			leader.usage.leaseCrossings.Add(file, leader.env.Now())
+		}
+	}
 }

@@ -31,7 +31,7 @@ type usageBuffer struct {
 	// checkedParents has the directories that followDescendants has examined within demandRecheckInterval.
 	checkedParents map[uint64]bool
 	writes         *placement.WriteTracker
-	// leaseCrossings has, by file, when its write lease was last taken from one site for another.
+	// leaseCrossings has, by file, when its write lease was last taken from one site for another's stream of writes.
 	leaseCrossings *simplelru.LRU[uint64, clock.Instant]
 	// recallSeries is indexed by mount.
 	recallSeries *simplelru.LRU[uint64, recallSeries]

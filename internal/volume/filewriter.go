@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/session"
@@ -19,6 +20,8 @@ const (
 	// releaseDelay defers the release after a close with nothing to commit, so that a rename that
 	// follows is not queued behind it.
 	releaseDelay = 25 * time.Millisecond
+	// maxStreamGap separates the writes of a stream, for which the owner keeps the lease from other sites for a moment.
+	maxStreamGap = 25 * time.Millisecond
 	// maxBufferedSlices bounds the cost of one write to a buffer, and the size of one commit.
 	maxBufferedSlices = 16 << 10
 )
@@ -48,6 +51,9 @@ type fileWriter struct {
 	unsavedHandles map[*Handle]struct{}
 	// hasStores states that the buffer has stores of a memory mapping.
 	hasStores bool
+	// lastChange is when the previous change returned. isStreaming states that the current one began within maxStreamGap of that.
+	lastChange  clock.Instant
+	isStreaming bool
 }
 
 func (volume *Volume) getFileWriter(state *inodeState) *fileWriter {
@@ -72,7 +78,7 @@ func (writer *fileWriter) adoptFirstLease() {
 
 // acquireFileLease is acquireLease for a file. The caller holds operation, and no lease.
 func (writer *fileWriter) acquireFileLease(ctx context.Context, caller *pb.Credentials, truncate bool, lockLossCount uint64) error {
-	acquire := &pb.AcquireWrite{Truncate: truncate}
+	acquire := &pb.AcquireWrite{Truncate: truncate, IsStreaming: !truncate && writer.isStreaming}
 	if truncate {
 		acquire.Cleared = writer.volume.getClearedPrivileges(ctx, caller)
 	}

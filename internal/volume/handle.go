@@ -110,10 +110,12 @@ func (handle *Handle) changeLeasedFile(ctx context.Context, change func(writer *
 	if !isWritable(handle.flags) {
 		return syscall.EBADF
 	}
-	writer := handle.volume.getFileWriter(handle.state)
+	writer, startedAt := handle.volume.getFileWriter(handle.state), clock.Now()
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
+	writer.isStreaming = startedAt.Sub(writer.lastChange) < maxStreamGap
 	err := writer.changeBuffer(ctx, handle, func(base *pb.Inode) error { return change(writer, base) })
+	writer.lastChange = clock.Now()
 	if err == nil && handle.flags&syscall.O_DSYNC != 0 {
 		err = writer.commitBuffer(commitAndKeep)
 	}
