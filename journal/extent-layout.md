@@ -79,6 +79,4 @@ indexing replayed records. Each now has a test that fails without it.
 
 ## The site cache
 
-The cache needs partial extents and LRU eviction but no durability, so it uses one sparse file per
-extent and an index in memory. With no fsync, that keeps up with a 1 Gbit/s link at 64 KiB per extent
-(extent-replication.md), so no other layout was tried. A restart empties it.
+The cache has its own segments and index: see site-cache.md.

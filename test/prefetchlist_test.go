@@ -52,11 +52,11 @@ func (files library) countBytes() (byteCount int64) {
 	return byteCount
 }
 
-// requireCached reads files at tokyo, and fails if the link carries more than a tenth of their size meanwhile.
-func (files library) requireCached(t *testing.T, cluster *harness.Cluster) {
+// requireCached reads files, and fails if the link carries more than a tenth of their size meanwhile.
+func (files library) requireCached(t *testing.T, cluster *harness.Cluster, mountID string) {
 	t.Helper()
 	startBytes := countWANBytes(cluster)
-	harness.RequireNoError(t, files.visitFiles(cluster, "tokyo-1", harness.CheckContent))
+	harness.RequireNoError(t, files.visitFiles(cluster, mountID, harness.CheckContent))
 	if byteCount := countWANBytes(cluster) - startBytes; byteCount > files.countBytes()/10 {
 		t.Errorf("reading %d cached bytes moved %d bytes over the link", files.countBytes(), byteCount)
 	}
@@ -93,7 +93,7 @@ func TestPrefetchCopiesListedFiles(t *testing.T) {
 	if byteCount := countWANBytes(cluster) - startBytes; byteCount < files.countBytes() || byteCount > files.countBytes()+unlisted.countBytes()/4 {
 		t.Errorf("the link carried %d bytes for a list of %d bytes", byteCount, files.countBytes())
 	}
-	files.requireCached(t, cluster)
+	files.requireCached(t, cluster, "tokyo-1")
 	if output, err := runPrefetch(lines...); err != nil || !strings.Contains(output, "151 fragments") {
 		t.Errorf("prefetch returned %v and wrote %q, expected 151 fragments", err, output)
 	}

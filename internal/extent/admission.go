@@ -126,7 +126,8 @@ func (fetcher *fetcher) cacheBlocks(finished *fetch, isReserved bool) {
 		}
 		defer release()
 	}
-	if err := space.writeCache(finished.extent, finished.run, purpose); err != nil {
+	write := func() error { return space.cache.Write(finished.extent, finished.run, purpose) }
+	if err := space.writeCache(len(finished.run.Data), write); err != nil {
 		fetcher.countCacheFailure(finished, err)
 	}
 }

@@ -78,6 +78,8 @@ func (service *Service) handleNodeRequest(ctx context.Context, request *pb.Exten
 		return service.handleBatch(kind.Touch, request.ReplicaSet, service.store.Touch)
 	case *pb.ExtentRequest_Inspect:
 		return service.handleBatch(kind.Inspect, request.ReplicaSet, service.findDurableReplicas)
+	case *pb.ExtentRequest_CacheRecords:
+		return response{}, service.handleCacheRecords(kind.CacheRecords.GetRecords())
 	case *pb.ExtentRequest_ListLogs:
 		return service.handleListLogs(kind.ListLogs)
 	case *pb.ExtentRequest_ReadStored:

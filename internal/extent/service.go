@@ -91,6 +91,8 @@ type Service struct {
 	fetcher  *fetcher
 	hints    hintQueues
 	counters counters
+	// recordBudgets has a *semaphore.Weighted per node, so that a slow node does not cost the others their records.
+	recordBudgets sync.Map
 
 	// stageBytes and repairBytes bound the whole extents in memory.
 	stageBytes, repairBytes *semaphore.Weighted

@@ -10,10 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/extent/store"
-	"github.com/guhl-pictures/roamfs/internal/pb"
 )
 
 const (
@@ -138,14 +136,14 @@ func (space *spaceManager) reserveCache(length int64, purpose cache.Purpose) (re
 	return space.cache.Reserve(cache.GetDiskBytes(length), purpose, space.getCacheLimit())
 }
 
-// writeCache adds run to the cache, which has reserved its space.
-func (space *spaceManager) writeCache(extent *pb.Extent, run block.Run, purpose cache.Purpose) error {
-	release, err := space.reserveReplica(int64(len(run.Data)), 0)
+// writeCache runs write, which adds length bytes that the cache has reserved.
+func (space *spaceManager) writeCache(length int, write func() error) error {
+	release, err := space.reserveReplica(int64(length), 0)
 	if err != nil {
 		return err
 	}
 	defer release()
-	return space.cache.Write(extent, run, purpose)
+	return write()
 }
 
 func (space *spaceManager) reclaimSpace() error {

@@ -290,6 +290,18 @@ func (environment *leaderEnvironment) SuggestAudit(site uint32, claims []*pb.Ext
 	environment.replica.node.extents.SuggestAudit(site, claims)
 }
 
+func (environment *leaderEnvironment) SaveGrants(grants []*pb.Grant) {
+	environment.replica.node.extents.SaveGrants(environment.replica.number, grants)
+}
+
+func (environment *leaderEnvironment) RestoreGrants(ids []uint64, maxBytes int, done func([]*pb.Grant)) {
+	var grants []*pb.Grant
+	environment.startExtentTask(func() error {
+		grants = environment.replica.node.extents.RestoreGrants(ids, maxBytes)
+		return nil
+	}, func(error) { done(grants) })
+}
+
 func (environment *leaderEnvironment) isCurrent() bool {
 	return environment.replica.leader == environment.leader
 }

@@ -115,6 +115,12 @@ func (env *fuzzShard) CopySlices(_ []*pb.Slice, _ *pb.ExtentClaim, _ uint32, don
 	env.events = append(env.events, func() { done(nil) })
 }
 
+func (env *fuzzShard) SaveGrants([]*pb.Grant) {}
+
+func (env *fuzzShard) RestoreGrants(_ []uint64, _ int, done func([]*pb.Grant)) {
+	env.events = append(env.events, func() { done(nil) })
+}
+
 func (env *fuzzShard) StageExtents(_ []*pb.ExtentClaim, _ pb.Class, done func(error)) {
 	env.events = append(env.events, func() { done(nil) })
 }

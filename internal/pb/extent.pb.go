@@ -102,6 +102,8 @@ const (
 	CacheQueue_CACHE_QUEUE_AHEAD     CacheQueue = 2
 	CacheQueue_CACHE_QUEUE_READ_ONCE CacheQueue = 3
 	CacheQueue_CACHE_QUEUE_REUSED    CacheQueue = 4
+	// The chunk is a CacheRecord of any length. Its present_blocks is 0 or 1.
+	CacheQueue_CACHE_QUEUE_RECORD CacheQueue = 5
 )
 
 // Enum value maps for CacheQueue.
@@ -112,6 +114,7 @@ var (
 		2: "CACHE_QUEUE_AHEAD",
 		3: "CACHE_QUEUE_READ_ONCE",
 		4: "CACHE_QUEUE_REUSED",
+		5: "CACHE_QUEUE_RECORD",
 	}
 	CacheQueue_value = map[string]int32{
 		"CACHE_QUEUE_GHOST":     0,
@@ -119,6 +122,7 @@ var (
 		"CACHE_QUEUE_AHEAD":     2,
 		"CACHE_QUEUE_READ_ONCE": 3,
 		"CACHE_QUEUE_REUSED":    4,
+		"CACHE_QUEUE_RECORD":    5,
 	}
 )
 
@@ -160,6 +164,7 @@ type ExtentRequest struct {
 	//	*ExtentRequest_Touch
 	//	*ExtentRequest_Inspect
 	//	*ExtentRequest_ListLogs
+	//	*ExtentRequest_CacheRecords
 	//	*ExtentRequest_ReadStored
 	//	*ExtentRequest_Locate
 	//	*ExtentRequest_SuggestAudit
@@ -263,6 +268,15 @@ func (x *ExtentRequest) GetListLogs() *ExtentListLogs {
 	return nil
 }
 
+func (x *ExtentRequest) GetCacheRecords() *CacheRecords {
+	if x != nil {
+		if x, ok := x.Kind.(*ExtentRequest_CacheRecords); ok {
+			return x.CacheRecords
+		}
+	}
+	return nil
+}
+
 func (x *ExtentRequest) GetReadStored() *ExtentRead {
 	if x != nil {
 		if x, ok := x.Kind.(*ExtentRequest_ReadStored); ok {
@@ -334,6 +348,10 @@ type ExtentRequest_ListLogs struct {
 	ListLogs *ExtentListLogs `protobuf:"bytes,6,opt,name=list_logs,json=listLogs,proto3,oneof"`
 }
 
+type ExtentRequest_CacheRecords struct {
+	CacheRecords *CacheRecords `protobuf:"bytes,10,opt,name=cache_records,json=cacheRecords,proto3,oneof"`
+}
+
 type ExtentRequest_ReadStored struct {
 	// Nodes of any site may send these. They are answered from the receiver's own storage on the
 	// LAN, and from the storage of the receiver's site on the WAN.
@@ -359,6 +377,8 @@ func (*ExtentRequest_Touch) isExtentRequest_Kind() {}
 func (*ExtentRequest_Inspect) isExtentRequest_Kind() {}
 
 func (*ExtentRequest_ListLogs) isExtentRequest_Kind() {}
+
+func (*ExtentRequest_CacheRecords) isExtentRequest_Kind() {}
 
 func (*ExtentRequest_ReadStored) isExtentRequest_Kind() {}
 
@@ -1504,18 +1524,118 @@ func (x *CacheState) GetQueueBytes() []int64 {
 	return nil
 }
 
+// CacheRecord is the listing or the inline content of another site's fragment: an encoded Grant without a lease.
+type CacheRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fragment      uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	Content       []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheRecord) Reset() {
+	*x = CacheRecord{}
+	mi := &file_extent_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheRecord) ProtoMessage() {}
+
+func (x *CacheRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_extent_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheRecord.ProtoReflect.Descriptor instead.
+func (*CacheRecord) Descriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CacheRecord) GetFragment() uint64 {
+	if x != nil {
+		return x.Fragment
+	}
+	return 0
+}
+
+func (x *CacheRecord) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+// CacheRecords replace the receiver's records of their fragments, as far as its cache has space.
+type CacheRecords struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*CacheRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheRecords) Reset() {
+	*x = CacheRecords{}
+	mi := &file_extent_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheRecords) ProtoMessage() {}
+
+func (x *CacheRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_extent_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheRecords.ProtoReflect.Descriptor instead.
+func (*CacheRecords) Descriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CacheRecords) GetRecords() []*CacheRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 var File_extent_proto protoreflect.FileDescriptor
 
 const file_extent_proto_rawDesc = "" +
 	"\n" +
-	"\fextent.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\"\x97\x04\n" +
+	"\fextent.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\"\xd4\x04\n" +
 	"\rExtentRequest\x12%\n" +
 	"\x03put\x18\x01 \x01(\v2\x11.roamfs.ExtentPutH\x00R\x03put\x12(\n" +
 	"\x04read\x18\x02 \x01(\v2\x12.roamfs.ExtentReadH\x00R\x04read\x12(\n" +
 	"\x04warm\x18\x03 \x01(\v2\x12.roamfs.ExtentReadH\x00R\x04warm\x12+\n" +
 	"\x05touch\x18\x04 \x01(\v2\x13.roamfs.ExtentBatchH\x00R\x05touch\x12/\n" +
 	"\ainspect\x18\x05 \x01(\v2\x13.roamfs.ExtentBatchH\x00R\ainspect\x125\n" +
-	"\tlist_logs\x18\x06 \x01(\v2\x16.roamfs.ExtentListLogsH\x00R\blistLogs\x125\n" +
+	"\tlist_logs\x18\x06 \x01(\v2\x16.roamfs.ExtentListLogsH\x00R\blistLogs\x12;\n" +
+	"\rcache_records\x18\n" +
+	" \x01(\v2\x14.roamfs.CacheRecordsH\x00R\fcacheRecords\x125\n" +
 	"\vread_stored\x18\a \x01(\v2\x12.roamfs.ExtentReadH\x00R\n" +
 	"readStored\x12,\n" +
 	"\x06locate\x18\b \x01(\v2\x12.roamfs.ExtentReadH\x00R\x06locate\x12:\n" +
@@ -1627,7 +1747,12 @@ const file_extent_proto_rawDesc = "" +
 	"\flast_time_ns\x18\x02 \x01(\x04R\n" +
 	"lastTimeNs\x12\x1f\n" +
 	"\vqueue_bytes\x18\x03 \x03(\x03R\n" +
-	"queueBytes*\xdc\x01\n" +
+	"queueBytes\"C\n" +
+	"\vCacheRecord\x12\x1a\n" +
+	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"=\n" +
+	"\fCacheRecords\x12-\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.roamfs.CacheRecordR\arecords*\xdc\x01\n" +
 	"\n" +
 	"ExtentCode\x12\x12\n" +
 	"\x0eEXTENT_CODE_OK\x10\x00\x12\x19\n" +
@@ -1637,14 +1762,15 @@ const file_extent_proto_rawDesc = "" +
 	"\x13EXTENT_CODE_CORRUPT\x10\x04\x12\x17\n" +
 	"\x13EXTENT_CODE_INVALID\x10\x05\x12\x19\n" +
 	"\x15EXTENT_CODE_STALE_MAP\x10\x06\x12\x1b\n" +
-	"\x17EXTENT_CODE_UNAVAILABLE\x10\a*\x84\x01\n" +
+	"\x17EXTENT_CODE_UNAVAILABLE\x10\a*\x9c\x01\n" +
 	"\n" +
 	"CacheQueue\x12\x15\n" +
 	"\x11CACHE_QUEUE_GHOST\x10\x00\x12\x15\n" +
 	"\x11CACHE_QUEUE_GUESS\x10\x01\x12\x15\n" +
 	"\x11CACHE_QUEUE_AHEAD\x10\x02\x12\x19\n" +
 	"\x15CACHE_QUEUE_READ_ONCE\x10\x03\x12\x16\n" +
-	"\x12CACHE_QUEUE_REUSED\x10\x04B-Z+github.com/guhl-pictures/roamfs/internal/pbb\x06proto3"
+	"\x12CACHE_QUEUE_REUSED\x10\x04\x12\x16\n" +
+	"\x12CACHE_QUEUE_RECORD\x10\x05B-Z+github.com/guhl-pictures/roamfs/internal/pbb\x06proto3"
 
 var (
 	file_extent_proto_rawDescOnce sync.Once
@@ -1659,7 +1785,7 @@ func file_extent_proto_rawDescGZIP() []byte {
 }
 
 var file_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_extent_proto_goTypes = []any{
 	(ExtentCode)(0),             // 0: roamfs.ExtentCode
 	(CacheQueue)(0),             // 1: roamfs.CacheQueue
@@ -1679,9 +1805,11 @@ var file_extent_proto_goTypes = []any{
 	(*ExtentStoreIdentity)(nil), // 15: roamfs.ExtentStoreIdentity
 	(*CacheChunk)(nil),          // 16: roamfs.CacheChunk
 	(*CacheState)(nil),          // 17: roamfs.CacheState
-	(*ExtentClaim)(nil),         // 18: roamfs.ExtentClaim
-	(Class)(0),                  // 19: roamfs.Class
-	(*Extent)(nil),              // 20: roamfs.Extent
+	(*CacheRecord)(nil),         // 18: roamfs.CacheRecord
+	(*CacheRecords)(nil),        // 19: roamfs.CacheRecords
+	(*ExtentClaim)(nil),         // 20: roamfs.ExtentClaim
+	(Class)(0),                  // 21: roamfs.Class
+	(*Extent)(nil),              // 22: roamfs.Extent
 }
 var file_extent_proto_depIdxs = []int32{
 	4,  // 0: roamfs.ExtentRequest.put:type_name -> roamfs.ExtentPut
@@ -1690,31 +1818,33 @@ var file_extent_proto_depIdxs = []int32{
 	6,  // 3: roamfs.ExtentRequest.touch:type_name -> roamfs.ExtentBatch
 	6,  // 4: roamfs.ExtentRequest.inspect:type_name -> roamfs.ExtentBatch
 	7,  // 5: roamfs.ExtentRequest.list_logs:type_name -> roamfs.ExtentListLogs
-	5,  // 6: roamfs.ExtentRequest.read_stored:type_name -> roamfs.ExtentRead
-	5,  // 7: roamfs.ExtentRequest.locate:type_name -> roamfs.ExtentRead
-	6,  // 8: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
-	3,  // 9: roamfs.ExtentRequest.replica_set:type_name -> roamfs.ExtentReplicaSet
-	18, // 10: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
-	19, // 11: roamfs.ExtentPut.class:type_name -> roamfs.Class
-	20, // 12: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
-	19, // 13: roamfs.ExtentRead.class:type_name -> roamfs.Class
-	18, // 14: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
-	8,  // 15: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
-	18, // 16: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
-	8,  // 17: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
-	0,  // 18: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
-	3,  // 19: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
-	9,  // 20: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
-	18, // 21: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
-	18, // 22: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
-	18, // 23: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
-	8,  // 24: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
-	1,  // 25: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 6: roamfs.ExtentRequest.cache_records:type_name -> roamfs.CacheRecords
+	5,  // 7: roamfs.ExtentRequest.read_stored:type_name -> roamfs.ExtentRead
+	5,  // 8: roamfs.ExtentRequest.locate:type_name -> roamfs.ExtentRead
+	6,  // 9: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
+	3,  // 10: roamfs.ExtentRequest.replica_set:type_name -> roamfs.ExtentReplicaSet
+	20, // 11: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
+	21, // 12: roamfs.ExtentPut.class:type_name -> roamfs.Class
+	22, // 13: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
+	21, // 14: roamfs.ExtentRead.class:type_name -> roamfs.Class
+	20, // 15: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
+	8,  // 16: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
+	20, // 17: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
+	8,  // 18: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
+	0,  // 19: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
+	3,  // 20: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
+	9,  // 21: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
+	20, // 22: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
+	20, // 23: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
+	20, // 24: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
+	8,  // 25: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
+	1,  // 26: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
+	18, // 27: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_extent_proto_init() }
@@ -1731,6 +1861,7 @@ func file_extent_proto_init() {
 		(*ExtentRequest_Touch)(nil),
 		(*ExtentRequest_Inspect)(nil),
 		(*ExtentRequest_ListLogs)(nil),
+		(*ExtentRequest_CacheRecords)(nil),
 		(*ExtentRequest_ReadStored)(nil),
 		(*ExtentRequest_Locate)(nil),
 		(*ExtentRequest_SuggestAudit)(nil),
@@ -1741,7 +1872,7 @@ func file_extent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_extent_proto_rawDesc), len(file_extent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

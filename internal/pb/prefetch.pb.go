@@ -123,7 +123,8 @@ func (x *Load) GetIsForSite() bool {
 }
 
 // Push asks a shard of the sender's site to grant leases on a directory and its smallest files to its
-// peer at site, and to pass the rest of byte_budget on to the subdirectories. It has no reply.
+// peer at site, and to pass the rest of byte_budget on to the subdirectories. It has no reply. If site is the
+// sender's own, the shard instead asks the owner for those leases, and follows the listing in its disk cache.
 type Push struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`

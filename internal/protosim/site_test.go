@@ -28,6 +28,8 @@ type site struct {
 	isRemoved bool
 	// stageError, if not nil, fails each copy of an extent to the site.
 	stageError error
+	// savedGrants is the disk cache of all nodes, by fragment.
+	savedGrants map[uint64]*pb.Grant
 }
 
 type node struct {
@@ -40,7 +42,7 @@ type node struct {
 }
 
 func newSite(sim *simulation, number uint32) *site {
-	created := &site{sim: sim, number: number}
+	created := &site{sim: sim, number: number, savedGrants: map[uint64]*pb.Grant{}}
 	config := raftsim.Config{NewApplication: created.newReplica, OnStart: created.setPlacements}
 	for index := range uint32(nodesPerSite) {
 		config.Nodes = append(config.Nodes, index+1)

@@ -106,6 +106,7 @@ func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, cla
 }
 
 func (leader *Leader) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Reply {
+	leader.restoreForRead(id, read)
 	for {
 		reply, site := leader.callOwner(&pb.Message{Class: started.class, Fragment: id, Body: &pb.Message_Read{Read: read}})
 		if reply.Code != pb.Code_CODE_OK {

@@ -54,6 +54,10 @@ type Environment interface {
 	CopySlices(sources []*pb.Slice, claim *pb.ExtentClaim, headroomPercent uint32, done func(error))
 	// SuggestAudit hints that site probably no longer needs its replicas of extents.
 	SuggestAudit(site uint32, claims []*pb.ExtentClaim)
+	// SaveGrants copies grants, which nobody modifies, to the disk caches of the shard's nodes. It may lose any of them.
+	SaveGrants(grants []*pb.Grant)
+	// RestoreGrants gives done saved grants of ids, of any age, until they have about maxBytes.
+	RestoreGrants(ids []uint64, maxBytes int, done func([]*pb.Grant))
 }
 
 // Config identifies a Leader.

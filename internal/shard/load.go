@@ -32,7 +32,7 @@ func (leader *Leader) serveLoad(request *pb.Message, load *pb.Load) *pb.Reply {
 	}
 	reply, holder := new(pb.Reply), getHolder(request.From)
 	if request.From.Site == leader.config.Site && !load.GetAvoidsWan() {
-		reply.WanBytes = uint64(leader.loadFromOwners(load, request.Class))
+		reply.WanBytes = uint64(leader.loadFromOwners(load, request.Class, maxRestoredBytes))
 	}
 	if load.GetIsForSite() {
 		return reply
@@ -49,8 +49,9 @@ func (leader *Leader) serveLoad(request *pb.Message, load *pb.Load) *pb.Reply {
 }
 
 // loadFromOwners returns when the site has asked for each remote fragment of load that it lacks, with the
-// size of the replies to its own requests. The requests of all mounts share the transfers.
-func (leader *Leader) loadFromOwners(load *pb.Load, class pb.Class) (wanBytes int) {
+// size of the replies to its own requests. The requests of all mounts share the transfers. Up to restoredBytes
+// of the data come from the disk cache.
+func (leader *Leader) loadFromOwners(load *pb.Load, class pb.Class, restoredBytes int) (wanBytes int) {
 	var awaited []*remoteLoad
 	bySite := map[uint32]*remoteLoad{}
 	missing := slices.DeleteFunc(slices.Clone(load.GetFragments()), func(id uint64) bool { return !leader.isValidID(id) || leader.isLoaded(id, load) })
@@ -68,11 +69,10 @@ func (leader *Leader) loadFromOwners(load *pb.Load, class pb.Class) (wanBytes in
 		}
 		started := bySite[site]
 		started.request.Fragments = append(started.request.Fragments, id)
-		started.request.KnownDataVersions = append(started.request.KnownDataVersions, leader.cache.GetKnownDataVersion(id))
 		leader.loads[id] = started
 	}
 	sites := slices.Sorted(maps.Keys(bySite))
-	leader.scheduler.RunAll(len(sites), func(index int) { leader.runRemoteLoad(bySite[sites[index]], sites[index], class) })
+	leader.scheduler.RunAll(len(sites), func(index int) { leader.runRemoteLoad(bySite[sites[index]], sites[index], class, restoredBytes) })
 	for _, site := range sites {
 		wanBytes += bySite[site].byteCount
 	}
@@ -85,7 +85,11 @@ func (leader *Leader) loadFromOwners(load *pb.Load, class pb.Class) (wanBytes in
 	return wanBytes
 }
 
-func (leader *Leader) runRemoteLoad(running *remoteLoad, site uint32, class pb.Class) {
+func (leader *Leader) runRemoteLoad(running *remoteLoad, site uint32, class pb.Class, restoredBytes int) {
+	leader.restoreData(running.request.Fragments, restoredBytes)
+	for _, id := range running.request.Fragments {
+		running.request.KnownDataVersions = append(running.request.KnownDataVersions, leader.cache.GetKnownDataVersion(id))
+	}
 	reply := leader.callShard(leader.getPeerAddress(site), &pb.Message{Class: max(class, pb.Class_CLASS_PREFETCH), Body: &pb.Message_Load{Load: running.request}})
 	if reply.Code == pb.Code_CODE_OK {
 		running.byteCount = reply.SizeVT()

@@ -64,6 +64,7 @@ func (leader *Leader) acceptReply(site uint32, reply *pb.Reply) {
 		}
 		leader.changed.Notify(grant.Inode.Id)
 	}
+	leader.saveGrants(reply.Grants)
 	leader.propagateRecalls(site, reply.Session, leader.cache.Accept(site, reply), false)
 }
 

@@ -38,12 +38,15 @@ func (leader *Leader) addNeighbors(reply *pb.Reply, read *pb.Read, session *leas
 	if !read.BringsNeighbors {
 		return
 	}
-	entries := missed.Entries
-	if missed.Inode.Id == fragment.RootID {
-		// The subtrees of the root belong to unrelated users.
-		entries = slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool { return !bytes.Equal(entry.Name, read.Name) })
+	leader.pushSubdirectories(selectNeighbors(missed.Inode.Id, missed.Entries, read), site, min(max(stallBytes/pushDivisor, pushedFileBytes), maxPushBytes))
+}
+
+// selectNeighbors returns those entries of directory that its read may lead to. The subtrees of the root belong to unrelated users.
+func selectNeighbors(directory uint64, entries []*pb.Entry, read *pb.Read) []*pb.Entry {
+	if directory != fragment.RootID {
+		return entries
 	}
-	leader.pushSubdirectories(entries, site, min(max(stallBytes/pushDivisor, pushedFileBytes), maxPushBytes))
+	return slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool { return !bytes.Equal(entry.Name, read.Name) })
 }
 
 func (leader *Leader) pushSubdirectories(entries []*pb.Entry, site uint32, budget int) {
@@ -56,7 +59,9 @@ func (leader *Leader) pushSubdirectories(entries []*pb.Entry, site uint32, budge
 }
 
 func (leader *Leader) servePush(push *pb.Push) {
-	if peer := leader.getPeer(push.Site); peer != nil {
+	if push.Site == leader.config.Site {
+		leader.scheduler.Go(func() { leader.revalidateTree(push.Directory, int(min(push.ByteBudget, revalidationBudget))) })
+	} else if peer := leader.getPeer(push.Site); peer != nil {
 		budget := int(push.ByteBudget)
 		entries, byteCount := leader.pushDirectory(push.Directory, peer, min(budget/2, pushedFileBytes), budget)
 		leader.pushSubdirectories(entries, peer.site, budget-byteCount)

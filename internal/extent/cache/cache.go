@@ -1,6 +1,7 @@
-// Package cache keeps blocks of other sites' extents on a node's disk, and decides what the node evicts.
+// Package cache keeps other sites' data on a node's disk, and decides what the node evicts.
 //
-// The unit of the index and of eviction is a chunk: the cached blocks of one aligned MiB of an extent.
+// The unit of the index and of eviction is a chunk: the cached blocks of one aligned MiB of an extent,
+// or the record with the listing or the inline content of a fragment.
 // Chunks are appended to sparse segment files, and a Pebble index has their rows and the eviction queues.
 // So neither memory nor the time of Open follows the size of the cache.
 //
@@ -164,6 +165,13 @@ func (cache *Cache) deleteOtherFormats() {
 	}
 	if err != nil {
 		cache.config.Logger.Warn("cannot delete a previous site cache", "error", err)
+	}
+}
+
+func (cache *Cache) requestCheckpoint() {
+	select {
+	case cache.fills <- struct{}{}:
+	default:
 	}
 }
 

@@ -301,8 +301,8 @@ func BenchmarkOpen(b *testing.B) {
 				requireNoError(b, tested.updateIndex(func(update *indexUpdate) {
 					for index := first; index < first+1000; index++ {
 						for part := range splitIntoChunks(getExtent(index), blocks) {
-							chunk := &pb.CacheChunk{Length: part.chunkLength, PresentBlocks: part.getMask(), Checksums: []uint32{rand.Uint32(), rand.Uint32()}, Queue: queueReadOnce}
-							update.allocateSpace(chunk)
+							chunk := update.allocateChunk(part.chunkLength)
+							chunk.PresentBlocks, chunk.Checksums, chunk.Queue = part.getMask(), []uint32{rand.Uint32(), rand.Uint32()}, queueReadOnce
 							update.enqueueChunk(part.key, chunk)
 						}
 					}

@@ -45,10 +45,6 @@ func (part chunkPart) getFirst() uint32 { return part.blocks.First % chunkBlockC
 
 func (part chunkPart) getMask() uint32 { return (1<<part.blocks.GetCount() - 1) << part.getFirst() }
 
-func (part chunkPart) getPosition(chunk *pb.CacheChunk) uint64 {
-	return chunk.Position + uint64(part.getFirst())*block.Size
-}
-
 // getPresent returns the mask of the part's blocks that chunk, which may be nil, has.
 func (part chunkPart) getPresent(chunk *pb.CacheChunk) uint32 {
 	if chunk.GetLength() != part.chunkLength {
@@ -76,19 +72,26 @@ func (cache *Cache) Read(extent *pb.Extent, run block.Run) bool {
 		if part.getPresent(chunk) != part.getMask() {
 			return false
 		}
-		copy(target.Checksums, chunk.Checksums[part.getFirst():])
-		err := cache.accessSegment(part.getPosition(chunk), os.O_RDONLY, func(file *os.File, offset int64) error {
-			if _, err := file.ReadAt(target.Data, offset); err != nil {
-				return err
-			}
-			return target.Verify(extent, part.blocks)
-		})
-		if err != nil {
-			cache.discardChunk(part.key, chunk, err)
+		if !cache.readRun(part.key, chunk, part.getFirst(), extent, target) {
 			return false
 		}
 	}
 	return true
+}
+
+// readRun fills run from block first of chunk on. It discards the chunk unless run is that of extent.
+func (cache *Cache) readRun(key chunkKey, chunk *pb.CacheChunk, first uint32, extent *pb.Extent, run block.Run) (isValid bool) {
+	copy(run.Checksums, chunk.Checksums[first:])
+	err := cache.accessSegment(chunk.Position+uint64(first)*block.Size, os.O_RDONLY, func(file *os.File, offset int64) error {
+		if _, err := file.ReadAt(run.Data, offset); err != nil {
+			return err
+		}
+		return run.Verify(extent, run.GetRange())
+	})
+	if err != nil {
+		cache.discardChunk(key, chunk, err)
+	}
+	return err == nil
 }
 
 // isSameAllocation reports whether current, which may be nil, still has the space of observed.
@@ -116,36 +119,38 @@ func (cache *Cache) updateOrLog(build func(*indexUpdate)) {
 // Write adds verified blocks of extent, as unread ones. The caller has reserved their space.
 func (cache *Cache) Write(extent *pb.Extent, run block.Run, purpose Purpose) (err error) {
 	for part := range splitIntoChunks(extent, run.GetRange()) {
-		err = errors.Join(err, cache.writePart(part, run.Slice(part.blocks), purpose))
-	}
-	select {
-	case cache.fills <- struct{}{}:
-	default:
+		written := run.Slice(part.blocks)
+		allocate := func(update *indexUpdate) *pb.CacheChunk { return update.getOrAddChunk(part, purpose) }
+		err = errors.Join(err, cache.writeChunk(part.key, allocate, part.getFirst(), written, func(chunk *pb.CacheChunk) {
+			chunk.PresentBlocks |= part.getMask()
+			markUnread(chunk, part.getMask(), purpose)
+		}))
 	}
 	return err
 }
 
-func (cache *Cache) writePart(part chunkPart, run block.Run, purpose Purpose) error {
+// writeChunk writes run from block first on into the chunk that allocate returns, and then calls markPresent.
+func (cache *Cache) writeChunk(key chunkKey, allocate func(*indexUpdate) *pb.CacheChunk, first uint32, run block.Run, markPresent func(*pb.CacheChunk)) error {
 	var allocated *pb.CacheChunk
-	if err := cache.updateIndex(func(update *indexUpdate) { allocated = update.getOrAddChunk(part, purpose) }); err != nil {
+	if err := cache.updateIndex(func(update *indexUpdate) { allocated = allocate(update) }); err != nil {
 		return err
 	}
-	writeErr := cache.accessSegment(part.getPosition(allocated), os.O_WRONLY|os.O_CREATE, func(file *os.File, offset int64) error {
+	defer cache.requestCheckpoint()
+	writeErr := cache.accessSegment(allocated.Position+uint64(first)*block.Size, os.O_WRONLY|os.O_CREATE, func(file *os.File, offset int64) error {
 		_, err := file.WriteAt(run.Data, offset)
 		return err
 	})
 	return errors.Join(writeErr, cache.updateIndex(func(update *indexUpdate) {
-		switch chunk := update.getChunk(part.key); {
+		switch chunk := update.getChunk(key); {
 		case !isSameAllocation(chunk, allocated):
 			update.addGarbage(getSegmentRange(allocated)) // Its hole may have been punched before the write.
 		case writeErr != nil:
-			update.removeChunk(part.key, chunk)
+			update.removeChunk(key, chunk)
 		default:
 			update.dequeueChunk(chunk)
-			copy(chunk.Checksums[part.getFirst():], run.Checksums)
-			chunk.PresentBlocks |= part.getMask()
-			markUnread(chunk, part.getMask(), purpose)
-			update.enqueueChunk(part.key, chunk)
+			copy(chunk.Checksums[first:], run.Checksums)
+			markPresent(chunk)
+			update.enqueueChunk(key, chunk)
 		}
 	}))
 }
@@ -156,14 +161,13 @@ func (update *indexUpdate) getOrAddChunk(part chunkPart, purpose Purpose) *pb.Ca
 	if previous.GetQueue() != queueGhost && previous.Length == part.chunkLength {
 		return previous
 	}
-	chunk := &pb.CacheChunk{Length: part.chunkLength, Checksums: make([]uint32, block.GetCoveringRange(0, part.chunkLength).End)}
+	chunk := update.allocateChunk(part.chunkLength)
 	if previous != nil {
 		update.removeChunk(part.key, previous)
 		if previous.Length == chunk.Length {
 			chunk.ReadBlocks = previous.ReadBlocks
 		}
 	}
-	update.allocateSpace(chunk)
 	markUnread(chunk, 0, purpose)
 	update.enqueueChunk(part.key, chunk)
 	return chunk

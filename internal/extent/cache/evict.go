@@ -29,7 +29,7 @@ type victim struct {
 }
 
 var evictionQueues = []victim{
-	{queue: queueGuess}, {queue: queueAhead}, {queue: queueReadOnce}, {queue: queueReused},
+	{queue: queueGuess}, {queue: queueAhead}, {queue: queueReadOnce}, {queue: queueReused}, {queue: queueRecord},
 	{queue: queueReadOnce, isDemoted: true}, {queue: queueReused, isDemoted: true},
 }
 

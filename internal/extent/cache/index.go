@@ -13,6 +13,7 @@ import (
 const (
 	prefixState     = 'm' // -> CacheState
 	prefixChunk     = 'c' // extent ID, chunk index -> CacheChunk
+	prefixRecord    = 'r' // fragment -> CacheChunk
 	prefixQueue     = 'q' // CacheQueue, time -> the key of a chunk
 	prefixLiveCount = 's' // segment -> number of chunks in it
 	prefixGarbage   = 'g' // position -> length
@@ -24,7 +25,8 @@ const (
 	queueAhead    = pb.CacheQueue_CACHE_QUEUE_AHEAD
 	queueReadOnce = pb.CacheQueue_CACHE_QUEUE_READ_ONCE
 	queueReused   = pb.CacheQueue_CACHE_QUEUE_REUSED
-	queueCount    = int(queueReused) + 1
+	queueRecord   = pb.CacheQueue_CACHE_QUEUE_RECORD
+	queueCount    = int(queueRecord) + 1
 )
 
 // chunkKey is the key of a chunk's row, and the value of its queue entry.
@@ -43,6 +45,9 @@ func GetDiskBytes(length int64) int64 { return (length + pageLength - 1) &^ (pag
 // getQueueBytes returns the disk space of chunk, or for a ghost the space that its read blocks had.
 func getQueueBytes(chunk *pb.CacheChunk) int64 {
 	blocks := chunk.PresentBlocks
+	if chunk.Queue == queueRecord {
+		return GetDiskBytes(int64(chunk.Length))
+	}
 	if chunk.Queue == queueGhost {
 		blocks = chunk.ReadBlocks
 	}

@@ -34,6 +34,8 @@ const (
 	aheadPercent = 50
 	// Reused data within reusedPercent of the cache outlasts any scan.
 	reusedPercent = 75
+	// So do records within recordPercent. The leaders serve them from memory, which hides their reuse.
+	recordPercent = 10
 )
 
 // markUnread records that the blocks in mask were fetched or requested ahead of their read.
@@ -105,7 +107,8 @@ func (request *admission) rankVictim(queue pb.CacheQueue, age time.Duration) ran
 		purpose == ReadAhead && request.exceedsShare(queueAhead, aheadPercent):
 		return rankNever
 	case queue == queueReadOnce,
-		request.exceedsShare(queueReused, reusedPercent) && (purpose != Guess || age >= reusedTimeout):
+		queue == queueRecord && request.exceedsShare(queueRecord, recordPercent),
+		queue == queueReused && request.exceedsShare(queueReused, reusedPercent) && (purpose != Guess || age >= reusedTimeout):
 		return rankEvictable
 	case purpose == Explicit:
 		return rankLastResort

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/guhl-pictures/roamfs/internal/diskio"
+	"github.com/guhl-pictures/roamfs/internal/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/extent/rows"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 )
@@ -44,15 +45,16 @@ func (cache *Cache) accessSegment(position uint64, flags int, access func(file *
 	return errors.Join(access(file, int64(position%segmentLength)), file.Close())
 }
 
-// allocateSpace sets the position of chunk. Its absent blocks stay holes.
-func (update *indexUpdate) allocateSpace(chunk *pb.CacheChunk) {
-	chunk.Position = update.state.EndPosition
+// allocateChunk returns a chunk with space for length bytes, which is in no queue. Its absent blocks stay holes.
+func (update *indexUpdate) allocateChunk(length uint32) *pb.CacheChunk {
+	chunk := &pb.CacheChunk{Position: update.state.EndPosition, Length: length, Checksums: make([]uint32, block.GetCoveringRange(0, length).End)}
 	if segmentEnd := (chunk.Position/segmentLength + 1) * segmentLength; getSegmentRange(chunk).end >= segmentEnd {
 		update.addGarbage(segmentRange{chunk.Position, segmentEnd}) // Reclaim then checks whether the segment is empty.
 		chunk.Position = segmentEnd
 	}
 	update.state.EndPosition = getSegmentRange(chunk).end
 	update.AddNumber(rows.MakeKey(prefixLiveCount, chunk.Position/segmentLength), +1)
+	return chunk
 }
 
 func (update *indexUpdate) freeSpace(chunk *pb.CacheChunk) {
