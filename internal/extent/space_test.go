@@ -49,6 +49,9 @@ func TestWarmSetReportsEviction(t *testing.T) {
 	set := site.client.NewWarmSet()
 	requireError(t, set.AddSlice(t.Context(), remote.getSlice(0, 1<<20)), nil)
 	requireError(t, set.Verify(t.Context()), nil)
+	site.shards.degradedNode.Store(site.getCacheNode(remote).number)
+	requireError(t, set.Verify(t.Context()), nil)
+	site.shards.degradedNode.Store(0)
 	requireError(t, site.getService(site.getCacheNode(remote).number).cache.Trim(0), nil)
 	requireError(t, set.Verify(t.Context()), ErrCacheTooSmall)
 }

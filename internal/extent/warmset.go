@@ -22,14 +22,15 @@ var ErrCacheTooSmall = errors.New("the data does not fit in this site's cache")
 type WarmSet struct {
 	client *Client
 
-	mutex       sync.Mutex
-	slices      []*pb.Slice
+	mutex sync.Mutex
+	// nodeBySlice has the node that cached each slice.
+	nodeBySlice map[*pb.Slice]uint32
 	bytesByNode map[uint32]int64
 }
 
 // NewWarmSet returns an empty WarmSet.
 func (client *Client) NewWarmSet() *WarmSet {
-	return &WarmSet{client: client, bytesByNode: map[uint32]int64{}}
+	return &WarmSet{client: client, nodeBySlice: map[*pb.Slice]uint32{}, bytesByNode: map[uint32]int64{}}
 }
 
 // AddSlice copies slice into the cache. It returns ErrCacheTooSmall as soon as one node's share of the set exceeds its cache.
@@ -40,7 +41,7 @@ func (set *WarmSet) AddSlice(ctx context.Context, slice *pb.Slice) error {
 	}
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	set.slices = append(set.slices, slice)
+	set.nodeBySlice[slice] = reply.CacheNode
 	if set.bytesByNode[reply.CacheNode] += int64(slice.Length); set.bytesByNode[reply.CacheNode] > reply.CacheLimitBytes {
 		return fmt.Errorf("%w: the share of node %d exceeds the %s that its --cache-mib and its free space allow",
 			ErrCacheTooSmall, reply.CacheNode, humanize.IBytes(uint64(max(0, reply.CacheLimitBytes))))
@@ -49,14 +50,15 @@ func (set *WarmSet) AddSlice(ctx context.Context, slice *pb.Slice) error {
 }
 
 // Verify returns ErrCacheTooSmall if a slice has been evicted, for example by the reads of other mounts.
-// It ignores extents that have been freed. No AddSlice may be in progress.
+// It ignores extents that have been freed, and copies a slice again if another node now serves it.
+// No AddSlice may be in progress.
 func (set *WarmSet) Verify(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentWarmChecks)
-	for _, slice := range set.slices {
+	for slice, node := range set.nodeBySlice {
 		group.Go(func() error {
 			reply, err := set.warmSlice(ctx, slice)
-			if reply.GetWanBytes() > 0 || reply.GetIsRefused() {
+			if reply.GetWanBytes() > 0 && reply.CacheNode == node || reply.GetIsRefused() {
 				return fmt.Errorf("%w: node %d lacks a part of it in its cache of %s",
 					ErrCacheTooSmall, reply.CacheNode, humanize.IBytes(uint64(max(0, reply.CacheLimitBytes))))
 			} else if errors.Is(err, ErrNotFound) {
