@@ -63,3 +63,11 @@ An owner that omits a listing also pushes nothing below it, so a restored path w
 directory, more than a cold one. The site therefore walks its own saved listings as the owner would, and revalidates them together.
 
 A restored version must also match in size and modification time, because an owner that was restored from a backup uses its data versions again.
+A read waits for the disk for at most 100 ms, and then asks the owner for the data.
+
+| `prefetch --files-from --wait` | Cold | After SIGKILL of all three nodes, on another mount |
+|---|---|---|
+| 5,000 files of 2 KB in 500 directories | 11.3 MB, 3.2 s | 0.8 MB, 1.0 s, with one open before it |
+| 5,000 files of 100 KB in 100 directories | 502 MB, 6.4 s | 0.5 MB, 1.9 s |
+
+Cached extents stay on one node. While it is down, its third of them crosses the link again.

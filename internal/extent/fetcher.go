@@ -167,17 +167,17 @@ func (fetcher *fetcher) planPieces(extent *pb.Extent, blocks block.Range, class 
 	return pieces
 }
 
-func (joined *fetch) addWaiterLocked(blocks block.Range, class pb.Class, purpose cache.Purpose) {
-	joined.waiterCount++
-	joined.priority.Promote(class)
-	if joined.restartAdmission != nil && (purpose > joined.purpose || purpose == cache.Read) {
-		joined.restartAdmission()
+func (awaited *fetch) addWaiterLocked(blocks block.Range, class pb.Class, purpose cache.Purpose) {
+	awaited.waiterCount++
+	awaited.priority.Promote(class)
+	if awaited.restartAdmission != nil && (purpose > awaited.purpose || purpose == cache.Read) {
+		awaited.restartAdmission()
 	}
-	joined.purpose = max(joined.purpose, purpose)
-	if previous := joined.readBlocks; purpose == cache.Read && previous.GetCount() > 0 {
-		joined.readBlocks = block.Range{First: min(previous.First, blocks.First), End: max(previous.End, blocks.End)}
+	awaited.purpose = max(awaited.purpose, purpose)
+	if previous := awaited.readBlocks; purpose == cache.Read && previous.GetCount() > 0 {
+		awaited.readBlocks = block.Range{First: min(previous.First, blocks.First), End: max(previous.End, blocks.End)}
 	} else if purpose == cache.Read {
-		joined.readBlocks = blocks
+		awaited.readBlocks = blocks
 	}
 }
 

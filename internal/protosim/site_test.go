@@ -29,7 +29,8 @@ type site struct {
 	// stageError, if not nil, fails each copy of an extent to the site.
 	stageError error
 	// savedGrants is the disk cache of all nodes, by fragment.
-	savedGrants map[uint64]*pb.Grant
+	savedGrants    map[uint64]*pb.Grant
+	savesAllGrants bool
 }
 
 type node struct {

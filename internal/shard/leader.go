@@ -273,6 +273,11 @@ func (leader *Leader) GetStatus() Status {
 // awaitCallback calls start and waits until the function that it gets is called. If the term ends first,
 // the task is unwound.
 func (leader *Leader) awaitCallback(start func(finish func())) {
+	leader.awaitCallbackUntil(task.Never, start)
+}
+
+// awaitCallbackUntil is awaitCallback that also returns at deadline.
+func (leader *Leader) awaitCallbackUntil(deadline clock.Instant, start func(finish func())) {
 	var finished task.Signal
 	start(func() {
 		if !leader.isStopped {
@@ -280,7 +285,7 @@ func (leader *Leader) awaitCallback(start func(finish func())) {
 			leader.runTasks()
 		}
 	})
-	leader.scheduler.Wait(&finished, task.Never)
+	leader.scheduler.Wait(&finished, deadline)
 }
 
 // proposeCommand returns the result of command once it is applied.

@@ -86,7 +86,7 @@ func (leader *Leader) loadFromOwners(load *pb.Load, class pb.Class, restoredByte
 }
 
 func (leader *Leader) runRemoteLoad(running *remoteLoad, site uint32, class pb.Class, restoredBytes int) {
-	leader.restoreData(running.request.Fragments, restoredBytes)
+	leader.restoreData(running.request.Fragments, restoredBytes, bulkRestoreTimeout)
 	for _, id := range running.request.Fragments {
 		running.request.KnownDataVersions = append(running.request.KnownDataVersions, leader.cache.GetKnownDataVersion(id))
 	}

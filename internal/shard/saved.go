@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/lease"
@@ -11,6 +12,9 @@ import (
 const (
 	// maxRestoredBytes bounds what one request reads from the disk cache.
 	maxRestoredBytes = 64 << 20
+	// A slow disk delays a read by at most restoreTimeout, and a load by bulkRestoreTimeout.
+	restoreTimeout     = 100 * time.Millisecond
+	bulkRestoreTimeout = time.Second
 	// revalidationBudget is the Push.byte_budget of one miss. A revalidation sends no data, so it restores
 	// restoreFactor times its budget.
 	revalidationBudget = 4 << 20
@@ -35,12 +39,12 @@ func (leader *Leader) saveGrants(grants []*pb.Grant) {
 
 // restoreData fills the cache with up to maxBytes of the saved data that it lacks of ids, and returns that.
 // The owner then omits it from its grants if it is current.
-func (leader *Leader) restoreData(ids []uint64, maxBytes int) (restored []*pb.Grant) {
+func (leader *Leader) restoreData(ids []uint64, maxBytes int, timeout time.Duration) (restored []*pb.Grant) {
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return leader.cache.GetKnownDataVersion(id) != 0 })
 	if len(ids) == 0 {
 		return nil
 	}
-	leader.awaitCallback(func(finish func()) {
+	leader.awaitCallbackUntil(leader.env.Now().Add(timeout), func(finish func()) {
 		leader.env.RestoreGrants(ids, min(maxBytes, leader.config.CacheBudget.MaxBytes/4), func(grants []*pb.Grant) {
 			restored = grants
 			finish()
@@ -55,7 +59,7 @@ func (leader *Leader) restoreData(ids []uint64, maxBytes int) (restored []*pb.Gr
 // restoreForRead prepares a read of id for its owner. An owner that omits a listing neither adds its files nor pushes
 // its subdirectories, so this site revalidates them meanwhile, in the same round trip.
 func (leader *Leader) restoreForRead(id uint64, read *pb.Read) {
-	restored := leader.restoreData([]uint64{id}, maxRestoredBytes)
+	restored := leader.restoreData([]uint64{id}, maxRestoredBytes, restoreTimeout)
 	read.KnownDataVersion = leader.cache.GetKnownDataVersion(id)
 	if len(restored) > 0 && read.BringsNeighbors {
 		entries := restored[0].Entries
@@ -72,7 +76,7 @@ func (leader *Leader) revalidateTree(directory uint64, budget int) {
 		return
 	}
 	ids := []uint64{directory}
-	if restored := leader.restoreData(ids, restoreFactor*budget); len(restored) > 0 {
+	if restored := leader.restoreData(ids, restoreFactor*budget, bulkRestoreTimeout); len(restored) > 0 {
 		ids = append(ids, leader.listShardFiles(restored[0].Entries, budget/2)...)
 		leader.pushSubdirectories(restored[0].Entries, leader.config.Site, budget-len(ids)*revalidationBytes)
 	}
