@@ -46,6 +46,13 @@ func (model *model) hasMatched(id, startTick uint64, matches func(*snapshot) boo
 
 // checkView checks the result of a read of id that began at startTick and ends now.
 func (model *model) checkView(reader *mount, id, startTick uint64, asked query, result view) {
+	if model.fragments[id] == nil {
+		// The model that follows the loss of a site omits the orphans, which an outdated guess of an entry can name.
+		if model.lostSiteCount == 0 || result.inode == nil || len(result.inode.Links) > 0 {
+			model.sim.reportViolation("stale or wrong read: mount %d read %s, which does not exist", reader.id, fragment.Format(id))
+		}
+		return
+	}
 	matchesEntries := func(candidate *snapshot) bool {
 		return asked.name != "" && candidate.entries[asked.name] == result.child || asked.name == "" && (!asked.list || candidate.hasEntries(result.entries))
 	}
