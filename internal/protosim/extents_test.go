@@ -84,6 +84,8 @@ func (model *extentModel) stageExtents(site *site, claims []*pb.ExtentClaim, don
 				} else {
 					err = errors.New("extent lost")
 				}
+			case sim.network.getSilence(site.number, source) >= fragment.RefusalTimeout:
+				err = errors.New("site unreachable") // The gateway's silence predates the call.
 			case sim.network.isCut(site.number, source) || sim.network.isCut(source, site.number) || !sim.getSite(source).hasQuorum():
 				isWaiting = true
 			case model.getReplica(source, claim.Extent) == nil:
