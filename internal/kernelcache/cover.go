@@ -38,7 +38,7 @@ type Backend interface {
 	// LookUpFile makes the kernel send a LOOKUP that is answered with file, and returns the kernel's size
 	// after it. It calls onReply before a reply that the kernel may store, and then blocks behind each READ
 	// of the file if the attributes differ from the kernel's.
-	LookUpFile(file uint64, onReply func(size uint64)) (kernelSize uint64, err error)
+	LookUpFile(file uint64, onReply func(size uint64, thread uint32)) (kernelSize uint64, err error)
 }
 
 // Leases is the part of volume.Volume that keeps open files covered.

@@ -104,7 +104,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		cache.waitWhile(file, fillOrderTimeout, func(pages *pageState) bool { return pages.wakeFills(current.end) })
 	}
 	filled := byteRange{current.start, current.start + uint64(length)}
-	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool { return pages.size.isZeroedByLookup(filled) })
+	cache.waitForZeroing(file, filled)
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		switch {

@@ -1,6 +1,7 @@
 package kernelcache
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +24,13 @@ const (
 	mismatchTimeout  = 2 * time.Second
 )
 
-// sizeLookup is a call of Backend.LookUpFile that was answered with size.
-type sizeLookup struct{ size uint64 }
+// sizeLookup is a call of Backend.LookUpFile that was answered with size, and that thread makes.
+type sizeLookup struct {
+	size   uint64
+	thread uint32
+	// hasZeroed states that it only drops pages from now on.
+	hasZeroed bool
+}
 
 // lowerSize returns once the kernel's size is not above that of attributes, which have a lease, or else
 // fails with errNotCovered. The request that needs this arrived at receivedAt. beforeWait precedes a long wait.
@@ -105,9 +111,9 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 	for range lookupCount {
 		go func() {
 			lookup := new(sizeLookup)
-			size, err := cache.backend.LookUpFile(file, func(size uint64) {
+			size, err := cache.backend.LookUpFile(file, func(size uint64, thread uint32) {
 				cache.updateNode(file, func(node *node) {
-					lookup.size, node.pages.size.lookups = size, append(node.pages.size.lookups, lookup)
+					lookup.size, lookup.thread, node.pages.size.lookups = size, thread, append(node.pages.size.lookups, lookup)
 				})
 				time.AfterFunc(ReplyMargin, func() { results <- result{size: size} })
 			})
@@ -143,9 +149,31 @@ func (cache *Cache) finishLookups(file uint64) {
 	cache.updateNode(file, func(node *node) { node.pages.isFinishingLookups = false })
 }
 
+// waitForZeroing returns when no lookup can overwrite filled, or after ReplyMargin. One can outlast its lease
+// behind the READ of another page. Its kernel stack, which only root can read, shows whether it has passed that step.
+func (cache *Cache) waitForZeroing(file uint64, filled byteRange) {
+	for deadline := getNow().addDuration(ReplyMargin); getNow() < deadline; time.Sleep(threadPollInterval) {
+		var lookups []*sizeLookup
+		cache.updateNode(file, func(node *node) {
+			if node.pages.size.isZeroedByLookup(filled) {
+				lookups = slices.Clone(node.pages.size.lookups)
+				node.pages.wakeFills(0)
+			}
+		})
+		if len(lookups) == 0 {
+			return
+		}
+		for _, lookup := range lookups {
+			if stack, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stack", lookup.thread)); bytes.Contains(stack, []byte("invalidate_inode_pages2")) {
+				cache.updateNode(file, func(*node) { lookup.hasZeroed = true })
+			}
+		}
+	}
+}
+
 // isZeroedByLookup reports whether a lookup in progress may overwrite some of filled with zeros.
 func (size *sizeState) isZeroedByLookup(filled byteRange) bool {
 	return slices.ContainsFunc(size.lookups, func(lookup *sizeLookup) bool {
-		return lookup.size%uint64(os.Getpagesize()) != 0 && filled.start < lookup.size && lookup.size < filled.end
+		return !lookup.hasZeroed && lookup.size%uint64(os.Getpagesize()) != 0 && filled.start < lookup.size && lookup.size < filled.end
 	})
 }
