@@ -54,3 +54,66 @@ the borderline of the second move: up to 49 directories. Which set moved on real
 | A longer base dwell time | Not built. It moves the borderline, and delays every takeover. |
 | Require twice the site's longest interrupted demand | Not built. After turns of 60 s, a takeover would wait 110 s instead of 80. |
 | Require that demand plus 5 s, and at most the dwell time plus 5 s (chosen) | At most 1 late move of 200 directories in the replay. `bench ping-pong` at a44a230, on 6 cores: 1 settled handoff, and takeovers in 25 to 99 s, as before. |
+
+## Reads move nothing by themselves
+Repeated scene loads at tokyo moved london's library, which put 60 MB on the link during `scene_warm`. Each count also went to all
+ancestors, so a farm took `show/shots`, and vancouver could not list its shots while tokyo was down. But a shot's caches and
+textures are only read too, and they must follow it for a cut.
+
+| How to tell a shot from a library | Result |
+|---|---|
+| Only writes move anything | Not built. Most directories of a shot would never follow. |
+| Reads count below any ancestor of a write | Not built. `show` is such an ancestor. |
+| Remember for hours which sites have read a directory | Not built. An asset that only one shot uses still moves, and so does a shot that a third site has reviewed. |
+| Reads count in the tree of a written directory and of its parent, for fragments of the same source site (chosen) | `scene_warm` at scale 0.2: 0.7 MB, against 0.4 MB of idle traffic. `TestWorkMovesTheShotButNotItsLibraryOrSharedParent`. |
+
+The rule is a heuristic. A save in `shot/lighting/work/v1` claims only `work`. A save or `mkdir` directly in `show` claims all that the same
+site owns below it, and only the other sites' use then defends it. A site that only renders a shot does not take it.
+
+A directory that is only walked through moves when its owner has no child left and no third site pins it. The first version of the demo
+then never finished: it saved one file once in the shot's top directory, and that file, which nobody read again, kept the directory.
+
+## Writes pull at once
+Usage reports take 0.5 s to arrive and the dwell time is 5 s. Meanwhile each create costs a round trip under the kernel's directory
+lock, so 24 processes of a mount queue for seconds. The owner sees each remote write anyway, and now decides from those.
+
+A write lease counts as two round trips, because its commit must follow. The release then leaves right behind the reply to the first
+create. Without a granted window it carries only the directory, and the files follow a round trip later. Files with extents start
+after the others, since a staging batch waits for its slowest copy.
+
+All figures are at 150 ms, on a shared 32-core machine with a load average of 80 to 340, from single runs.
+
+| Only this change differs | Before | After |
+|---|---|---|
+| `bench tools save`, four saves at the remote site, s | 0.50, 0.49, 0.49, 0.02 | 0.43, 0.01, 0.01, 0.01 |
+| scenebench `farm` at scale 0.1, p95 of frames and of logs, s | 6.66, 3.84 | 0.79, 1.20 |
+
+The farm's row also has the change above, and other sites' lookups had become cheaper. Later runs gave 0.92 and 0.36 s at scale 0.2,
+and 0.81 and 1.08 s at scale 0.05. A script with the same calls and no rendering showed where the rest is: from the second frame on, the slowest
+of 48 processes took 0.2 to 0.4 s. In the first round, the shared log took 0.9 s. I blamed the handoff of that file, but no shard had a slow
+request then, and the stall also occurs within one site. A stack dump found it in `kernelcache`: a mount withholds a changed size until the kernel's earlier timeout has ended.
+
+| Guard against ping-pong | Result |
+|---|---|
+| Pull if no other site has written for the dwell time | Not built. A seldom written directory meets that by chance, long after the others have settled. |
+| Never once the writing site has changed twice, and not within 12 dwell times of a move (chosen) | `bench ping-pong`: 51,902 handoffs while settling, then 391 and 0.025% of the link. |
+
+The price is that nearly every directory of that scenario now moves once, also those that both sites use at once. Their takeover needs 20 s
+of dominance instead of 5: it took 48 to 54 s instead of 22 to 29. With turns of 30 and 60 s it took 107 s, against 97.
+
+## Two sites that write one file
+Each write recalled the other site's write lease, so both made one write per crossing.
+
+| 200 writes of 64 KiB at the owner, 5 ms apart, beside a remote writer; 1.2 s alone | Seconds |
+|---|---|
+| Before | 54.6 |
+| A lease that has crossed stays for three round trips | 3.5 |
+| The same, only if its write followed the previous one within 25 ms (chosen) | 3.2 |
+
+The first version made writers that take strict turns wait for the whole tenure at each write. Leases on byte ranges would make both writers
+local, but the size and the times would then have two authors. They were not built. Two mounts of one site still alternate at each write: 4 to 6 s.
+
+## Changing files that another site has read
+Each removal recalled one lease over the WAN. A mount's third such change in a row now recalls the directory's other files too.
+`bench tools rm-read` at the owner fell from 48.5 s to 1.8 and 1.2 s, of which 0.45 s are the three round trips. It did not change the time of
+`ls -l` during a farm's writes beyond the noise: medians of 0.3 and 0.4 s with and without it.

@@ -3,7 +3,40 @@
 The link has 150 ms and 1 Gbit/s. Figures are from a shared 32-core machine at load averages of 50 to 200,
 where one local durable change took 2 to 10 ms. Compare only within a row.
 
-## `rm -r`
+## Any recursive change
+
+### Problem
+`chmod -R` of 2,441 remote entries took 375 s. The special case for `rm -r`, described in the next section, copied the bytes that it was about
+to delete, and left directories of large files at a round trip each.
+
+### Options
+
+| Option | Result |
+|---|---|
+| Buffer the changes under a write lease | Not built, for the reason given below for unlinks. |
+| Ordinary handoffs ahead of the change | Not built. A `chmod -R` would move a library of terabytes, for good. |
+| Handoffs without extents, which follow later | Not built. The bytes still cross, unless the files are removed first. |
+| **Loans: handoffs without extents, which return after 20 s** | Chosen. |
+
+A loan also makes a wrong guess cheap, so the guess could become simpler. It needs no order of names and no limit on file sizes. The scope is the
+highest directory that the mount has listed and that contains all remote changes of the streak. Each remote change allows 256 more entries ahead, about what
+moves in its round trip. The price is that a cut during a loan separates files from their extents.
+
+| `bench tools`, 2,000 files of 240 MB in 441 directories; one run on tmpfs, at a load average of 230 | At the owner's site | Remote | On the link |
+|---|---|---|---|
+| `chmod` | 11.0 s | 12.9 s | 16 MB |
+| `rm-large` | 8.6 s | 16.6 s | 16 MB |
+| `rm-read`, 300 files in one directory | 1.2 s | 5.4 s | 1.4 MB |
+
+The 16 MB are the files of up to 64 KiB, whose content is part of the fragment. In timelines of `chmod`, 16 and 17 calls waited for the WAN, about 4.5 s in all.
+Five of them precede the loan. Most others change a directory on which the lender still has a path pin: it takes up to 6 s to drop the pins of three levels.
+Releasing a directory without a pin was not built, because the lender may keep fragments below it. One directory of 300 files is bound by the
+[release window](release-window.md), at 12 fragments per round trip.
+
+One run stayed at a round trip per small file, while directories and large files were fast. I suspected the walk. The machine's disk had
+probably fallen below the tenth that moves leave free: that refuses exactly the fragments with inline content.
+
+## `rm -r`, before loans
 
 ### Problem
 An unlink is durable when it returns, so it costs a round trip unless the site owns both the directory and the
