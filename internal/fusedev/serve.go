@@ -32,6 +32,10 @@ const (
 	// A reader polls for pollDuration before it sleeps, if its previous wait was below busyWaitLimit.
 	pollDuration  = 50 * time.Microsecond
 	busyWaitLimit = 200 * time.Microsecond
+	// It polls for longPollDuration while the moving average of its waits, each at most maxCountedWait, is below busyWaitLimit.
+	longPollDuration  = 250 * time.Microsecond
+	maxCountedWait    = time.Millisecond
+	averagedWaitCount = 8
 	// parkTimeout is how long an unneeded worker keeps its buffers.
 	parkTimeout = 10 * time.Second
 )
@@ -61,10 +65,10 @@ type worker struct {
 	*server
 	request Request
 	// backlog counts the consecutive requests that needed no wait.
-	backlog  int
-	lastWait time.Duration
-	order    orderState
-	iovecs   []unix.Iovec
+	backlog               int
+	lastWait, averageWait time.Duration
+	order                 orderState
+	iovecs                []unix.Iovec
 }
 
 // Serve passes requests to handle, concurrently, until the file system is unmounted or ctx ends.
@@ -203,16 +207,18 @@ func (worker *worker) receiveRequest() bool {
 		return true
 	}
 	worker.backlog = 0
-	isBusy := worker.mayPoll && worker.lastWait < busyWaitLimit
+	pollLimit := worker.getPollLimit()
 	for start := time.Now(); worker.ctx.Err() == nil; {
 		switch {
-		case isBusy && time.Since(start) < pollDuration:
+		case time.Since(start) < pollLimit:
 			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		case worker.readerCount.Load() > idleReaderCount:
 			if !worker.parkIfAbove(idleReaderCount) {
 				return false
 			}
-			isBusy, start = worker.mayPoll, time.Now()
+			if start = time.Now(); worker.mayPoll {
+				pollLimit = pollDuration
+			}
 		default:
 			if err := worker.waiters.waitForRequest(); err != nil {
 				worker.stop(err)
@@ -220,10 +226,22 @@ func (worker *worker) receiveRequest() bool {
 		}
 		if worker.tryRead() {
 			worker.lastWait = time.Since(start)
+			worker.averageWait += (min(worker.lastWait, maxCountedWait) - worker.averageWait) / averagedWaitCount
 			return true
 		}
 	}
 	return false
+}
+
+func (worker *worker) getPollLimit() time.Duration {
+	switch {
+	case worker.mayPoll && worker.averageWait < busyWaitLimit:
+		return longPollDuration
+	case worker.mayPoll && worker.lastWait < busyWaitLimit:
+		return pollDuration
+	default:
+		return 0
+	}
 }
 
 func (worker *worker) tryRead() bool {
