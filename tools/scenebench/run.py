@@ -161,14 +161,19 @@ class Benchmark:
                 "roofline_import_warm": self.get_root("tokyo-1") / "software",
             })
 
+    def seal_tree(self, path: Path) -> None:
+        result = subprocess.run([self.program, "seal", path], capture_output=True, text=True, check=False, timeout=TIMEOUT_SECONDS)
+        if result.returncode != 0:
+            sys.exit(result.stderr)
+
     def measure_sealed(self) -> None:
         """Seal each version of the assets and of their textures, and a copy of the software that nobody has used."""
         root, software = self.get_root("london-2"), self.get_root("tokyo-1") / "sealed-software"
         copy_tree(self.environment, root / software.name)
-        run_command(self.program, "seal", root / software.name)
+        self.seal_tree(root / software.name)
         versions = [*root.glob("library/*/*/v[0-9]*"), *root.glob("library/*/*/textures/v[0-9]*")]
         with ThreadPoolExecutor(16) as executor:
-            self.measure_case("seal_versions", lambda: {"count": len(list(executor.map(lambda path: run_command(self.program, "seal", path), versions)))})
+            self.measure_case("seal_versions", lambda: {"count": len(list(executor.map(self.seal_tree, versions)))})
         tree_bytes = sum(path.lstat().st_size for path in self.environment.rglob("*") if not path.is_dir())
         self.measure_import("sealed_import_unseen", software)["transfer_seconds"] = round(tree_bytes / LINK_BYTES_PER_SECOND, 1)
         self.compare_warm_cases(self.measure_import, {"sealed_import_local_disk": self.environment, "sealed_import_warm": software})

@@ -1,5 +1,5 @@
-// Command minimalfs is the roofline of scenebench's warm cases: a read-only FUSE server that answers from
-// memory and keeps no records. Like an exact mount, it gives direct handles and timeouts no longer than a lease.
+// Command minimalfs is the roofline of scenebench's warm cases: a FUSE server that answers reads from memory and keeps no
+// records. Like roamfs, it gives direct handles and timeouts no longer than a lease, and is not mounted read-only.
 //
 //	minimalfs SOURCE MOUNT_POINT
 //
@@ -55,7 +55,7 @@ func serveDirectory(source, mountPoint string) error {
 	if _, err := table.addTree(source); err != nil {
 		return err
 	}
-	device, err := fusedev.Mount(mountPoint, fusedev.Options{Source: "minimalfs", Flags: []string{"ro"}, Capabilities: capabilities})
+	device, err := fusedev.Mount(mountPoint, fusedev.Options{Source: "minimalfs", Capabilities: capabilities})
 	if err != nil {
 		return err
 	}
