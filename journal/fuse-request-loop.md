@@ -60,3 +60,5 @@ has the figures of an idle machine. In a profile, system calls take 67% of
 its CPU time, the lease cache lookup of OPEN 8% and the usage counter 3%.
 
 Not tried: FUSE over io_uring, which this kernel has but leaves off by default.
+
+[warm-loads.md](warm-loads.md) has the later work on one thread's latency.

@@ -3,6 +3,7 @@ package fusedev
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -14,31 +15,43 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Each handler waits for the last request, as one in a notification waits for a READ.
-func TestRequestsAreReadWhileAnyNumberOfHandlersBlock(t *testing.T) {
-	const callerCount = 1500
+// serveStatfs returns a mount point whose statfs calls onRequest and fails with EDOM.
+func serveStatfs(t testing.TB, onRequest func()) string {
 	mountPoint := t.TempDir()
 	device, err := Mount(mountPoint, Options{Source: "test"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	arrivals, finishArrivals := context.WithTimeout(t.Context(), 20*time.Second)
-	defer finishArrivals()
-	var arrivalCount atomic.Int32
-	serving, stopServing := context.WithCancel(t.Context())
-	result := make(chan error)
+	result := make(chan error, 1)
 	go func() {
-		result <- device.Serve(serving, func(request *Request) syscall.Errno {
+		result <- device.Serve(t.Context(), func(request *Request) syscall.Errno {
 			if request.Opcode != OpStatfs {
 				return unix.ENOSYS
 			}
-			if arrivalCount.Add(1) == callerCount {
-				finishArrivals()
-			}
-			<-arrivals.Done()
+			onRequest()
 			return unix.EDOM
 		})
 	}()
+	t.Cleanup(func() {
+		if err := errors.Join(<-result, device.Unmount(), device.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	return mountPoint
+}
+
+// Each handler waits for the last request, as one in a notification waits for a READ.
+func TestRequestsAreReadWhileAnyNumberOfHandlersBlock(t *testing.T) {
+	const callerCount = 1500
+	arrivals, finishArrivals := context.WithTimeout(t.Context(), 20*time.Second)
+	defer finishArrivals()
+	var arrivalCount atomic.Int32
+	mountPoint := serveStatfs(t, func() {
+		if arrivalCount.Add(1) == callerCount {
+			finishArrivals()
+		}
+		<-arrivals.Done()
+	})
 	var callers sync.WaitGroup
 	for range callerCount {
 		callers.Go(func() {
@@ -51,9 +64,21 @@ func TestRequestsAreReadWhileAnyNumberOfHandlersBlock(t *testing.T) {
 	if errors.Is(arrivals.Err(), context.DeadlineExceeded) {
 		t.Errorf("fewer than %d requests were in handlers at once", callerCount)
 	}
-	stopServing()
-	if err := errors.Join(<-result, device.Unmount(), device.Close()); err != nil {
-		t.Error(err)
+}
+
+// BenchmarkSequentialRequests needs an idle machine. pause is the caller's work between its requests.
+func BenchmarkSequentialRequests(b *testing.B) {
+	for _, pause := range []time.Duration{0, 100 * time.Microsecond} {
+		b.Run(fmt.Sprint("pause=", pause), func(b *testing.B) {
+			mountPoint := serveStatfs(b, func() {})
+			for b.Loop() {
+				if err := unix.Statfs(mountPoint, &unix.Statfs_t{}); !errors.Is(err, unix.EDOM) {
+					b.Fatalf("statfs returned %v, expected the handler's EDOM", err)
+				}
+				for start := time.Now(); time.Since(start) < pause; {
+				}
+			}
+		})
 	}
 }
 
