@@ -75,7 +75,7 @@ func BenchmarkSequentialRequests(b *testing.B) {
 				if err := unix.Statfs(mountPoint, &unix.Statfs_t{}); !errors.Is(err, unix.EDOM) {
 					b.Fatalf("statfs returned %v, expected the handler's EDOM", err)
 				}
-				for start := time.Now(); time.Since(start) < pause; {
+				for start := time.Now(); time.Since(start) < pause; { //nolint:revive // A sleep would leave the processor idle.
 				}
 			}
 		})
