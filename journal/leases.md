@@ -13,6 +13,8 @@ directories. Neither was built:
   sends for the permission check. That reply has the directory's times, which change with each
   create. The reader would pay one round trip instead of two, not none.
 
+[path-leases.md](path-leases.md) later added leases on the permissions and on missing names.
+
 Instead the owner withholds leases only while mutations stream in (less than 25 ms apart), for three
 times as long as the last recall took.
 

@@ -31,6 +31,8 @@ Alternately on a 32-core machine without other work, whose host withheld CPU tim
 | 905078b | 647, 642, 641 | 921, 914, 923 | 1,067, 1,103, 1,054 | 3,360, 3,738, 3,698 |
 
 ## Not solved
+[path-leases.md](path-leases.md) has since solved most of this.
+
 Each path through such a directory still costs two round trips, for its permissions and for the name. Leases on the permissions and on single
 names would remove both for the Go client. They were not built, because the kernel checks permissions with the same request as `stat`,
 which must return current times, so a mount would keep paying the first.

@@ -43,7 +43,7 @@ var publishCases = []struct {
 	run  func(publishRun, context.Context) error
 }{
 	{"versions", publishRun.measureVersions}, {"assets", publishRun.measureAssets},
-	{"farm", publishRun.measureFarmListing}, {"stat", publishRun.measureFirstStat},
+	{"farm", publishRun.measureFarmListing}, {"logs", publishRun.measureLogListing}, {"stat", publishRun.measureFirstStat},
 }
 
 // ListPublishNames returns the cases of RunPublish.

@@ -72,6 +72,28 @@ func (r publishRun) measureFarmListing(ctx context.Context) error {
 	return errors.Join(err, farm.Wait())
 }
 
+// measureLogListing runs ls -l at destinationSite on logs that have all grown at sourceSite, in an unchanged directory.
+func (r publishRun) measureLogListing(ctx context.Context) error {
+	if err := os.Mkdir(r.getPath(sourceSite, 1, "logs"), 0o755); err != nil {
+		return err
+	}
+	listings, err := r.repeatTimed(ctx, func(int) error {
+		var tasks errgroup.Group
+		for task := range farmTaskCount {
+			tasks.Go(func() error { return appendLine(r.getPath(sourceSite, 1, fmt.Sprintf("logs/task%d.log", task)), "") })
+		}
+		return tasks.Wait()
+	}, func(index int) error {
+		output, err := exec.CommandContext(ctx, "ls", "-l", "--time-style=+|", r.getPath(destinationSite, 1, "logs")).Output()
+		if count := strings.Count(string(output), fmt.Sprintf(" %d | task", index+1)); err == nil && count != farmTaskCount {
+			err = fmt.Errorf("ls -l shows %d logs of %d bytes, expected %d:\n%s", count, index+1, farmTaskCount, output)
+		}
+		return err
+	})
+	r.addMedianTarget("logs: ls -l", listings, maxListingDuration)
+	return err
+}
+
 // measureFirstStat changes a path at sourceSite right after destinationSite has used it.
 func (r publishRun) measureFirstStat(ctx context.Context) error {
 	getMode := func(index int) fs.FileMode { return 0o750 | fs.FileMode(index%2) }

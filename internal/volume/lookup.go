@@ -37,6 +37,7 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 		}
 		if err == nil {
 			volume.observeLookup(ctx, directory, found, view)
+			volume.refreshListedFiles(view)
 		}
 		return Entry{Attributes: attributes, Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
 	}
@@ -67,6 +68,7 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 		volume.changes.recordListing(directory, clock.Now())
 	}
 	volume.observeAccess(ctx, prefetch.KindListing, directory, view)
+	volume.recordRecentListing(directory, view.Entries)
 	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon, IsSealed: fragment.IsSealed(directory)}
 	if links := view.Inode.Links; len(links) > 0 {
 		listing.Parent = links[0].Directory

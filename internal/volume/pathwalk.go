@@ -12,7 +12,10 @@ import (
 // GetPermissions is GetAttributes for a permission check. While another site changes the entries of a
 // directory, it answers at once, with Attributes.IsPathOnly.
 func (volume *Volume) GetPermissions(ctx context.Context, id uint64) (Attributes, error) {
-	_, attributes, err := volume.readAttributes(ctx, id, session.Query{IsWalk: fragment.IsDirectory(id)})
+	view, attributes, err := volume.readAttributes(ctx, id, session.Query{IsWalk: fragment.IsDirectory(id)})
+	if err == nil {
+		volume.refreshListedFiles(view)
+	}
 	return attributes, err
 }
 

@@ -75,8 +75,9 @@ type Volume struct {
 	changes     changeStreak
 	lostCreates lostCreates
 	// releases has the key of each write lease that is being released on request.
-	releases sync.Map
-	trees    treeCache
+	releases      sync.Map
+	trees         treeCache
+	recentListing atomic.Pointer[recentListing]
 	// drafts has the ID of each draft that a call is working on.
 	drafts sync.Map
 
