@@ -28,11 +28,12 @@ const (
 func (leader *Leader) addNeighbors(reply *pb.Reply, read *pb.Read, session *lease.Session, site uint32) {
 	missed, stallBytes := reply.Grants[0], int(leader.getPeer(site).roundTripTime.Seconds()*float64(leader.config.GetSendRate(site)))
 	leader.setOutboxEnd(reply, session)
-	if !missed.HasAllEntries {
+	switch {
+	case !missed.HasAllEntries:
 		leader.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, fragment.MaxInlineLength)
-	} else if read.BringsNeighbors && !leader.isShared(missed.Inode.Id) {
+	case read.BringsNeighbors && !leader.isShared(missed.Inode.Id):
 		leader.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, min(max(stallBytes/fileDivisor, pushedFileBytes), maxGrantedBytes))
-	} else if read.BringsAttributes {
+	case read.BringsAttributes:
 		leader.addListedFiles(reply, session, missed.Entries, 0, max(stallBytes/fileDivisor, pushedFileBytes))
 	}
 	if !read.BringsNeighbors {
