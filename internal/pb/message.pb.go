@@ -3196,7 +3196,9 @@ type Inspect struct {
 	TestedOperation *Operation `protobuf:"bytes,4,opt,name=tested_operation,json=testedOperation,proto3" json:"tested_operation,omitempty"`
 	// awaited_lock queues the sender for that lock on Message.fragment. The reply comes when it is the
 	// sender's turn to request it, or with EAGAIN after a second. A repetition keeps the position.
-	AwaitedLock   *Lock `protobuf:"bytes,10,opt,name=awaited_lock,json=awaitedLock,proto3" json:"awaited_lock,omitempty"`
+	AwaitedLock *Lock `protobuf:"bytes,10,opt,name=awaited_lock,json=awaitedLock,proto3" json:"awaited_lock,omitempty"`
+	// waited_ns is for how long the sender has waited for it, which restores its position at a new leader or owner.
+	WaitedNs      int64 `protobuf:"varint,11,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3264,6 +3266,13 @@ func (x *Inspect) GetAwaitedLock() *Lock {
 		return x.AwaitedLock
 	}
 	return nil
+}
+
+func (x *Inspect) GetWaitedNs() int64 {
+	if x != nil {
+		return x.WaitedNs
+	}
+	return 0
 }
 
 // Move hands those fragments that the owner of Message.fragment owns to destination_site.
@@ -4524,7 +4533,7 @@ const file_message_proto_rawDesc = "" +
 	"\x0eFindReferences\x12\x18\n" +
 	"\aorphans\x18\x01 \x03(\x06R\aorphans\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12#\n" +
-	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\xf2\x01\n" +
+	"\rlists_writers\x18\x03 \x01(\bR\flistsWriters\"\x8f\x02\n" +
 	"\aInspect\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12-\n" +
 	"\vtested_lock\x18\x02 \x01(\v2\f.roamfs.LockR\n" +
@@ -4532,7 +4541,8 @@ const file_message_proto_rawDesc = "" +
 	"\x11explain_placement\x18\x03 \x01(\bR\x10explainPlacement\x12<\n" +
 	"\x10tested_operation\x18\x04 \x01(\v2\x11.roamfs.OperationR\x0ftestedOperation\x12/\n" +
 	"\fawaited_lock\x18\n" +
-	" \x01(\v2\f.roamfs.LockR\vawaitedLock\"|\n" +
+	" \x01(\v2\f.roamfs.LockR\vawaitedLock\x12\x1b\n" +
+	"\twaited_ns\x18\v \x01(\x03R\bwaitedNs\"|\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +

@@ -24,7 +24,8 @@ const (
 )
 
 // Load asks for leases on fragments of one shard. It never waits for a writer or a transaction, and
-// follows no pointer beyond the first: the reply has a leased grant for each fragment that was available.
+// is not forwarded: the reply has a leased grant for each fragment that was available and, for a peer shard,
+// a pointer in Reply.moves for each that has left.
 type Load struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Fragments []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`

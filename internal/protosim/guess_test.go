@@ -61,3 +61,22 @@ func TestSiteRegainsItsLeaseOnAChangedDirectoryWithoutAnotherRoundTrip(t *testin
 		}
 	})
 }
+
+func TestLoadFollowsAStalePointer(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: longOneWayDelay})
+		owner, far := sim.startMount(1, largeCacheBytes), sim.startMount(3, largeCacheBytes)
+		directory, file := owner.createPopulated("source")
+		sim.network.isDropped = func(message *pb.Message) bool { return message.GetPullMoves() != nil }
+		owner.runTask(func() { owner.moveFragments(2, file) })
+		sim.runFor(time.Second)
+		far.runTask(func() {
+			load := &pb.Load{Fragments: []uint64{directory, file}, MaxContent: fragment.MaxInlineLength, MaxEntries: 10}
+			reply := far.callShard(&pb.Message{Fragment: file, Body: &pb.Message_Load{Load: load}})
+			if len(reply.Grants) != 2 || !reply.Grants[0].HasAllEntries || reply.Grants[1].OwnerSite != 2 {
+				sim.reportViolation("the load returned %v, expected the listing, and the file from site 2", reply)
+			}
+		})
+		sim.network.isDropped = nil
+	})
+}

@@ -32,7 +32,7 @@ func (leader *Leader) serveLoad(request *pb.Message, load *pb.Load) *pb.Reply {
 	}
 	reply, holder := new(pb.Reply), getHolder(request.From)
 	if request.From.Site == leader.config.Site && !load.GetAvoidsWan() {
-		reply.WanBytes = uint64(leader.loadFromOwners(load, request.Class, maxRestoredBytes))
+		reply.WanBytes = uint64(leader.loadFromOwners(load, request.Class, maxRestoredBytes, false))
 	}
 	if load.GetIsForSite() {
 		return reply
@@ -44,20 +44,26 @@ func (leader *Leader) serveLoad(request *pb.Message, load *pb.Load) *pb.Reply {
 		for _, peer := range leader.peers {
 			leader.addLinkEstimate(reply, peer.site)
 		}
+	} else {
+		for _, id := range leader.view.ListUnowned(slices.DeleteFunc(slices.Clone(load.Fragments), func(id uint64) bool { return !leader.isValidID(id) })) {
+			reply.Moves = append(reply.Moves, leader.locateFragment(id))
+		}
 	}
 	return leader.attachSession(reply, session, request)
 }
 
 // loadFromOwners returns when the site has asked for each remote fragment of load that it lacks, with the
 // size of the replies to its own requests. The requests of all mounts share the transfers. Up to restoredBytes
-// of the data come from the disk cache.
-func (leader *Leader) loadFromOwners(load *pb.Load, class pb.Class, restoredBytes int) (wanBytes int) {
+// of the data come from the disk cache. A fragment that has moved is asked for once more, with isForwarded.
+func (leader *Leader) loadFromOwners(load *pb.Load, class pb.Class, restoredBytes int, isForwarded bool) (wanBytes int) {
 	var awaited []*remoteLoad
 	bySite := map[uint32]*remoteLoad{}
 	missing := slices.DeleteFunc(slices.Clone(load.GetFragments()), func(id uint64) bool { return !leader.isValidID(id) || leader.isLoaded(id, load) })
 	for _, id := range leader.view.ListUnowned(missing) {
 		if running := leader.loads[id]; running.covers(load) {
-			awaited = append(awaited, running)
+			if !isForwarded { // Two forwarded loads could wait for each other.
+				awaited = append(awaited, running)
+			}
 			continue
 		}
 		site := leader.locateFragment(id).Site
@@ -72,7 +78,9 @@ func (leader *Leader) loadFromOwners(load *pb.Load, class pb.Class, restoredByte
 		leader.loads[id] = started
 	}
 	sites := slices.Sorted(maps.Keys(bySite))
-	leader.scheduler.RunAll(len(sites), func(index int) { leader.runRemoteLoad(bySite[sites[index]], sites[index], class, restoredBytes) })
+	leader.scheduler.RunAll(len(sites), func(index int) {
+		leader.runRemoteLoad(bySite[sites[index]], sites[index], class, restoredBytes, isForwarded)
+	})
 	for _, site := range sites {
 		wanBytes += bySite[site].byteCount
 	}
@@ -85,7 +93,7 @@ func (leader *Leader) loadFromOwners(load *pb.Load, class pb.Class, restoredByte
 	return wanBytes
 }
 
-func (leader *Leader) runRemoteLoad(running *remoteLoad, site uint32, class pb.Class, restoredBytes int) {
+func (leader *Leader) runRemoteLoad(running *remoteLoad, site uint32, class pb.Class, restoredBytes int, isForwarded bool) {
 	leader.restoreData(running.request.Fragments, restoredBytes, bulkRestoreTimeout)
 	for _, id := range running.request.Fragments {
 		running.request.KnownDataVersions = append(running.request.KnownDataVersions, leader.cache.GetKnownDataVersion(id))
@@ -99,6 +107,17 @@ func (leader *Leader) runRemoteLoad(running *remoteLoad, site uint32, class pb.C
 		if leader.loads[id] == running {
 			delete(leader.loads, id)
 		}
+	}
+	moved := running.request.CloneVT()
+	moved.Fragments = nil
+	for _, pointer := range reply.Moves {
+		if leader.isValidID(pointer.Fragment) && !leader.view.IsOwned(pointer.Fragment) && pointer.Epoch > leader.locateFragment(pointer.Fragment).Epoch {
+			leader.learnPointer(pointer)
+			moved.Fragments = append(moved.Fragments, pointer.Fragment)
+		}
+	}
+	if len(moved.Fragments) > 0 && !isForwarded {
+		running.byteCount += leader.loadFromOwners(moved, class, restoredBytes, true)
 	}
 	running.isFinished = true
 	running.finished.Notify()

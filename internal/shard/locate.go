@@ -267,7 +267,7 @@ func (leader *Leader) serveInspect(request *pb.Message) *pb.Reply {
 		return failure
 	}
 	if awaited := request.GetInspect().GetAwaitedLock(); awaited != nil {
-		if failure := leader.waitForLockTurn(request.Fragment, awaited, request.From.Site); failure != nil {
+		if failure := leader.waitForLockTurn(request.Fragment, awaited, time.Duration(request.GetInspect().WaitedNs), request.From.Site); failure != nil {
 			return failure
 		}
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"sort"
 	"syscall"
 	"time"
 
@@ -21,8 +22,8 @@ const (
 // lockTicket is a position in the queue of those who wait for an advisory lock on one file. The queue
 // is in memory and decides only the order: state.Apply decides who holds a lock.
 type lockTicket struct {
-	lock      *pb.Lock
-	expiresAt clock.Instant
+	lock                    *pb.Lock
+	waitingSince, expiresAt clock.Instant
 }
 
 // isLockTurn reports whether requested is free, and no earlier waiter could take a conflicting lock now.
@@ -63,11 +64,13 @@ func (leader *Leader) removeLockTickets(file uint64, granted *pb.Lock) []*lockTi
 }
 
 // waitForLockTurn serves Inspect.awaited_lock of a mount at site.
-func (leader *Leader) waitForLockTurn(file uint64, requested *pb.Lock, site uint32) (failure *pb.Reply) {
+func (leader *Leader) waitForLockTurn(file uint64, requested *pb.Lock, waited time.Duration, site uint32) (failure *pb.Reply) {
 	tickets := leader.removeLockTickets(file, nil)
 	index := slices.IndexFunc(tickets, func(ticket *lockTicket) bool { return isSameLockRequest(ticket.lock, requested) })
 	if index < 0 {
-		index, tickets = len(tickets), append(tickets, &lockTicket{lock: requested.CloneVT()})
+		added := &lockTicket{lock: requested.CloneVT(), waitingSince: leader.env.Now().Add(-waited)}
+		index = sort.Search(len(tickets), func(index int) bool { return tickets[index].waitingSince > added.waitingSince })
+		tickets = slices.Insert(tickets, index, added)
 		leader.lockTickets.Add(file, tickets)
 	}
 	ticket, grace, deadline := tickets[index], lockTicketTimeout, leader.env.Now().Add(lockPollTimeout)

@@ -97,5 +97,5 @@ func (leader *Leader) listShardFiles(entries []*pb.Entry, budget int) (files []u
 }
 
 func (leader *Leader) revalidateFragments(ids []uint64, budget int) {
-	leader.loadFromOwners(&pb.Load{Fragments: ids, MaxEntries: uint32(budget / expectedEntryBytes)}, pb.Class_CLASS_PREFETCH, restoreFactor*budget)
+	leader.loadFromOwners(&pb.Load{Fragments: ids, MaxEntries: uint32(budget / expectedEntryBytes)}, pb.Class_CLASS_PREFETCH, restoreFactor*budget, false)
 }

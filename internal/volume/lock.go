@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/session"
@@ -66,8 +67,9 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 	table.mutex.Unlock()
 	awaited := lock.CloneVT()
 	awaited.Mount = handle.volume.session.GetMountID()
-	for errors.Is(err, syscall.EAGAIN) {
-		if _, err = handle.volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{handle.state.id}, AwaitedLock: awaited}); err == nil {
+	for start := clock.Now(); errors.Is(err, syscall.EAGAIN); {
+		poll := &pb.Inspect{Fragments: []uint64{handle.state.id}, AwaitedLock: awaited, WaitedNs: int64(clock.Now().Sub(start))}
+		if _, err = handle.volume.inspectFirst(ctx, poll); err == nil {
 			table.mutex.Lock()
 			err = handle.attemptLock(lock, true, false)
 			table.mutex.Unlock()
