@@ -21,6 +21,8 @@ const (
 	replayPause    = 3 * time.Second
 	replayTimeout  = 30 * time.Second
 	maxReplayCount = 8
+	// minRewindInterval separates the first two rewinds of a replay, and doubles with each further one.
+	minRewindInterval = 250 * time.Millisecond
 )
 
 // setKey is where a working set is stored.
@@ -48,6 +50,11 @@ type replay struct {
 	// mountBytes has been requested for the mount's memory and has not been used.
 	mountBytes int64
 	isInMount  []bool
+	// finishedAt has, for each access, when its request ended, or 0.
+	finishedAt []clock.Instant
+	// rewoundAt is the time of the last of rewindCount rewinds.
+	rewoundAt   clock.Instant
+	rewindCount int
 }
 
 type replayedMember struct {
@@ -80,7 +87,7 @@ func (plan *planner) startReplay(key setKey, set *workingset.Set) {
 	count := min(uint64(len(set.Accesses)), plan.maxNodeCount)
 	started := &replay{
 		key: key, set: set, members: map[uint64]*replayedMember{}, states: map[*workingset.Member]*replayedMember{},
-		isUsed: make([]bool, count), isInMount: make([]bool, count), lastUse: plan.now,
+		isUsed: make([]bool, count), isInMount: make([]bool, count), finishedAt: make([]clock.Instant, count), lastUse: plan.now,
 	}
 	for _, access := range set.Accesses[:count] {
 		if member := access.Member; access.Blocks == 0 {
@@ -104,10 +111,10 @@ func (plan *planner) observeReplays(access *Access) (isPredicted bool) {
 		if member == nil {
 			continue
 		}
-		isCovered := running.markUsed(member, 0, 0, plan.now)
+		isCovered := plan.markUsed(running, member, access, 0, 0)
 		if access.Kind == KindRead && len(access.Inode.Slices) > 0 {
 			for unitIndex, blocks := range workingset.IterateUnits(access.Offset, access.Length) {
-				isCovered = running.markUsed(member, unitIndex, blocks, plan.now) && isCovered
+				isCovered = plan.markUsed(running, member, access, unitIndex, blocks) && isCovered
 			}
 		}
 		isPredicted = isPredicted || isCovered
@@ -116,13 +123,13 @@ func (plan *planner) observeReplays(access *Access) (isPredicted bool) {
 }
 
 // markUsed reports whether the set has the blocks of member or, without blocks, member itself.
-func (running *replay) markUsed(member *replayedMember, unitIndex uint64, blocks uint16, now clock.Instant) bool {
+func (plan *planner) markUsed(running *replay, member *replayedMember, used *Access, unitIndex uint64, blocks uint16) bool {
 	index, found := running.set.FindAccess(member.Member, unitIndex, blocks)
 	if !found || index >= len(running.isUsed) {
 		return false
 	}
 	access := running.set.Accesses[index]
-	if running.lastUse = now; !running.isUsed[index] {
+	if running.lastUse = plan.now; !running.isUsed[index] {
 		running.isUsed[index] = true
 		running.useCount++
 		if index < running.cursor {
@@ -132,7 +139,30 @@ func (running *replay) markUsed(member *replayedMember, unitIndex uint64, blocks
 			running.mountBytes -= getAccessCost(access)
 		}
 	}
-	return blocks&^access.Blocks == 0
+	isCovered := blocks&^access.Blocks == 0
+	// A read of extents misses their blocks, not the member. Blocks that were copied only to the site cost a short miss.
+	isMissed := used.MissedAt != 0 && (blocks != 0) == (used.Kind == KindRead && len(used.Inode.Slices) > 0)
+	if finishedAt := running.finishedAt[index]; isCovered && isMissed && finishedAt != 0 && finishedAt <= used.MissedAt {
+		if budget := plan.getAccount(used.MissedSite); blocks == 0 || budget.isWAN && used.time.Sub(used.MissedAt) >= budget.roundTrip/2 {
+			running.rewindCursor(plan.now)
+		}
+	}
+	return isCovered
+}
+
+// rewindCursor admits the set again, after an application has missed what had been requested. A failed request or a
+// new leader loses many members at once, and each would cost a round trip. What is still cached costs no transfer.
+func (running *replay) rewindCursor(now clock.Instant) {
+	if now.Sub(running.rewoundAt) < minRewindInterval<<running.rewindCount/2 {
+		return
+	}
+	running.rewoundAt, running.rewindCount = now, running.rewindCount+1
+	running.cursor, running.unusedBytes, running.mountBytes, running.waiting = 0, 0, 0, nil
+	clear(running.isInMount)
+	clear(running.finishedAt)
+	for _, member := range running.states {
+		member.isLoaded = false
+	}
 }
 
 func (plan *planner) planReplays() {
@@ -161,15 +191,16 @@ func (plan *planner) admitAccesses(running *replay) {
 			running.unusedBytes += getAccessCost(access)
 		}
 		if access.Blocks == 0 {
-			plan.loadMember(running, running.states[access.Member])
-		} else {
+			plan.loadMember(running, running.cursor)
+		} else if !running.isUsed[running.cursor] || running.rewindCount == 0 {
 			running.waiting = append(running.waiting, running.cursor)
 		}
 	}
 }
 
-// loadMember requests member unless the mount has it.
-func (plan *planner) loadMember(running *replay, member *replayedMember) {
+// loadMember requests the member of the access at index unless the mount has it.
+func (plan *planner) loadMember(running *replay, index int) {
+	member := running.states[running.set.Accesses[index].Member]
 	refreshMember := func() (isComplete bool) {
 		cached := plan.view.GetCached(member.ID)
 		if member.inode = cached.Inode; cached.Inode != nil {
@@ -178,12 +209,13 @@ func (plan *planner) loadMember(running *replay, member *replayedMember) {
 		return cached.HasData || cached.Inode != nil && !fragment.IsDirectory(member.ID) && member.InlineLength == 0
 	}
 	finishLoad := func() {
-		member.isLoaded = true
+		member.isLoaded, running.finishedAt[index] = true, plan.now
 		// A save has replaced the file. Its directory came earlier in the set.
 		if current := plan.view.GetCachedChild(member.Parent, member.Name); current != 0 && current != member.ID && !member.isRenamed && !fragment.IsDirectory(current) {
 			delete(running.members, member.ID)
 			member.ID, member.isLoaded, member.isRenamed, running.members[current] = current, false, true, member
-			plan.loadMember(running, member)
+			running.finishedAt[index] = 0
+			plan.loadMember(running, index)
 		}
 	}
 	if refreshMember() {
@@ -204,8 +236,13 @@ func (plan *planner) loadMember(running *replay, member *replayedMember) {
 func (plan *planner) requestBlocks(running *replay, index int) bool {
 	access := running.set.Accesses[index]
 	member := running.states[access.Member]
-	if !member.isLoaded || member.inode == nil {
-		return member.isLoaded
+	if !member.isLoaded {
+		return false
+	}
+	finishRequest := func(float64) { running.finishedAt[index] = plan.now }
+	if member.inode == nil {
+		finishRequest(0)
+		return true
 	}
 	added := &request{file: member.inode, budget: plan.accounts[member.site], class: pb.Class_CLASS_PREFETCH}
 	if added.budget == nil {
@@ -225,7 +262,7 @@ func (plan *planner) requestBlocks(running *replay, index int) bool {
 		running.isInMount[index], running.mountBytes = true, running.mountBytes+getAccessCost(access)
 	}
 	if byteCount > 0 {
-		plan.loadRanges(added, byteCount, func(float64) {})
+		plan.loadRanges(added, byteCount, finishRequest)
 	}
 	return true
 }
