@@ -115,3 +115,9 @@ func (service *Service) findDurableReplicas(claims []*pb.ExtentClaim) ([]bool, e
 	}
 	return isDurable, err
 }
+
+// GetTransferredBytes returns the total of the file data that the node has stored, served or fetched. It omits the scrub.
+func (service *Service) GetTransferredBytes() int64 {
+	counters := &service.counters
+	return counters.writtenBytes.Load() + counters.readBytes.Load() - counters.scrubbedBytes.Load() + counters.cacheHitBytes.Load() + counters.wanFetchedBytes.Load()
+}

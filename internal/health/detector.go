@@ -25,6 +25,8 @@ const (
 	maxHoldTime   = 24 * time.Second
 	// relapseInterval is how long after a recovery another degradation doubles the hold time.
 	relapseInterval = 2 * time.Minute
+	// transferOutlierTime is how long a node with Conditions.IsTransferring must remain an outlier.
+	transferOutlierTime = 10 * time.Second
 	// maxSilence is above the longest time for which a member of an idle group gets no message.
 	maxSilence = 300 * time.Millisecond
 )
@@ -44,6 +46,9 @@ type Conditions struct {
 	WriteFailure error
 	// IsSaturated states that the process uses all its processors. Its load would slow any other node too.
 	IsSaturated bool
+	// IsTransferring states that the node moves file data in bulk. A burst fills its own disk and network queues,
+	// and reaches the nodes at different times. A change of roles would then discard the leases that the burst has built.
+	IsTransferring bool
 	// LossRates has the share of lost segments on the way to each node with enough traffic. It is immutable.
 	LossRates map[uint32]float64
 }
@@ -175,6 +180,9 @@ func (detector *Detector) countSlowSlots(now clock.Instant, cause pb.HealthCause
 // isConfirmed reports whether half of the peers have sent their delays since this node became an outlier. Older
 // reports would not show a stall that has hit all nodes.
 func (detector *Detector) isConfirmed(now clock.Instant) bool {
+	if detector.conditions.IsTransferring && now.Sub(detector.outlierTime) < transferOutlierTime {
+		return false
+	}
 	echoCount, peerCount := detector.countPeers(now, func(remote *peer) bool { return clock.Instant(remote.report.EchoTime) >= detector.outlierTime })
 	return 2*echoCount >= peerCount
 }

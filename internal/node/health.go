@@ -28,6 +28,10 @@ const (
 	usageInterval = 250 * time.Millisecond
 	// saturationDuration is how long the delays of a saturated process remain in the detector's window.
 	saturationDuration = 2 * time.Second
+	// From bulkBytesPerSecond of file data, a node is transferring. That lasts for transferDuration, in which
+	// its queues drain and the delays leave the detector's window.
+	bulkBytesPerSecond = 16 << 20
+	transferDuration   = 4 * time.Second
 )
 
 // healthMonitor supplies the health.Conditions of the process, and holds the resulting state.
@@ -49,6 +53,9 @@ type healthMonitor struct {
 	cpuTime        time.Duration
 	usageTime      clock.Instant
 	saturatedUntil clock.Instant
+	// transferredBytes was read at transferTime.
+	transferredBytes                int64
+	transferTime, transferringUntil clock.Instant
 }
 
 // handleWriteFailure is the diskio.FailureHandler of all stores.
@@ -78,7 +85,23 @@ func (monitor *healthMonitor) getConditions() health.Conditions {
 		}
 		monitor.cpuTime, monitor.usageTime = cpuTime, now
 	}
-	return health.Conditions{WriteFailure: monitor.writeFailure, IsSaturated: now < monitor.saturatedUntil, LossRates: monitor.lossRates}
+	return health.Conditions{
+		WriteFailure: monitor.writeFailure, IsSaturated: now < monitor.saturatedUntil, IsTransferring: now < monitor.transferringUntil,
+		LossRates: monitor.lossRates,
+	}
+}
+
+// recordTransfers takes the total of the file data that the node has moved.
+func (monitor *healthMonitor) recordTransfers(totalBytes int64) {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	now := clock.Now()
+	if elapsed := now.Sub(monitor.transferTime); elapsed >= usageInterval {
+		if float64(totalBytes-monitor.transferredBytes) > bulkBytesPerSecond*elapsed.Seconds() {
+			monitor.transferringUntil = now.Add(transferDuration)
+		}
+		monitor.transferredBytes, monitor.transferTime = totalBytes, now
+	}
 }
 
 // countedConn is the last reading of a connection. One that is idle is not read until the next listConns.

@@ -68,6 +68,7 @@ func (node *Node) runMaintenance(ctx context.Context) {
 		node.router.dropExpired()
 		node.checkSpace()
 		node.health.measureLoss(node.endpoint)
+		node.health.recordTransfers(node.extents.GetTransferredBytes())
 		select {
 		case <-node.mapOffered:
 		case <-time.After(clock.GetTickDelay(maintenanceInterval)):

@@ -182,6 +182,23 @@ func TestNothingElseDegradesANode(t *testing.T) {
 	}
 }
 
+func TestTransferringNodeIsDegradedOnlyByALastingDelay(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 6)
+		site.loop.RunFor(2 * time.Second)
+		slow := site.GetMachine(1)
+		slow.Conditions.IsTransferring = true
+		slowFaults["slow disk"].inject(site, slow)
+		isDegraded := func() bool { return slow.Degradation != nil }
+		if site.loop.RunUntil(8*time.Second, isDegraded) {
+			site.failTest("a burst has degraded node 1 by %v", slow.Degradation)
+		}
+		if !site.loop.RunUntil(4*time.Second+detectionTimeout, isDegraded) {
+			site.failTest("a lasting delay has not degraded node 1")
+		}
+	})
+}
+
 func TestSlowNodeReplacesOneThatIsRecovering(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 3, 6)
