@@ -98,7 +98,10 @@ request then, and the stall also occurs within one site. A stack dump found it i
 | Pull if no other site has written for the dwell time | Not built. A seldom written directory meets that by chance, long after the others have settled. |
 | Never once the writing site has changed twice, and not within 12 dwell times of a move (chosen) | `bench ping-pong`: 51,902 handoffs while settling, then 391 and 0.025% of the link. |
 
-The price is that nearly every directory of that scenario now moves once, also those that both sites use at once. Their takeover needs 20 s
+That run preceded one more guard. `TestContendedFilesStayUntilOneSiteStops` showed that a burst of remote writes, which arrive together after
+a path walk, pulled a directory between two writes of its owner. A pull now needs 1 s without them, and pays for each of the owner's recent writes.
+
+In that run, the price was that nearly every directory moved once, also those that both sites use at once. Their takeover needed 20 s
 of dominance instead of 5: it took 48 to 54 s instead of 22 to 29. With turns of 30 and 60 s it took 107 s, against 97.
 
 ## Two sites that write one file

@@ -65,7 +65,7 @@ func TestBenchShapesReadAcrossTheLink(t *testing.T) {
 }
 
 func TestBenchToolsRunAtBothSites(t *testing.T) {
-	if results := runSuite(t, "0.0005", "tools", "git", "cp", "move", "rm"); len(results) != 8 {
+	if results := runSuite(t, "0.0005", "tools", "git", "cp", "move", "rm", "chmod", "rm-read", "tiles"); len(results) != 14 {
 		t.Errorf("got results %+v, expected each program at both sites", results)
 	}
 }

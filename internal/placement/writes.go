@@ -11,9 +11,11 @@ import (
 
 const (
 	// A site pulls a directory once its writes there have cost idleMoveCost round trips, or usedMoveCost
-	// if another site has just used the directory.
+	// if another site has just used the directory. Each of that site's recent writes adds the idleMoveCost that it would have paid.
 	idleMoveCost = 2
 	usedMoveCost = 8
+	// MinIdleTime is how long no other site must have changed a directory before it is pulled or lent.
+	MinIdleTime = time.Second
 	// bytesPerSecond converts the time that a site has lost into the bytes that may move to it: 100 Mbit/s.
 	bytesPerSecond = 12_500_000
 	// A directory is contended once its writing site has changed contendedSwitchCount times, each within
@@ -36,7 +38,9 @@ type writeRecord struct {
 	site                      uint32
 	lastWrite, lastOtherWrite clock.Instant
 	switchCount               int
-	// paidCount sums the round trips of the writes of site, since its last pause of BaseDwell.
+	// writeCount counts the writes of site since its last pause of BaseDwell. otherWriteCount is its value at lastOtherWrite.
+	writeCount, otherWriteCount int
+	// paidCount sums the round trips of those writes of site.
 	paidCount int
 	// scannedCount is paidCount at the last Pull with IncludesSiblings.
 	scannedCount int
@@ -72,24 +76,25 @@ func (tracker *WriteTracker) RecordWrite(directory uint64, site uint32, roundTri
 	if now.Sub(record.lastOtherWrite) > maxSwitchGap {
 		record.switchCount = 0
 	}
-	if record.site != site || now.Sub(record.lastWrite) > BaseDwell {
-		record.paidCount, record.scannedCount = 0, 0
-	}
 	if record.site != site {
-		record.site, record.lastOtherWrite, record.switchCount = site, record.lastWrite, record.switchCount+1
+		*record = writeRecord{site: site, lastOtherWrite: record.lastWrite, otherWriteCount: record.writeCount, switchCount: record.switchCount + 1}
+	} else if now.Sub(record.lastWrite) > BaseDwell {
+		record.writeCount, record.paidCount, record.scannedCount = 0, 0, 0
 	}
-	record.lastWrite, record.paidCount = now, record.paidCount+roundTripCount
+	record.lastWrite, record.writeCount, record.paidCount = now, record.writeCount+1, record.paidCount+roundTripCount
 }
 
 // DecidePull returns whether the site of the last write should get directory. isReadByOthers states that
 // another site has just opened files in or below it.
 func (tracker *WriteTracker) DecidePull(directory uint64, isReadByOthers bool, now clock.Instant) (pull Pull, isDue bool) {
 	record, found := tracker.directories.Peek(directory)
-	if !found || record.switchCount >= contendedSwitchCount {
+	if !found || record.switchCount >= contendedSwitchCount || tracker.IsWrittenByOthers(directory, record.site, now.Add(-MinIdleTime)) {
 		return Pull{}, false
 	}
 	cost := idleMoveCost
-	if isReadByOthers || tracker.IsWrittenByOthers(directory, record.site, now.Add(-BaseDwell)) {
+	if tracker.IsWrittenByOthers(directory, record.site, now.Add(-BaseDwell)) {
+		cost = usedMoveCost + idleMoveCost*record.otherWriteCount
+	} else if isReadByOthers {
 		cost = usedMoveCost
 	}
 	if record.paidCount < cost {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +19,8 @@ func TestPullWaitsUntilTheWritesHaveCostAsMuchAsTheMove(t *testing.T) {
 		expectedCount int
 	}{
 		"idle":         {[]uint32{owner}, time.Minute, false, idleMoveCost},
-		"just written": {[]uint32{owner}, time.Second, false, usedMoveCost},
+		"just written": {[]uint32{owner}, time.Second, false, usedMoveCost + idleMoveCost},
+		"just filled":  {slices.Repeat([]uint32{owner}, 100), time.Second, false, 28},
 		"being read":   {nil, 0, true, usedMoveCost},
 		"contended":    {[]uint32{writer, owner}, time.Minute, false, 0},
 		"long ago":     {[]uint32{owner, writer, owner}, time.Hour, false, idleMoveCost},
@@ -47,6 +49,17 @@ func TestEachMoveDelaysTheNextPull(t *testing.T) {
 		move := &pb.MoveRecord{ReversalCount: uint32(reversalCount)}
 		if IsPullable(move, int64(expected-1)) || !IsPullable(move, int64(expected)) {
 			t.Errorf("after %d automatic moves, the first pull is not at %s", reversalCount, expected)
+		}
+	}
+}
+
+func TestBurstDoesNotPullADirectoryThatIsBeingWritten(t *testing.T) {
+	tracker, now := NewWriteTracker(), clock.Instant(time.Hour)
+	tracker.RecordWrite(7, 1, 0, now)
+	tracker.RecordWrite(7, 2, 100, now)
+	for elapsed, expected := range map[time.Duration]bool{MinIdleTime / 2: false, MinIdleTime: true} {
+		if _, isDue := tracker.DecidePull(7, false, now.Add(elapsed)); isDue != expected {
+			t.Errorf("%s after the other site's write, isDue is %t", elapsed, isDue)
 		}
 	}
 }

@@ -12,12 +12,9 @@ import (
 
 // A loan is a handoff without extents, to a site that is changing the metadata of many fragments. The
 // borrower hands them back, so a loan has no lasting effect on placement. See journal/remote-tools.md.
-const (
-	// loanDuration exceeds the time for which a mount borrows ahead. A loan lasts longer while its directory is being changed.
-	loanDuration = 20 * time.Second
-	// minLoanIdleTime is how long no other site must have changed a directory before it is lent.
-	minLoanIdleTime = time.Second
-)
+//
+// loanDuration exceeds the time for which a mount borrows ahead. A loan lasts longer while its directory is being changed.
+const loanDuration = 20 * time.Second
 
 // getLender returns the site to which inode must return, or 0.
 func getLender(inode *pb.Inode) uint32 {
@@ -29,7 +26,7 @@ func getLender(inode *pb.Inode) uint32 {
 
 // serveLoan serves a Move with is_loan. The reply lists the fragments that this site does not own.
 func (leader *Leader) serveLoan(site uint32, ids []uint64) *pb.Reply {
-	reply, peer, idleStart := new(pb.Reply), leader.getPeer(site), leader.env.Now().Add(-minLoanIdleTime)
+	reply, peer, idleStart := new(pb.Reply), leader.getPeer(site), leader.env.Now().Add(-placement.MinIdleTime)
 	var candidates []*pb.ReleaseCandidate
 	for _, id := range ids {
 		inode := leader.view.GetInode(id)
