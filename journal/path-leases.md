@@ -48,6 +48,8 @@ wait for another site. The first version looked for `fuse_getattr` to recognise 
 The last row is within the noise. Earlier versions had a p99 of 9 to 46 ms for unchanged files, the worst while the disk was filling up. With new names in the
 top directory (`assets`), the p99 fell from 406 to 10 ms, and a publish from 343 to 197 ms. The remote readers of `bench shared-directory` with 50 writers had a p99 of 694 ms, against 1,042 ms.
 
+With six sites, at load averages of 140 to 190, two runs of `versions` gave 18 and 53 ms for unchanged files, 41 and 72 ms for missing names, and 361 and 396 ms for a publish.
+
 ## `ls -l`
 It asks for the files one by one, and the prefetcher skips a directory that it has loaded before. Medians, without and with each change alone:
 
