@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -101,6 +102,17 @@ func (local *replica) followLeader(heartbeat *pb.RaftHeartbeat) {
 	}
 	local.withholdVote()
 	local.replicatedIndex = heartbeat.ReplicatedIndex
+}
+
+// deferCommit removes the news of committed entries from a MsgApp while they are few. The next heartbeat brings
+// it, so a follower applies a serial writer's entries in batches. See journal/commit-latency.md.
+// A membership change keeps it: a replica must know that the previous change is committed.
+func (local *replica) deferCommit(message *raftpb.Message) {
+	entries := message.GetEntries()
+	if len(entries) > 0 && message.GetCommit() < local.commitIndex+maxDeferredCount && local.log.cachedSize < maxMessageSize &&
+		!slices.ContainsFunc(entries, isMembershipChange) {
+		message.Commit = new(min(message.GetCommit(), local.commitIndex))
+	}
 }
 
 // isReady reports whether the replica is fit to be promoted or, as a voter, to lead.

@@ -50,6 +50,8 @@ const (
 	maxInflightCount = 4096
 	// maxApplySize limits the entries that are posted to the application.
 	maxApplySize = 4 << 20
+	// maxDeferredCount is the number of committed entries at which a follower applies them before the next heartbeat.
+	maxDeferredCount = 64
 	// maxUnappliedSize is the backlog at which a follower refuses entries.
 	maxUnappliedSize = 4 * proposalWindowSize
 	// maxBatchSize is the size at which a Batch takes no further group.

@@ -144,6 +144,7 @@ func (local *replica) receiveMessage(encoded *pb.RaftMessage) {
 		if local.log.cachedSize > maxUnappliedSize && local.commitIndex > local.group.state.AppliedIndex {
 			return // The leader retransmits.
 		}
+		local.deferCommit(message)
 	default:
 	}
 	local.stepMessage(message)
