@@ -1949,7 +1949,7 @@ type Create struct {
 	TimeNs         int64  `protobuf:"fixed64,9,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// commit is applied to file in the same log entry. It requires acquire_write.
 	Commit *CommitWrite `protobuf:"bytes,10,opt,name=commit,proto3" json:"commit,omitempty"`
-	// attributes is applied to file after commit. It requires acquire_write, and excludes a size and slices.
+	// attributes is applied to file after commit. It requires acquire_write, and excludes a size.
 	Attributes *SetAttributes `protobuf:"bytes,11,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// template, if present, has the owners, times, extended attributes and size of the new fragment, and inline_content
 	// its inline content or the target of its link. Of the fields from symlink_target on, only acquire_write applies.

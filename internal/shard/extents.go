@@ -68,11 +68,14 @@ func listUnattachedExtents(fileSlices []*pb.Slice, site uint32) []*pb.Extent {
 // idle file without extents to the writer, and otherwise copies the extents here and rewrites the
 // commit. Call unmark after the commit.
 func (leader *Leader) attachExtents(run *execution) (unmark func(), failure *pb.Reply) {
-	operation := run.operations[len(run.operations)-1]
-	file, commit := operation.Fragment, operation.GetCommitWrite()
-	if len(commit.GetChange().GetSlices()) == 0 {
+	index := slices.IndexFunc(run.operations, func(operation *pb.Operation) bool {
+		return len(operation.GetCommitWrite().GetChange().GetSlices()) > 0
+	})
+	if index < 0 {
 		return func() {}, nil
 	}
+	operation := run.operations[index]
+	file, commit := operation.Fragment, operation.GetCommitWrite()
 	detached := listUnattachedExtents(commit.Change.Slices, leader.config.Site)
 	unmark = leader.stagingCounts.markExtents(detached...)
 	if inode := leader.view.GetHeader(file); inode != nil && inode.Writer.GetFence() != commit.Fence {

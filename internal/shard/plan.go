@@ -90,7 +90,7 @@ func planCreate(create *pb.Create, credentials *pb.Credentials, parent *pb.Inode
 		(create.File != 0) != (create.DirectoryFence != 0),
 		create.File != 0 && (fileType == syscall.S_IFDIR || fragment.GetShard(create.File) != fragment.GetShard(parent.Id)),
 		(create.Commit != nil || create.Attributes != nil) && (create.File == 0 || !create.AcquireWrite),
-		create.Attributes != nil && (create.Attributes.Size != nil || len(create.Commit.GetChange().GetSlices()) > 0):
+		create.Attributes != nil && create.Attributes.Size != nil:
 		return nil, syscall.EINVAL
 	}
 	inode := &pb.Inode{

@@ -3,12 +3,11 @@ package volume
 import (
 	"github.com/guhl-pictures/roamfs/internal/clock"
 	"github.com/guhl-pictures/roamfs/internal/filebuffer"
-	"github.com/guhl-pictures/roamfs/internal/fragment"
 	"github.com/guhl-pictures/roamfs/internal/pb"
 	"github.com/guhl-pictures/roamfs/internal/state"
 )
 
-// bufferAttributes adds change to the buffered create of a small file, so that the times, owner and
+// bufferAttributes adds change to the buffered create of a file, so that the times, owner and
 // mode that tar, cp and rsync set before close cost no log entries. It returns false if the owner
 // must apply change.
 func (volume *Volume) bufferAttributes(caller *pb.Credentials, file uint64, change *pb.SetAttributes) bool {
@@ -18,7 +17,7 @@ func (volume *Volume) bufferAttributes(caller *pb.Credentials, file uint64, chan
 	}
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
-	if writer.pending == nil || writer.isUncertain || writer.buffer.GetSize(writer.pending.inode) > fragment.MaxInlineLength {
+	if writer.pending == nil || writer.isUncertain {
 		return false
 	}
 	next := *writer.pending
@@ -30,7 +29,8 @@ func (volume *Volume) bufferAttributes(caller *pb.Credentials, file uint64, chan
 			return false
 		}
 		next.content = content
-		next.inode.Size, next.inode.InlineLength, next.inode.MtimeNs = content.Size, uint32(content.Size), content.MtimeNs
+		next.inode.Size, next.inode.InlineLength, next.inode.MtimeNs = content.Size, uint32(len(content.InlineContent)), content.MtimeNs
+		next.inode.Slices = content.Slices
 		next.inode.DataVersion++
 	}
 	next.create.TimeNs = clock.GetWallTime().UnixNano()

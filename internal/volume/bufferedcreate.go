@@ -104,8 +104,8 @@ type pendingCreate struct {
 	directory *directoryWriter
 	caller    *pb.Credentials
 	create    *pb.Create
-	// content is nil, or the inline content that create.Attributes follows. The file's buffer is empty
-	// while create has Attributes.
+	// content is nil, or the inline content or stored extents that create.Attributes follows. The file's buffer
+	// is empty while create has Attributes.
 	content *pb.ContentChange
 	// inode is what the owner will make of create and content.
 	inode *pb.Inode
