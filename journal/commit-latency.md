@@ -122,3 +122,43 @@ proposal held the Raft lock for 0.2 ms, mostly for two socket writes, so I blame
 
 The guess was wrong. The next suspect is the tail of the syncs, which all three replicas share on one disk. It
 was not isolated. The first run on a cluster was about 13% slower, probably because the log still prewrites segments.
+
+## Counting again
+
+All figures of this section are from tmpfs at a load average of 80 to 300, so only counts and ratios mean anything.
+`roamfs bench tools own-tree` repeats the workload of 3,000 files of 4 KiB.
+
+| For each file | Log entries | FUSE requests |
+|---|---|---|
+| `tar x`, up to 64 KiB | 1 | 13: 3 LOOKUP, 3 SETATTR, 2 GETATTR, and about one each of CREATE, WRITE, GETXATTR, FLUSH and RELEASE |
+| `tar x`, larger | **4**, and one put | not counted |
+| `chmod -R` | 1 | 2.5 |
+| `rm -r` | 1 | 5, of which an ESTALE and its retry are 2 |
+| A save | 2 | not counted |
+
+Each directory costs `tar x` seven more serial entries: three for `mkdir`, one for the write lease and three for its attributes.
+
+I expected more entries for small files. The excess was in large ones, whose times, owner and mode did not travel with the
+buffered create. The first change of attributes now stores the extents, and the create carries their slices.
+300 files of 100 kB in 30 directories took 2.2, 2.3 and 2.4 s, against 4.1, 3.2 and 3.6 s for `b8319d9`. That includes the next change.
+
+### Followers apply in batches
+
+Each append told a follower that the previous entry was committed. That woke its shard's goroutine, committed a Pebble batch, and rewrote
+the directory's rows. A follower now ignores that news until the next heartbeat, or until 64 entries wait.
+CPU time of the three nodes together, in µs for each file, two alternating runs:
+
+| | `tar x` | `chmod -R` | `rm -r` | Save |
+|---|---|---|---|---|
+| Before | 2,884, 2,528 | 1,548, 1,721 | 2,116, 1,979 | 5,473, 5,336 |
+| After | 2,546, 2,400 | 1,459, 1,408 | 1,839, 1,739 | 4,150, 4,312 |
+
+Followers apply off the critical path, and the wall times did not change beyond the noise.
+
+### What remains
+
+In a profile of saves, the Go scheduler had 18% of the nodes' time, the runtime's monitor thread 13%, socket writes 10% and Pebble's
+point reads 10%. The mount spent 26% on receiving FUSE requests, 15% in the scheduler, 13% in the monitor thread and 22% in its handlers.
+
+Not built: timeouts for the names of subdirectories in a directory that the mount itself changes. They would save `tar x` two lookups
+for each file, but the first recall of that directory would then need the kernel's lock on it.

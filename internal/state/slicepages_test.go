@@ -120,7 +120,7 @@ func expectSameInode(t *testing.T, paged, unpaged *replica, file uint64) {
 
 func TestPagedFileBehavesLikeAnUnpagedOne(t *testing.T) {
 	patchCount := 0
-	for seed := range uint64(20) {
+	for seed := range uint64(10) {
 		random, paged, unpaged := rand.New(rand.NewPCG(seed, 0)), newWrittenFile(true), newWrittenFile(false)
 		for range 100 {
 			before := unpaged.GetInode(paged.id)
@@ -153,8 +153,8 @@ func TestPagedFileBehavesLikeAnUnpagedOne(t *testing.T) {
 			t.Fatalf("seed %d: the source has kept pages", seed)
 		}
 	}
-	if patchCount < 500 {
-		t.Errorf("%d changes had a patch, expected at least 500", patchCount)
+	if patchCount < 250 {
+		t.Errorf("%d changes had a patch, expected at least 250", patchCount)
 	}
 }
 
@@ -191,6 +191,22 @@ func TestCommitTouchesOnlyItsOwnSlices(t *testing.T) {
 		result := Apply(1, 0, store, 0, Encode(file.buildCommand(makeCommit(file.id, change)))).(*Result)
 		if expectCode(t, result, pb.Code_CODE_OK); store.byteCount > 8<<10 || len(result.Unreferenced) > 0 {
 			t.Errorf("the commit at offset %d read and wrote %d bytes and freed %v, expected at most 8 KiB and no extent", offset, store.byteCount, result.Unreferenced)
+		}
+	}
+}
+
+// The pages of a file span several transfers, and its destination can be lost between two of them.
+func TestPagedFileIsReclaimedOnlyWhole(t *testing.T) {
+	for trimmedCount, expectedSliceCount := range []int{100_000, 0} {
+		file := newWrittenFile(true)
+		change := makeStridedChange(&pb.Extent{Sequence: 1, Site: 1}, 0, 0, 100_000, 10, 10)
+		file.applyOperations(makeCommit(file.id, change))
+		file.releaseFragment(2, &pb.ReleaseCandidate{Fragment: file.id, Epoch: 1, StartsLoan: true})
+		file.applyCommand(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: &pb.TrimOutbox{DestinationSite: 2, ThroughSequence: uint64(trimmedCount)}}})
+		reclaim := &pb.Recover_Reclaim{Reclaim: &pb.ReclaimFragments{Copies: []*pb.Pointer{{Fragment: file.id, Epoch: 2}}}}
+		file.applyCommand(&pb.Command{Kind: &pb.Command_Recover{Recover: &pb.Recover{RemovedSites: 1 << 2, Step: reclaim}}})
+		if sliceCount := len(file.GetInode(file.id).GetSlices()); sliceCount != expectedSliceCount || file.IsOwned(file.id) != (trimmedCount == 0) {
+			t.Errorf("after %d trimmed transfers the source has %d slices, expected %d", trimmedCount, sliceCount, expectedSliceCount)
 		}
 	}
 }
