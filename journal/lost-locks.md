@@ -34,4 +34,5 @@ is free, so a blocked waiter cannot stop the holder's upgrade. A mount that alre
 ## Deadlock through sibling fetches
 A miss brought the file's siblings, and a read of a sibling waited for that request. The request itself waited for the release of
 its own file's write lease. Two holders that each needed to read their file for the commit then waited for each other.
-A holder's read now joins only a request for the same file.
+The first fix let a holder's read join only a request for the same file. Since the predictor's `Load` replaced these
+requests ([working-sets.md](working-sets.md)), no read waits for another file's. The `siblings` profile of `bench promises` covers it.

@@ -1,5 +1,8 @@
 # Prefetch
 
+This is the design of format version 1: five predictors within a limit of three times the bytes read. One predictor has replaced
+them; see [working-sets.md](working-sets.md). The push of listings, the throttle and the recall of guessed leases remain.
+
 ## Problem
 A cold read of the shot needs 5.3 s of the link, and 5,002 files at one or two round trips each on 16
 threads need a minute. The reader gives no listing and no hint, and takes the directories in random

@@ -17,5 +17,5 @@
 //   - Nothing is requested once the applications stop using new data.
 //   - The planner does no I/O and takes time as a parameter. One goroutine of Prefetcher runs it.
 //
-// journal/prefetch.md and journal/working-sets.md have the measurements.
+// journal/working-sets.md has the measurements.
 package prefetch
