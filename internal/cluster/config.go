@@ -190,11 +190,11 @@ func (c *Config) GetSiteNames() []string {
 }
 
 // FindSiteNumbers is FindSiteNumber for each of names.
-func (config *Config) FindSiteNumbers(names []string) ([]uint32, error) {
+func (c *Config) FindSiteNumbers(names []string) ([]uint32, error) {
 	numbers := make([]uint32, len(names))
 	for index, name := range names {
 		var err error
-		if numbers[index], err = config.FindSiteNumber(name); err != nil {
+		if numbers[index], err = c.FindSiteNumber(name); err != nil {
 			return nil, err
 		}
 	}
@@ -202,10 +202,10 @@ func (config *Config) FindSiteNumbers(names []string) ([]uint32, error) {
 }
 
 // ListSiteNames is GetSiteName for each of numbers. The result is not nil.
-func (config *Config) ListSiteNames(numbers []uint32) []string {
+func (c *Config) ListSiteNames(numbers []uint32) []string {
 	names := make([]string, len(numbers))
 	for index, number := range numbers {
-		names[index] = config.GetSiteName(number)
+		names[index] = c.GetSiteName(number)
 	}
 	return names
 }

@@ -269,12 +269,12 @@ func (plan *planner) requestFile(target *file, probability float64, maxContent u
 	}
 	plan.loadNode(&target.node, options, byteCount, func() {
 		plan.refreshFile(target)
-		isLoaded := target.hasContent || target.inode != nil && !hadInode
-		if isLoaded {
+		switch {
+		case target.hasContent || target.inode != nil && !hadInode:
 			plan.meanInlineLength += (int64(target.inode.InlineLength) - plan.meanInlineLength) / 16
-		} else if plan.isAbsent(&target.node, options) {
+		case plan.isAbsent(&target.node, options):
 			target.parent.isAbsent = true
-		} else {
+		default:
 			target.isLoading = true // It is being written or has gone, so it is not tried again.
 		}
 		target.markPending()

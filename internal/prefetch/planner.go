@@ -19,6 +19,7 @@ const (
 // Kind is what an application did.
 type Kind uint8
 
+// The kinds of access.
 const (
 	// KindLookup is a lookup, and KindListing a read of a directory's entries.
 	KindLookup Kind = iota

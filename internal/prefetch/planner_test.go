@@ -164,8 +164,8 @@ func TestBulkReadsFillTheLinkAndSpareOtherShots(t *testing.T) {
 			}
 		}
 		sim := newModel(fs)
-		roundTripCount := time.Duration(strings.Count(operations[0].path, "/") + 6) // The model has no Push, so each level costs one.
-		requireAtMost(t, name+": the delay", sim.runProcess(1, test.threadCount, operations), time.Duration(float64(byteCount)/linkRate*1e9)+roundTripCount*roundTrip)
+		roundTripCount := strings.Count(operations[0].path, "/") + 6 // The model has no Push, so each level costs one.
+		requireAtMost(t, name+": the delay", sim.runProcess(1, test.threadCount, operations), time.Duration(float64(byteCount)/linkRate*1e9)+time.Duration(roundTripCount)*roundTrip)
 		sim.runFor(time.Second)
 		requireAtMost(t, name+": the WAN traffic", sim.wanBytes, byteCount+byteCount/10)
 	}
