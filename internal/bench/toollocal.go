@@ -101,7 +101,7 @@ func checkRanges(path string, expectedTags []uint64) error {
 	if err != nil {
 		return err
 	}
-	defer file.Close() //nolint:errcheck // The file is only read.
+	defer file.Close()
 	var content [8]byte
 	for index, expected := range expectedTags {
 		if _, err := file.ReadAt(content[:], int64(index)*rangeStride); err != nil {

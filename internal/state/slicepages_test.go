@@ -67,9 +67,10 @@ func drawSliceOperation(random *rand.Rand, inode *pb.Inode) *pb.Operation {
 		operation.Kind = &pb.Operation_SetHold{SetHold: new(pb.SetHold)}
 	default:
 		change := makeStridedChange(extent, inode.Size, offset, 1+random.IntN(1<<random.IntN(10)), 1+random.Uint32N(1<<random.IntN(8)), random.Uint32N(20))
-		if choice == 4 {
+		switch choice {
+		case 4:
 			change.TruncateSize = new(random.Uint64N(inode.Size + 1))
-		} else if choice == 5 {
+		case 5:
 			change = makeStridedChange(extent, inode.Size, offset, 1, 1+random.Uint32N(20_000), 0)
 		}
 		return makeCommit(inode.Id, change)
