@@ -30,6 +30,8 @@ const (
 	ClassSlots Class = "slots"
 	// ClassCounter is a file of one block that is read and replaced only under an exclusive lock.
 	ClassCounter Class = "counter"
+	// ClassTree is a directory of files of ClassLog that is sealed and unsealed, with its snapshots.
+	ClassTree Class = "tree"
 )
 
 // Kind is the type of an operation.
@@ -74,7 +76,23 @@ const (
 	KindLockShared Kind = "lock_shared"
 	// KindMove requests a migration. Only its count is reported.
 	KindMove Kind = "move"
+
+	// KindSeal and KindUnseal replace a tree. KindSnapshot creates a sealed tree that is named by its ID.
+	KindSeal     Kind = "seal"
+	KindUnseal   Kind = "unseal"
+	KindSnapshot Kind = "snapshot"
+	// KindCopy copies the snapshot Predecessor to Site, and waits for that.
+	KindCopy Kind = "copy"
+	// KindReadSnapshot reads the snapshot Predecessor, and returns Files.
+	KindReadSnapshot Kind = "read_snapshot"
+	// KindChangeSnapshot attempts a change inside the snapshot Predecessor. Value identifies the call.
+	KindChangeSnapshot Kind = "change_snapshot"
 )
+
+// IsCommand reports whether operations of this kind are "roamfs seal" or "roamfs unseal".
+func (k Kind) IsCommand() bool {
+	return k == KindSeal || k == KindUnseal || k == KindSnapshot || k == KindCopy
+}
 
 // IsMutation reports whether operations of this kind change content, attributes or names.
 func (k Kind) IsMutation() bool {
@@ -98,6 +116,9 @@ type Object struct {
 	Class Class  `json:"class"`
 	// HeldAt is the site that owns the object throughout, or "" if it migrates.
 	HeldAt string `json:"held_at,omitempty"`
+	// Tree is the path of the ClassTree that has this file at FileIndex, or "".
+	Tree      string `json:"tree,omitempty"`
+	FileIndex int    `json:"file_index,omitempty"`
 }
 
 // Operation is one call, or a few calls that form one step, with its arguments and its result.
@@ -131,6 +152,8 @@ type Operation struct {
 	// Slots are the values that are not 0. One that is in another client's slot is StampCorrupt.
 	Slots       []ID `json:"slots,omitempty"`
 	Predecessor ID   `json:"predecessor,omitempty"`
+	// Files has the content of each file of a snapshot, by FileIndex.
+	Files []Runs `json:"files,omitempty"`
 
 	CallNs int64 `json:"call_ns"`
 	// ReturnNs is 0 while the operation is pending.
@@ -171,6 +194,12 @@ func (o *Operation) HasResult() bool {
 		return o.Kind == KindCreate || o.Kind == KindRename
 	case syscall.EAGAIN:
 		return o.Kind.IsLock() || o.IsRejectedWrite()
+	case syscall.EROFS:
+		return o.Kind == KindChangeSnapshot || o.Tree != "" && (o.Kind == KindOpen || o.Kind == KindAppend)
+	case syscall.EBUSY:
+		return o.Kind.IsCommand()
+	case syscall.EINVAL:
+		return o.Kind == KindUnseal
 	}
 	return false
 }
@@ -212,7 +241,11 @@ func (o *Operation) String() string {
 		fmt.Fprintf(&text, " position=%d", o.Position)
 	case KindRename:
 		fmt.Fprintf(&text, " position=%d target=%d", o.Position, o.Target)
-	case KindSetAttribute, KindGetAttribute:
+	case KindReadSnapshot:
+		for _, runs := range o.Files {
+			fmt.Fprintf(&text, " size=%d last_run=%v", runs.CountBlocks(), runs[max(0, len(runs)-1):])
+		}
+	case KindSetAttribute, KindGetAttribute, KindChangeSnapshot:
 		fmt.Fprintf(&text, " value=%d", o.Value)
 	case KindList:
 		fmt.Fprintf(&text, " candidates=%v found=%v", o.Candidates, o.Found)

@@ -52,6 +52,10 @@ func (c *checker) checkAvailability() {
 		if operation.Kind == history.KindMove {
 			continue
 		}
+		if operation.Kind.IsCommand() {
+			c.checkCommand(operation)
+			continue
+		}
 		handle := operation.Handle
 		if !operation.IsPending() && !operation.HasResult() &&
 			!c.canReportLoss(operation, cmp.Or(lockTimes[handle], writeTimes[handle])) && !c.canReportLostStore(operation) {

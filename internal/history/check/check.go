@@ -47,6 +47,14 @@ const (
 	RuleSlots Rule = "slots"
 	// RuleOpenFile: a descriptor keeps its file after the path is replaced.
 	RuleOpenFile Rule = "open_file"
+	// RuleSealAtomic: a snapshot is its source at one instant of the command.
+	RuleSealAtomic Rule = "seal_atomic"
+	// RuleSealedContent: all reads of a snapshot agree.
+	RuleSealedContent Rule = "sealed_content"
+	// RuleReadOnly: a change fails with EROFS, and has no effect, exactly while its tree is sealed.
+	RuleReadOnly Rule = "read_only"
+	// RuleSealedCopy: a site with a finished copy reads the tree without any other site.
+	RuleSealedCopy Rule = "sealed_copy"
 	// RuleAvailable: a call fails only if a fault separates it from the object's owner.
 	RuleAvailable Rule = "available"
 	// RuleRefusal: such a call fails with EHOSTUNREACH, within RefusalLimit.
@@ -219,6 +227,8 @@ func (c *checker) checkObject(operations []*history.Operation) {
 		c.checkUpdates(operations)
 	case history.ClassLog:
 		c.checkLog(operations)
+	case history.ClassTree:
+		c.checkTree(operations)
 	case history.ClassName:
 		c.checkName(operations)
 	case history.ClassLock:

@@ -222,21 +222,26 @@ func (c *client) openWithin(runCall callRunner, path string, flags int) (file Fi
 // loadFile opens a file and reads all of it, as one operation. Its content must not change in place.
 func (c *client) loadFile(o *object) {
 	operation := &history.Operation{Kind: history.KindRead, Count: wholeFileBlocks}
-	c.runCalls(o, operation, func(runCall callRunner) error {
-		file, err := c.openWithin(runCall, o.Path, os.O_RDONLY)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		for offset := int64(0); err == nil && operation.Runs.CountBlocks() == offset; offset += maxCallBlocks {
-			err = runCall(func() error {
-				runs, err := readRuns(file, offset, maxCallBlocks)
-				operation.Runs = operation.Runs.AppendRuns(runs...)
-				return err
-			})
-		}
+	c.runCalls(o, operation, func(runCall callRunner) (err error) {
+		operation.Runs, err = c.readWholeFile(runCall, o.Path)
 		return err
 	})
+}
+
+func (c *client) readWholeFile(runCall callRunner, path string) (content history.Runs, err error) {
+	file, err := c.openWithin(runCall, path, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for offset := int64(0); err == nil && content.CountBlocks() == offset; offset += maxCallBlocks {
+		err = runCall(func() error {
+			runs, err := readRuns(file, offset, maxCallBlocks)
+			content = content.AppendRuns(runs...)
+			return err
+		})
+	}
+	return content, err
 }
 
 // replaceFile saves count blocks by temporary file and rename. It leaves the temporary file of a

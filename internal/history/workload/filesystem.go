@@ -28,6 +28,9 @@ type FileSystem interface {
 	MoveTree(ctx context.Context, path, site string) error
 	// HoldTree returns once site owns the subtree and will keep it.
 	HoldTree(ctx context.Context, path, site string) error
+	// SealTree is "roamfs seal", with "--as snapshotPath" and "--copy-at copySite --wait" unless they are "".
+	SealTree(ctx context.Context, path, snapshotPath, copySite string) error
+	UnsealTree(ctx context.Context, path string) error
 }
 
 // LockKind selects the system call of a lock.

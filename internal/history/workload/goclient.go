@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -104,6 +105,12 @@ func (g goClient) MoveTree(ctx context.Context, path, site string) error {
 func (g goClient) HoldTree(ctx context.Context, path, site string) error {
 	return g.Hold(ctx, path, site, nil)
 }
+
+func (g goClient) SealTree(ctx context.Context, path, snapshotPath, copySite string) error {
+	return g.Seal(ctx, path, roamfs.SealOptions{As: snapshotPath, CopyAt: strings.Fields(copySite), Wait: copySite != ""})
+}
+
+func (g goClient) UnsealTree(ctx context.Context, path string) error { return g.Unseal(ctx, path, nil) }
 
 func (f goFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	length, err := f.File.ReadAt(buffer, offset)

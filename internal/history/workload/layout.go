@@ -63,6 +63,8 @@ type layout struct {
 	// held has one area per site, which that site owns throughout.
 	held map[string]*area
 	all  []*area
+	// trees are used only by ProfileSealing.
+	trees []*tree
 }
 
 // ListMigratingPaths returns the files and directories that migrate and are never replaced.
@@ -88,6 +90,7 @@ func buildLayout(directory string, sites []string, group int) *layout {
 		shared:   buildArea(path.Join(directory, "shared"), ""),
 		rotating: buildArea(path.Join(directory, "rotating"), ""),
 		held:     map[string]*area{},
+		trees:    buildTrees(directory),
 	}
 	l.all = []*area{l.shared, l.rotating}
 	for _, site := range sites {

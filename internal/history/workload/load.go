@@ -77,6 +77,10 @@ func (c *client) moveRandomFragment(ctx context.Context) {
 	if o.Class == history.ClassName || c.drawChance(30) {
 		movedPath = path.Join(shared.path, subdirectories[c.random.IntN(len(subdirectories))])
 	}
+	c.moveToRandomSite(ctx, movedPath)
+}
+
+func (c *client) moveToRandomSite(ctx context.Context, movedPath string) {
 	ctx, cancel := context.WithTimeout(ctx, moveTimeout)
 	defer cancel()
 	c.runOperation(&object{Object: history.Object{Path: movedPath}}, &history.Operation{Kind: history.KindMove}, func() error {

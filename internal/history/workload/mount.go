@@ -7,9 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/control"
 	"github.com/guhl-pictures/roamfs/internal/history"
 	"github.com/guhl-pictures/roamfs/internal/sim/operator"
 )
@@ -158,6 +160,24 @@ func (m *Mount) HoldTree(ctx context.Context, path, site string) error {
 	if err == nil {
 		_, err = m.program.RunCommand(ctx, "move", path, "--to", site, "--wait")
 	}
+	return err
+}
+
+// SealTree implements FileSystem. It sends the request of the command, whose exit status would lack the error number.
+func (m *Mount) SealTree(ctx context.Context, path, snapshotPath, copySite string) (err error) {
+	parameters := control.SealParameters{CopySites: strings.Fields(copySite), Wait: copySite != ""}
+	if snapshotPath != "" {
+		if parameters.Snapshot, err = control.FindNewPath(ctx, filepath.Join(m.path, snapshotPath)); err != nil {
+			return err
+		}
+	}
+	_, err = control.Seal.Invoke(ctx, filepath.Join(m.path, path), parameters, nil)
+	return err
+}
+
+// UnsealTree implements FileSystem.
+func (m *Mount) UnsealTree(ctx context.Context, path string) error {
+	_, err := control.Unseal.Invoke(ctx, filepath.Join(m.path, path), control.UnsealParameters{}, nil)
 	return err
 }
 

@@ -26,12 +26,14 @@ const (
 	ProfileSiblings = "siblings"
 	// ProfileAppendFlag appends with RWF_APPEND through descriptors without O_APPEND, beside plain appends.
 	ProfileAppendFlag = "rwf-append"
+	// ProfileSealing seals, snapshots, copies and unseals trees while it appends to their files and reads them.
+	ProfileSealing = "sealing"
 )
 
 var loadsByProfile = map[string]func(*client, context.Context){
 	ProfileGeneral: (*client).runGeneralLoad, ProfileMethods: (*client).runMethodLoad,
 	ProfileMappings: (*client).runMethodLoad, ProfileLocks: (*client).runLockLoad, ProfileSiblings: (*client).runSiblingLoad,
-	ProfileAppendFlag: (*client).runAppendFlagLoad,
+	ProfileAppendFlag: (*client).runAppendFlagLoad, ProfileSealing: (*client).runSealingLoad,
 }
 
 // ListProfileNames returns the names of all profiles.

@@ -212,6 +212,9 @@ func (c *client) prepareAreas(ctx context.Context) error {
 			}
 		}
 	}
+	if err := c.prepareTrees(); err != nil {
+		return err
+	}
 	var holds errgroup.Group
 	for site, a := range c.layout.held {
 		holds.Go(func() error { return c.HoldTree(ctx, a.path, site) })
@@ -258,6 +261,7 @@ func (c *client) readFinalState(context.Context) error {
 			}
 		}
 	}
+	c.readFinalTrees()
 	c.closeHandles()
 	return nil
 }
