@@ -37,6 +37,12 @@ type SurveyPage struct {
 type TreeCount struct {
 	Distribution
 	HeldAt string `json:"held_at,omitempty"`
+	// IsSealed states that the subtree's root is in a sealed tree, which is then the only one of SealedTreeCount.
+	IsSealed        bool `json:"sealed"`
+	SealedTreeCount int  `json:"sealed_trees"`
+	// CopiesBySite and PendingCopiesBySite count those trees by the sites in SealInfo.
+	CopiesBySite        map[string]int `json:"copies_by_site"`
+	PendingCopiesBySite map[string]int `json:"pending_copies_by_site"`
 	// IsPartial reports that fragments were left out, so the values are only lower bounds.
 	IsPartial bool   `json:"partial"`
 	Error     string `json:"error,omitempty"`
@@ -69,7 +75,19 @@ func (methods *placement) countTree(ctx context.Context, call *Call, _ struct{})
 	count, err := methods.volume.CountTree(ctx, root.ID, maxCountedFragments, func(mode, uid, gid uint32) bool {
 		return permission.IsGranted(call.Caller, permission.Read|permission.Search, mode, uid, gid)
 	})
-	result := TreeCount{Distribution: methods.nameDistribution(count.Distribution), IsPartial: count.IsPartial}
+	result := TreeCount{
+		Distribution: methods.nameDistribution(count.Distribution), IsPartial: count.IsPartial,
+		IsSealed: root.IsSealed, SealedTreeCount: len(count.Seals), CopiesBySite: map[string]int{}, PendingCopiesBySite: map[string]int{},
+	}
+	for seal := range count.Seals {
+		info := describeSeal(seal, methods.names.GetConfig())
+		for _, site := range info.Copies {
+			result.CopiesBySite[site]++
+		}
+		for _, site := range info.PendingCopies {
+			result.PendingCopiesBySite[site]++
+		}
+	}
 	if count.HoldSite != 0 {
 		result.HeldAt = methods.names.GetSiteName(count.HoldSite)
 	}

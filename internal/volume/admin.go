@@ -38,6 +38,11 @@ func (distribution Distribution) addFragment(grant *pb.Grant) {
 	addStoredBytes(distribution.BytesBySite, grant)
 }
 
+func (distribution Distribution) addSealedNode(node *pb.Grant, seal *pb.Seal) {
+	distribution.FragmentsBySite[node.OwnerSite]++
+	addSealedBytes(distribution.BytesBySite, node, seal)
+}
+
 func addStoredBytes(bytesBySite map[uint32]uint64, grant *pb.Grant) {
 	bytesBySite[grant.OwnerSite] += uint64(grant.Inode.InlineLength)
 	for _, slice := range grant.Inode.Slices {
@@ -83,8 +88,7 @@ func (volume *Volume) LocateTree(ctx context.Context, subtree Subtree) (Distribu
 	walk.visitSealed = func(_ context.Context, node *pb.Grant, seal *pb.Seal) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		distribution.FragmentsBySite[node.OwnerSite]++
-		addSealedBytes(distribution.BytesBySite, node, seal)
+		distribution.addSealedNode(node, seal)
 		walk.markDone(1, node.Inode.Size)
 		return nil
 	}

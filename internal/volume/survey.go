@@ -19,6 +19,8 @@ type TreeCount struct {
 	Distribution
 	// HoldSite is that of the subtree's root.
 	HoldSite uint32
+	// Seals has the seal of each counted sealed tree, including one that contains the subtree's root.
+	Seals map[*pb.Seal]struct{}
 	// IsPartial reports that fragments were left out. The values are then lower bounds, and their ratios mean nothing.
 	IsPartial bool
 }
@@ -40,11 +42,14 @@ func (volume *Volume) ListSubdirectories(ctx context.Context, directory uint64) 
 // CountTree is LocateTree for at most maxEntryCount fragments below root. It does not list directories that
 // mayList refuses, or that a mount is creating files in. After an error, the count has what was found before.
 func (volume *Volume) CountTree(ctx context.Context, root, maxEntryCount uint64, mayList func(mode, uid, gid uint32) bool) (TreeCount, error) {
-	count := TreeCount{Distribution: newDistribution()}
+	count := TreeCount{Distribution: newDistribution(), Seals: map[*pb.Seal]struct{}{}}
 	var mutex sync.Mutex
 	var entryCount uint64
 	walk := &walk{volume: volume, subtree: Subtree{Root: root}, listingQuery: session.Query{IsExact: true}}
 	walk.isListed = func(directory *pb.Inode) bool {
+		if !fragment.IsDirectory(directory.Id) {
+			return false // The walk of a sealed tree also asks for its files.
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		if !mayList(directory.Mode, directory.Uid, directory.Gid) || directory.Writer != nil || entryCount+directory.EntryCount > maxEntryCount {
@@ -62,6 +67,15 @@ func (volume *Volume) CountTree(ctx context.Context, root, maxEntryCount uint64,
 				count.HoldSite = grant.Inode.HoldSite
 			}
 		}
+		return nil
+	}
+	walk.visitSealed = func(_ context.Context, node *pb.Grant, seal *pb.Seal) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if seal != nil {
+			count.Seals[seal] = struct{}{}
+		}
+		count.addSealedNode(node, seal)
 		return nil
 	}
 	err := walk.visitAll(ctx)

@@ -46,8 +46,18 @@ export function renderPlacement(page, { names, offset }) {
     end < page.count ? createLink(names, "Next", end) : "");
 }
 
+// createSealNotes describes the sealed tree that has the directory, or else counts those below it.
+function createSealNotes(tree) {
+  if (!tree.sealed_trees) return [];
+  const describeCopies = (className, label, countsBySite) => Object.entries(countsBySite).map(([site, count]) =>
+    createElement("p", { class: className }, tree.sealed ? `${label} at ${site}` : `${formatCount(count)} with a ${label} at ${site}`));
+  const summary = tree.sealed ? "sealed" : `${formatCount(tree.sealed_trees)} sealed ${tree.sealed_trees === 1 ? "tree" : "trees"}`;
+  return [createElement("p", { class: "muted" }, summary),
+    ...describeCopies("good", "copy", tree.copies_by_site), ...describeCopies("warning", "pending copy", tree.pending_copies_by_site)];
+}
+
 export function renderCount(names, tree) {
-  const notes = [];
+  const notes = createSealNotes(tree);
   if (tree.held_at) notes.push(createElement("p", { class: "muted" }, `held at ${tree.held_at}`));
   if (tree.error) notes.push(createElement("p", { class: "bad" }, tree.error));
   else if (tree.partial) notes.push(createElement("p", { class: "warning" }, "partly counted: too large, unreadable or being written"));
