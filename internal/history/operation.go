@@ -189,13 +189,13 @@ func (o *Operation) HasResult() bool {
 	case 0:
 		return !o.IsPending()
 	case syscall.ENOENT:
-		return o.Kind == KindLookUp || o.Kind == KindUnlink || o.Kind == KindRename
+		return o.Kind.IsCommand() || o.Kind == KindLookUp || o.Kind == KindUnlink || o.Kind == KindRename
 	case syscall.EEXIST:
 		return o.Kind == KindCreate || o.Kind == KindRename
 	case syscall.EAGAIN:
 		return o.Kind.IsLock() || o.IsRejectedWrite()
 	case syscall.EROFS:
-		return o.Kind == KindChangeSnapshot || o.Tree != "" && (o.Kind == KindOpen || o.Kind == KindAppend)
+		return o.Kind.IsCommand() || o.Kind == KindChangeSnapshot || o.Tree != "" && (o.Kind == KindOpen || o.Kind == KindAppend)
 	case syscall.EBUSY:
 		return o.Kind.IsCommand()
 	case syscall.EINVAL:

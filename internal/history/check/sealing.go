@@ -30,7 +30,9 @@ func (c *checker) checkTree(operations []*history.Operation) {
 	for _, operation := range operations {
 		snapshot := operation.Predecessor
 		switch first := firstReads[snapshot]; {
-		case operation.Kind == history.KindUnseal && operation.HasResult():
+		case operation.Kind.IsCommand() && (operation.Errno == syscall.ENOENT || operation.Errno == syscall.EROFS):
+			t.checkConflict(operation)
+		case operation.Kind == history.KindUnseal && (operation.IsSuccessful() || operation.Errno == syscall.EINVAL):
 			t.checkState(operation, operation.CallNs, operation.IsSuccessful())
 		case operation.Kind == history.KindCopy && operation.IsSuccessful():
 			copies[snapshot] = append(copies[snapshot], operation)
@@ -84,6 +86,20 @@ func (t *treeCheck) checkState(operation *history.Operation, startNs int64, isSe
 		return
 	}
 	t.addViolation(RuleReadOnly, operation.Path, fmt.Sprintf("a result requires sealed=%t, which no command can have caused", isSealed), evidence...)
+}
+
+// checkConflict checks that another command can have replaced the tree during a command that reports that,
+// or that its mount point was an empty directory.
+func (t *treeCheck) checkConflict(failed *history.Operation) {
+	isReplaced := failed.Kind != history.KindCopy && slices.ContainsFunc(t.operations, func(command *history.Operation) bool {
+		return (command.Kind == history.KindSeal || command.Kind == history.KindUnseal) && canHaveEffect(command) &&
+			command.CallNs < failed.ReturnNs && failed.CallNs < buildEntry(command).Return
+	})
+	if !isReplaced && !slices.ContainsFunc(t.Faults, func(fault *history.Fault) bool {
+		return fault.Kind == history.FaultMountKill && canSeparateFromOwner(fault, failed) && isDuringFault(fault, failed.CallNs, failed.ReturnNs)
+	}) {
+		t.addViolation(RuleAvailable, t.path, "a command does not find its tree although no other command replaces it", failed)
+	}
 }
 
 func canHaveEffect(command *history.Operation) bool {

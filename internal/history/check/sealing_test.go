@@ -131,13 +131,18 @@ func TestSealHistories(t *testing.T) {
 		t.addAppend(0, 0)
 	}
 	runCases(t, history.ClassTree, map[string]historyCase{
-		"seal and unseal":     {"", buildTree(sealAndUnseal)},
-		"append is lost":      {RuleAppend, buildTree(func(t *treeBuilder) { sealAndUnseal(t); t.files[0] = t.files[0][1:] })},
-		"EROFS after unseal":  {RuleReadOnly, buildTree(func(t *treeBuilder) { sealAndUnseal(t); t.addRejectedOpen() })},
-		"append after seal":   {RuleReadOnly, buildTree(func(t *treeBuilder) { t.addCommand(history.KindSeal, 0); t.addAppend(0, 0) })},
-		"EROFS after EBUSY":   {RuleReadOnly, buildTree(func(t *treeBuilder) { t.addCommand(history.KindSeal, syscall.EBUSY); t.addRejectedOpen() })},
-		"unseal without seal": {RuleReadOnly, buildTree(func(t *treeBuilder) { t.addCommand(history.KindUnseal, 0) })},
-		"error without fault": {RuleAvailable, buildTree(func(t *treeBuilder) { t.addCommand(history.KindSeal, syscall.EIO) })},
+		"seal and unseal":                   {"", buildTree(sealAndUnseal)},
+		"append is lost":                    {RuleAppend, buildTree(func(t *treeBuilder) { sealAndUnseal(t); t.files[0] = t.files[0][1:] })},
+		"EROFS after unseal":                {RuleReadOnly, buildTree(func(t *treeBuilder) { sealAndUnseal(t); t.addRejectedOpen() })},
+		"append after seal":                 {RuleReadOnly, buildTree(func(t *treeBuilder) { t.addCommand(history.KindSeal, 0); t.addAppend(0, 0) })},
+		"EROFS after EBUSY":                 {RuleReadOnly, buildTree(func(t *treeBuilder) { t.addCommand(history.KindSeal, syscall.EBUSY); t.addRejectedOpen() })},
+		"unseal without seal":               {RuleReadOnly, buildTree(func(t *treeBuilder) { t.addCommand(history.KindUnseal, 0) })},
+		"error without fault":               {RuleAvailable, buildTree(func(t *treeBuilder) { t.addCommand(history.KindSeal, syscall.EIO) })},
+		"conflict without a second command": {RuleAvailable, buildTree(func(t *treeBuilder) { t.addCommand(history.KindSeal, syscall.ENOENT) })},
+		"conflict of two commands": {"", buildTree(func(t *treeBuilder) {
+			failed := t.addCommand(history.KindSnapshot, syscall.EROFS)
+			failed.ReturnNs = t.addCommand(history.KindSeal, 0).ReturnNs
+		})},
 		"refused seal has an effect": {"", buildTree(func(t *treeBuilder) {
 			t.addFault(history.FaultPartition, "b", time.Second)
 			t.addCommand(history.KindSeal, syscall.EHOSTUNREACH)
