@@ -89,7 +89,7 @@ All figures are at 150 ms, on a shared 32-core machine with a load average of 80
 | scenebench `farm` at scale 0.1, p95 of frames and of logs, s | 6.66, 3.84 | 0.79, 1.20 |
 
 The farm's row also has the change above, and other sites' lookups had become cheaper. Later runs gave 0.92 and 0.36 s at scale 0.2,
-and 0.81 and 1.08 s at scale 0.05. A script with the same calls and no rendering showed where the rest is: from the second frame on, the slowest
+and 0.81 and 1.08 s at scale 0.05. The last, at scale 0.2 and a load average of about 100, gave 0.39 and 0.28 s. A script with the same calls and no rendering showed where the rest is: from the second frame on, the slowest
 of 48 processes took 0.2 to 0.4 s. In the first round, the shared log took 0.9 s. I blamed the handoff of that file, but no shard had a slow
 request then, and the stall also occurs within one site. A stack dump found it in `kernelcache`: a mount withholds a changed size until the kernel's earlier timeout has ended.
 

@@ -28,6 +28,8 @@ moves in its round trip. The price is that a cut during a loan separates files f
 | `rm-large` | 8.6 s | 16.6 s | 16 MB |
 | `rm-read`, 300 files in one directory | 1.2 s | 5.4 s | 1.4 MB |
 
+With `--scale 0.15`, `chmod` took 1.9 and 6.5 s, and `rm` of 15,000 files in 1,111 directories 28 and 51 s. Why that removal is slower was not traced.
+
 The 16 MB are the files of up to 64 KiB, whose content is part of the fragment. In timelines of `chmod`, 16 and 17 calls waited for the WAN, about 4.5 s in all.
 Five of them precede the loan. Most others change a directory on which the lender still has a path pin: it takes up to 6 s to drop the pins of three levels.
 Releasing a directory without a pin was not built, because the lender may keep fragments below it. One directory of 300 files is bound by the
