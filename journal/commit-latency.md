@@ -140,7 +140,7 @@ Each directory costs `tar x` seven more serial entries: three for `mkdir`, one f
 
 I expected more entries for small files. The excess was in large ones, whose times, owner and mode did not travel with the
 buffered create. The first change of attributes now stores the extents, and the create carries their slices.
-300 files of 100 kB in 30 directories took 2.2, 2.3 and 2.4 s, against 4.1, 3.2 and 3.6 s for `b8319d9`. That includes the next change.
+300 files of 100 kB in 30 directories took 2.2, 2.3 and 2.4 s, against 4.1, 3.2 and 3.6 s before. That includes the next change.
 
 ### Followers apply in batches
 

@@ -51,6 +51,8 @@ The first two rows differ in the whole predictor. Within it, `scene_unseen` show
 - **Credit belongs to a link.** A load that alternates between two sites leaves each link idle while it waits for the other.
 - **A child is at its parent's site.** After a handover it often is not. Its home is the guess unless both were created at one site.
 - **Savings are harmless.** They were spent when the evidence was weakest, at the end of a read.
+- **The idle link should carry the rest of a sealed tree.** With a probability of at least 1/16 for all its files, a cold import from 2.1 GB took 23.9 s
+  and moved everything, against 15.1 s and 850 MB without. It was not kept.
 - **A replay needs to request a member once.** An election discards the site's leases, and predicted misses earn no credit. With 32 machines, a
   handover then took 158 s. A miss of what was requested now rewinds the replay.
 

@@ -182,7 +182,7 @@ func FuzzMessageParsers(f *testing.F) {
 
 func TestDemandReadOvertakesPrefetching(t *testing.T) {
 	box := newMailbox()
-	for _, class := range []pb.Class{pb.Class_CLASS_PREFETCH, pb.Class_CLASS_PREFETCH, pb.Class_CLASS_DEMAND} {
+	for _, class := range []pb.Class{pb.Class_CLASS_SPECULATIVE, pb.Class_CLASS_SPECULATIVE, pb.Class_CLASS_DEMAND} {
 		box.addMessage(&pb.Message{Class: class, Body: &pb.Message_Read{Read: new(pb.Read)}}, 1)
 	}
 	<-box.wake
