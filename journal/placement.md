@@ -100,8 +100,9 @@ request then, and the stall also occurs within one site. A stack dump found it i
 
 That run preceded one more guard. `TestContendedFilesStayUntilOneSiteStops` showed that a burst of remote writes, which arrive together after
 a path walk, pulled a directory between two writes of its owner. A pull now needs 1 s without them, and pays for each of the owner's recent writes.
+With that guard, 48,715 handoffs preceded 770 settled ones, or 0.048% of the link, and the takeovers took 34 to 122 s.
 
-In that run, the price was that nearly every directory moved once, also those that both sites use at once. Their takeover needed 20 s
+In the first run, the price was that nearly every directory moved once, also those that both sites use at once. Their takeover needed 20 s
 of dominance instead of 5: it took 48 to 54 s instead of 22 to 29. With turns of 30 and 60 s it took 107 s, against 97.
 
 ## Two sites that write one file
