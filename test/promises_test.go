@@ -13,7 +13,7 @@ import (
 // TestPromisesHoldUnderEveryFault checks a history with each fault injected once.
 func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	report, err := operator.RunJSON[bench.PromisesReport](t.Context(), harness.Program,
-		"bench", "promises", "--dir", string(harness.NewCluster(t).Directory), "--clients", "2", "--groups", "1", "--profiles", "locks,siblings,mappings")
+		"bench", "promises", "--dir", string(harness.NewCluster(t).Directory), "--clients", "2", "--groups", "1", "--profiles", "locks,siblings,mappings,sealing")
 	harness.RequireNoError(t, err)
 	if !report.IsValid || report.Handoffs == 0 {
 		t.Errorf("got valid=%t after %d handoffs, expected a valid history with handoffs", report.IsValid, report.Handoffs)
@@ -26,7 +26,7 @@ func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	for _, kind := range []history.Kind{
 		history.KindRead, history.KindWrite, history.KindAppend, history.KindTruncate, history.KindSync, history.KindReplace,
 		history.KindRename, history.KindList, history.KindUnlink, history.KindLock, history.KindMove,
-		history.KindSetAttribute, history.KindGetAttribute,
+		history.KindSetAttribute, history.KindGetAttribute, history.KindSeal, history.KindUnseal, history.KindSnapshot, history.KindCopy, history.KindReadSnapshot,
 	} {
 		if report.KindCounts[kind] == 0 {
 			t.Errorf("no operation of the kind %s succeeded", kind)

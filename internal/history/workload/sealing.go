@@ -85,7 +85,7 @@ func (c *client) runSealingLoad(ctx context.Context) {
 		file := t.files[c.random.IntN(len(t.files))]
 		switch percentile := c.random.IntN(100); {
 		case percentile < 40:
-			if errno := c.appendToTree(file, c.drawLength(4*blocksPerKiB)); errno == syscall.EROFS && c.drawChance(40) {
+			if isSealed := c.appendToTree(file, c.drawLength(4*blocksPerKiB)); isSealed && c.drawChance(40) {
 				c.runOperation(&t.object, &history.Operation{Kind: history.KindUnseal}, func() error { return c.UnsealTree(context.WithoutCancel(ctx), t.Path) })
 			}
 		case percentile < 62:
@@ -108,8 +108,8 @@ func (c *client) runSealingLoad(ctx context.Context) {
 	}
 }
 
-// appendToTree keeps the file open for one append only, since a seal fails meanwhile. It returns the error of the open.
-func (c *client) appendToTree(file *object, count int64) (errno syscall.Errno) {
+// appendToTree keeps the file open for one append only, since a seal fails meanwhile. It reports whether the open failed with EROFS.
+func (c *client) appendToTree(file *object, count int64) (isSealed bool) {
 	h, open := &handle{handleKey: handleKey{object: file}}, &history.Operation{Kind: history.KindOpen}
 	if c.runOperation(file, open, func() (err error) { h.File, err = c.OpenFile(file.Path, appendFlags, history.MethodPlain); return err }) {
 		h.id = open.ID
@@ -117,7 +117,7 @@ func (c *client) appendToTree(file *object, count int64) (errno syscall.Errno) {
 		c.runOnHandle(h, operation, func() error { return writeStampedBlocks(h, operation) })
 		c.closeHandle(h)
 	}
-	return open.Errno
+	return open.Errno == syscall.EROFS
 }
 
 // drawSnapshots lists the snapshots of t, and returns up to count of them.
