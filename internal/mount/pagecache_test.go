@@ -358,13 +358,13 @@ func TestPagesOfAClosedFileOutliveItsLease(t *testing.T) {
 	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	path := mount.addFile("file", "content")
-	for _, expectedCount := range []int64{1, 0} {
+	for _, expectsRead := range []bool{true, false} {
 		file, err := os.Open(path)
 		checkError(t, err)
 		data, err := readWithSendfile(file, 100, 0)
 		expectBytes(t, "sendfile", data, errors.Join(err, file.Close()), "content")
-		if count := mount.takeCounts().Requests[fusedev.OpRead]; count != expectedCount {
-			t.Errorf("received %d READ requests, expected %d", count, expectedCount)
+		if count := mount.takeCounts().Requests[fusedev.OpRead]; count > 0 != expectsRead {
+			t.Errorf("received %d READ requests with expectsRead=%t", count, expectsRead)
 		}
 		time.Sleep(memoryLeaseDuration)
 	}

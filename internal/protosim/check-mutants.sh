@@ -49,7 +49,7 @@ check_mutant recall-wait RandomRuns 'stale or wrong read' \
   shard/grantor.go 'deadline > leader.env.Now();' 'false;'
 
 check_mutant recovery-wait RandomRuns 'stale or wrong read' \
-  shard/grantor.go 'for len(leader.unreset) > 0 {' 'for false {'
+  shard/grantor.go 'waitForRecovery() {' 'waitForRecovery() { return'
 
 # A follower acknowledges entries before its log write is durable.
 check_mutant raft-fsync RandomRuns 'committed command lost' \

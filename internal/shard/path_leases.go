@@ -36,7 +36,7 @@ func describePartChange(directory uint64, operations []*pb.Operation) (change pa
 		}
 		switch kind := operation.Kind.(type) {
 		case *pb.Operation_SetEntry:
-			change.names = append(change.names, kind.SetEntry.Entry.Name)
+			change.names = append(change.names, kind.SetEntry.GetEntry().GetName())
 		case *pb.Operation_AcquireWrite:
 			change.changesAllNames = true // The writer buffers creates.
 		case *pb.Operation_CommitWrite, *pb.Operation_FenceMount:
