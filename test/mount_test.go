@@ -156,9 +156,9 @@ func TestPermissionsOfOtherUsers(t *testing.T) {
 	expectOutput(t, runAs(member, `$0 where team/d/f; $0 prefetch team --wait; $0 move team --to "$SITE" --wait`), true, "is owned by")
 	expectOutput(t, runAs(outsider, "echo >>setuid; stat -c mode=%a setuid"), true, "mode=777")
 	expectOutput(t, runAs(outsider, "$0 where team"), true, "owner")
-	survey := startServer(t, runAs(outsider, "exec $0 dashboard ."), findURL) + "survey.json?offset=0"
-	expectResponse(t, "GET", survey, http.StatusOK, `"fragments_by_site":{"site1":1}`, `"partial":true`)
-	expectResponse(t, "GET", survey+"&path=team", http.StatusUnprocessableEntity, "permission denied")
+	address := startServer(t, runAs(outsider, "exec $0 dashboard ."), findURL)
+	expectResponse(t, "GET", address+"count.json?path=team", http.StatusOK, `"fragments_by_site":{"site1":1}`, `"partial":true`)
+	expectResponse(t, "GET", address+"survey.json?offset=0&path=team", http.StatusUnprocessableEntity, "permission denied")
 	for _, script := range []string{"cat team/d/f", "$0 where team/d", "$0 where -r .", "$0 prefetch team", `$0 move team --to "$SITE"`, `$0 hold team --at "$SITE"`} {
 		expectOutput(t, runAs(outsider, script), false, "ermission denied")
 	}

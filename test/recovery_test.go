@@ -78,7 +78,8 @@ func TestDestroyedSiteIsRecoveredFromSealedCopies(t *testing.T) {
 	tokyo := func(path string) string { return cluster.GetPath("tokyo-1", path) }
 	harness.RequireNoError(t, errors.Join(os.Mkdir(cluster.GetPath("vancouver-1", "shows"), 0o755), os.Mkdir(london("backups"), 0o755)))
 	published := []string{"shows/london/published/small", "shows/london/published/maps/large"}
-	writeRecoveryFiles(t, cluster, "london-1", slices.Concat(published, []string{"shows/london/work/small", "shows/london/work/large", "shows/london/shot/large", "shows/notes", "shows/uncopied/small"})...)
+	writeRecoveryFiles(t, cluster, "london-1", slices.Concat(published, []string{"shows/london/work/small", "shows/london/work/large", "shows/london/shot/large", "shows/uncopied/small"})...)
+	writeRecoveryFiles(t, cluster, "vancouver-1", "shows/notes") // A save from london would move the directory there.
 	cluster.RunCommand("move", london("shows/notes"), "--to", "london", "--wait")
 	cluster.RunCommand("move", london("shows/london/shot"), "--to", "tokyo", "--wait")
 	cluster.RunCommand("seal", london("shows/london/published"), "--copy-at", "tokyo", "--wait")
