@@ -21,7 +21,7 @@ import (
 var (
 	seedCount        = flag.Uint64("seeds", 200, "number of seeds that TestRandomRuns runs")
 	firstSeed        = flag.Uint64("seed", 1, "first seed")
-	stopsAtViolation = flag.Bool("stop-at-violation", false, "start no further run of a test after a violation")
+	stopsAtViolation = flag.Bool("stop-at-violation", false, "start no further run of a test after a violation, and exit 20 s later")
 	isTraced         = flag.Bool("trace-events", false, "print every message, command and fault; use it with -seeds 1")
 )
 
@@ -176,23 +176,25 @@ func runProfile(seed uint64, selected profile) (*simulation, error) {
 // runInParallel calls run for each index below count, on all cores, and reports the errors in order.
 func runInParallel(t *testing.T, count uint64, run func(index uint64) error) {
 	t.Helper()
-	errs := make([]error, count)
 	runs, failed := errgroup.WithContext(t.Context())
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range count {
 		runs.Go(func() error {
-			if failed.Err() == nil || !*stopsAtViolation {
-				errs[index] = run(index)
+			if failed.Err() != nil && *stopsAtViolation {
+				return nil
 			}
-			return errs[index]
+			err := run(index)
+			if err != nil {
+				t.Error(err)
+			}
+			if err != nil && *stopsAtViolation {
+				// A mutant can make another run loop for minutes.
+				time.AfterFunc(20*time.Second, func() { os.Exit(1) })
+			}
+			return err
 		})
 	}
-	_ = runs.Wait() // The errors are in errs.
-	for _, err := range errs {
-		if err != nil {
-			t.Error(err)
-		}
-	}
+	_ = runs.Wait() // The errors have been reported.
 }
 
 func TestRandomRuns(t *testing.T) {
