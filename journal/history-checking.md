@@ -157,6 +157,26 @@ another mount overtakes may fail with `EAGAIN`, without effect.
 The load average was 65 to 160 on 32 cores. The slow calls looked like a saturated write lease at first, but in one run only 0.6 to 1.4 writers
 were waiting on average, and other calls on the file took 2 to 4 s meanwhile. So the workload was not reduced.
 
+## Sealing
+
+- **The trees have only append-only files.** Their final contents order the appends, so a snapshot must be a prefix of each, and it is of one instant
+  unless an append that it lacks returned before one that it has was called. A register per file would have needed a search over all files of a tree at once.
+- **Whether a tree is sealed is checked by intervals.** A result that needs one state is a violation if a command had certainly left that state and
+  none can have entered it since. That misses contradictions among commands that overlap, but a cut's dozens of refused commands cost nothing.
+- **A writer holds a file for one append,** since `seal` fails while one is open. With three trees per nine clients, 38 of 65 seals that no fault hit succeeded.
+- **Copies have their own reader,** like the saver. In three runs it made 46 to 103 reads at a site that had been cut off for over 3 s.
+- **The first rule for commands was wrong.** It accepted only `EBUSY` from one that loses to another, and reported 9 commands in two runs.
+  A loser that arrives after the winner's publication gets `EROFS` or `ENOENT`. Those now need an overlapping `seal` or `unseal`, and must have no effect.
+  docs/sealing.md had not listed them. Nobody else has reviewed this correction.
+
+| Change, by `go build -overlay` | Result |
+|---|---|
+| A freeze stops no change | 43 `append_once` in 20,333 operations without a fault. No `seal_atomic`. |
+| A copy pins no path | `fsck` after the first cut was not satisfied within 2 minutes, and the run failed for that. No `sealed_copy`. |
+
+So only planted histories have shown that `seal_atomic`, `sealed_content`, `read_only` and `sealed_copy` can fail. Not covered: names that
+change during a seal, `unseal --remove`, hard links, mappings of sealed files, and a copy that is first read after a restart in a cut.
+
 ## Runs with overlapping faults and clock jumps
 
 All with `--overlap` and the default faults, on a shared machine. None showed a wrong answer.
