@@ -29,6 +29,9 @@ A removed site is told so. The gateways ignore it, which looks like a cut, so th
   I cleared that mark only if the sealing site was the lost one; the seeded simulation showed at once that any other can be. The repair now clears it wherever a path exists.
 - A hint can say that a fragment is on its way from the lost site. Its destination would have waited for ever.
 - A directory above 1 MiB spans several transfers. Both ends can be left with a part of its rows.
+- I took an audit without findings for an intact namespace. An audit skips what is in transfer or has an intent, and the return of a loan
+  hid a dangling entry from the last round. Requiring one audit without any handoff would never end in a busy cluster, so the repair now
+  finishes when consecutive audits have together verified everything. They also find the fragments that the detachment missed in transfer.
 
 ## Measured
 
@@ -45,5 +48,7 @@ on a 32-core VM at a load average above 150. All surviving files were read back 
 - Each round of the repair scans all metadata, and it keeps all damaged names in memory.
 - A pin is revoked while its directory is renamed or its permissions change. A sealed tree whose owner is lost in that instant is lost despite
   its copy, and a directory is rebuilt without its permissions.
+- A scan reads the sites at different instants. It misses a fragment whose whole handoff falls between the destination's page and the source's.
+  Damage in that fragment needs a second repair.
 - Stored pointers to lost fragments are never deleted.
 - An incomplete copy keeps trying to fetch its missing extents until its tree is removed.

@@ -51,11 +51,12 @@ func (audit *audit) recheckSuspects(ctx context.Context, suspects []suspect) {
 		}
 		current, remainingCount := audit.readSuspects(ctx, suspects), 0
 		for index, candidate := range suspects {
-			found := candidate.findDamage(current)
-			if found == nil {
+			found, isLastRound := candidate.findDamage(current), round == len(recheckDelays)-1
+			if found == nil || isLastRound && *found != previous[index] {
+				audit.damage.addUnconfirmed(candidate, found, current)
 				continue
 			}
-			if round == len(recheckDelays)-1 && *found == previous[index] {
+			if isLastRound {
 				audit.addFinding(found)
 				audit.damage.addSuspect(candidate, found, current)
 			}

@@ -109,14 +109,17 @@ func (recovery *Recovery) DetachSites(ctx context.Context) error {
 	if err := recovery.reclaimFragments(ctx, stranded); err != nil {
 		return err
 	}
-	return recovery.runAtShards(func(target siteShard) error {
-		for after := uint64(0); ; {
-			reply, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_DetachAfter{DetachAfter: after}})
-			if after = reply.GetNextAfter(); after == 0 {
-				return err
-			}
+	return recovery.runAtShards(func(target siteShard) error { return recovery.detachShard(ctx, target) })
+}
+
+// detachShard detaches the fragments that target owns. It misses those that are in transfer.
+func (recovery *Recovery) detachShard(ctx context.Context, target siteShard) error {
+	for after := uint64(0); ; {
+		reply, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_DetachAfter{DetachAfter: after}})
+		if after = reply.GetNextAfter(); after == 0 {
+			return err
 		}
-	})
+	}
 }
 
 // reclaimFragments needs all shards fenced, so that no transfer from a removed site can still be installed.
@@ -193,7 +196,7 @@ func (recovery *Recovery) newAudit() *audit {
 		sites = append(sites, admin.SiteStatus{Number: number, IsReachable: true})
 	}
 	created := newAudit(recovery.client, sites)
-	created.sleep, created.damage = recovery.Sleep, new(damageList)
+	created.sleep, created.damage = recovery.Sleep, &damageList{dependentShards: map[siteShard]bool{}, unverified: newUnverifiedSet()}
 	return created
 }
 

@@ -46,6 +46,9 @@ type damageList struct {
 	incompleteFiles []uint64
 	// retired has the owners' records of the fragments that sealed trees have replaced.
 	retired []siteRecord
+	// dependentShards own a fragment that was in transfer during Recovery.DetachSites.
+	dependentShards map[siteShard]bool
+	unverified      *unverifiedSet
 }
 
 // isIncomplete reports whether a file or a sealed tree needs extents that only removedSites, a bit set, had.
@@ -61,6 +64,14 @@ func (list *damageList) addIncompleteFile(record *pb.FsckRecord) {
 		list.mutex.Lock()
 		defer list.mutex.Unlock()
 		list.incompleteFiles = append(list.incompleteFiles, record.Fragment)
+	}
+}
+
+func (list *damageList) addIfDependent(owner siteRecord) {
+	if owner.record.DependsOnRemovedSite {
+		list.mutex.Lock()
+		defer list.mutex.Unlock()
+		list.dependentShards[siteShard{owner.site, fragment.GetShard(owner.record.Fragment)}] = true
 	}
 }
 
@@ -116,8 +127,11 @@ type namespaceRepair struct {
 }
 
 // RepairNames must follow DetachSites. It makes the entries agree with the links of the surviving fragments:
-// it rebuilds the lost directories above those, and frees each other name.
+// it rebuilds the lost directories above those, and frees each other name. It finishes when consecutive
+// audits without damage have together verified every name.
 func (recovery *Recovery) RepairNames(ctx context.Context, owner *pb.Credentials) error {
+	var unverified *unverifiedSet
+	var incompleteFiles []uint64
 	for range maxRepairRoundCount {
 		audit := recovery.newAudit()
 		if _, err := audit.scanCluster(ctx); err != nil {
@@ -130,8 +144,14 @@ func (recovery *Recovery) RepairNames(ctx context.Context, owner *pb.Credentials
 		if err != nil {
 			return err
 		}
-		if !hasDamage {
-			err := recovery.addPaths(ctx, &recovery.report.Incomplete, makeSelfNames(audit.damage.incompleteFiles))
+		if hasDamage {
+			unverified, incompleteFiles = nil, nil
+		} else {
+			audit.damage.unverified.intersectWith(unverified)
+			unverified, incompleteFiles = audit.damage.unverified, append(incompleteFiles, audit.damage.incompleteFiles...)
+		}
+		if !hasDamage && unverified.isEmpty() {
+			err := recovery.addPaths(ctx, &recovery.report.Incomplete, makeSelfNames(incompleteFiles))
 			return errors.Join(err, recovery.runAtShards(func(target siteShard) error {
 				_, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_Finish{Finish: true}})
 				return err
@@ -141,11 +161,14 @@ func (recovery *Recovery) RepairNames(ctx context.Context, owner *pb.Credentials
 			return err
 		}
 	}
-	return fmt.Errorf("names are still damaged after %d rounds: repeat the repair", maxRepairRoundCount)
+	return fmt.Errorf("names are still damaged, moving or changing after %d rounds: repeat the repair", maxRepairRoundCount)
 }
 
 // runRound frees no name while a directory is to be rebuilt, because that name may be the directory's.
 func (repair *namespaceRepair) runRound(ctx context.Context, damage *damageList) (hasDamage bool, err error) {
+	if targets := slices.SortedFunc(maps.Keys(damage.dependentShards), compareTargets); len(targets) > 0 {
+		return true, repair.RunAll(len(targets), func(index int) error { return repair.detachShard(ctx, targets[index]) })
+	}
 	slices.SortFunc(damage.names, func(a, b damagedName) int {
 		return cmp.Or(cmp.Compare(a.directory, b.directory), cmp.Compare(a.name, b.name), cmp.Compare(a.child, b.child))
 	})

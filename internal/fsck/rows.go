@@ -58,8 +58,10 @@ func lookUpKey(view state.View, key *pb.FsckKey, transfers []*pb.FsckTransfer) *
 
 func scanRecords(view state.View, read *pb.FsckRead, transfers map[uint64][]*pb.FsckTransfer) (_ []*pb.FsckRecord, hasMore bool) {
 	records, byteCount, last := map[uint64]*pb.FsckRecord{}, 0, uint64(math.MaxUint64)
+	removedSites := view.GetRemovedSites()
 	view.ScanFragments(read.GetAfterFragment(), func(inode *pb.Inode, entries []*pb.Entry) bool {
 		record := buildRecord(inode)
+		record.DependsOnRemovedSite = state.DependsOnSites(inode, removedSites)
 		record.Entries, record.Damage = entries, findDamage(view, read.GetShard(), inode, entries)
 		records[inode.Id] = record
 		if byteCount += record.SizeVT(); byteCount >= maxPageBytes {

@@ -116,6 +116,7 @@ func (audit *audit) checkFragment(id uint64, sites observation, extents []extent
 		audit.suspects = append(audit.suspects, ownerSuspect(id))
 	}
 	if len(owners) == 0 {
+		audit.damage.addUnscanned(id)
 		audit.report.Fragments += min(1, transferCount)
 		audit.report.InTransfer += min(1, transferCount)
 		return extents
@@ -138,6 +139,7 @@ func (audit *audit) checkFragment(id uint64, sites observation, extents []extent
 	}
 	if audit.damage != nil {
 		audit.damage.addIfRetired(owners[0])
+		audit.damage.addIfDependent(owners[0])
 		return extents
 	}
 	if isSealedTree(record) {

@@ -242,9 +242,11 @@ type FsckRecord struct {
 	// pin is the site's path pin. It is set only in answer to a key.
 	Pin *Inode `protobuf:"bytes,72,opt,name=pin,proto3" json:"pin,omitempty"`
 	// is_retired is Freeze.is_retired.
-	IsRetired     bool `protobuf:"varint,73,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetired bool `protobuf:"varint,73,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	// depends_on_removed_site is true if Operation.detach_sites would change the fragment. It is set only in a scan.
+	DependsOnRemovedSite bool `protobuf:"varint,74,opt,name=depends_on_removed_site,json=dependsOnRemovedSite,proto3" json:"depends_on_removed_site,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *FsckRecord) Reset() {
@@ -378,6 +380,13 @@ func (x *FsckRecord) GetPin() *Inode {
 func (x *FsckRecord) GetIsRetired() bool {
 	if x != nil {
 		return x.IsRetired
+	}
+	return false
+}
+
+func (x *FsckRecord) GetDependsOnRemovedSite() bool {
+	if x != nil {
+		return x.DependsOnRemovedSite
 	}
 	return false
 }
@@ -635,7 +644,7 @@ const file_fsck_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\n" +
 	" \x03(\v2\x11.roamfs.ReferenceR\n" +
-	"references\"\xf3\x03\n" +
+	"references\"\xaa\x04\n" +
 	"\n" +
 	"FsckRecord\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
@@ -655,7 +664,8 @@ const file_fsck_proto_rawDesc = "" +
 	"\x03uid\x18G \x01(\rR\x03uid\x12\x1f\n" +
 	"\x03pin\x18H \x01(\v2\r.roamfs.InodeR\x03pin\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18I \x01(\bR\tisRetired\"U\n" +
+	"is_retired\x18I \x01(\bR\tisRetired\x125\n" +
+	"\x17depends_on_removed_site\x18J \x01(\bR\x14dependsOnRemovedSite\"U\n" +
 	"\fFsckTransfer\x12)\n" +
 	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"R\n" +

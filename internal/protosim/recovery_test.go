@@ -142,7 +142,7 @@ func (sim *simulation) runRecoveryStep(site uint32, step *pb.ShardRecovery, isIn
 		if message.To.Node == recoveryNode && message.RequestId == request.RequestId {
 			reply = message.GetReply().CloneVT()
 		}
-		return message.To.Node == recoveryNode
+		return message.To.Node == recoveryNode || sim.delaysTransfers && message.GetDeliver() != nil
 	}
 	for attemptCount := 0; reply == nil; attemptCount++ {
 		if sim.network.sendMessage(site, request); isInterrupted {
@@ -190,6 +190,11 @@ func (sim *simulation) recoverCluster() {
 	sim.stopMounts()
 	before := sim.listStored()
 	sim.runRecoveries()
+	sim.finishRecovery(before)
+}
+
+// finishRecovery waits for pending work, and checks the stored state against before, the fragments that had survived.
+func (sim *simulation) finishRecovery(before map[uint64]*pb.Inode) {
 	sim.runFor(5 * time.Second)
 	sim.waitForNoError(time.Minute, sim.findPendingWork)
 	sim.network.isDropped, sim.isRecovering = nil, false

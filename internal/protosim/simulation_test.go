@@ -36,7 +36,9 @@ type simulation struct {
 	sites, lostSites []*site
 	// isRecovering suspends the model, which knows nothing of repairs.
 	isRecovering bool
-	network      network
+	// delaysTransfers keeps handoffs in transfer during the steps of a recovery.
+	delaysTransfers bool
+	network         network
 	// mounts has the mounts that have not crashed.
 	mounts  []*mount
 	model   *model
