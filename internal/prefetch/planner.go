@@ -14,6 +14,9 @@ const (
 	activeTimeout = time.Second
 	// evidenceTimeout is the pause after which the next access pattern may be another one.
 	evidenceTimeout = 10 * time.Second
+	// maxIdleStallCount is the number of consecutive WAN stalls without a request in flight that discards the evidence.
+	// The tree requests nothing twice, so it is outdated after failed loads or after a new leader has ended the leases.
+	maxIdleStallCount = 8
 )
 
 // Kind is what an application did.
@@ -63,6 +66,7 @@ type evidence struct {
 	// readEnds has Access.Offset of the latest closes, with math.MaxUint64 for a file that was read whole.
 	readEnds         []uint64
 	meanInlineLength int64
+	idleStallCount   int
 }
 
 // planner decides what to request.
@@ -139,6 +143,7 @@ func (plan *planner) observeAccess(access *Access) {
 			stalled = plan.accounts[plan.site]
 		} else if stalled.isWAN {
 			plan.lastStalledSite = access.MissedSite
+			plan.countIdleStall()
 		}
 		stalled.recordStall(access.MissedAt, access.time)
 	}
@@ -155,6 +160,14 @@ func (plan *planner) observeAccess(access *Access) {
 		used.inode, used.site = inode, access.Site
 		plan.visitFile(used, plan.now)
 		plan.observeFile(used, access, stalled, isPredicted)
+	}
+}
+
+func (plan *planner) countIdleStall() {
+	if plan.idleStallCount++; plan.inFlightCount > 0 {
+		plan.idleStallCount = 0
+	} else if plan.idleStallCount == maxIdleStallCount {
+		plan.evidence = evidence{tree: newTree(plan.view)}
 	}
 }
 

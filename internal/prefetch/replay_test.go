@@ -26,3 +26,11 @@ func TestReplayRecoversFromTheLossOfAllLeases(t *testing.T) {
 	}
 	requireAtMost(t, "the delay of the handover", delay, 20*roundTrip)
 }
+
+func TestGuessesRecoverFromTheLossOfAllLeases(t *testing.T) {
+	t.Parallel()
+	sim := newModel(buildLibrary(300))
+	sim.startTransfer(pb.Class_CLASS_CONTROL, 0, func() { clear(sim.hasData) }).readyAt = sim.now.Add(4 * time.Second)
+	delay, _ := sim.loadScene(1, "show/shots/a/scene", rand.New(rand.NewPCG(2, 0)).Perm(300))
+	requireAtMost(t, "the delay of the unseen scene", delay, 15*time.Second)
+}
