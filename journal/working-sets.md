@@ -59,3 +59,16 @@ The first two rows differ in the whole predictor. Within it, `scene_unseen` show
 ## Not solved
 - A cold import of a sealed tree of 850 MB took 14.5 s, for 6.8 s of transfer. The link is idle for two thirds of that time.
 - Nothing predicts the first access to another subtree of the root, unless a set names it.
+
+## Other programs
+Single runs at 150 ms, on a shared machine. "Recorded" means that the owner's site had run the program on those files.
+
+| Seconds | Local disk | b8319d9, cold | Unseen | Recorded | Warm |
+|---|---|---|---|---|---|
+| `g++ -fsyntax-only` of 8 sources over 8,000 headers, one at a time | 3.21 | 5.55 | 4.36 | 3.84 | 3.40 |
+| The same, 8 at a time | 0.71 | 2.25 | 1.40 | 1.57 | 0.67 |
+| SQLite, 200 random rows of a 200 MB database | 0.07 | 45.2 | 5.65 | 2.29 | 1.33 |
+| A simulation cache: header, index and 1 MiB of each of 96 frames of 3 MiB, one thread | 0.16 | 47.0 | 3.48 | 1.54 | 0.29 |
+| The same, 8 threads | 0.21 | 6.33 | 2.88 | 1.51 | 0.20 |
+
+The recorded cache first took 3.35 s, because its set was never stored: the compilers had used up a limit of 16 sets per burst. The limit is now in bytes.

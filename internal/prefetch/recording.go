@@ -32,9 +32,10 @@ const (
 	maxStoredHeadCount = 4
 	// A recording is stored only if more than 1/newAccessDivisor of it is new.
 	newAccessDivisor = 20
-	// A mount stores storeBurst sets at once, and one per storeInterval after that.
-	storeBurst    = 16
-	storeInterval = 10 * time.Second
+	// A mount stores storeBurstBytes of sets at once, and storeRate bytes per second after that. A set counts as at least minStoreBytes.
+	storeBurstBytes = 32 << 20
+	storeRate       = 200 << 10
+	minStoreBytes   = 128 << 10
 )
 
 // head is an open that may be the cause of all that follows it: the first after a pause, or the first in a new branch
@@ -86,7 +87,7 @@ type recorder struct {
 func newRecorder() recorder {
 	byThread, _ := simplelru.NewLRU[uint32, *recording](maxProcessCount, nil) // Fails only for a size below 1.
 	askedAt, _ := simplelru.NewLRU[uint64, clock.Instant](maxProcessCount, nil)
-	return recorder{byThread: byThread, askedAt: askedAt, storeLimiter: rate.NewLimiter(rate.Every(storeInterval), storeBurst)}
+	return recorder{byThread: byThread, askedAt: askedAt, storeLimiter: rate.NewLimiter(storeRate, storeBurstBytes)}
 }
 
 // findRecording returns the recording that access belongs to, or nil. Only an open begins one.
@@ -294,13 +295,15 @@ func (plan *planner) storeUnderHeads(heads []head, accesses []workingset.Access)
 		return
 	}
 	plan.callWorkingSet(key, nil, func(found setKey, previous *workingset.Set) {
-		if isKnown(previous) || !plan.storeLimiter.AllowN(time.Unix(0, int64(plan.now)), 1) {
+		if isKnown(previous) {
 			return
 		}
 		if found != key {
 			previous = new(workingset.Set) // It is the set of another file.
 		}
-		plan.callWorkingSet(key, workingset.Merge(previous, following).Encode(), nil)
-		plan.storeUnderHeads(heads[1:], accesses)
+		if encoded := workingset.Merge(previous, following).Encode(); plan.storeLimiter.AllowN(time.Unix(0, int64(plan.now)), max(len(encoded), minStoreBytes)) {
+			plan.callWorkingSet(key, encoded, nil)
+			plan.storeUnderHeads(heads[1:], accesses)
+		}
 	})
 }
