@@ -32,6 +32,8 @@ A removed site is told so. The gateways ignore it, which looks like a cut, so th
 - I took an audit without findings for an intact namespace. An audit skips what is in transfer or has an intent, and the return of a loan
   hid a dangling entry from the last round. Requiring one audit without any handoff would never end in a busy cluster, so the repair now
   finishes when consecutive audits have together verified everything. They also find the fragments that the detachment missed in transfer.
+- The outbox copy of a file can name extents that the handoff left at a remaining site, and that the lost owner has freed since. A reclaim
+  now assigns all extents to the lost site, so the repair searches for each and lists the file if one is missing.
 
 ## Measured
 

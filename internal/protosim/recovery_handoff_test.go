@@ -110,3 +110,33 @@ func TestSiteLossDuringLoan(t *testing.T) {
 		})
 	}
 }
+
+// Site 1 never got the acknowledgement of a loan, so it reclaims the file. The borrower may have freed its extent.
+func TestReclaimedFileIsIncompleteOnlyIfItsExtentWasFreed(t *testing.T) {
+	for name, isFreed := range map[string]bool{"stored": false, "freed": true} {
+		t.Run(name, func(t *testing.T) {
+			runPlacementScenario(t, func(fixture *placementFixture) {
+				far, file := fixture.far, fixture.files[0]
+				extent := fixture.getSite(1).getGroup(file).view.GetInode(file).Slices[0].Extent
+				fixture.network.isDropped = func(message *pb.Message) bool {
+					return message.To.Site == 1 && (message.GetReply().GetReleaseWindow() != 0 || len(message.GetReply().GetMoves()) > 0)
+				}
+				far.runTask(func() {
+					far.callShard(&pb.Message{Fragment: file, Body: &pb.Message_Move{Move: &pb.Move{Fragments: []uint64{file}, DestinationSite: 2, IsLoan: true}}})
+				})
+				fixture.waitUntil("site 2 owns the file", time.Minute, func() bool { return fixture.getSite(2).getGroup(file).view.IsOwned(file) })
+				var expected []string
+				if isFreed {
+					expected = []string{"/source/a"}
+					far.runTask(func() { far.setAttributes(file, &pb.SetAttributes{Size: new(uint64)}) })
+					fixture.waitUntil("site 1 has freed the extent", time.Minute, func() bool { return fixture.extents.getReplica(1, extent) == nil })
+				}
+				fixture.destroySite(fixture.getSite(2))
+				report := fixture.repairWithHook(func(time.Duration) {})
+				if !slices.Contains(report.Reclaimed, "/source/a") || !slices.Equal(report.Incomplete, expected) {
+					fixture.reportViolation("the report is %+v, expected /source/a reclaimed and %q incomplete", report, expected)
+				}
+			})
+		})
+	}
+}

@@ -85,6 +85,7 @@ func (state *machine) reclaimOutbox(destination uint32, command *pb.Recover) (re
 				for _, row := range rows {
 					state.store.Set(row.Key, row.Value)
 				}
+				state.assignExtents(inode, destination)
 				state.restoreFragment(inode, command)
 				reclaimed = append(reclaimed, inode.Id)
 			}
@@ -93,6 +94,15 @@ func (state *machine) reclaimOutbox(destination uint32, command *pb.Recover) (re
 	}
 	state.trimOutbox(&pb.TrimOutbox{DestinationSite: destination, ThroughSequence: end})
 	return reclaimed
+}
+
+// assignExtents moves the extents of a reclaimed inode from the remaining sites to the removed destination, which may
+// have adopted or freed any of them. The detachment then adopts each that still has a replica, and marks the others as lost.
+func (state *machine) assignExtents(inode *pb.Inode, destination uint32) {
+	edit := &change{state: state}
+	edit.loadAllSlices(inode)
+	RelocateExtents(inode.Id, inode.Slices, ListExtentsAt(inode, ^state.GetRemovedSites()), destination)
+	edit.storeSlices(inode)
 }
 
 // hasAllRows is false for a fragment that spans several transfers, of which the first ones were trimmed.
