@@ -47,6 +47,9 @@ A recall revokes it, and so does a timer 500 ms before the lease ends. A closed 
 - The names were first in the root itself. A lookup held the root's lock while it waited for a READ, the expiration of a name queued for
   that lock, and the lookups that the READ needed queued behind the expiration. After a node's failure, one mount stalled for 28 s, 4 s at a time.
 - The demand for a lease first applied to the reads of a writer too, and deadlocked the seeded simulation: no recall may wait for such a read.
+- **The kernel raises its size after each write.** After an asynchronous one it does so only if the write was an extension when it was submitted, which none is
+  under the marker. If a `sendfile` replaced the marker while the write waited for its lease, the old size stayed, and the next `sendfile` ended early.
+  The independent check found it. The mount now raises the size itself after a write that may have preceded a decrease.
 
 ## Local writes and contended files
 

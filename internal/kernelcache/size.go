@@ -39,6 +39,9 @@ type sizeState struct {
 	announced uint64
 	// loweringCount counts the decreases of announced.
 	loweringCount uint64
+	// The latest of them was to decreasedSize, at decreasedAt.
+	decreasedSize uint64
+	decreasedAt   instant
 	// uncertainUntil is 0 if the kernel's size is at most announced. Only a later LOOKUP can show that it is.
 	uncertainUntil instant
 	// isMarked states that no reply has replaced the marker, which was last set at markedAt.
@@ -91,6 +94,7 @@ type sizeState struct {
 func (size *sizeState) announceSize(value uint64) {
 	if value < size.announced {
 		size.loweringCount++
+		size.decreasedSize, size.decreasedAt = value, getNow()
 		size.uncertainUntil = max(size.uncertainUntil, getNow())
 	}
 	size.lowerBound, size.announced, size.isMarked = min(size.lowerBound, value), value, false
@@ -232,9 +236,13 @@ func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse) {
 			loweringCount = node.pages.size.loweringCount
 		}
 	})
-	if !mustRaise {
-		return
+	if mustRaise {
+		cache.sendLargerSize(file, size, loweringCount)
 	}
+}
+
+// sendLargerSize raises the kernel's size to one that was announced at loweringCount.
+func (cache *Cache) sendLargerSize(file, size, loweringCount uint64) {
 	isRaised := cache.notifySize(file, size)
 	cache.updateNode(file, func(node *node) {
 		state := &node.pages.size

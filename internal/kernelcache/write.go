@@ -26,13 +26,14 @@ type Write struct {
 	file        uint64
 	thread      uint32
 	recallCount uint64
+	receivedAt  instant
 	// kernelOffset is the offset of the request. The write ends at or before maxEnd.
 	kernelOffset, maxEnd uint64
 }
 
 // BeginWrite precedes thread's write of length bytes. Finish must follow.
 func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, length int, isAppend bool) *Write {
-	write := &Write{cache: cache, file: file, thread: thread, kernelOffset: kernelOffset, maxEnd: kernelOffset + uint64(length)}
+	write := &Write{cache: cache, file: file, thread: thread, receivedAt: getNow(), kernelOffset: kernelOffset, maxEnd: kernelOffset + uint64(length)}
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
 		node.pages.writeCount++
@@ -123,7 +124,8 @@ func (cache *Cache) dropPadding(file uint64, pages *pageState) {
 func (write *Write) Finish(offset uint64, length int) {
 	cache, file := write.cache, write.file
 	isMisplaced := length > 0 && offset != write.kernelOffset
-	var mustDrop, mustRevoke bool
+	var mustDrop, mustRevoke, mustRaise bool
+	var loweringCount uint64
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		// The kernel then raises its size to a value that the file never had.
@@ -144,12 +146,23 @@ func (write *Write) Finish(offset uint64, length int) {
 		if length > 0 {
 			pages.version.isBuffered, pages.restoration.delay = true, 0
 			pages.size.recordWrite(write.kernelOffset+uint64(length), isMisplaced)
+			mustRaise = !isMisplaced && pages.userCount > 0 && write.mayHavePrecededDecrease(&pages.size, offset+uint64(length))
+			loweringCount = pages.size.loweringCount
 		}
 		if isMisplaced {
 			pages.size.misplacedAt, pages.size.misplacedThread = getNow(), write.thread
 			cache.scheduleRestoration(file, pages)
 		}
 	})
+	if mustRaise {
+		cache.sendLargerSize(file, offset+uint64(length), loweringCount)
+	}
+}
+
+// mayHavePrecededDecrease reports whether the kernel's size can have fallen below end since the write was submitted.
+// After an asynchronous write, the kernel raises its size only if the write was an extension at that time.
+func (write *Write) mayHavePrecededDecrease(size *sizeState, end uint64) bool {
+	return !size.isMarked && size.decreasedAt != 0 && end > size.decreasedSize && write.receivedAt < size.decreasedAt.addDuration(ReplyMargin)
 }
 
 // waitForWrites returns when no write of this mount is about to raise the kernel's size of file, or after a timeout.
