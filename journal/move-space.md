@@ -16,6 +16,9 @@ got `ENOSPC`. The cache was suspected too, but it already yields to every write.
 
 The capacity of a site follows its fullest node, because extents spread evenly and one full node blocks its shards.
 
+The 10% were first of the whole file system. On a disk of 252 GB with 24 GB free, an empty simulation then refused every move. They are
+now of what the node holds plus what is free.
+
 Reservations were not built: they need a count for the whole site that survives changes of leader. Asking the destination
 before each move was rejected because it adds a round trip to the first save of a remote file.
 

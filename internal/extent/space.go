@@ -34,6 +34,8 @@ type spaceManager struct {
 	pendingBytes atomic.Int64
 	// availableBytes is the space for replicas, including evictable bytes, at the last measureSpace.
 	availableBytes atomic.Int64
+	// usableBytes is the part of capacityBytes that other files in the file system left then.
+	usableBytes atomic.Int64
 	// writeMutex is held for reading by each admitted write. It is locked before evictionMutex.
 	writeMutex    sync.RWMutex
 	evictionMutex sync.Mutex
@@ -75,10 +77,10 @@ func (space *spaceManager) getUnusedBytes() (int64, error) {
 	return min(belowCapacity, freeBytes-space.reserveBytes) - space.pendingBytes.Load(), err
 }
 
-// reserveReplica admits a write of byteCount bytes that leaves headroomPercent of the capacity unused
+// reserveReplica admits a write of byteCount bytes that leaves headroomPercent of usableBytes unused
 // or evictable. The caller must call release after it.
 func (space *spaceManager) reserveReplica(byteCount int64, headroomPercent uint32) (release func(), err error) {
-	headroomBytes := space.capacityBytes / 100 * int64(min(headroomPercent, 100))
+	headroomBytes := space.usableBytes.Load() / 100 * int64(min(headroomPercent, 100))
 	release = func() {
 		space.pendingBytes.Add(-byteCount)
 		space.writeMutex.RUnlock()
@@ -189,11 +191,15 @@ func (space *spaceManager) enforceLimits() error {
 }
 
 func (space *spaceManager) measureSpace() error {
-	unusedBytes, err := space.getUnusedBytes()
-	if err == nil {
-		space.availableBytes.Store(max(0, unusedBytes+space.pendingBytes.Load()+space.getEvictableBytes()))
+	unusedBytes, unusedErr := space.getUnusedBytes()
+	_, freeBytes, freeErr := getFileSystemBytes(space.directory)
+	if err := cmp.Or(unusedErr, freeErr); err != nil {
+		return err
 	}
-	return err
+	evictableBytes := space.getEvictableBytes()
+	space.availableBytes.Store(max(0, unusedBytes+space.pendingBytes.Load()+evictableBytes))
+	space.usableBytes.Store(min(space.capacityBytes, space.store.GetState().ReplicaBytes+evictableBytes+max(0, freeBytes-space.reserveBytes)))
+	return nil
 }
 
 // MeasureSpace updates HasFreeSpace and GetSpareBytes, which otherwise happens once per Intervals.Maintenance.

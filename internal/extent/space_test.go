@@ -25,9 +25,20 @@ func TestMigrationLeavesHeadroomForSaves(t *testing.T) {
 	site.putExtent(512 << 10)
 }
 
+// The headroom is a share of the capacity, so an empty node on a nearly full disk would otherwise refuse all moves.
+func TestCapacityExcludesOtherFiles(t *testing.T) {
+	t.Parallel()
+	service := startCluster(t, 1, nil).sites[1].getService(1)
+	waitUntil(t, "all the capacity of an empty node is available", func() bool {
+		requireError(t, service.MeasureSpace(), nil)
+		status := service.GetStatus()
+		return status.CapacityBytes > 0 && status.AvailableBytes >= status.CapacityBytes/100*99
+	})
+}
+
 func TestCopySlicesConcatenatesSources(t *testing.T) {
 	t.Parallel()
-	site := startCluster(t, 1, nil).sites[1]
+	site := startCluster(t, 1, func(config *ServiceConfig) { config.CapacityBytes = 100 << 20 }).sites[1]
 	stored := site.putExtents(2, 3<<20)
 	sources := []*pb.Slice{stored[1].getSlice(70_000, 2<<20), stored[0].getSlice(3<<20-1, 1), stored[1].getSlice(5, 100)}
 	content := slices.Concat(stored[1].data[70_000:][:2<<20], stored[0].data[3<<20-1:], stored[1].data[5:105])

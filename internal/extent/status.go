@@ -48,7 +48,7 @@ type counters struct {
 func (service *Service) GetStatus() Status {
 	state, counters := service.store.GetState(), &service.counters
 	return Status{
-		CapacityBytes:     service.space.capacityBytes,
+		CapacityBytes:     service.space.usableBytes.Load(),
 		AvailableBytes:    service.space.availableBytes.Load(),
 		ReplicaBytes:      state.ReplicaBytes,
 		ReplicaCount:      state.ReplicaCount,

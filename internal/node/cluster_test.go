@@ -232,7 +232,7 @@ func TestCapacityAndMetrics(t *testing.T) {
 	c.WaitUntil("three nodes with three replicas have the capacity of one", func() bool {
 		capacity, err := c.Admin.GetCapacity(t.Context(), 1)
 		nodeBytes := getNodeStatus(t, c, 1).CapacityBytes
-		return err == nil && nodeBytes > 0 && capacity.TotalBytes == nodeBytes/3*3
+		return err == nil && capacity.TotalBytes > nodeBytes/10*9 && capacity.TotalBytes < nodeBytes/10*11
 	})
 	response := httptest.NewRecorder()
 	c.GetNode(1).NewMetricsHandler().ServeHTTP(response, httptest.NewRequest("GET", "/metrics", nil))
