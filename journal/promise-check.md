@@ -1,7 +1,7 @@
 # Independent promise check
 
-Three checks on a shared 32-core VM, each by a model that wrote neither the product nor the checker: the
-[overload and idle check](#overload-and-idle-check), and before it the [release check](#release-check) and the [first check](#first-check).
+Four checks on a shared 32-core VM, each by a model that did not write the file system: the [check of all profiles](#check-of-all-profiles), and before it the
+[overload and idle check](#overload-and-idle-check), the [release check](#release-check) and the [first check](#first-check).
 
 ## Promises and their checks
 
@@ -33,6 +33,7 @@ Three checks on a shared 32-core VM, each by a model that wrote neither the prod
 | A cut strands a bounded number of fragments | guarantees | `TestCutWithHandoffs*`, `TestLinksOfASiteShareOneReleaseWindow`, `bench split-ownership` |
 | Rename is atomic, and directories form no cycle | P5 | Rule `atomic_name`; client `replace`; sim and `fsck` (cycles) |
 | Locks exclude each other, and end with their holder | posix | Rule `lock` |
+| A seal is atomic and loses no write; a sealed tree never changes; a copy is readable in a cut | sealing | Rules `seal_atomic`, `append_once`, `sealed_content`, `read_only`, `sealed_copy`; sim |
 | No ping-pong; no pointer storm | F1, F2 | `TestContendedFilesStayUntilOneSiteStops`, `TestStalePointersAreRepairedInBulk`, and their benchmarks |
 | Clocks may drift by 2% and jump | guarantees | Sim; jumps also by the fault `clock-jump` |
 | POSIX calls; roles, revocation and root squash | posix, security | `TestFileSemantics*`, `test/security_test.go`; without faults |
@@ -45,6 +46,52 @@ Three checks on a shared 32-core VM, each by a model that wrote neither the prod
 processes; the size in the brief (1 billion files, shots of 2 TB). **No history of the release check has:** `mmap`, `--cached-reads`,
 root squash, changes of membership, full or corrupt disks, power cuts, packet loss, more than three nodes per site, files above 290 MiB,
 or more than one machine. No test in the repository reads through a full block cache under faults.
+
+## Check of all profiles
+
+It followed the work on mappings, asynchronous calls, locks, placement and sealing. Its author wrote the `sealing` profile and the dashboard's count of seals, and no other part of the
+product or the checker. Every run had all seven profiles, 150 clients and each fault once, on tmpfs, with at most two at a time and load averages of 25 to 135.
+The 8 runs took 40 minutes in all and recorded 1,919,483 operations. **4 failed, and one had a wrong answer.** No saved write was lost, no rule of
+sealing was broken, and `fsck` found no damage.
+
+| Commit | Seed | Flags | Seconds | Operations | Longest refusal, s | Verdict |
+|---|---|---|---|---|---|---|
+| 7ce6afd | 4100101 | none | 228 | 179,288 | 4.08 | **Failed:** `progress`, one append of 10.6 s |
+| 7ce6afd | 4100102 | `--overlap` | 250 | 206,301 | 4.47 | Valid |
+| 7ce6afd | 4100201 | none | 210 | 189,479 | 4.10 | Valid |
+| 7ce6afd | 4100301 | `--overlap --rtt 40ms` | 581 | 300,799 | 4.11 | **Failed:** `refusal`, one `EIO`; `complete`, one search |
+| eb4ed10 | 4100202 | `--rtt 20ms` | 422 | 258,165 | 4.09 | **Failed:** `complete`, two searches, of which one hid a **stale end of file** |
+| b37bdaa | 4100203 | none | 210 | 174,732 | 4.09 | **Failed:** `progress`, one append of 19.8 s |
+| b37bdaa | 4100302 | `--overlap` | 250 | 208,561 | 4.11 | Valid |
+| 0279e0a | 4100303 | `--overlap --rtt 10ms` | 240 | 402,158 | 4.11 | Valid |
+
+Seed 4100204 was interrupted early to free the machine, and is not counted. Only seed 4100202 ran twice, the second time on the fix of its finding.
+
+### Wrong answer: `sendfile` ended at an old size (seed 4100202, fixed in 0279e0a)
+
+A thread extended a file from 72 to 112 blocks with io_uring, and synced it. 115 ms later its `sendfile` returned the new blocks up to 72, and then 0.
+Other mounts read 112. A `splice` past the end had overlapped the write on that mount. An asynchronous write that begins while the kernel's size is the marker
+does not count as extending, so the kernel never raises the size for it, and the `splice` had lowered it meanwhile. The mount assumed that each write raises it.
+`TestSendfileSeesAnAsynchronousExtensionThatBeganAtTheMarker` reproduces it.
+
+**The checker reported this only as `complete`,** because its search ran out of time among the refused writes. Without the unread ones, the file's history is illegal
+with that read and linearizable without it. A timed-out search must therefore be examined, never dismissed.
+
+### Wrong error: `EIO` from `sendfile` (seed 4100301, open)
+
+The call began 0.1 s after the end of its mount's isolation. It returned the right bytes of the whole file, and then `EIO` instead of the end of the file or `EHOSTUNREACH`.
+The mount's log has a refused READ of that file during the call, so the kernel probably reported that page's failure. Not reproduced.
+
+### Latency: appends of 10.6 and 19.8 s (seeds 4100101 and 4100203, open)
+
+Both were on a file that all mounts append to, and succeeded. In the first, all calls on the file stalled for 6.3 s after three mounts were killed, which suggests two
+leases in turn. The isolation of three mounts then cost a third. The second spanned a site's restart and such an isolation. For 12.5 s another append of its mount was also waiting,
+and appends that other mounts began later returned before both. Single runs only show that this happens; 4 to 8 s were common on that file then.
+
+### Two searches timed out on linearizable histories (seeds 4100202 and 4100301, a limit of the checker)
+
+One file had a dozen reads that waited 7 s together, and the other a dozen concurrent mutations. Fixing the instants of 1 and of 13 mutations by hand, within their calls,
+only removes linearizations, and the search then found one for each. The second also needed a refused truncation that had taken effect. The checker is unchanged.
 
 ## Overload and idle check
 
