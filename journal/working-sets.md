@@ -72,3 +72,6 @@ Single runs at 150 ms, on a shared machine. "Recorded" means that the owner's si
 | The same, 8 threads | 0.21 | 6.33 | 2.88 | 1.51 | 0.20 |
 
 The recorded cache first took 3.35 s, because its set was never stored: the compilers had used up a limit of 16 sets per burst. The limit is now in bytes.
+
+During the unseen database and cache, another mount's 124 small remote reads took 161 ms in the median, 167 ms at p90 and at most 182 ms,
+against 153, 155 and 157 ms on an idle link. The machine's load average was about 100.
