@@ -51,7 +51,7 @@ or more than one machine. No test in the repository reads through a full block c
 
 It followed the work on mappings, asynchronous calls, locks, placement and sealing. Its author wrote the `sealing` profile and the dashboard's count of seals, and no other part of the
 product or the checker. Every run had all seven profiles, 150 clients and each fault once, on tmpfs, with at most two at a time and load averages of 25 to 135.
-The 8 runs took 40 minutes in all and recorded 1,919,483 operations. **4 failed, and one had a wrong answer.** No saved write was lost, no rule of
+The 9 runs took 43 minutes in all and recorded 2,223,180 operations. **4 failed, and one had a wrong answer.** No saved write was lost, no rule of
 sealing was broken, and `fsck` found no damage.
 
 | Commit | Seed | Flags | Seconds | Operations | Longest refusal, s | Verdict |
@@ -64,6 +64,7 @@ sealing was broken, and `fsck` found no damage.
 | b37bdaa | 4100203 | none | 210 | 174,732 | 4.09 | **Failed:** `progress`, one append of 19.8 s |
 | b37bdaa | 4100302 | `--overlap` | 250 | 208,561 | 4.11 | Valid |
 | 0279e0a | 4100303 | `--overlap --rtt 10ms` | 240 | 402,158 | 4.11 | Valid |
+| 0279e0a | 4100202 | `--rtt 20ms` | 186 | 303,697 | 4.09 | Valid |
 
 Seed 4100204 was interrupted early to free the machine, and is not counted. Only seed 4100202 ran twice, the second time on the fix of its finding.
 
