@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/volume"
 )
 
@@ -338,6 +339,7 @@ func TestPagesAreRefusedInACut(t *testing.T) {
 	}
 	reader.Wait()
 	mount.callDaemon("SetCutOff", false)
+	time.Sleep(kernelcache.ReplyMargin) // Until then, the thread's next fault can count as a repetition of the refused one.
 	data, err = readMapping(lastBytes)
 	expectBytes(t, "the mapping", data, err, "bbb")
 }
