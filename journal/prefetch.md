@@ -51,8 +51,8 @@ waste bound avoids: until about 40% is read, the reader cannot be told from one 
 |---|---|---|---|
 | `tiles`: 1,097 MB for 71 MB read | Credit and the "sequential" verdict survived from the previous workload | A pause of 1 s forfeits both | 121 MB |
 | `scatter`: 24.1 s | The first file of each batch came without its content, so 2% of opens missed | Fetch it | 6.9 s |
-| `heads`: 284 MB for 68 MB read | The mount's read-ahead, twice the bytes read, was not charged | Charge it, and reduce it to 1.5 times | see `docs/benchmarks.md` |
-| `flat`: unfinished after 100 s | 27 KB of credit per 150 ms stall; then 250 MB of inline content thrashed a 128 MB cache per shard | Small files earn 512 KiB per open for their own directory; one cache budget per node | see `docs/benchmarks.md` |
+| `heads`: 284 MB for 68 MB read | The mount's read-ahead, twice the bytes read, was not charged | Charge it, and reduce it to 1.5 times | see `earlier-figures.md` |
+| `flat`: unfinished after 100 s | 27 KB of credit per 150 ms stall; then 250 MB of inline content thrashed a 128 MB cache per shard | Small files earn 512 KiB per open for their own directory; one cache budget per node | see `earlier-figures.md` |
 
 ## Later changes
 Old and new ran alternately with new seeds. The machine was shared, at load averages of 50 to 200, unless a row says idle.

@@ -1,0 +1,254 @@
+# Earlier figures
+
+These figures are for commits up to `b8319d9`. [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+
+Each target stands beside its roofline, the best peer and `baseline` (`60217f8`), the first commit that did
+the whole job. [scale.md](../docs/scale.md) has the figures for many clients and nodes.
+
+## Method
+
+- Figures are for commit `db84fa4` with default settings and TLS, unless a section names another.
+- The machine is an otherwise idle VM with 32 AMD EPYC cores, 128 GiB, Linux 7.3 and one ext4 virtual
+  disk. All nodes, mounts and replicas share those cores and that disk. A **shared** VM is of the same kind,
+  with other work on it.
+- The WAN is the [simulator](../docs/simulator.md)'s emulator, at 150 ms and 1 Gbit/s unless stated. It has no
+  packet loss or slow start. No figure here is from a real WAN.
+- The workloads are [shotbench](../cmd/shotbench/README.md)'s: 16 threads and a shot of 5,002 files and
+  about 670 MB. Every byte read is verified. A cold read has empty caches at the reader and warm ones at the owner.
+- `6.31 (6.12–6.35)` is the median and the range of three runs, each with another seed. In the sections, a figure
+  without a range is one run. None was discarded. The first run on a new VM is often the slowest.
+- † marks a figure from the [peers across the WAN](../docs/benchmarks.md#peers-across-the-wan), which did not run beside roamfs.
+
+## Summary
+
+Each row is for the commit of its section.
+
+| Work | Target | Roofline | Best peer | `baseline` | roamfs | Result |
+|---|---|---|---|---|---|---|
+| Cold remote `read` | 1.25x the roofline; 1.1 WAN bytes per byte | 5.97 s | 201 s†; 62 s† after a listing | 7.81 s | 6.28 s, 1.05x; 1.01 | met |
+| The same at 40 ms, at 100 Mbit/s, and ten times larger | the same | 5.5, 53.8, 54.6 s | not run | not run | 1.02x, 1.04x, 1.02x; at most 1.05 | met |
+| One thread reads 5,000 of 100,000 remote tiny files | 10 s | 0.64 s | not run | 23.6 s | 5.1 s | met |
+| Second mount at the new site | 1.2x a local cold read; no file bytes on the WAN | 1x | as slow as the first† | 0.89x | 1.00x; under 50 kB | met |
+| A tenth of the directories, or 3% of each large file | WAN bytes within 3x the bytes read + 64 MiB | 1x | not run | 108% to 733% of the limit | 44% to 80% of the limit | met |
+| Reads after the move | p99 within 1.1x of a shot born there | 1x | not comparable | 0.86x (`read`), 1.15x (`hot`) | 0.92x, 0.70x | met |
+| Saves after the move | the same | 1x | 485 ms† per save | 1.02x | 1.03x | met; **missed** in one run (1.17x) |
+| Other work beside a move | p99 within 1.5x of idle; remote read in 170 ms | 1x; 150 ms | not run | not run | saves 1.3x, reads 1.65x and 1.9x; 164 ms | met for saves and the remote read; **missed** for local reads (up to 1.93x) |
+| `hot` | 2x the stale-cache peer | 160,000/s | 83,000/s with stale caches; 27,000/s by default | 210,000/s | 141,000/s, 1.7x | **missed** |
+| Local cold `read` | 2x the best peer | 0.16 s | 1.38 s | 0.74 s | 0.44 s, 3.2x | met |
+| Local `generate`, durable on close | the same | 0.7 s | 8.37 s | 2.87 s | 2.64 s, 3.2x | met |
+| Local `save` | the same | 0.6 ms each | 989/s without fsync | 1,582/s | 2,097/s, 2.1x | met |
+| `stream` write | 2x the best peer, or 80% of the roofline | 1,030 MiB/s | 498 MiB/s | 725 MiB/s | 786 MiB/s, 1.6x, 76% | **missed** |
+| `stream` read | the same | up to 1,715 MiB/s | 819 MiB/s | 906 MiB/s | 1,286 MiB/s, 1.6x, 75% | **missed** |
+| 500 writers and 100 readers in one directory | creates within 2x of the rate without readers | 1x | not run | not run | 1.23x | met |
+| A node is killed at peak load | no error; longest stall 1.5 s | not computed | not run | not run | no error; at worst 0.81 s | met |
+| `ping-pong` | migration under 1% of the link | 0% | not run | not run | under 0.001% | met |
+| `pointer-storm` | repair in 5 s and 10,000 messages; unrelated p99 within 2x | not computed | not run | not run | 2.9 s, 1,525; 1.2x and 1.3x | met; **missed** in one run (2.08x) |
+| `split-ownership` | one owner each; 90% usable; all serve 2 s after the heal | not computed | not run | not run | one owner; at least 92.3%; at most 1.3 s | met |
+
+## Rooflines
+
+They were measured earlier than the figures above, on VMs of the same kind.
+
+| Work | Limit | Source |
+|---|---|---|
+| Remote cold read | bytes / bandwidth + 4 RTT | The round trips are an allowance for the path walk, so a shallow tree can come in just under it. |
+| `hot` | 160,000 (128,000–193,000)/s | A minimal FUSE server with direct handles and all files in memory ([journal](direct-reads.md)). The page cache, which `baseline` uses, can exceed it. |
+| Local cold `read` | 0.16 (0.13–0.17) s | The same server. |
+| `stream` read | 1,419 (1,384–1,715) MiB/s | The same server. The summary uses its best run. |
+| `generate`, `stream` write | about 1,030 MiB/s | The disk takes 3,027 to 3,169 MiB/s, and holds all three replicas ([journal](write-path.md)). |
+| `save` | 0.6 ms each | Two serial fsyncs. One thread takes 4 ms, so the disk is not the limit ([journal](commit-latency.md)). |
+
+## Handover
+
+    roamfs bench handover --seed 141 [--program BASELINE]      # also seeds 142 and 143
+
+Commit `101d2a8`, with six sites. Vancouver writes the shot and Tokyo takes it over. The two commits ran alternately.
+
+| Phase | `baseline` | roamfs |
+|---|---|---|
+| Cold `read` at Tokyo, s | 7.81 (7.57–8.21) | 6.28 (6.17–6.60) |
+| The same, over the roofline | 1.31 (1.24–1.38) | 1.05 (1.01–1.11) |
+| WAN bytes per byte read | 1.00 | 1.01 |
+| Cold `read` on a second mount, s | 0.61 (0.57–1.04) | 0.41 (0.37–0.43) |
+| The same, over a local cold `read` | 0.89 (0.88–1.07) | 1.00 in each run |
+| WAN traffic meanwhile, kB | under 50 | under 50 |
+| First read until Tokyo owns every byte, s | 19.8 (19.3–19.9) | 19.7 (18.5–19.9) |
+| Warm `read`, over that of a shot born there | 0.93 (0.88–0.94) | 1.01 (0.95–1.10) |
+| `hot` after the move, thousands/s | 198 (146–205) | 135 (129–137) |
+| `save` after the move, per second | 1,561 (1,132–1,667) | 1,923 (1,781–2,016) |
+| p99 over a shot born there: warm `read` | 0.86 (0.83–0.90) | 0.92 (0.90–1.02) |
+| `hot` | 1.15 (1.02–1.19) | 0.70 (0.66–0.82) |
+| `save` | 1.02 (0.92–1.15) | 1.03 (0.97–1.17) |
+
+## Other links and sizes
+
+    roamfs sim up --detach --sites 2
+    roamfs sim link vancouver tokyo --rtt 40ms --mbit 1000
+    shotbench generate .roamfs-sim/mnt/vancouver-1/shot --seed 51 --files 5000
+    shotbench read .roamfs-sim/mnt/tokyo-1/shot --seed 51 --files 5000
+    roamfs sim status --json      # before and after the read, for the link's bytes
+
+The 40 ms runs overlapped the large shot's run. The three at 100 Mbit/s ran at once, beside `bench shapes`.
+
+| Link and shot | Cold `read`, s | Roofline, s | Ratio | WAN bytes per byte |
+|---|---|---|---|---|
+| 40 ms, 1 Gbit/s | 5.59 (5.51–5.65) | 5.44–5.54 | 1.01–1.02 | 1.01 |
+| 150 ms, 100 Mbit/s | 56.1 (55.7–57.0) | 53.4–54.4 | 1.04–1.05 | 1.04–1.05 |
+| 150 ms, 1 Gbit/s; 62,002 files, 6.75 GB | 55.6 | 54.6 | 1.02 | 1.005 |
+
+## Other shapes
+
+    roamfs bench shapes --seed 51 [--program BASELINE]
+
+One cold remote read each. `bench shapes --help` describes the cases. The prefetcher was tuned on these
+shapes, with other seeds. The first cases of roamfs shared the VM with three other clusters; `baseline` ran alone.
+
+| Case | Roofline, s | `baseline`, s | roamfs, s | Read, MB | `baseline` WAN, MB | roamfs WAN, MB | Limit, MB |
+|---|---|---|---|---|---|---|---|
+| `scatter`: 5,000 of 100,000 tiny files | 0.64 | 23.56 | 5.14 (4.96–5.16) | 4.9 | 104 | 110 | |
+| `tenth` of the directories | 1.21 | 2.48 | 2.06 | 76.2 | 362 | 237 | 296 |
+| `heads`: the first 3% of each file | 1.15 | 2.10 | 2.03 | 69.2 | 297 | 205 | 275 |
+| `tiles`: a random 3% of each file | 1.10 | 14.18 | 14.46 | 62.2 | 1,858 | 111 | 254 |
+| `deep` tree | 7.40 | 11.29 | 7.64 | 850 | 858 | 853 | |
+| `wide` tree | 7.47 | 7.88 | 8.03 | 859 | 863 | 864 | |
+| `flat`: 20,000 files in one directory | 4.89 | not run | 5.75 | 536 | not run | 554 | |
+| `frames` in order | 6.48 | 6.37 | 6.37 | 735 | 737 | 737 | |
+| One `huge` file | 9.19 | 9.11 | 9.13 | 1,074 | 1,077 | 1,077 | |
+| `mmap` | 6.78 | 7.64 | 7.37 | 773 | 776 | 776 | |
+| A library that is `published` to while all sites read it | 0.61 | 26.74 | 4.05 | 1.5 | 2,722 | 31 | |
+
+`scatter` is for `1218a30`, alone on the VM, with seeds 81 to 83. It gets its time by fetching the whole library. That design
+needs about 3.6 s: five round trips to recognise the pattern, 0.9 s of the link, and 2 s for one thread's FUSE requests.
+Nodes that have other work throttle the transfer. With the throttle always on, at `905078b`, it took 6.74 (5.57–6.91) s
+([journal](prefetch.md)).
+
+Random tiles cannot be predicted, so each costs a round trip.
+
+## Local work beside the peers
+
+All six ran in turn on one VM, three times, each with new servers. roamfs ran as
+`sim up --sites 2 --mounts-per-site 2`. After one unmeasured second of `save`, one mount ran the first
+three rows, and a second mount the others. `save` and `hot` had `--duration 3s`. No step had an error.
+
+| `shotbench` | JuiceFS | JuiceFS, one-hour caches | SeaweedFS | CephFS | `baseline` | roamfs |
+|---|---|---|---|---|---|---|
+| `generate`, s | 14.3 (12.8–14.9) | 12.7 (11.3–14.6) | 15.2 (15.0–15.6) | 8.37 (7.81–8.88) | 2.87 (2.86–3.11) | 2.64 (2.62–2.67) |
+| `save`, per second | 625 (605–663) | 653 (580–747) | 989 (903–994) | 472 (461–514) | 1,582 (1,563–1,587) | 2,097 (2,003–2,101) |
+| `stream`, MiB/s | 456 (425–469) | 436 (414–501) | 498 (357–549) | 301 (281–315) | 725 (658–750) | 786 (710–838) |
+| Cold `read`, s | 1.38 (1.35–1.56) | 1.38 (1.32–1.51) | 2.65 (2.24–3.55) | 6.19 (5.53–6.80) | 0.74 (0.73–0.76) | 0.44 (0.40–0.68) |
+| Warm `read`, s | 0.26 (0.24–0.30) | 0.11 (0.10–0.12) | 2.47 (2.33–2.80) | 2.24 (1.99–2.27) | 0.07 (0.07–0.08) | 0.10 (0.09–0.12) |
+| `hot`, thousands/s | 27 (24–28) | 83 (76–86) | 6.8 (6.6–7.0) | 2.2 (2.1–2.4) | 210 (210–217) | 141 (138–159) |
+| `stream --read`, MiB/s | 819 (777–824) | 800 (348–890) | 469 (327–513) | 354 (338–406) | 906 (871–941) | 1,286 (1,237–1,462) |
+
+In the same rounds, `stream` directly on ext4 wrote 1,307 (1,241–1,344) MiB/s. Three at once, as for three
+replicas, wrote 741 to 843 MiB/s each.
+
+The same steps at `101d2a8`, without the peers:
+
+| `generate`, s | `save`/s | `stream`, MiB/s | Cold `read`, s | `hot`, thousands/s | `stream --read`, MiB/s |
+|---|---|---|---|---|---|
+| 2.58 (2.52–2.73) | 2,060 (1,707–2,211) | 773 (767–811) | 0.41 (0.39–0.45) | 145 (118–155) | 1,200 (1,080–1,233) |
+
+**Warm reads are slower than at `baseline`.** It served `read` from the kernel's page cache, where a read
+that races with a change of the file's size can return zeros. Default mounts bypass that cache.
+`mount --cached-reads` restores its speed, and that race ([journal](kernel-cache.md)). With it, `hot` did
+264 (248–301) thousand a second at `c2a8c60`.
+
+| System | Servers | Copies | Servers sync a save |
+|---|---|---|---|
+| JuiceFS 1.4.1 | Redis 7.0.15 with `appendfsync always`, MinIO with one drive | 1 | yes |
+| SeaweedFS 4.18 | 1 master, 3 volume servers with replication 002, 1 filer on LevelDB | 3 of data, 1 of metadata | no |
+| CephFS 16.2.15, `ceph-fuse` | 1 monitor, 1 MDS, 3 BlueStore OSDs on sparse files | 3 | yes |
+| roamfs | 3 nodes, 16 shards | 3 | yes |
+
+Mount options are the defaults. "One-hour caches" sets JuiceFS's attribute, entry, directory entry, negative entry and
+open caches to `1h`, with `--buffer-size 1024`. It then returned stale results in every round of `shotbench coherence`.
+
+## Standard programs
+
+    roamfs bench tools find ls git move rm --sites 2 --seed 21
+    roamfs bench tools cp tar --sites 2 --seed 21
+
+100,000 files of up to 16 KiB in 1,000 leaf directories. Both commands ran at once on a **shared** VM, at a load
+average of 25 to 144. At the remote site, only `find` starts with a cold site cache.
+
+| Seconds | `find` | `ls -lR` | `git status` | `roamfs move --wait` | `cp -a` | `tar x` | `rm -r` |
+|---|---|---|---|---|---|---|---|
+| At the owner's site | 1.8 | 8.0 | 2.4 | 12.1 | 434 | 414 | 268 |
+| Remote | 1.0 | 7.8 | 2.1 | 16.0 | 475 | 415 | 296 |
+
+One thread's durable changes took 3 to 5 ms for each file there, at either site ([journal](remote-tools.md)).
+
+## Contention and faults
+
+`shared-directory` is for `905078b` with seeds 61 to 63, `node-kill` for `101d2a8`, and `move-interference` for `1218a30` with seeds 91 to 93.
+
+| `roamfs bench` | Figure | Measured |
+|---|---|---|
+| `shared-directory` | Creates a second, alone and with 100 readers | 4,131 (3,817–4,766) and 3,698 (3,360–3,738) |
+| | Local readers' median and p99, ms | 15 (14–17) and 58 (55–88) |
+| | Remote readers' median and p99, ms | 642 (641–647) and 921 (914–923) |
+| `node-kill` | Longest operation in each of three kills, ms; no error | 713 (651–807) |
+| `move-interference` | p99 over idle: saves at the source | 1.27 (1.16–1.46) |
+| | Saves at the destination | 1.35 (1.30–1.48) |
+| | Reads at the source | **1.90** (1.55–1.93) |
+| | Reads at the destination | **1.65** (1.31–1.72) |
+| | p99 of a small remote read, ms (idle: 154) | 164 (164–168) |
+
+The shared directory gets no lease as a whole, so each new name costs a remote reader a round trip. A reader's operation resolves two
+([journal](path-leases.md)).
+
+The moves averaged 599 to 639 Mbit/s, including their start and
+their end. Both sites share the machine's disk and cores. The local reads are cached, and their p99 rises from about 1.2 to 1.9 ms.
+During the same moves, the p99 of that workload rose 1.52x (1.16–1.62) on plain ext4, and 1.52x (1.21–1.52) on an unrelated cluster.
+
+## Failure scenarios
+
+### `roamfs bench ping-pong`
+
+Two sites read and save the same 50,000 files, at once and in turns of 1 to 60 s. One run at `101d2a8`, on 10 cores of a
+**shared** VM ([journal](placement.md)).
+
+| Over 120 s | Default, settled | Move on every access |
+|---|---|---|
+| Handoffs | 2 | 112,791 |
+| Migration's share of the link (required: under 1%) | under 0.001% | 6.7% |
+| All traffic | 5.0% | 18.7% |
+| Median latency while both sites work at once | 0.6 and 0.7 ms | 41 and 62 ms |
+| Refused or wrong operations | 0 | 0 |
+| The remaining site owns everything after | 20 to 98 s, by turn length | |
+
+With the default policy, both sites completed all their operations. In the 120 s before it settled, migration used 3.0% of the link.
+
+### `roamfs bench pointer-storm`
+
+201,003 pointers go stale behind a partition, which heals under load. Three runs at `101d2a8`
+([journal](pointer-repair.md)).
+
+| Required | Measured | Result |
+|---|---|---|
+| No `ENOENT` or wrong answer | none | met |
+| At most two extra round trips | at most two extra one-way hops | met |
+| Under 10,000 WAN messages repair all, within 5 s | 1,525 (1,319–1,783) in 2.87 s (2.85–2.91) | met |
+| p99 of unrelated traffic within 2x | 1.21x (1.05–**2.08**) at Tokyo, 1.27x (1.02–1.87) at London | **missed** in one run |
+
+The repair needs spare CPU time. With all sites on 6 cores of a shared VM (`a44a230`), it took 5.3 to 8.6 s, and that p99 rose up to 40x.
+
+### `roamfs bench split-ownership`
+
+A cut hits at least 3,000 handoffs. Commit `101d2a8` ([journal](release-window.md)).
+
+| Round | Handoffs in flight | Usable (required: 90%) | Slowest refusal, s (5) | All serve after the heal, s (2) |
+|---|---|---|---|---|
+| `link`: one link down | 4,376 | all, through the relay | none | 0.50 |
+| `site`: the destination is cut off | 4,384 | 94.1% | 3.2 | 1.09 |
+| `sources`: the same with five sources | 5,018 | 97.2% | 3.4 | 1.03 |
+| `destinations`: the source of five is cut off | 4,988 | 97.8% | 3.4 | 1.03 |
+| `staging` | 3,067 held | all | 3.0 | 1.01 |
+| `staged` | 3,067 held | all | 2.0 | 0.82 |
+| `recalling` | 4,018 held of 52,550 | all | 3.1 | 1.08 |
+| `released` | 3,950 held of 51,495 | 92.3% | 3.1 | 1.30 |
+| `installed` | 3,644 held of 51,557 | all | 3.1 | 1.09 |
+
+In every round, `fsck` found exactly one owner for each fragment during the cut and after it, and no write was lost.
+The usable share depends on the moment of the cut: three more runs of `sources` had 96.4 to 97.0%.
