@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/admin"
@@ -25,12 +27,12 @@ const (
 	minSplitSiteCount = 3
 	// splitDirectoryCount is the number of directories of a set, so that every shard has some.
 	splitDirectoryCount = 64
-	// maxProbeCount bounds the files that are probed at once, each from both sides.
-	maxProbeCount    = 1024
+	// probesPerCore bounds the files that are probed at once, each from both sides. The nodes need the same cores.
+	probesPerCore    = 32
 	refusalLimit     = 5 * time.Second
 	minUsablePercent = 90
-	// refusalRetryInterval is the pause before a refused file is tried again after the heal.
-	refusalRetryInterval = 50 * time.Millisecond
+	// After the heal, refused files are tried again at retryRatePerCore per second.
+	retryRatePerCore = 500
 )
 
 // SplitOwnershipOptions configures RunSplitOwnership.
@@ -257,7 +259,7 @@ func (r *splitRun) probeDuringCut(ctx context.Context) (unusable []setFile) {
 		}
 		return err
 	}
-	r.probeFiles(r.files, maxProbeCount, func(file setFile, side *client.Client, slot int) error {
+	r.probeFiles(r.files, probesPerCore*runtime.GOMAXPROCS(0), func(file setFile, side *client.Client, slot int) error {
 		if err := timeRefusal(func() error { return file.set.writeFile(ctx, side, file.index, slot) }); err != nil {
 			return err
 		}
@@ -291,10 +293,12 @@ func (r *splitRun) measureRecovery(ctx context.Context, files []setFile) (err er
 	if err := r.simulation.HealNetwork(); err != nil {
 		return err
 	}
+	retryRate := retryRatePerCore * runtime.GOMAXPROCS(0)
+	retries := rate.NewLimiter(rate.Limit(retryRate), retryRate/10)
 	r.probeFiles(files, len(files)+1, func(file setFile, side *client.Client, _ int) error {
 		for {
 			_, err := side.Stat(ctx, file.set.getFilePath(file.index))
-			if !errors.Is(err, syscall.EHOSTUNREACH) || time.Since(healTime) > statusTimeout || !sleepUntil(ctx, time.Now().Add(refusalRetryInterval)) {
+			if !errors.Is(err, syscall.EHOSTUNREACH) || time.Since(healTime) > statusTimeout || retries.Wait(ctx) != nil {
 				return err
 			}
 		}
@@ -316,7 +320,7 @@ func (r *splitRun) finishMoves(ctx context.Context) error {
 	if err := moves.Wait(); err != nil {
 		return err
 	}
-	r.probeFiles(r.files, maxProbeCount, func(file setFile, side *client.Client, _ int) error {
+	r.probeFiles(r.files, probesPerCore*runtime.GOMAXPROCS(0), func(file setFile, side *client.Client, _ int) error {
 		return file.set.readFile(ctx, side, file.index)
 	}, func(_ setFile, results []error) {
 		for _, err := range results {
