@@ -145,7 +145,7 @@ failed as unreachable 3.94 to 4.08 s after a site was isolated.
 Idle, a link carries 6.5 kB/s of probes each way. Six sites of three nodes and their emulator, all in one
 process, used 0.63 cores; the shares of nodes and emulator were not separated.
 
-## Open: sessions close repeatedly on two cores
+## Sessions close repeatedly on two saturated cores
 With 18 nodes on 2 cores, `bench split-ownership --handoffs 64 --rounds destinations` logs hundreds of route changes. A session that is silent for 1.5 s closes, and
 its successor needs 19 TLS handshakes, which probably starve the next one. The command failed in 3 of 4 runs at b1f9a58, and in 2 of 4 at 101d2a8, with refusals after
 6.1 and 6.6 s. Closing after 3 s shortened the recovery from 7 to 54 s down to 6 to 8 s, but 3 of 4 runs still had a late refusal, so it was not kept.
@@ -153,6 +153,9 @@ its successor needs 19 TLS handshakes, which probably starve the next one. The c
 The guess about handshakes is probably wrong: in a profile of a failing run they took 3.5% of the samples, and the kernel 43%. The two cores are saturated,
 and the emulator is one of 26 processes that compete for them, so its delay looks like silence on all links. With the emulator at a higher priority, three
 runs logged 249 to 356 route changes instead of 438 to 1,627, but all still failed. These runs shared their cores with other work, at load averages of 100 to 200.
+
+The scenario itself saturated them, with 2,048 concurrent calls and a retry of each refused one every 50 ms. On an idle machine of two cores, three rounds
+failed. With 64 files at a time and 1,000 retries per second, those rounds passed in five runs of five. A sixth shared its machine with another simulation, and timed out.
 
 ## Sessions closed on slow links
 A steady link of 2 Mbit/s closed nothing. A drop from 1,000 to 2 Mbit/s under 32 reads of 1 MiB did, and the cause was never the session's own

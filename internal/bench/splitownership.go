@@ -31,8 +31,11 @@ const (
 	probesPerCore    = 32
 	refusalLimit     = 5 * time.Second
 	minUsablePercent = 90
-	// After the heal, refused files are tried again at retryRatePerCore per second.
-	retryRatePerCore = 500
+	// refusalRetryInterval is the pause before a refused file is tried again after the heal. Below minUnlimitedCoreCount
+	// those attempts would starve the nodes, so they are limited to limitedRetryRate per second.
+	refusalRetryInterval  = 50 * time.Millisecond
+	minUnlimitedCoreCount = 8
+	limitedRetryRate      = 1000
 )
 
 // SplitOwnershipOptions configures RunSplitOwnership.
@@ -293,12 +296,14 @@ func (r *splitRun) measureRecovery(ctx context.Context, files []setFile) (err er
 	if err := r.simulation.HealNetwork(); err != nil {
 		return err
 	}
-	retryRate := retryRatePerCore * runtime.GOMAXPROCS(0)
-	retries := rate.NewLimiter(rate.Limit(retryRate), retryRate/10)
+	retries := rate.NewLimiter(rate.Inf, limitedRetryRate/10)
+	if runtime.GOMAXPROCS(0) < minUnlimitedCoreCount {
+		retries.SetLimit(limitedRetryRate)
+	}
 	r.probeFiles(files, len(files)+1, func(file setFile, side *client.Client, _ int) error {
 		for {
 			_, err := side.Stat(ctx, file.set.getFilePath(file.index))
-			if !errors.Is(err, syscall.EHOSTUNREACH) || time.Since(healTime) > statusTimeout || retries.Wait(ctx) != nil {
+			if !errors.Is(err, syscall.EHOSTUNREACH) || time.Since(healTime) > statusTimeout || !sleepUntil(ctx, time.Now().Add(refusalRetryInterval)) || retries.Wait(ctx) != nil {
 				return err
 			}
 		}
