@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/pb"
-	"github.com/guhl-pictures/roamfs/internal/permission"
-	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // Stat describes the file at path. FileInfo.Sys returns an *Inode.

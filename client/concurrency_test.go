@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/client"
-	"github.com/guhl-pictures/roamfs/internal/sim/wan"
-	"github.com/guhl-pictures/roamfs/internal/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/wan"
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 )
 
 func TestContention(t *testing.T) {

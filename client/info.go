@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
 // Inode is the result of FileInfo.Sys.

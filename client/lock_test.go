@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/client"
-	"github.com/guhl-pictures/roamfs/internal/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 )
 
 func TestTruncateFailsForGoodAfterALostLock(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/client"
-	"github.com/guhl-pictures/roamfs/internal/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 )
 
 // describeResult reduces a result to what the client and the kernel must agree on.

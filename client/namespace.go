@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/guhl-pictures/roamfs/internal/permission"
-	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 )
 
 // maxConcurrentRemovals bounds the files of one directory that RemoveAll unlinks at a time.

@@ -8,9 +8,9 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/guhl-pictures/roamfs/internal/clock"
-	"github.com/guhl-pictures/roamfs/internal/permission"
-	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 )
 
 // maxReadFileSize turns ReadFile of a huge sparse file into an error instead of a failed allocation.

@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 
-	"github.com/guhl-pictures/roamfs/internal/cluster"
-	"github.com/guhl-pictures/roamfs/internal/permission"
-	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
 
 // Location is where one file or directory is owned. Sites and nodes are given by name.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/guhl-pictures/roamfs/internal/fragment"
-	"github.com/guhl-pictures/roamfs/internal/permission"
-	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/client"
-	"github.com/guhl-pictures/roamfs/internal/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 )
 
 func TestClientThatOutlivesItsClusterOverwritesNothing(t *testing.T) {

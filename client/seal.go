@@ -5,9 +5,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/fragment"
-	"github.com/guhl-pictures/roamfs/internal/pb"
-	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // SealOptions configures Seal. The zero value seals a tree in place, without copies.

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/client"
-	"github.com/guhl-pictures/roamfs/internal/pki"
-	"github.com/guhl-pictures/roamfs/internal/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 )
 
 func TestSealChecksPermissions(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/client"
-	"github.com/guhl-pictures/roamfs/internal/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 )
 
 // The writer's view of a file with paged slices follows from patches, and the others' from the pages.

@@ -1,6 +1,6 @@
 # Client sessions
 
-`internal/session` connects a mount to the shards of its site. Figures are from a 32-thread AMD EPYC
+`internal/mount/session` connects a mount to the shards of its site. Figures are from a 32-thread AMD EPYC
 virtual machine that other jobs kept at a load average of 75 to 155, with the nodes in the test process.
 
 ## One Connection, many sessions

@@ -17,7 +17,7 @@ alternated. Every run is listed.
 
 ## Result and rooflines
 
-The roofline is a minimal server under the same shotbench. It uses `internal/fusedev`, holds all files in
+The roofline is a minimal server under the same shotbench. It uses `internal/mount/fusedev`, holds all files in
 memory, gives timeouts of 1,000 s and direct handles, and replies without a copy. It is not in the repository.
 
 | | Before (`ea5fa6b`) | After | Minimal server |

@@ -11,7 +11,7 @@ average 10 to 45). Variants ran alternately, three times each; cells list all th
 Compare within a table only. "Reference" is `BenchmarkAppendAndSync`: each writer appends to its own
 file and calls fdatasync, with no checksum and no index.
 
-    go test -run '^$' -bench 'Put|AppendAndSync|Free|Open' ./internal/extent/store
+    go test -run '^$' -bench 'Put|AppendAndSync|Free|Open' ./internal/server/extent/store
 
 ## Option 1: one file per extent (commit 7274337, reverted by 19e4ad9)
 

@@ -70,8 +70,8 @@ the writes in progress have ended.
 One process with six nodes, TLS, real gateways and the link emulator, on a shared 32-core VM at a load
 average of 10 to 16. One run each, before the lane changes of extent-layout.md.
 
-    go test -run '^$' -bench 'ReplicatedPut|LocalRead' ./internal/extent
-    go test -run '^$' -bench WANTransfer -benchtime 1x ./internal/extent
+    go test -run '^$' -bench 'ReplicatedPut|LocalRead' ./internal/server/extent
+    go test -run '^$' -bench WANTransfer -benchtime 1x ./internal/server/extent
 
 512 MiB over 1 Gbit/s and 150 ms, which takes the link 4.45 s, at 1.003 to 1.004 WAN bytes per byte:
 

@@ -38,7 +38,7 @@ to be durable by itself.
 
 ## Choice
 
-`internal/fusedev` has its own loop and uses go-fuse for the message layouts. Two readers sleep when
+`internal/mount/fusedev` has its own loop and uses go-fuse for the message layouts. Two readers sleep when
 the mount is idle. A backlog adds readers, up to one for every four cores. They poll for 50 µs, and
 only while requests come less than 200 µs apart. The loop also provides what coherence needs and
 go-fuse's server lacks: `NOTIFY_INC_EPOCH`, `EXPIRE_ONLY`, and the time at which a reply was written.

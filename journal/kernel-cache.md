@@ -88,7 +88,7 @@ Writable handles, and handles opened within 2 s of a recall, are direct. The har
 opened on a quiet file that then changes. The kernel ignores the size in a reply that raced with a
 notification or another reply, and `read` takes pages and size in separate steps.
 
-The stress tests (`internal/mount/stress_test.go`) have four readers on such handles, and a backend
+The stress tests (`internal/mount/fusefs/stress_test.go`) have four readers on such handles, and a backend
 whose modification times never change.
 
 | Scheme | Overwrite | Grow | Shrink | Local grow |

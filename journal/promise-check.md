@@ -5,7 +5,7 @@ Four checks on a shared 32-core VM, each by a model that did not write the file 
 
 ## Promises and their checks
 
-"Rule" is a rule of the history checker, on real processes under faults and load. "Sim" is `internal/protosim`.
+"Rule" is a rule of the history checker, on real processes under faults and load. "Sim" is `internal/lab/protosim`.
 "Client" is one of the release check's [additional clients](#additional-clients), which are not in the repository.
 
 | Promise | Source | Check |
@@ -325,7 +325,7 @@ Later runs gave `rsync` a time limit.
 
 A rename and a removal of a directory were refused after 5.65 and 5.42 s, each for a pin of the site that was cut off. That is the case which
 [refusal-time.md](refusal-time.md) set out to remove. It now has the cause: [an intent hid the pin](refusal-time.md#an-intent-hid-a-pin). To replay one at 39ace9d:
-`go test ./internal/protosim -run TestFailoverInCutDelaysNoRefusal -seed 40174 -seeds 2`. No recorded run with `--overlap` had a late refusal.
+`go test ./internal/lab/protosim -run TestFailoverInCutDelaysNoRefusal -seed 40174 -seeds 2`. No recorded run with `--overlap` had a late refusal.
 
 ### Review of changed tests
 

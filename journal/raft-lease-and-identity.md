@@ -84,7 +84,7 @@ without a majority for good, although enough replicas were intact.
    the tests. It was unsafe: after an ordinary removal, the other voter and the removed one can still elect a
    leader under the previous membership. It now applies only where the third voter lost its disk.
 
-`go test ./internal/multiraft/raftsim -run Random -seeds N` injects crashes, pauses, cuts, loss, reordering,
+`go test ./internal/server/multiraft/raftsim -run Random -seeds N` injects crashes, pauses, cuts, loss, reordering,
 slow disks, moves, transfers, wipes and rollbacks, and checks leases and applied commands after every event.
 10,000 seeds passed after the first fix, and 4,000 after the second.
 

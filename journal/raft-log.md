@@ -13,7 +13,7 @@ has queued: one `pwrite` and one `fdatasync`, with no timer. A batch is padded t
 cannot damage an earlier one. Each record repeats its replica's hard state and truncation point, so a
 checkpoint is one ordinary record per replica, and a change of the commit index alone is never written.
 
-`go test -bench Append ./internal/multiraft/wal`, microseconds per synced batch:
+`go test -bench Append ./internal/server/multiraft/wal`, microseconds per synced batch:
 
 | Variant | 200 B | 64 KiB | 1 MiB |
 |---|---|---|---|
@@ -48,7 +48,7 @@ catching up. Entries that stay uncommitted are rewritten, so a group without a m
 I expected the log to limit throughput. With 64 KiB values the profile showed otherwise: the log's writer had
 5% of the CPU time, Pebble's table writer 43% and its flush and compaction loops 21%.
 
-`go test -bench Commit ./internal/multiraft`: three hosts in one process with an in-memory network, 16 groups
+`go test -bench Commit ./internal/server/multiraft`: three hosts in one process with an in-memory network, 16 groups
 with Zipf load, incompressible values under new keys that are never deleted. 16 clients, 20,000 commits:
 
 | Variant | Commits/s | p99, ms |

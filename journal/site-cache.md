@@ -22,7 +22,7 @@ A chunk reserves a whole aligned MiB of its extent in a sparse segment, so a rea
 Segments are never fsynced, because the writer's checksum covers the extent ID and the block index: whatever a crash leaves
 fails verification and is a miss. Only the index is synced, within 50 ms of a fill.
 
-    go test -run '^$' -bench 'Fill|Open' ./internal/extent/cache
+    go test -run '^$' -bench 'Fill|Open' ./internal/server/extent/cache
 
 | Case | Result |
 |---|---|

@@ -8,7 +8,7 @@ All figures are from Linux 7.3 on a 32-core virtual machine at load averages of 
 disk's own times varied by 2x, so no ratio here says what an idle machine gives. Trust the request counts.
 
     tools/scenebench/run.py roofline sealed --program roamfs --environment ENVIRONMENT
-    go test ./internal/fusedev -run NONE -bench SequentialRequests
+    go test ./internal/mount/fusedev -run NONE -bench SequentialRequests
     perf record -e fuse:fuse_request_send COMMAND    # the requests
 
 ## Requests

@@ -6,7 +6,7 @@ names the next, and each 4-byte read in a texture waits a round trip. Five predi
 one synthetic pattern, and shared a limit of three times the bytes read, which such a reader never earns.
 
 Unless a row says otherwise, the figures are single runs of scenebench at 150 ms and 1 Gbit/s, on a shared machine at load averages of
-60 to 400. "Model" is the link model of `internal/prefetch/model_test.go`. `docs/benchmarks.md` has the figures from an idle machine.
+60 to 400. "Model" is the link model of `internal/mount/prefetch/model_test.go`. `docs/benchmarks.md` has the figures from an idle machine.
 
 ## Decisions
 

@@ -1,8 +1,8 @@
 version: v2
 plugins:
   - local: [go, tool, protoc-gen-go]
-    out: internal/pb
+    out: internal/rpc/pb
     opt: paths=source_relative
   - local: [go, tool, protoc-gen-go-vtproto]
-    out: internal/pb
+    out: internal/rpc/pb
     opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size+clone]

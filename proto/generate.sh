@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Regenerates internal/pb from proto/. With arguments, regenerates only those files.
+# Regenerates internal/rpc/pb from proto/. With arguments, regenerates only those files.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 paths=()

@@ -4,8 +4,8 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/guhl-pictures/roamfs/internal/bench"
-	"github.com/guhl-pictures/roamfs/internal/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/lab/bench"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/guhl-pictures/roamfs/internal/history/workload"
+	"github.com/guhl-pictures/roamfs/internal/lab/history/workload"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 

@@ -3,7 +3,7 @@ package test
 import (
 	"testing"
 
-	"github.com/guhl-pictures/roamfs/internal/bench"
+	"github.com/guhl-pictures/roamfs/internal/lab/bench"
 )
 
 func TestReadersSeeTheFilesOfManyWriters(t *testing.T) {

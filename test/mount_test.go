@@ -13,9 +13,9 @@ import (
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"github.com/guhl-pictures/roamfs/internal/pki"
-	"github.com/guhl-pictures/roamfs/internal/sim"
-	"github.com/guhl-pictures/roamfs/internal/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim"
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/guhl-pictures/roamfs/internal/shotbench"
-	"github.com/guhl-pictures/roamfs/internal/sim"
+	"github.com/guhl-pictures/roamfs/internal/lab/shotbench"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 

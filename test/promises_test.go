@@ -4,10 +4,10 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/guhl-pictures/roamfs/internal/bench"
-	"github.com/guhl-pictures/roamfs/internal/history"
-	"github.com/guhl-pictures/roamfs/internal/history/nemesis"
-	"github.com/guhl-pictures/roamfs/internal/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/lab/bench"
+	"github.com/guhl-pictures/roamfs/internal/lab/history"
+	"github.com/guhl-pictures/roamfs/internal/lab/history/nemesis"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 

@@ -7,7 +7,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/guhl-pictures/roamfs/internal/bench"
+	"github.com/guhl-pictures/roamfs/internal/lab/bench"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 

@@ -14,9 +14,9 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	clusterfile "github.com/guhl-pictures/roamfs/internal/cluster"
-	"github.com/guhl-pictures/roamfs/internal/sim"
-	"github.com/guhl-pictures/roamfs/internal/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
+	clusterfile "github.com/guhl-pictures/roamfs/internal/topology/cluster"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 

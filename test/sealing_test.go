@@ -17,8 +17,8 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 	"golang.org/x/sys/unix"
 
-	"github.com/guhl-pictures/roamfs/internal/control"
-	"github.com/guhl-pictures/roamfs/internal/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/mount/control"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 

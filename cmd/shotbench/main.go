@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/guhl-pictures/roamfs/internal/shotbench"
+	"github.com/guhl-pictures/roamfs/internal/lab/shotbench"
 )
 
 const usage = `usage: shotbench COMMAND [flags] DIR...

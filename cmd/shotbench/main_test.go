@@ -6,7 +6,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"github.com/guhl-pictures/roamfs/internal/shotbench"
+	"github.com/guhl-pictures/roamfs/internal/lab/shotbench"
 )
 
 func TestFlagsMayFollowDirectories(t *testing.T) {

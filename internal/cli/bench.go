@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/bench"
-	"github.com/guhl-pictures/roamfs/internal/sim"
-	"github.com/guhl-pictures/roamfs/internal/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/lab/bench"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
 )
 
 func newBenchCommand() *cobra.Command {

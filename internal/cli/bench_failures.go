@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/bench"
-	"github.com/guhl-pictures/roamfs/internal/cluster"
+	"github.com/guhl-pictures/roamfs/internal/lab/bench"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
 
 // failureReport is the report of a scenario with requirements.

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/guhl-pictures/roamfs/client"
-	"github.com/guhl-pictures/roamfs/internal/bench"
-	"github.com/guhl-pictures/roamfs/internal/cluster"
-	"github.com/guhl-pictures/roamfs/internal/sim"
+	"github.com/guhl-pictures/roamfs/internal/lab/bench"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
 
 func newBenchOpensCommand() *cobra.Command {

@@ -9,12 +9,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/guhl-pictures/roamfs/internal/bench"
-	"github.com/guhl-pictures/roamfs/internal/history"
-	"github.com/guhl-pictures/roamfs/internal/history/check"
-	"github.com/guhl-pictures/roamfs/internal/history/nemesis"
-	"github.com/guhl-pictures/roamfs/internal/history/workload"
-	"github.com/guhl-pictures/roamfs/internal/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/lab/bench"
+	"github.com/guhl-pictures/roamfs/internal/lab/history"
+	"github.com/guhl-pictures/roamfs/internal/lab/history/check"
+	"github.com/guhl-pictures/roamfs/internal/lab/history/nemesis"
+	"github.com/guhl-pictures/roamfs/internal/lab/history/workload"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
 )
 
 func newBenchPromisesCommand() *cobra.Command {

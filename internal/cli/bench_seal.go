@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/bench"
+	"github.com/guhl-pictures/roamfs/internal/lab/bench"
 )
 
 func newBenchSealCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/bench"
+	"github.com/guhl-pictures/roamfs/internal/lab/bench"
 )
 
 func newBenchShapesCommand() *cobra.Command {

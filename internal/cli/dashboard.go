@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/dashboard"
+	"github.com/guhl-pictures/roamfs/internal/cli/dashboard"
 )
 
 func newDashboardCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/admin"
-	"github.com/guhl-pictures/roamfs/internal/fsck"
-	"github.com/guhl-pictures/roamfs/internal/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/fsck"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 )
 
 const fsckProgressInterval = 2 * time.Second

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/guhl-pictures/roamfs/internal/cluster"
-	"github.com/guhl-pictures/roamfs/internal/pki"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
 
 const initCommandLine = "init --site london=127.0.0.1,127.0.0.2:9000 --site tokyo=::1"

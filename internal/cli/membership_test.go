@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/guhl-pictures/roamfs/internal/admin"
-	"github.com/guhl-pictures/roamfs/internal/cluster"
-	"github.com/guhl-pictures/roamfs/internal/pki"
-	"github.com/guhl-pictures/roamfs/internal/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
 
 func TestCommandsChangeARunningCluster(t *testing.T) {

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
 // Reads bypass the page cache, so the block cache of a mount grows with the memory of its machine.

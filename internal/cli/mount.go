@@ -11,12 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/control"
-	"github.com/guhl-pictures/roamfs/internal/fusedev"
-	"github.com/guhl-pictures/roamfs/internal/metrics"
-	"github.com/guhl-pictures/roamfs/internal/mount"
-	"github.com/guhl-pictures/roamfs/internal/session"
-	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/control"
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/fusefs"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/rpc/metrics"
 )
 
 // volumeCloseTimeout limits the time to save the buffered writes after unmounting.
@@ -97,13 +97,13 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if o.fuse.Source, err = filepath.Abs(o.clusterPath); err != nil {
 		return err
 	}
-	attached, err := mount.Attach(mountPoint, o.fuse, logger)
+	attached, err := fusefs.Attach(mountPoint, o.fuse, logger)
 	if err != nil {
 		return err
 	}
 	attached.HasCachedReads = o.hasCachedReads
 	mounted := volume.New(volume.Config{
-		Connection: connection, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses, ListReferenced: attached.ListReferenced, GetProcess: mount.GetProcess,
+		Connection: connection, Invalidator: attached.GetInvalidator(), WaitForCloses: attached.WaitForCloses, ListReferenced: attached.ListReferenced, GetProcess: fusefs.GetProcess,
 		MetadataCacheBytes: int(o.metadataCacheMiB) << 20, BlockCacheBytes: chooseBlockCacheBytes(o.blockCacheMiB, getMemoryBytes()),
 	})
 	if mounted.HasRootSquash() {
@@ -128,7 +128,7 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 		logger.Info("mounted", "site", connection.GetAdminClient().GetSiteName(connection.GetIdentity().Site))
 		reportStartup(nil)
 	}
-	serveErr := attached.Serve(ctx, mount.VolumeBackend{Volume: mounted})
+	serveErr := attached.Serve(ctx, fusefs.VolumeBackend{Volume: mounted})
 	stop()
 	controlServer.Wait()
 

@@ -8,8 +8,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/control"
-	"github.com/guhl-pictures/roamfs/internal/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/control"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
 const progressLineInterval = time.Second

@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/simhook"
+	"github.com/guhl-pictures/roamfs/internal/base/simhook"
 )
 
 // Run executes the command line, given without the program name, and returns the exit status.

@@ -9,7 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/control"
+	"github.com/guhl-pictures/roamfs/internal/mount/control"
 )
 
 func newSealCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/sim"
-	"github.com/guhl-pictures/roamfs/internal/tomlfile"
+	"github.com/guhl-pictures/roamfs/internal/base/tomlfile"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 )
 
 func newSimLinkCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/sim"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 )
 
 func newSimSiteCommand() *cobra.Command {

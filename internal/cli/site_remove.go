@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/cluster"
-	"github.com/guhl-pictures/roamfs/internal/fsck"
+	"github.com/guhl-pictures/roamfs/internal/server/fsck"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
 
 func newSiteRemoveCommand() *cobra.Command {

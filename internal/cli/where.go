@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/guhl-pictures/roamfs/internal/control"
+	"github.com/guhl-pictures/roamfs/internal/mount/control"
 )
 
 func newWhereCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/sim"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim"
 )
 
 // stackDumpTimeout is how long a test process may take to print its goroutines after its timeout.

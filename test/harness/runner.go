@@ -32,7 +32,7 @@ import (
 
 	// The import makes a change of the program's source a change of the test binary.
 	_ "github.com/guhl-pictures/roamfs/internal/cli"
-	"github.com/guhl-pictures/roamfs/internal/sim/operator"
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/operator"
 )
 
 const (

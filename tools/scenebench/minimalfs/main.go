@@ -18,9 +18,9 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/guhl-pictures/roamfs/internal/fusedev"
-	"github.com/guhl-pictures/roamfs/internal/kernelcache"
-	"github.com/guhl-pictures/roamfs/internal/lease"
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 )
 
 const (

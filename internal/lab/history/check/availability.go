@@ -1,0 +1,229 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/lab/history"
+)
+
+const (
+	// RefusalLimit is the longest that a refused call may take.
+	RefusalLimit = 5 * time.Second
+	// RecoveryLimit is how long after the end of a fault a new call may still be refused.
+	RecoveryLimit = 4 * time.Second
+	// StallLimit is the longest that any call may take: enough to wait for the lease of a lost peer
+	// and for a failover, and shorter than the longest partitions.
+	StallLimit = 10 * time.Second
+	// progressWindow is the shortest partition within which every site must complete a mutation.
+	progressWindow = 8 * time.Second
+)
+
+// isDuringFault reports whether an interval overlaps the fault or its recovery. An endNs of 0 is
+// the end of the history.
+func isDuringFault(fault *history.Fault, startNs, endNs int64) bool {
+	return startNs < fault.EndNs+int64(RecoveryLimit) && (endNs == 0 || fault.StartNs < endNs)
+}
+
+// canSeparateFromOwner reports whether the fault can keep the operation's client from the owner.
+func canSeparateFromOwner(fault *history.Fault, operation *history.Operation) bool {
+	hasClient, hasOwner := slices.Contains(fault.Targets, operation.Site), slices.Contains(fault.Targets, operation.HeldAt)
+	// A path leads through directories that any site may own. Only the object's owner has it pinned.
+	needsAnySite := operation.HeldAt == "" || operation.HeldAt != operation.Site && operation.Handle == 0
+	switch fault.Kind {
+	case history.FaultPartition:
+		return needsAnySite || hasClient != hasOwner
+	case history.FaultSiteDown:
+		return needsAnySite || hasClient || hasOwner
+	case history.FaultMountKill, history.FaultMountPause, history.FaultMountIsolate:
+		return slices.Contains(fault.Targets, operation.Mount)
+	}
+	return false
+}
+
+// checkAvailability checks every error and duration.
+func (c *checker) checkAvailability() {
+	// These have the call of each descriptor's first unsaved write, and of its first lock.
+	writeTimes, lockTimes := map[history.ID]int64{}, map[history.ID]int64{}
+	for _, operation := range c.Operations {
+		if operation.Kind == history.KindMove {
+			continue
+		}
+		if operation.Kind.IsCommand() {
+			c.checkCommand(operation)
+			continue
+		}
+		handle := operation.Handle
+		if !operation.IsPending() && !operation.HasResult() &&
+			!c.canReportLoss(operation, cmp.Or(lockTimes[handle], writeTimes[handle])) && !c.canReportLostStore(operation) {
+			c.checkError(operation)
+		}
+		c.checkDuration(operation)
+		switch {
+		case handle != 0 && operation.Kind.IsMutation():
+			writeTimes[handle] = cmp.Or(writeTimes[handle], operation.CallNs)
+		case operation.Kind == history.KindSync && operation.IsSuccessful():
+			delete(writeTimes, handle)
+		case operation.Kind.IsLock() && operation.IsSuccessful():
+			lockTimes[handle] = cmp.Or(lockTimes[handle], operation.CallNs)
+		}
+	}
+	for _, fault := range c.Faults {
+		c.verdict.FaultCounts[fault.Name]++
+		if fault.Kind == history.FaultPartition && time.Duration(fault.EndNs-fault.StartNs) >= progressWindow {
+			c.checkOwnerProgress(fault)
+		}
+	}
+}
+
+// canReportLoss reports whether operation failed with EIO, and a fault can have ended a lease that it
+// relies on. leaseNs is since when its descriptor has had a lock or unsaved writes, or 0.
+func (c *checker) canReportLoss(operation *history.Operation, leaseNs int64) bool {
+	// These operations can acquire a write lease and lose it before they return.
+	isWrite := operation.Method == history.MethodCopyFileRange || slices.Contains(
+		[]history.Kind{history.KindWrite, history.KindAppend, history.KindReplace, history.KindCreate}, operation.Kind)
+	return operation.Errno == syscall.EIO && slices.ContainsFunc(c.Faults, func(fault *history.Fault) bool {
+		return fault.Kind != history.FaultMountKill && canSeparateFromOwner(fault, operation) &&
+			(leaseNs != 0 && isDuringFault(fault, leaseNs, operation.ReturnNs) ||
+				isWrite && operation.CallNs < fault.EndNs && fault.StartNs < operation.ReturnNs)
+	})
+}
+
+// checkRejectedWrites checks that each rejected write overlaps a mutation by another mount, and returns
+// the other operations.
+func (c *checker) checkRejectedWrites(operations []*history.Operation) []*history.Operation {
+	for _, write := range operations {
+		isOverlapping := func(other *history.Operation) bool {
+			return other.Mount != write.Mount && other.Kind.IsMutation() && !write.Precedes(other) && buildEntry(other).Return >= write.CallNs
+		}
+		if write.IsRejectedWrite() && (write.Class == history.ClassSlots || !slices.ContainsFunc(operations, isOverlapping)) {
+			c.addViolation(RuleAvailable, write.Path, "a write fails with EAGAIN although no other mount changes the file's size", write)
+		}
+	}
+	return slices.DeleteFunc(operations, (*history.Operation).IsRejectedWrite)
+}
+
+// getOpenTime returns when the operation's descriptor was opened, or else when it was called.
+func (c *checker) getOpenTime(operation *history.Operation) int64 {
+	return cmp.Or(c.operationsByID[operation.Handle], operation).CallNs
+}
+
+// isRefusal reports whether operation has the error of a refusal, which for a page fault is SIGBUS.
+func isRefusal(operation *history.Operation) bool {
+	return operation.Errno == syscall.EHOSTUNREACH || operation.Errno == history.ErrnoBusError && operation.Method.IsMapping()
+}
+
+// isErrorOfDeadMount reports whether operation has an error that the kernel returns for a dead mount.
+func isErrorOfDeadMount(operation *history.Operation) bool {
+	switch operation.Errno {
+	case syscall.ENOTCONN, syscall.ECONNABORTED:
+		return true
+	case history.ErrnoBusError:
+		return operation.Method.IsMapping()
+	case syscall.EIO:
+		// The kernel reports a failed write-back as EIO, to every descriptor of the file.
+		return operation.Class == history.ClassSlots
+	}
+	return false
+}
+
+func (c *checker) checkError(operation *history.Operation) {
+	canBeRefused := false
+	for _, fault := range c.Faults {
+		switch {
+		case !canSeparateFromOwner(fault, operation):
+		case fault.Kind == history.FaultMountKill:
+			if isDuringFault(fault, c.getOpenTime(operation), operation.ReturnNs) && isErrorOfDeadMount(operation) {
+				return
+			}
+		case fault.Kind != history.FaultMountPause && isDuringFault(fault, operation.CallNs, operation.ReturnNs):
+			canBeRefused = true
+		}
+	}
+	switch {
+	case operation.Errno == syscall.ENOENT:
+		c.addViolation(RuleFalseENOENT, operation.Path, "a path that exists is reported missing", operation)
+	case !canBeRefused:
+		c.addViolation(RuleAvailable, operation.Path, "a call fails although no fault separates it from the owner", operation)
+	case !isRefusal(operation):
+		c.addViolation(RuleRefusal, operation.Path, "a refusal has an error other than EHOSTUNREACH", operation)
+	default:
+		refusalTime := c.getWaitTime(operation)
+		c.verdict.LongestRefusal = max(c.verdict.LongestRefusal, refusalTime.Seconds())
+		if refusalTime > RefusalLimit {
+			c.addViolation(RuleRefusal, operation.Path, fmt.Sprintf("a refusal takes %s, more than %s", refusalTime, RefusalLimit), operation)
+		}
+	}
+}
+
+// getWaitTime returns the duration of the operation's longest call. If the client lost the owner
+// during that call, it counts from the latest such fault, unless the call had already stalled.
+func (c *checker) getWaitTime(operation *history.Operation) time.Duration {
+	var longest time.Duration
+	startNs := operation.ReturnNs - int64(operation.LongestCall)
+	for _, fault := range c.Faults {
+		if startNs < fault.StartNs && fault.StartNs < operation.ReturnNs && canSeparateFromOwner(fault, operation) {
+			longest, startNs = max(longest, time.Duration(fault.StartNs-startNs)), fault.StartNs
+		}
+	}
+	if longest <= StallLimit {
+		longest = 0
+	}
+	return max(longest, time.Duration(operation.ReturnNs-startNs))
+}
+
+// getTimeCutOff returns for how long of the operation's longest call the fault certainly separated
+// its client from the owner. The result is at most 0 if it did not.
+func getTimeCutOff(fault *history.Fault, operation *history.Operation) time.Duration {
+	if fault.Kind != history.FaultPartition || operation.HeldAt == "" ||
+		slices.Contains(fault.Targets, operation.Site) == slices.Contains(fault.Targets, operation.HeldAt) {
+		return 0
+	}
+	return time.Duration(min(operation.ReturnNs, fault.EndNs) - max(operation.ReturnNs-int64(operation.LongestCall), fault.StartNs))
+}
+
+func (c *checker) checkDuration(operation *history.Operation) {
+	faultName := "none"
+	for _, fault := range c.Faults {
+		// Clock jumps accompany all other faults, and would take their place in LongestCalls.
+		if fault.Kind == history.FaultClockJump || !isDuringFault(fault, operation.CallNs, operation.ReturnNs) {
+			continue
+		}
+		if canSeparateFromOwner(fault, operation) &&
+			(fault.Kind == history.FaultMountPause && !operation.IsPending() || fault.Kind == history.FaultMountKill && operation.IsPending()) {
+			return
+		}
+		if waitTime := getTimeCutOff(fault, operation); waitTime > RefusalLimit && operation.HasResult() {
+			c.addViolation(RuleRefusal, operation.Path, fmt.Sprintf("a call is cut off from the owner for %s and is not refused", waitTime), operation)
+		}
+		faultName = fault.Name
+	}
+	c.verdict.LongestCalls[faultName] = max(c.verdict.LongestCalls[faultName], operation.LongestCall.Seconds())
+	if operation.IsPending() {
+		c.addViolation(RuleHang, operation.Path, "a call never returns", operation)
+	} else if c.getWaitTime(operation) > StallLimit {
+		c.addViolation(RuleProgress, operation.Path, fmt.Sprintf("a call takes %s, more than %s", operation.LongestCall, StallLimit), operation)
+	}
+}
+
+// checkOwnerProgress checks that each site saves something that it owns in the second half of a
+// partition, when the leases from before it have expired.
+func (c *checker) checkOwnerProgress(fault *history.Fault) {
+	hasProgress := map[string]bool{}
+	for _, operation := range c.Operations {
+		if operation.HeldAt != operation.Site || operation.CallNs > fault.EndNs {
+			continue
+		}
+		isSave := operation.Kind == history.KindSync || operation.Kind == history.KindReplace
+		hasProgress[operation.Site] = hasProgress[operation.Site] ||
+			isSave && operation.IsSuccessful() && operation.ReturnNs > (fault.StartNs+fault.EndNs)/2 && operation.ReturnNs < fault.EndNs
+	}
+	for site, isProgressing := range hasProgress {
+		if !isProgressing {
+			c.addViolation(RuleProgress, "", fmt.Sprintf("site %s saves nothing that it owns in the second half of %s", site, fault))
+		}
+	}
+}

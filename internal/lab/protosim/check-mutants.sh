@@ -1,0 +1,136 @@
+#!/usr/bin/env bash
+# Shows that the simulation's checks can fail. Each mutant removes one safeguard from the product
+# through `go test -overlay`, and the named test must then report the expected kind of violation.
+# With arguments, it checks only those mutants.
+set -euo pipefail
+cd "$(dirname "$0")/../../.."
+selected=" $* "
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+
+# write_overlay FILE OLD NEW [FILE OLD NEW]... replaces the text OLD by NEW in each FILE under internal/.
+write_overlay() {
+  local replacements="" source
+  while (($# > 0)); do
+    source=$(<"internal/$1")
+    [[ $source == *"$2"* ]] || { printf 'internal/%s no longer contains: %s\n' "$1" "$2" >&2; return 1; }
+    printf '%s\n' "${source/"$2"/"$3"}" >"$work_directory/$#.go"
+    replacements+="\"$PWD/internal/$1\": \"$work_directory/$#.go\","
+    shift 3
+  done
+  printf '{"Replace": {%s}}\n' "${replacements%,}" >"$work_directory/overlay.json"
+}
+
+# check_mutant NAME TEST EXPECTED_PATTERN FILE OLD NEW [FILE OLD NEW]...
+check_mutant() {
+  local name=$1 test=$2 pattern=$3 output violation
+  [[ $selected == "  " || $selected == *" $name "* ]] || return 0
+  write_overlay "${@:4}"
+  output=$(go test -overlay "$work_directory/overlay.json" -vet=off -v ./internal/lab/protosim -run "$test" -seeds 2000 -stop-at-violation 2>&1) || true
+  if ! violation=$(grep -m 1 -E "$pattern" <<<"$output"); then
+    printf '%s: %s did not report /%s/:\n%s\n' "$name" "$test" "$pattern" "$output" >&2
+    return 1
+  fi
+  printf '%s: caught:%.150s\n' "$name" "${violation#*_test.go:*:}"
+}
+
+check_mutant ownership-check-at-apply RandomRuns 'stale or wrong read|was confirmed|stale pin|; expected|assigned twice' \
+  protocol/state/transaction.go 'return makeFailure(errNotOwner)' 'return new(Result)'
+
+check_mutant pointer-epoch-check RandomRuns 'stored pointer|is deleted|stuck tasks|CODE_UNREACHABLE' \
+  protocol/state/movelog.go 'stored == nil || stored.Epoch >= move.Epoch' 'stored == nil' \
+  protocol/shard/repair.go 'stored != nil && stored.Epoch < move.Epoch' 'stored != nil'
+
+check_mutant receive-cursor RandomRuns 'two owners|has no owner|stale or wrong read' \
+  protocol/state/handoff.go 'command.Deliver.FirstSequence+uint64(index) != received+1' 'index < 0' \
+  protocol/shard/channel.go 'deliver.FirstSequence+uint64(len(deliver.Transfers)) > leader.view.GetReceived(source)+1' 'true'
+
+check_mutant recall-wait RandomRuns 'stale or wrong read' \
+  protocol/shard/grantor.go 'deadline > leader.env.Now();' 'false;'
+
+check_mutant recovery-wait RandomRuns 'stale or wrong read' \
+  protocol/shard/grantor.go 'waitForRecovery() {' 'waitForRecovery() { return'
+
+# A follower acknowledges entries before its log write is durable.
+check_mutant raft-fsync RandomRuns 'committed command lost' \
+  server/multiraft/core/writer.go 'switch write := &local.write; {' \
+  'for len(responses) > 0 && responses[0].GetType() == raftpb.MsgAppResp && responses[0].GetTo() != local.id {
+     local.routeMessage(takeFirst(&responses))
+   }
+   switch write := &local.write; {'
+
+check_mutant deduplication RandomRuns 'applied twice|was applied but reported' \
+  protocol/state/history.go 'outcome.Sequence == origin.Sequence' 'false'
+
+check_mutant abandoned-mutations RefusedMutation 'after its mount' \
+  protocol/state/history.go 'abandoned != nil &&' 'false &&'
+
+check_mutant pin-revocation RandomRuns 'stale pin' \
+  protocol/state/obstacle.go '(changesPermissions || operation.GetChangeLink() != nil)' 'changesPermissions'
+
+check_mutant pin-lease-recall PinLeaseEnds 'stale or wrong read' \
+  protocol/shard/pins.go 'defer leader.endPinLeases(revoke.Directory)()' ''
+
+check_mutant extent-claim-of-handoff RandomRuns 'missing or detached extent' \
+  protocol/shard/extents.go 'leader.moves[file] != nil || ' ''
+
+check_mutant extent-claim-of-compaction RandomRuns 'missing or detached extent' \
+  protocol/shard/compaction.go 'defer leader.stagingCounts.markExtents(target)()' ''
+
+check_mutant recall-outside-stager CommitDoesNotWait 'timeout of' \
+  protocol/shard/handoff.go 'leader.recallBeforeStaging(attempt, inode)' \
+  'leader.recallWriter(inode.Id, inode.Writer); leader.queueStaging(peer, attempt)'
+
+check_mutant lease-kept-without-freeze LeavesDuringAForwarded 'stale or wrong read' \
+  protocol/shard/proxy.go '!slices.Equal(affected, leader.listRemoteAffected(original))' 'false'
+
+check_mutant mount-recovery-wait RandomRuns 'stale or wrong read' \
+  protocol/shard/proxy.go 'leader.waitForMountRecovery()' ''
+
+check_mutant pinned-times RandomRuns 'times went back' \
+  protocol/lease/cache.go 'cache.recordPinnedTimes(grant)' ''
+
+check_mutant pin-renewal-wait CutRightAfter 'CODE_UNREACHABLE' \
+  protocol/shard/mutation.go 'leader.waitForPinRenewals(run, result)' ''
+
+check_mutant lease-end-hand-over DelaysNoSystemCall 'the refusal took' \
+  protocol/shard/lease_ends.go 'holder.Mount == 0 && end != 0' 'false'
+
+check_mutant lease-end-after-resumption AfterShortCut 'stale or wrong read' \
+  protocol/shard/lease_ends.go 'if ends[change.Site] = 0; change' 'if change'
+
+check_mutant shared-ancestor-walk LinearInDepth 'anchor requests|after the faults ended' \
+  protocol/shard/anchors.go 'found && walk.parent == parent' 'false && found && walk.parent == parent'
+
+check_mutant path-lease-recall RandomRuns 'stale or wrong read' \
+  protocol/shard/path_leases.go 'change.changesPath = true' ''
+
+check_mutant name-lease-recall RandomRuns 'stale or wrong read' \
+  protocol/shard/path_leases.go 'recalled = marked' ''
+
+check_mutant name-lease-of-writer RandomRuns 'stale or wrong read' \
+  protocol/shard/path_leases.go 'change.changesAllNames = true' ''
+
+check_mutant path-lease-after-move PathLeasesEnd 'stale or wrong read' \
+  protocol/lease/cache.go 'cache.deleteObject(fragment.GetPathKey(id))' ''
+
+check_mutant newest-stranded-copy StrandedCopy 'two owners|expected 3' \
+  fsck/recovery.go 'return !current.isNewestCopy(stored)' 'return current == nil'
+
+check_mutant deletion-before-repair SecondLoss 'gone before the repair|is deleted' \
+  protocol/shard/recovery.go '(leader.removedSites|leader.config.RemovedSites)&^leader.repairedSites != 0' 'false'
+
+check_mutant lost-pin-holder RecoveryFromSiteLoss 'recovery keeps failing' \
+  protocol/shard/pins.go 'range fragment.ListSites(siteMask &^ leader.removedSites)' 'range fragment.ListSites(siteMask)'
+
+check_mutant freeze RandomSealing 'differs from its source|has been replaced' \
+  protocol/state/freeze.go 'return IsFrozen(inode) && inode.Freeze.Draft != operation.Draft && changesTree(operation)' 'return false'
+
+check_mutant retired-freeze RandomSealing 'has been replaced' \
+  protocol/state/freeze.go 'command.IsSealed && inode.Freeze.IsFinal' 'false'
+
+check_mutant extent-reference RandomSealing 'lacks the extent|missing or detached extent' \
+  protocol/shard/holders.go '; !isReleased(verdict) {' '; false {'
+
+check_mutant pin-of-copy CopyOutlives 'the path of the copy fails|timeout of' \
+  protocol/shard/copies.go 'return fragment.IsSealed(directory) && (' 'return false && ('

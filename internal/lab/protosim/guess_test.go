@@ -1,0 +1,82 @@
+package protosim
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const longOneWayDelay = 75 * time.Millisecond
+
+// measureTask returns the simulated time that function takes as a task of mount.
+func (mount *mount) measureTask(function func()) time.Duration {
+	start := mount.sim.loop.GetElapsedTime()
+	var end time.Duration
+	mount.runTask(func() {
+		function()
+		end = mount.sim.loop.GetElapsedTime()
+	})
+	return end - start
+}
+
+func TestFirstChangeRecallsThePrefetchedFilesOfItsDirectory(t *testing.T) {
+	for _, isUsed := range []bool{false, true} {
+		runScenario(t, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+			owner, far := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+			directory, first := owner.createPopulated("source")
+			var second uint64
+			owner.runTask(func() { second = owner.createFragment(subject{directory, "b"}, syscall.S_IFREG) })
+			far.runTask(func() {
+				far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Read{Read: &pb.Read{BringsNeighbors: true}}})
+				if isUsed {
+					usage := &pb.Usage{Directory: directory, OwnerSite: 1, PassiveUses: 1}
+					far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: []*pb.Usage{usage}}}})
+				}
+			})
+			sim.runFor(2 * time.Second)
+			for _, file := range []uint64{first, second} {
+				duration := owner.measureTask(func() { owner.setAttributes(file, &pb.SetAttributes{Mode: new(uint32(0o600))}) })
+				if expectsRecall := file == first || isUsed; expectsRecall != (duration >= 2*longOneWayDelay) {
+					sim.reportViolation("the change of %s took %v with isUsed %t", fragment.Format(file), duration, isUsed)
+				}
+			}
+		})
+	}
+}
+
+func TestSiteRegainsItsLeaseOnAChangedDirectoryWithoutAnotherRoundTrip(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+		owner, far := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		directory, _ := owner.createPopulated("source")
+		far.runTask(func() { far.readFragment(directory, query{}) })
+		owner.startTask(func() { owner.createFragment(subject{directory, "b"}, syscall.S_IFREG) })
+		far.runTask(func() { far.readFragment(directory, query{isUncached: true}) })
+		if duration := far.measureTask(func() { far.readFragment(directory, query{name: "b"}) }); duration >= 2*longOneWayDelay {
+			sim.reportViolation("the lookup after the change took %v", duration)
+		}
+	})
+}
+
+func TestLoadFollowsAStalePointer(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: longOneWayDelay})
+		owner, far := sim.startMount(1, largeCacheBytes), sim.startMount(3, largeCacheBytes)
+		directory, file := owner.createPopulated("source")
+		sim.network.isDropped = func(message *pb.Message) bool { return message.GetPullMoves() != nil }
+		owner.runTask(func() { owner.moveFragments(2, file) })
+		sim.runFor(time.Second)
+		far.runTask(func() {
+			load := &pb.Load{Fragments: []uint64{directory, file}, MaxContent: fragment.MaxInlineLength, MaxEntries: 10}
+			reply := far.callShard(&pb.Message{Fragment: file, Body: &pb.Message_Load{Load: load}})
+			if len(reply.Grants) != 2 || !reply.Grants[0].HasAllEntries || reply.Grants[1].OwnerSite != 2 {
+				sim.reportViolation("the load returned %v, expected the listing, and the file from site 2", reply)
+			}
+		})
+		sim.network.isDropped = nil
+	})
+}

@@ -1,0 +1,67 @@
+package protosim
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// runLocalChangeInCut has site 2 change a directory that site 1 has leased, and then read a file of site 1, as
+// one system call may. The directory's leader fails during the cut.
+func (sim *simulation) runLocalChangeInCut() {
+	sim.startCluster(topology{siteCount: 2 + sim.random.Uint32N(2), shardCount: 1})
+	reader, user := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+	_, remoteFile := reader.createPopulated("source")
+	directory, _ := user.createPopulated("target")
+	sim.waitForSettlement()
+	sim.runFor(sim.drawDuration(time.Second))
+	reader.runTask(func() { reader.readFragment(directory, query{list: true}) })
+	heal := drawElement(sim, []fault{cutSite, cutOutboundLinks, cutInboundLinks})(reader.site)
+	var restart func()
+	sim.loop.Schedule(sim.drawDuration(sim.drawMilliseconds(1000, 3500)), func() {
+		restart = drawElement(sim, []func(*node) func(){crashNode, pauseNode})(user.site.groups[0].leader.node)
+	})
+	user.checkDuration("the change and the refusal", refusalLimit, func() {
+		if user.createFragment(subject{directory, "b"}, syscall.S_IFDIR) == 0 {
+			sim.reportViolation("mkdir in a directory of the site failed")
+		}
+		if _, failure := user.readFragment(remoteFile, query{isUncached: true}); failure.GetCode() != pb.Code_CODE_UNREACHABLE {
+			sim.reportViolation("the read across the cut returned %v", failure)
+		}
+	})
+	sim.runFor(refusalLimit)
+	restart()
+	heal()
+	sim.waitForSettlement()
+}
+
+func TestFailoverInCutDelaysNoSystemCall(t *testing.T) {
+	runInParallel(t, *seedCount, func(index uint64) error {
+		if _, err := runSimulation(*firstSeed+index, getTraceOutput(), (*simulation).runLocalChangeInCut); err != nil {
+			return fmt.Errorf("-seed %d: %w", *firstSeed+index, err)
+		}
+		return nil
+	})
+}
+
+// The successor must not rely on a suspension that renewals have followed.
+func TestFailoverAfterShortCutWaitsForRenewedLeases(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		owner, reader := started.mounts[0], started.mounts[1]
+		heal := sim.network.cutSite(reader.site.number)
+		sim.runFor(time.Second)
+		heal()
+		sim.runFor(5 * time.Second)
+		reader.runTask(func() { reader.readFragment(started.source, query{list: true}) })
+		heal = sim.network.cutSite(reader.site.number)
+		restart := crashNode(owner.site.groups[0].leader.node)
+		owner.runTask(func() { owner.createFragment(subject{started.source, "b"}, syscall.S_IFREG) }) // The model checks all caches.
+		restart()
+		heal()
+		sim.waitForSettlement()
+	})
+}

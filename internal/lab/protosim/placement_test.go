@@ -1,0 +1,160 @@
+package protosim
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const longRoundTrip = 2 * longOneWayDelay
+
+// placementFixture is an idle directory of site 1, whose first file has an extent.
+type placementFixture struct {
+	*simulation
+	owner, far *mount
+	directory  uint64
+	files      []uint64
+}
+
+func runPlacementScenario(t *testing.T, scenario func(*placementFixture)) {
+	t.Helper()
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+		fixture := &placementFixture{simulation: sim, owner: sim.startMount(1, largeCacheBytes), far: sim.startMount(2, largeCacheBytes), files: make([]uint64, 1)}
+		fixture.directory, fixture.files[0] = fixture.owner.createPopulated("source")
+		fixture.owner.runTask(func() {
+			for index := range 9 {
+				fixture.files = append(fixture.files, fixture.owner.createFragment(subject{fixture.directory, fmt.Sprint(index)}, syscall.S_IFREG))
+			}
+		})
+		sim.runFor(10 * time.Second)
+		scenario(fixture)
+	})
+}
+
+func (fixture *placementFixture) requireOwner(expected uint32, when string) {
+	for _, id := range append([]uint64{fixture.directory}, fixture.files...) {
+		if site := fixture.findOwner(id); site != expected {
+			fixture.reportViolation("%s, site %d owns %s, expected site %d", when, site, fragment.Format(id), expected)
+		}
+	}
+}
+
+func (fixture *placementFixture) borrowAll() {
+	ids := append([]uint64{fixture.directory}, fixture.files...)
+	fixture.far.runTask(func() {
+		fixture.far.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: 2, IsLoan: true}}})
+	})
+	fixture.runFor(time.Second)
+	fixture.requireOwner(2, "during the loan")
+}
+
+func (fixture *placementFixture) requireExtentSite(owner, expected uint32) {
+	file := fixture.files[0]
+	if site := fixture.sites[owner-1].getGroup(file).view.GetInode(file).Slices[0].Extent.Site; site != expected {
+		fixture.reportViolation("site %d has the extent, expected site %d", site, expected)
+	}
+}
+
+func TestFirstRemoteSavePullsTheDirectory(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		far := fixture.far
+		far.runTask(func() { far.setAttributes(fixture.files[2], &pb.SetAttributes{Mode: new(uint32(0o600))}) })
+		fixture.runFor(time.Second)
+		fixture.requireOwner(1, "after one chmod")
+		far.runTask(func() { far.saveFile(fixture.files[1], true) })
+		if duration := far.measureTask(func() { far.createFragment(subject{fixture.directory, "new"}, syscall.S_IFREG) }); duration >= longRoundTrip {
+			fixture.reportViolation("the create after the first save took %v", duration)
+		}
+		fixture.runFor(2 * time.Second)
+		fixture.requireOwner(2, "after one save")
+		fixture.runFor(10 * time.Second)
+		fixture.owner.runTask(func() { fixture.owner.saveFile(fixture.files[1], true) })
+		fixture.runFor(2 * time.Second)
+		fixture.requireOwner(2, "after a save at the previous owner")
+	})
+}
+
+func TestLoanLeavesTheExtentsAndReturns(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		fixture.borrowAll()
+		fixture.runFor(10 * time.Second)
+		fixture.requireExtentSite(2, 1)
+		fixture.runFor(15 * time.Second)
+		fixture.requireOwner(1, "after the loan")
+		if move := fixture.sites[0].getGroup(fixture.directory).view.GetInode(fixture.directory).LastMove; move != nil {
+			fixture.reportViolation("the loan left the record {%v}", move)
+		}
+	})
+}
+
+func TestMoveCommandMakesALoanPermanent(t *testing.T) {
+	for _, isWaiting := range []bool{false, true} {
+		runPlacementScenario(t, func(fixture *placementFixture) {
+			fixture.borrowAll()
+			fixture.far.runTask(func() { fixture.far.requestMove(append([]uint64{fixture.directory}, fixture.files...), 2, isWaiting) })
+			fixture.runFor(time.Minute)
+			fixture.requireOwner(2, "after the move command")
+			fixture.requireExtentSite(2, 2)
+		})
+	}
+}
+
+func TestSeriesOfChangesRecallsTheFilesOfADirectoryTogether(t *testing.T) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		owner, far := fixture.owner, fixture.far
+		far.runTask(func() {
+			for _, file := range fixture.files {
+				far.readFragment(file, query{})
+			}
+		})
+		far.getShard(fixture.directory).usage = []*pb.Usage{{Directory: fixture.directory, OwnerSite: 1, PassiveUses: 10}}
+		fixture.runFor(2 * time.Second)
+		duration := owner.measureTask(func() {
+			for _, file := range fixture.files {
+				owner.setAttributes(file, &pb.SetAttributes{Mode: new(uint32(0o600))})
+			}
+		})
+		if duration < 3*longRoundTrip || duration >= 5*longRoundTrip {
+			fixture.reportViolation("%d changes took %v, expected three round trips", len(fixture.files), duration)
+		}
+	})
+}
+
+func TestOnlyAStreamKeepsAWriteLeaseThatCrossedTheWAN(t *testing.T) {
+	checkTenure(t, true)
+	checkTenure(t, false)
+}
+
+func checkTenure(t *testing.T, isStreaming bool) {
+	runPlacementScenario(t, func(fixture *placementFixture) {
+		owner, far, file := fixture.owner, fixture.far, fixture.files[1]
+		owner.runTask(func() {
+			owner.applyMutation(makeUpdate(&pb.Operation{Fragment: file, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: 1}}}))
+		})
+		owner.isStreaming = isStreaming
+		var heldDuration time.Duration
+		writeUntilRecalled := func(writer *mount) {
+			writer.writeFile(file, false, func(*buffer) *pb.Reply {
+				start := fixture.loop.GetElapsedTime()
+				if writer.waitForRecall(file, writer.getWriteLease(file).activeFence, time.Second); writer == owner {
+					heldDuration = fixture.loop.GetElapsedTime() - start
+				}
+				return nil
+			})
+		}
+		far.startTask(func() {
+			writeUntilRecalled(far)
+			writeUntilRecalled(far)
+		})
+		fixture.runFor(2 * longRoundTrip)
+		owner.runTask(func() { writeUntilRecalled(owner) })
+		if isStreaming != (heldDuration >= 3*longRoundTrip/2) || heldDuration > 4*longRoundTrip {
+			fixture.reportViolation("the owner's mount kept the write lease for %v with isStreaming %t", heldDuration, isStreaming)
+		}
+	})
+}

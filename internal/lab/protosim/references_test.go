@@ -1,0 +1,31 @@
+package protosim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+func TestSilentMountKeepsOrphanUntilMountTimeout(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		owner, user, file := started.mounts[0], started.mounts[1], started.sourceFile
+		expectStored := func(expected bool, description string) {
+			if actual := sim.findOwner(file) != 0; actual != expected {
+				sim.reportViolation("%s, the orphan's existence is %t, expected %t", description, actual, expected)
+			}
+		}
+		user.runTask(func() { user.readFragment(file, query{}) })
+		user.isOpen[file], user.isIsolated = true, true
+		owner.runTask(func() { owner.removeEntry(subject{started.source, "a"}) })
+		sim.runFor(fragment.MountTimeout - 15*time.Second)
+		user.isIsolated = false
+		sim.runFor(2 * fragment.MountTimeout)
+		expectStored(true, "after a silence of its mount")
+
+		user.isIsolated = true
+		sim.runFor(fragment.MountTimeout + 15*time.Second)
+		expectStored(false, "after MountTimeout")
+	})
+}

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+)
+
+// DetachMounts lazily unmounts everything at or below path. It never accesses a mount, so it also
+// works when the mount's process is dead.
+func DetachMounts(path string) error {
+	mounts, err := mountinfo.GetMounts(mountinfo.PrefixFilter(path))
+	for _, mount := range slices.Backward(mounts) {
+		if detachErr := fusedev.DetachMountPoint(mount.Mountpoint); detachErr != nil {
+			err = errors.Join(err, fmt.Errorf("unmount %q: %w", mount.Mountpoint, detachErr))
+		}
+	}
+	return err
+}
+
+// abortConnection fails all requests of the FUSE mount at path.
+func abortConnection(path string) error {
+	if os.Geteuid() == 0 {
+		if err := unix.Unmount(path, unix.MNT_FORCE); !errors.Is(err, unix.EBUSY) {
+			return err
+		}
+		return nil // The connection is aborted although the mount stays.
+	}
+	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(path))
+	for _, mount := range mounts {
+		err = errors.Join(err, os.WriteFile(fmt.Sprintf("/sys/fs/fuse/connections/%d/abort", mount.Minor), []byte("1"), 0))
+	}
+	if err != nil {
+		return fmt.Errorf("abort the connection of %q, which needs root or a mounted fusectl: %w; run \"sudo umount -f\" on it", path, err)
+	}
+	return nil
+}
+
+// abortConnections lets the killed processes of the mounts below path exit, see signalTimeout. The
+// caller detects a failure by their remaining.
+func abortConnections(path string) {
+	mounts, _ := mountinfo.GetMounts(mountinfo.PrefixFilter(path))
+	for _, mount := range mounts {
+		_ = abortConnection(mount.Mountpoint)
+	}
+}
+
+func checkMounted(path string) error {
+	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(path))
+	if err == nil && len(mounts) == 0 {
+		return fmt.Errorf("%q is not mounted", path)
+	}
+	return err
+}

@@ -1,0 +1,183 @@
+// Package blockcache is a mount's bounded cache of extent bytes.
+//
+// Extents are immutable, so the cache needs no invalidation. Its unit is a run: consecutive blocks
+// of one extent that one request fetched.
+//
+// Invariants:
+//   - A block is in at most one run, from the start of its fetch, so concurrent misses are coalesced.
+//   - A run's frames are recycled only when the cache, its fetch and all its readers have dropped it.
+//   - A hit takes only a read lock.
+//
+// journal/client-reads.md and journal/direct-reads.md explain the design.
+package blockcache
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// blockLength is the unit in which extents are checksummed and transferred.
+	blockLength = 64 << 10
+	// A run does not cross a multiple of maxRunBlocks.
+	maxRunBlocks = 16
+	// runOverheadBytes estimates the heap usage of a run besides its bytes.
+	runOverheadBytes = 512
+	// readAheadDivisor limits the bytes that are being read ahead to this fraction of the cache.
+	readAheadDivisor = 4
+)
+
+// Source reads extents. *extent.Client implements it.
+type Source interface {
+	ReadRange(ctx context.Context, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error
+}
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	source Source
+	// background is the context of read-ahead.
+	background          context.Context
+	maxBytes            int
+	readAheadBytes      *semaphore.Weighted
+	hitCount, missCount atomic.Uint64
+	frames              *framePool
+	history             streamHistory
+
+	mutex sync.RWMutex
+	runs  map[blockKey]*run
+	// queue has each run of runs once, oldest first.
+	queue     list.List
+	usedBytes int
+}
+
+type blockKey struct {
+	extent fragment.ExtentID
+	block  uint32
+}
+
+type run struct {
+	extent *pb.Extent
+	// The run has the extent's bytes [offset, end). offset is a multiple of blockLength.
+	offset, end uint32
+	pool        *framePool
+	// frames and err are valid once done is closed.
+	frames [][]byte
+	err    error
+	done   chan struct{}
+
+	referenceCount atomic.Int32
+	// hitCount is the number of reads since the run entered the queue. More than one spares it once.
+	hitCount atomic.Int32
+	// isTransient states that the run leaves the cache once it has been read.
+	isTransient atomic.Bool
+	// element is nil once the run has left the cache.
+	element *list.Element
+}
+
+// New returns a cache of maxBytes. Read-ahead stops when background ends.
+func New(background context.Context, source Source, maxBytes int) *Cache {
+	return &Cache{
+		source: source, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{},
+		frames: newFramePool(), history: newStreamHistory(maxBytes),
+		readAheadBytes: semaphore.NewWeighted(int64(maxBytes / readAheadDivisor)),
+	}
+}
+
+func (cached *run) getLength() int { return int(cached.end - cached.offset) }
+
+func (cached *run) getUsedBytes() int {
+	return getFrameCount(cached.getLength())*frameLength + runOverheadBytes
+}
+
+func (cached *run) dropReference() {
+	if cached.referenceCount.Add(-1) == 0 {
+		cached.pool.freeFrames(cached.frames)
+	}
+}
+
+// acquireRun returns a reference to the run that has the byte at offset. If isNew is set, the run
+// reaches toward end, and the caller must pass it to fetchRun.
+func (cache *Cache) acquireRun(extent *pb.Extent, offset, end uint32) (cached *run, isNew bool) {
+	key := blockKey{fragment.GetExtentID(extent), offset / blockLength}
+	cache.mutex.RLock()
+	if cached = cache.runs[key]; cached != nil {
+		cached.referenceCount.Add(1)
+	}
+	cache.mutex.RUnlock()
+	if cached != nil {
+		return cached, false
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cached = cache.runs[key]; cached != nil {
+		cached.referenceCount.Add(1)
+		return cached, false
+	}
+	return cache.insertRunLocked(extent, key, end), true
+}
+
+func (cache *Cache) insertRunLocked(extent *pb.Extent, key blockKey, end uint32) *run {
+	added := &run{extent: extent, offset: key.block * blockLength, pool: cache.frames, done: make(chan struct{})}
+	added.referenceCount.Store(3) // The cache, the fetch and the caller.
+	for {
+		cache.runs[key] = added
+		if key.block++; key.block*blockLength >= end || key.block%maxRunBlocks == 0 || cache.runs[key] != nil {
+			break
+		}
+	}
+	added.end = min(key.block*blockLength, extent.Length)
+	added.element = cache.queue.PushBack(added)
+	cache.usedBytes += added.getUsedBytes()
+	for cache.usedBytes > cache.maxBytes {
+		oldest := cache.queue.Front().Value.(*run)
+		if oldest.hitCount.Swap(0) > 1 {
+			cache.queue.MoveToBack(oldest.element)
+		} else {
+			cache.removeRunLocked(oldest)
+		}
+	}
+	return added
+}
+
+func (cache *Cache) removeRun(cached *run) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.removeRunLocked(cached)
+}
+
+func (cache *Cache) removeRunLocked(cached *run) {
+	if cached.element == nil {
+		return
+	}
+	for offset := cached.offset; offset < cached.end; offset += blockLength {
+		delete(cache.runs, blockKey{fragment.GetExtentID(cached.extent), offset / blockLength})
+	}
+	cache.queue.Remove(cached.element)
+	cached.element = nil
+	cache.usedBytes -= cached.getUsedBytes()
+	cached.dropReference()
+}
+
+func (cached *run) storeBytes(position int, data []byte) {
+	for part := range iterateFrameRange(cached.frames, position, len(data)) {
+		data = data[copy(part, data):]
+	}
+}
+
+func (cache *Cache) fetchRun(ctx context.Context, added *run) {
+	if added.frames, added.err = cache.frames.allocateFrames(added.getLength()); added.err == nil {
+		added.err = cache.source.ReadRange(ctx, added.extent, added.offset, added.getLength(), pb.Class_CLASS_DEMAND, added.storeBytes)
+	}
+	if added.err != nil {
+		cache.removeRun(added)
+	}
+	close(added.done)
+	added.dropReference()
+}

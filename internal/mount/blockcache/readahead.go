@@ -1,0 +1,40 @@
+package blockcache
+
+import "github.com/guhl-pictures/roamfs/internal/rpc/pb"
+
+// maxRunLength is the most that one request fetches.
+const maxRunLength = maxRunBlocks * blockLength
+
+// ReadAhead starts to fetch slices, as far as the limit of concurrent read-ahead allows. It never blocks.
+// With isLongStream, bytes that are read for the first time leave the cache once they have been read.
+func (cache *Cache) ReadAhead(slices []*pb.Slice, isLongStream bool) {
+	for _, slice := range slices {
+		end := min(slice.ExtentOffset+slice.Length, slice.Extent.Length)
+		for offset := slice.ExtentOffset; offset < end && cache.readAheadBytes.TryAcquire(maxRunLength); {
+			source, isNew := cache.acquireRun(slice.Extent, offset, end)
+			offset = source.end
+			source.dropReference()
+			if !isNew {
+				cache.readAheadBytes.Release(maxRunLength)
+				continue
+			}
+			source.isTransient.Store(isLongStream && !cache.history.recordRun(source))
+			go func() {
+				defer cache.readAheadBytes.Release(maxRunLength)
+				cache.fetchRun(cache.background, source)
+			}()
+		}
+	}
+}
+
+// Load fetches the blocks of slice that are neither cached nor on their way. The read that needs them reports a failure.
+func (cache *Cache) Load(slice *pb.Slice) {
+	end := min(slice.ExtentOffset+slice.Length, slice.Extent.Length)
+	for offset := slice.ExtentOffset; offset < end; {
+		source, isNew := cache.acquireRun(slice.Extent, offset, end)
+		offset = source.end
+		if source.dropReference(); isNew {
+			cache.fetchRun(cache.background, source)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/moby/sys/mountinfo"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+// Invoke calls method in the process that serves the mount containing path. report may be nil.
+func (method Method[Parameters, Result]) Invoke(ctx context.Context, path string, parameters Parameters, report func(volume.Progress)) (Result, error) {
+	var result Result
+	encoded, err := json.Marshal(parameters)
+	if err == nil {
+		encoded, err = followRedirects(ctx, path, request{Version: protocolVersion, Method: string(method), Parameters: encoded}, report)
+	}
+	if err == nil {
+		err = json.Unmarshal(encoded, &result)
+	}
+	if err != nil {
+		return result, fmt.Errorf("%q: %w", path, err)
+	}
+	return result, nil
+}
+
+// remoteError is an error of the mount process. errors.Is sees its errno, which may be 0.
+type remoteError struct {
+	message string
+	errno   syscall.Errno
+}
+
+func (err remoteError) Error() string { return err.message }
+func (err remoteError) Unwrap() error { return err.errno }
+
+func followRedirects(ctx context.Context, path string, message request, report func(volume.Progress)) (json.RawMessage, error) {
+	finder, err := newMountFinder()
+	if err != nil {
+		return nil, err
+	}
+	for range fragment.MaxSymlinkCount {
+		mount, relativePath, err := finder.findMount(path)
+		if err != nil {
+			return nil, err
+		}
+		message.Root, message.Path = []byte(mount.Root), []byte(relativePath)
+		final, err := exchangeMessages(ctx, mount, message, report)
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err != nil:
+			return nil, err
+		case final.Error != "":
+			return nil, remoteError{final.Error, final.Errno}
+		case final.Redirect == nil:
+			return final.Result, nil
+		}
+		path = getRedirectPath(mount, final.Redirect)
+	}
+	return nil, syscall.ELOOP
+}
+
+// getRedirectPath returns the absolute path of a response.Redirect from mount.
+func getRedirectPath(mount *mountinfo.Info, redirect []byte) string {
+	if rest, isRelative := strings.CutPrefix(string(redirect), ".."); isRelative {
+		return filepath.Dir(mount.Mountpoint) + "/" + rest
+	}
+	return string(redirect)
+}
+
+// exchangeMessages sends message and returns the final response.
+func exchangeMessages(ctx context.Context, mount *mountinfo.Info, message request, report func(volume.Progress)) (response, error) {
+	connection, err := dialMount(mount)
+	if err != nil {
+		return response{}, err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	if err := json.NewEncoder(connection).Encode(message); err != nil {
+		return response{}, err
+	}
+	for decoder := json.NewDecoder(connection); ; {
+		var received response
+		if err := decoder.Decode(&received); err != nil {
+			return received, fmt.Errorf("the process of mount %q did not answer: %w", mount.Mountpoint, err)
+		}
+		if received.Progress == nil {
+			return received, nil
+		}
+		if report != nil {
+			report(*received.Progress)
+		}
+	}
+}
+
+// dialMount connects to the socket that has the device number of mount and belongs to its user.
+func dialMount(mount *mountinfo.Info) (*net.UnixConn, error) {
+	sockets, err := os.ReadFile("/proc/net/unix")
+	if err != nil {
+		return nil, err
+	}
+	prefix := getSocketPrefix(mount.Major, mount.Minor)
+	for name := range strings.FieldsSeq(string(sockets)) {
+		if !strings.HasPrefix(name, prefix) {
+			continue
+		}
+		connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Net: "unix", Name: name})
+		if err != nil {
+			continue
+		}
+		peer, err := getPeerCredentials(connection)
+		if err == nil && slices.Contains(strings.Split(mount.VFSOptions, ","), fmt.Sprintf("user_id=%d", peer.Uid)) {
+			return connection, nil
+		}
+		_ = connection.Close()
+	}
+	return nil, fmt.Errorf("mount %q has no control socket: its process has exited or is in another network namespace", mount.Mountpoint)
+}

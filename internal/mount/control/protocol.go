@@ -1,0 +1,88 @@
+// Package control connects commands such as "roamfs where" to the process that serves a mount.
+//
+// Invariants:
+//   - A command finds the socket from /proc alone and sends the path as text, which the mount process
+//     resolves. No system call of a command enters the mount, so a cut-off site cannot block it.
+//   - Each side identifies the other with SO_PEERCRED. A command trusts only a socket of the user
+//     who mounted; the mount process applies POSIX permissions to the command's user and groups.
+//   - One connection carries one request, as a JSON value, and then responses until one is final.
+package control
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	protocolVersion = 2
+	// fileSystemType is the type of a roamfs mount in /proc/self/mountinfo.
+	fileSystemType = "fuse.roamfs"
+)
+
+// Method is the name of a control call, with the types of its parameters and its result.
+type Method[Parameters, Result any] string
+
+// request holds paths as bytes, because a JSON string cannot carry a name that is not UTF-8.
+type request struct {
+	Version int    `json:"version"`
+	Method  string `json:"method"`
+	// Root is the directory that the mount point shows. It is not "/" in a bind mount.
+	Root []byte `json:"root"`
+	// Path is relative to Root.
+	Path       []byte          `json:"path"`
+	Parameters json.RawMessage `json:"parameters"`
+}
+
+// response has one field set, besides Errno. All but Progress are final.
+type response struct {
+	Progress *volume.Progress `json:"progress,omitempty"`
+	Result   json.RawMessage  `json:"result,omitempty"`
+	Error    string           `json:"error,omitempty"`
+	// Errno accompanies an Error that wraps one.
+	Errno syscall.Errno `json:"errno,omitempty"`
+	// Redirect is the rest of a path that leaves the mount: absolute, or relative to the mount point.
+	Redirect []byte `json:"redirect,omitempty"`
+}
+
+// getSocketPrefix returns the start of the abstract socket name of the mount with a device number.
+// A random suffix follows, so that no other user can occupy the name in advance.
+func getSocketPrefix(major, minor int) string {
+	return fmt.Sprintf("@roamfs/%d:%d/", major, minor)
+}
+
+// getPeerCredentials returns the user and groups that the peer had when it connected or listened.
+func getPeerCredentials(connection *net.UnixConn) (*pb.Credentials, error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var credentials *pb.Credentials
+	if controlErr := raw.Control(func(descriptor uintptr) { credentials, err = readPeerOptions(descriptor) }); controlErr != nil {
+		return nil, controlErr
+	}
+	return credentials, err
+}
+
+func readPeerOptions(descriptor uintptr) (*pb.Credentials, error) {
+	peer, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return nil, fmt.Errorf("getsockopt(SO_PEERCRED): %w", err)
+	}
+	const groupSize = 4
+	groups, length := make([]uint32, permission.MaxGroupCount), uint32(permission.MaxGroupCount*groupSize)
+	_, _, errno := syscall.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_PEERGROUPS,
+		uintptr(unsafe.Pointer(&groups[0])), uintptr(unsafe.Pointer(&length)), 0)
+	if errno != 0 {
+		return nil, fmt.Errorf("getsockopt(SO_PEERGROUPS): %w", errno)
+	}
+	return &pb.Credentials{Uid: peer.Uid, Gid: peer.Gid, Groups: groups[:length/groupSize]}, nil
+}

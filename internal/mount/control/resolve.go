@@ -1,0 +1,119 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+)
+
+// Namespace is the part of volume.Volume that resolves paths.
+type Namespace interface {
+	GetAttributes(ctx context.Context, id uint64) (volume.Attributes, error)
+	Lookup(ctx context.Context, directory uint64, name string) (volume.Entry, error)
+	ReadSymlink(ctx context.Context, id uint64) ([]byte, error)
+}
+
+// redirectError is the rest of a path that leaves the mount. See response.Redirect.
+type redirectError string
+
+func (redirect redirectError) Error() string {
+	return fmt.Sprintf("the path leaves the mount at %q", string(redirect))
+}
+
+// ResolvePath returns the inode that the command's path names. It follows symbolic links, and
+// requires search permission on each directory from the root of the file system.
+func (call *Call) ResolvePath(ctx context.Context) (volume.Attributes, error) {
+	steps, err := call.resolveSteps(ctx)
+	if err != nil {
+		return volume.Attributes{}, err
+	}
+	return steps[len(steps)-1].inode, nil
+}
+
+// step is one component of a resolved path. That of the root has no name.
+type step struct {
+	name  string
+	inode volume.Attributes
+}
+
+// resolveSteps is ResolvePath that returns the inode with all its ancestors, from the root of the file system on.
+func (call *Call) resolveSteps(ctx context.Context) ([]step, error) {
+	root, err := call.namespace.GetAttributes(ctx, fragment.RootID)
+	if err != nil {
+		return nil, err
+	}
+	steps, err := call.walkPath(ctx, []step{{inode: root}}, call.root)
+	if err != nil {
+		return nil, err
+	}
+	return call.walkPath(ctx, steps, call.path)
+}
+
+// CheckAccess returns EACCES unless the caller has access to inode.
+func (call *Call) CheckAccess(inode volume.Attributes, access permission.Access) error {
+	return permission.CheckAccess(call.Caller, access, inode.Mode, inode.UID, inode.GID)
+}
+
+// walkPath extends ancestors by path, which leaves the mount if it goes above the last of them.
+func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) ([]step, error) {
+	startLength, names := len(ancestors), splitPath(path)
+	for symlinkCount := 0; len(names) > 0; {
+		directory, name := ancestors[len(ancestors)-1].inode, names[0]
+		if directory.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+			return nil, syscall.ENOTDIR
+		}
+		if err := call.CheckAccess(directory, permission.Search); err != nil {
+			return nil, err
+		}
+		if name == ".." {
+			if ancestors = ancestors[:len(ancestors)-1]; len(ancestors) < startLength {
+				return nil, redirectError(strings.Join(names, "/"))
+			}
+			names = names[1:]
+			continue
+		}
+		child, target, err := call.lookUpChild(ctx, directory.ID, name)
+		if err != nil {
+			return nil, err
+		}
+		names = slices.Concat(splitPath(target), names[1:])
+		switch {
+		case target == "":
+			ancestors = append(ancestors, step{name, child})
+		case target[0] == '/':
+			return nil, redirectError("/" + strings.Join(names, "/"))
+		case symlinkCount == fragment.MaxSymlinkCount:
+			return nil, syscall.ELOOP
+		default:
+			symlinkCount++
+		}
+	}
+	return ancestors, nil
+}
+
+// lookUpChild returns a target that is not empty if the child is a symbolic link.
+func (call *Call) lookUpChild(ctx context.Context, directory uint64, name string) (child volume.Attributes, target string, err error) {
+	entry, err := call.namespace.Lookup(ctx, directory, name)
+	child = entry.Attributes
+	switch {
+	case err != nil:
+		return child, "", err
+	case child.ID == 0:
+		return child, "", syscall.ENOENT
+	case child.Mode&syscall.S_IFMT != syscall.S_IFLNK:
+		return child, "", nil
+	}
+	content, err := call.namespace.ReadSymlink(ctx, child.ID)
+	return child, string(content), err
+}
+
+// splitPath returns the names in path, without empty ones and ".".
+func splitPath(path string) []string {
+	return slices.DeleteFunc(strings.Split(path, "/"), func(name string) bool { return name == "" || name == "." })
+}

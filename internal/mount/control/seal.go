@@ -1,0 +1,144 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+)
+
+// The methods of sealed trees.
+const (
+	Seal   Method[SealParameters, struct{}]   = "seal"
+	Unseal Method[UnsealParameters, struct{}] = "unseal"
+	// canonicalize resolves the second path of a command, which may leave and enter mounts.
+	canonicalize Method[struct{}, CanonicalPath] = "canonicalize"
+)
+
+// SealParameters are those of Seal.
+type SealParameters struct {
+	// Snapshot, if not nil, is the new name of the sealed tree, from FindNewPath.
+	Snapshot  *CanonicalPath `json:"snapshot,omitempty"`
+	CopySites []string       `json:"copy_sites"`
+	Wait      bool           `json:"wait"`
+}
+
+// UnsealParameters are those of Unseal.
+type UnsealParameters struct {
+	Remove bool `json:"remove"`
+}
+
+// CanonicalPath is a path from the root of the file system, without symbolic links.
+type CanonicalPath struct {
+	// Mount identifies the mount that resolved it.
+	Mount uint64 `json:"mount"`
+	Path  []byte `json:"path"`
+}
+
+// FindNewPath resolves all of newPath but its last component.
+func FindNewPath(ctx context.Context, newPath string) (*CanonicalPath, error) {
+	directory, name := path.Split(strings.TrimRight(newPath, "/"))
+	if name == "" || name == "." || name == ".." {
+		return nil, fmt.Errorf("%q: %w", newPath, syscall.EEXIST)
+	}
+	if directory == "" {
+		directory = "."
+	}
+	found, err := canonicalize.Invoke(ctx, directory, struct{}{}, nil)
+	found.Path = append(found.Path, "/"+name...)
+	return &found, err
+}
+
+// SealInfo describes the sealed tree that has a file or directory.
+type SealInfo struct {
+	Time time.Time `json:"time"`
+	UID  uint32    `json:"uid"`
+	// Files counts the files and directories of the whole tree, and Bytes sums their sizes.
+	Files uint64 `json:"files"`
+	Bytes uint64 `json:"bytes"`
+	// Copies names the sites whose copy is durable and has a pinned path, and PendingCopies the others.
+	Copies        []string `json:"copies"`
+	PendingCopies []string `json:"pending_copies"`
+}
+
+// describeSeal returns nil if seal is.
+func describeSeal(seal *pb.Seal, config *cluster.Config) *SealInfo {
+	if seal == nil {
+		return nil
+	}
+	return &SealInfo{
+		Time: time.Unix(0, seal.TimeNs).UTC(), UID: seal.Uid, Files: seal.NodeCount, Bytes: seal.Size,
+		Copies: config.ListSiteNames(fragment.ListSites(seal.CompleteSites)), PendingCopies: config.ListSiteNames(fragment.ListSites(seal.CopySites &^ seal.CompleteSites)),
+	}
+}
+
+func (methods *placement) canonicalizePath(ctx context.Context, call *Call, _ struct{}) (CanonicalPath, error) {
+	steps, err := call.resolveSteps(ctx)
+	result := CanonicalPath{Mount: methods.volume.GetMountID()}
+	for _, step := range steps {
+		result.Path = append(result.Path, "/"+step.name...)
+	}
+	return result, err
+}
+
+// getChangeableName returns the name of the last of steps, if the caller may replace it.
+func (call *Call) getChangeableName(steps []step) (volume.Name, error) {
+	if len(steps) == 1 {
+		return volume.Name{}, fmt.Errorf("it is the root directory: %w", syscall.EBUSY)
+	}
+	parent, last := steps[len(steps)-2].inode, steps[len(steps)-1]
+	return volume.Name{Directory: parent.ID, Name: last.name}, volume.CheckNameChange(call.Caller, parent, last.inode)
+}
+
+func (methods *placement) resolveSnapshotName(ctx context.Context, call *Call, snapshot *CanonicalPath) (volume.Name, error) {
+	if snapshot.Mount != methods.volume.GetMountID() {
+		return volume.Name{}, fmt.Errorf("it is in another mount: %w", syscall.EXDEV)
+	}
+	directory, name := path.Split(string(snapshot.Path))
+	steps, err := (&Call{Caller: call.Caller, namespace: call.namespace, root: directory}).resolveSteps(ctx)
+	if err != nil {
+		return volume.Name{}, err
+	}
+	return call.getChangeableName(append(steps, step{name: name}))
+}
+
+func (methods *placement) sealTree(ctx context.Context, call *Call, parameters SealParameters) (none struct{}, err error) {
+	request := volume.SealRequest{IsSnapshot: parameters.Snapshot != nil, Wait: parameters.Wait, Report: call.ReportProgress}
+	if request.CopySites, err = methods.volume.GetConnection().GetConfig().FindSiteNumbers(parameters.CopySites); err != nil {
+		return none, err
+	}
+	steps, err := call.resolveSteps(ctx)
+	if err != nil {
+		return none, err
+	}
+	switch request.Source = steps[len(steps)-1].inode; {
+	case request.IsSnapshot:
+		if request.Target, err = methods.resolveSnapshotName(ctx, call, parameters.Snapshot); err != nil {
+			return none, fmt.Errorf("the new path: %w", err)
+		}
+	case !request.Source.IsSealed:
+		if request.Target, err = call.getChangeableName(steps); err != nil {
+			return none, err
+		}
+	}
+	return none, methods.volume.Seal(ctx, call.Caller, request)
+}
+
+func (methods *placement) unsealTree(ctx context.Context, call *Call, parameters UnsealParameters) (none struct{}, err error) {
+	steps, err := call.resolveSteps(ctx)
+	if err != nil {
+		return none, err
+	}
+	name, err := call.getChangeableName(steps)
+	if err != nil {
+		return none, err
+	}
+	return none, methods.volume.Unseal(ctx, call.Caller, name, parameters.Remove, call.ReportProgress)
+}

@@ -1,0 +1,98 @@
+package control
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+)
+
+const (
+	surveyPageSize = 40
+	// maxCountedFragments bounds the work of one Count. It is well above the size of a shot.
+	maxCountedFragments = 250_000
+)
+
+// Survey lists the subdirectories of a directory, and Count reports where a subtree is owned. Their work
+// has a fixed bound, and does not count as use.
+const (
+	Survey Method[SurveyParameters, SurveyPage] = "survey"
+	Count  Method[struct{}, TreeCount]          = "count"
+)
+
+// SurveyParameters are those of Survey.
+type SurveyParameters struct {
+	// Offset is the number of subdirectories to skip, in the order of their names.
+	Offset uint32 `json:"offset"`
+}
+
+// SurveyPage has the names, which may not be UTF-8, of up to PageSize of the Count subdirectories.
+type SurveyPage struct {
+	Subdirectories [][]byte `json:"subdirectories"`
+	Count          int      `json:"count"`
+	PageSize       int      `json:"page_size"`
+}
+
+// TreeCount is the result of Count.
+type TreeCount struct {
+	Distribution
+	HeldAt string `json:"held_at,omitempty"`
+	// IsSealed states that the subtree's root is in a sealed tree, which is then the only one of SealedTreeCount.
+	IsSealed        bool `json:"sealed"`
+	SealedTreeCount int  `json:"sealed_trees"`
+	// CopiesBySite and PendingCopiesBySite count those trees by the sites in SealInfo.
+	CopiesBySite        map[string]int `json:"copies_by_site"`
+	PendingCopiesBySite map[string]int `json:"pending_copies_by_site"`
+	// IsPartial reports that fragments were left out, so the values are only lower bounds.
+	IsPartial bool   `json:"partial"`
+	Error     string `json:"error,omitempty"`
+}
+
+func (methods *placement) surveyDirectory(ctx context.Context, call *Call, parameters SurveyParameters) (SurveyPage, error) {
+	directory, err := call.ResolvePath(ctx)
+	if err == nil && directory.Mode&syscall.S_IFMT != syscall.S_IFDIR {
+		err = syscall.ENOTDIR
+	} else if err == nil {
+		err = call.CheckAccess(directory, permission.Read|permission.Search)
+	}
+	if err != nil {
+		return SurveyPage{}, err
+	}
+	entries, err := methods.volume.ListSubdirectories(ctx, directory.ID)
+	page := SurveyPage{Subdirectories: [][]byte{}, Count: len(entries), PageSize: surveyPageSize}
+	entries = entries[min(int(parameters.Offset), len(entries)):]
+	for _, entry := range entries[:min(len(entries), surveyPageSize)] {
+		page.Subdirectories = append(page.Subdirectories, entry.Name)
+	}
+	return page, err
+}
+
+func (methods *placement) countTree(ctx context.Context, call *Call, _ struct{}) (TreeCount, error) {
+	root, err := call.ResolvePath(ctx)
+	if err != nil {
+		return TreeCount{}, err
+	}
+	count, err := methods.volume.CountTree(ctx, root.ID, maxCountedFragments, func(mode, uid, gid uint32) bool {
+		return permission.IsGranted(call.Caller, permission.Read|permission.Search, mode, uid, gid)
+	})
+	result := TreeCount{
+		Distribution: methods.nameDistribution(count.Distribution), IsPartial: count.IsPartial,
+		IsSealed: root.IsSealed, SealedTreeCount: len(count.Seals), CopiesBySite: map[string]int{}, PendingCopiesBySite: map[string]int{},
+	}
+	for seal := range count.Seals {
+		info := describeSeal(seal, methods.names.GetConfig())
+		for _, site := range info.Copies {
+			result.CopiesBySite[site]++
+		}
+		for _, site := range info.PendingCopies {
+			result.PendingCopiesBySite[site]++
+		}
+	}
+	if count.HoldSite != 0 {
+		result.HeldAt = methods.names.GetSiteName(count.HoldSite)
+	}
+	if err != nil {
+		result.Error = err.Error()
+	}
+	return result, ctx.Err()
+}

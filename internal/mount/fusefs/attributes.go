@@ -1,0 +1,169 @@
+package fusefs
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// sectorSize is the unit of st_blocks.
+	sectorSize = 512
+	// blockSize is the unit of statfs(2).
+	blockSize = 4096
+	// preferredTransferSize is st_blksize, from which stdio and cp choose their buffer sizes.
+	preferredTransferSize = 128 << 10
+	permissionBits        = 0o7777
+)
+
+func convertAttributes(attributes *volume.Attributes) fuse.Attr {
+	converted := fuse.Attr{
+		Ino: attributes.ID, Size: attributes.Size, Blocks: (attributes.AllocatedBytes + sectorSize - 1) / sectorSize,
+		Mode: attributes.Mode, Nlink: attributes.LinkCount, Owner: fuse.Owner{Uid: attributes.UID, Gid: attributes.GID},
+		Rdev: attributes.Rdev, Blksize: preferredTransferSize,
+	}
+	converted.Atime, converted.Atimensec = splitTime(attributes.AtimeNs)
+	converted.Mtime, converted.Mtimensec = splitTime(attributes.MtimeNs)
+	converted.Ctime, converted.Ctimensec = splitTime(attributes.CtimeNs)
+	return converted
+}
+
+// splitTime returns seconds in two's complement, as the kernel reads them.
+func splitTime(timeNs int64) (seconds uint64, nanoseconds uint32) {
+	moment := time.Unix(0, timeNs)
+	return uint64(moment.Unix()), uint32(moment.Nanosecond())
+}
+
+// joinTime is the inverse of splitTime. It saturates outside the years 1678 to 2262.
+func joinTime(seconds uint64, nanoseconds uint32) int64 {
+	return int64(time.Unix(int64(seconds), int64(nanoseconds)).Sub(time.Unix(0, 0)))
+}
+
+func (fs *fileSystem) getAttributes(request request) error {
+	input, _ := fusedev.ParseInput[fuse.GetAttrIn](request.Request)
+	use := kernelcache.SizeFromReply
+	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		use = kernelcache.SizeFromKernel
+	}
+	fs.cache.YieldToExpiration(request.NodeId)
+	var attributes volume.Attributes
+	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
+		attributes, err = fs.backend.GetPermissions(uninterruptible, request.id)
+		if attributes.IsPathOnly && request.getAttributeUse() != useForPermission {
+			attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
+		}
+		return attributes, err
+	}, use, request.getRequester())
+	if err != nil {
+		return err
+	}
+	fs.cache.AdmitWalk(&attributes, fs.backend.ListDirectory)
+	request.replyAttributes(&grant, &attributes)
+	return nil
+}
+
+func (request request) replyAttributes(grant *kernelcache.Grant, attributes *volume.Attributes) {
+	output := fusedev.NewOutput[fuse.AttrOut](request.Request)
+	output.Attr = convertAttributes(attributes)
+	output.SetTimeout(grant.AddAttributes(request.NodeId, attributes))
+	request.finishGrant(grant)
+}
+
+func (fs *fileSystem) setAttributes(request request) error {
+	input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request)
+	if err := fs.truncations.checkRequest(request, input); err != nil {
+		return err
+	}
+	if err := fs.mappings.WaitForStores(request.id); err != nil {
+		return err
+	}
+	change := convertChange(input)
+	size := uint64(math.MaxUint64)
+	if change.Size != nil {
+		size = *change.Size
+	}
+	fs.cache.BeginTruncation(request.id, size)
+	defer fs.cache.FinishTruncation(request.id)
+	attributes, err := fs.backend.SetAttributes(uninterruptible, request.getCaller(), request.id, change)
+	if err != nil {
+		return err
+	}
+	// Older kernels apply this reply even if it raced with an invalidation.
+	attributes.Horizon = 0
+	time.Sleep(fs.cache.GetChangeDelay(&attributes))
+	if change.Size != nil {
+		if marker, isMarked := fs.cache.MarkAfterTruncation(request.id); isMarked {
+			attributes.Size = marker
+			time.Sleep(fs.cache.GetChangeDelay(&attributes))
+		}
+	}
+	request.replyAttributes(new(fs.cache.BeginGrant()), &attributes)
+	return nil
+}
+
+func convertChange(input *fuse.SetAttrIn) *pb.SetAttributes {
+	change := &pb.SetAttributes{}
+	if mode, isSet := input.GetMode(); isSet {
+		change.Mode = &mode
+	}
+	if uid, isSet := input.GetUID(); isSet {
+		change.Uid = &uid
+	}
+	if gid, isSet := input.GetGID(); isSet {
+		change.Gid = &gid
+	}
+	if size, isSet := input.GetSize(); isSet {
+		change.Size = &size
+	}
+	// For the *_NOW flags the fields have the kernel's coarse time, which can precede that of an earlier write.
+	nowNs := clock.GetWallTime().UnixNano()
+	if input.Valid&fuse.FATTR_ATIME_NOW != 0 {
+		change.AtimeNs = &nowNs
+	} else if input.Valid&fuse.FATTR_ATIME != 0 {
+		change.AtimeNs = new(joinTime(input.Atime, input.Atimensec))
+	}
+	if input.Valid&fuse.FATTR_MTIME_NOW != 0 {
+		change.MtimeNs = &nowNs
+	} else if input.Valid&fuse.FATTR_MTIME != 0 {
+		change.MtimeNs = new(joinTime(input.Mtime, input.Mtimensec))
+	}
+	return change
+}
+
+func (fs *fileSystem) getStatistics(request request) error {
+	statistics, err := fs.backend.GetStatistics(uninterruptible)
+	totalBlocks, freeBlocks := statistics.CapacityBytes/blockSize, statistics.AvailableBytes/blockSize
+	*fusedev.NewOutput[fuse.StatfsOut](request.Request) = fuse.StatfsOut{
+		Bsize: blockSize, Frsize: blockSize, NameLen: fragment.MaxNameLength,
+		Blocks: totalBlocks, Bfree: freeBlocks, Bavail: freeBlocks,
+		Files: totalBlocks, Ffree: freeBlocks, // Only space limits the number of files.
+	}
+	return err
+}
+
+func (fs *fileSystem) forgetInode(request request) error {
+	input, _ := fusedev.ParseInput[fuse.ForgetIn](request.Request)
+	fs.cache.Forget(request.NodeId, input.Nlookup)
+	return nil
+}
+
+func (fs *fileSystem) forgetInodes(request request) error {
+	const elementSize = 16
+	_, elements := fusedev.ParseInput[struct {
+		fuse.InHeader
+		count, padding uint32
+	}](request.Request)
+	for ; len(elements) >= elementSize; elements = elements[elementSize:] {
+		fs.cache.Forget(binary.NativeEndian.Uint64(elements), binary.NativeEndian.Uint64(elements[8:]))
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package fusefs
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// retryDuration is longer than a system call that the kernel repeats after ESTALE.
+	retryDuration = 30 * time.Second
+	// maxRetryCount limits the threads in a retryTracker.
+	maxRetryCount = 4096
+)
+
+func (request request) isRoot() bool { return request.Uid == 0 && !request.hasRootSquash }
+
+// getCaller returns the user and the primary group of the request. Under root squash the owners check
+// permissions, so it adds the supplementary groups.
+func (request request) getCaller() *pb.Credentials {
+	if request.hasRootSquash {
+		return request.getCallerWithGroups()
+	}
+	return &pb.Credentials{Uid: request.Uid, Gid: request.Gid}
+}
+
+// getCallerWithGroups also reads the supplementary groups. A thread in another PID namespace has none.
+func (request request) getCallerWithGroups() *pb.Credentials {
+	caller := &pb.Credentials{Uid: request.Uid, Gid: request.Gid}
+	caller.Groups = parseStatusField(readStatus(request.Pid), "Groups")
+	return caller
+}
+
+// readStatus returns /proc/thread/status, or "" if the thread has ended or is in another PID namespace.
+func readStatus(thread uint32) string {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	return string(status)
+}
+
+func parseStatusField(status, name string) (numbers []uint32) {
+	_, line, _ := strings.Cut(status, "\n"+name+":")
+	line, _, _ = strings.Cut(line, "\n")
+	for field := range strings.FieldsSeq(line) {
+		if number, err := strconv.ParseUint(field, 10, 32); err == nil {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	return numbers
+}
+
+// GetProcess is the value of volume.Config.GetProcess.
+func GetProcess(thread uint32) (process, parent uint32) {
+	status := readStatus(thread)
+	if processes, parents := parseStatusField(status, "Tgid"), parseStatusField(status, "PPid"); len(processes) == 1 && len(parents) == 1 {
+		return processes[0], parents[0]
+	}
+	return 0, 0
+}
+
+// getReadContext tells the prefetcher which thread reads.
+func (request request) getReadContext() context.Context {
+	return prefetch.WithThread(uninterruptible, request.Pid)
+}
+
+// errLookUpAgain is an ESTALE that beginMutation has already recorded.
+var errLookUpAgain = fmt.Errorf("a name of the mutation has a timeout: %w", syscall.ESTALE)
+
+// retryTracker knows the threads that may be repeating a system call. After ESTALE, the kernel looks
+// up each name of the path again and repeats the call, but only once.
+type retryTracker struct {
+	mutex   sync.Mutex
+	retries map[uint32]retry
+	// overflowTime is when retries was last emptied to keep its bound.
+	overflowTime time.Time
+}
+
+type retry struct {
+	staleTime time.Time
+	// name is the one that the call mutates, or empty if that is unknown.
+	name string
+}
+
+// recordRetry records that thread was answered with ESTALE.
+func (tracker *retryTracker) recordRetry(thread uint32, name string) {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	if len(tracker.retries) >= maxRetryCount {
+		maps.DeleteFunc(tracker.retries, func(_ uint32, old retry) bool { return time.Since(old.staleTime) > retryDuration })
+	}
+	if len(tracker.retries) >= maxRetryCount {
+		clear(tracker.retries)
+		tracker.overflowTime = time.Now()
+	}
+	tracker.retries[thread] = retry{time.Now(), name}
+}
+
+// takeRetry reports whether the kernel will repeat thread's mutation of name if it is answered with
+// ESTALE. Thread 0 stands for all that are in another PID namespace.
+func (tracker *retryTracker) takeRetry(thread uint32, name string) bool {
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	previous := tracker.retries[thread]
+	delete(tracker.retries, thread)
+	isNewCall := time.Since(previous.staleTime) > retryDuration || previous.name != "" && previous.name != name
+	return thread != 0 && isNewCall && time.Since(tracker.overflowTime) > retryDuration
+}

@@ -1,0 +1,268 @@
+package fusefs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/rpc"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+const (
+	// mountPointVariable makes the test binary serve a memoryBackend at that path.
+	mountPointVariable = "ROAMFS_TEST_MOUNT_POINT"
+	// noExpireOnlyVariable makes it behave as on a kernel without FUSE_EXPIRE_ONLY.
+	noExpireOnlyVariable = "ROAMFS_TEST_NO_EXPIRE_ONLY"
+	// noSharedMappingVariable leaves out the capability that kernels before Linux 6.6 lack.
+	noSharedMappingVariable = "ROAMFS_TEST_NO_SHARED_MAPPING"
+	// directReadsVariable selects the default of Mount.HasCachedReads. The other mode is the harder one.
+	directReadsVariable = "ROAMFS_TEST_DIRECT_READS"
+)
+
+func TestMain(m *testing.M) {
+	mountPoint := os.Getenv(mountPointVariable)
+	if mountPoint == "" {
+		os.Exit(m.Run())
+	}
+	if err := runDaemon(mountPoint); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// Daemon is the RPC service of the process that serves the mount.
+type Daemon struct {
+	lookupCount atomic.Int64
+	*fusedev.Device
+	backend       *memoryBackend
+	fs            *fileSystem
+	requestCounts [fusedev.OpcodeCount]atomic.Int64
+	// nextDelay applies to one reply, between computing and writing it.
+	nextDelay atomic.Pointer[ReplyDelay]
+	isDelayed chan struct{}
+}
+
+// RemoteWrite writes Data at Offset and sets the size. It creates the file if necessary.
+type RemoteWrite struct {
+	Name         string
+	Data         []byte
+	Offset, Size int
+	// Mode, if not 0, replaces the permission bits of an existing file.
+	Mode uint32
+	// IsExpired omits the recall.
+	IsExpired bool
+}
+
+// ReplyDelay delays the next reply to Opcode.
+type ReplyDelay struct {
+	Opcode   uint32
+	Duration time.Duration
+	// IsBeforeHandler delays the request instead.
+	IsBeforeHandler bool
+}
+
+// Counts are the numbers of requests by opcode, of Handle.Sync calls, and of waits for a withheld lease.
+type Counts struct {
+	Requests       [fusedev.OpcodeCount]int64
+	Syncs, Demands int64
+}
+
+func runDaemon(mountPoint string) error {
+	options := fusedev.Options{Source: "memory", Capabilities: capabilities}
+	if os.Getenv(noSharedMappingVariable) != "" {
+		options.Capabilities &^= fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	}
+	device, err := fusedev.Mount(mountPoint, options)
+	if err != nil {
+		return err
+	}
+	mount := &Mount{HasCachedReads: os.Getenv(directReadsVariable) == "", device: device, logger: slog.Default()}
+	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1)}
+	mount.cache = kernelcache.New(daemon, slog.Default())
+	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}, horizons: map[uint64]clock.Instant{}}
+	daemon.fs = newFileSystem(mount, daemon.backend)
+	mount.cache.SetBackend(lookupCounter{cacheBackend{daemon.backend, daemon.fs}, &daemon.lookupCount})
+	if err := rpc.Register(daemon); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		defer stop()
+		rpc.ServeConn(os.Stdin)
+	}()
+	err = mount.device.Serve(ctx, func(request *fusedev.Request) syscall.Errno {
+		if request.Opcode < fusedev.OpcodeCount {
+			daemon.requestCounts[request.Opcode].Add(1)
+		}
+		daemon.applyDelay(request.Opcode, true)
+		defer daemon.applyDelay(request.Opcode, false)
+		return daemon.fs.serveRequest(request)
+	})
+	return errors.Join(err, mount.device.Unmount())
+}
+
+func (daemon *Daemon) applyDelay(opcode uint32, isBeforeHandler bool) {
+	if delay := daemon.nextDelay.Load(); delay != nil && delay.Opcode == opcode && delay.IsBeforeHandler == isBeforeHandler && daemon.nextDelay.CompareAndSwap(delay, nil) {
+		daemon.isDelayed <- struct{}{}
+		time.Sleep(delay.Duration)
+	}
+}
+
+func (daemon *Daemon) CanExpireNames() bool {
+	return os.Getenv(noExpireOnlyVariable) == "" && daemon.Device.CanExpireNames()
+}
+
+func (daemon *Daemon) WriteFile(write RemoteWrite, _ *bool) error {
+	backend := daemon.backend
+	backend.mutex.Lock()
+	file := backend.files[backend.names[write.Name]]
+	backend.mutex.Unlock()
+	if file == nil {
+		backend.changeRemotely(fragment.RootID, write.IsExpired, func() { backend.createLocked(write.Name).writeLocked(write.Data, write.Offset, write.Size) })
+	} else {
+		backend.changeRemotely(file.id, write.IsExpired, func() {
+			file.writeLocked(write.Data, write.Offset, write.Size)
+			file.mode = cmp.Or(write.Mode, file.mode)
+		})
+	}
+	return nil
+}
+
+func (daemon *Daemon) RemoveName(name string, _ *bool) error {
+	daemon.backend.changeRemotely(fragment.RootID, false, func() { delete(daemon.backend.names, name) })
+	return nil
+}
+
+func (daemon *Daemon) DelayReply(delay ReplyDelay, _ *bool) error {
+	daemon.nextDelay.Store(&delay)
+	return nil
+}
+
+func (daemon *Daemon) WaitUntilDelayed(bool, *bool) error {
+	<-daemon.isDelayed
+	return nil
+}
+
+// TakeCounts returns the counts since the previous call.
+func (daemon *Daemon) TakeCounts(_ bool, counts *Counts) error {
+	for opcode := range counts.Requests {
+		counts.Requests[opcode] = daemon.requestCounts[opcode].Swap(0)
+	}
+	counts.Syncs, counts.Demands = daemon.backend.syncCount.Swap(0), daemon.backend.demandCount.Swap(0)
+	return nil
+}
+
+// testMount is a mount of a memoryBackend that another process serves.
+type testMount struct {
+	t       testing.TB
+	root    string
+	process *os.Process
+	client  *rpc.Client
+}
+
+func startMount(t testing.TB, environment ...string) *testMount {
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	checkError(t, err)
+	remote := os.NewFile(uintptr(sockets[1]), "remote")
+	mount := &testMount{t: t, root: t.TempDir(), client: rpc.NewClient(os.NewFile(uintptr(sockets[0]), "local"))}
+	command := exec.Command(os.Args[0])
+	command.Env = append(append(os.Environ(), mountPointVariable+"="+mount.root, "GORACE=atexit_sleep_ms=0"), environment...)
+	command.Stdin, command.Stderr = remote, os.Stderr
+	checkError(t, errors.Join(command.Start(), remote.Close()))
+	mount.process = command.Process
+	t.Cleanup(func() { checkError(t, errors.Join(mount.client.Close(), command.Wait())) })
+	mount.takeCounts() // The daemon answers once it has mounted.
+	return mount
+}
+
+// runOnEachKernel runs test with and without FUSE_EXPIRE_ONLY.
+func runOnEachKernel(t *testing.T, test func(*testing.T, *testMount)) {
+	t.Parallel()
+	for name, environment := range map[string][]string{"this kernel": nil, "no EXPIRE_ONLY": {noExpireOnlyVariable + "=1"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, startMount(t, environment...))
+		})
+	}
+}
+
+func checkError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (mount *testMount) callDaemon(method string, argument any) {
+	mount.t.Helper()
+	checkError(mount.t, mount.client.Call("Daemon."+method, argument, new(bool)))
+}
+
+func (mount *testMount) takeCounts() (counts Counts) {
+	mount.t.Helper()
+	checkError(mount.t, mount.client.Call("Daemon.TakeCounts", false, &counts))
+	return counts
+}
+
+func (mount *testMount) getPath(name string) string { return filepath.Join(mount.root, name) }
+
+// addFile creates a file without a recall, so that its directory does not count as contended.
+func (mount *testMount) addFile(name, content string) string {
+	mount.callDaemon("WriteFile", RemoteWrite{Name: name, Data: []byte(content), Size: len(content), IsExpired: true})
+	return mount.getPath(name)
+}
+
+func (mount *testMount) writeRemotely(name, content string) {
+	mount.callDaemon("WriteFile", RemoteWrite{Name: name, Data: []byte(content), Size: len(content)})
+}
+
+func (mount *testMount) openFile(name string, flags int) *os.File {
+	mount.t.Helper()
+	file, err := os.OpenFile(mount.getPath(name), flags, 0o666)
+	checkError(mount.t, err)
+	mount.t.Cleanup(func() { _ = file.Close() })
+	return file
+}
+
+// getSize returns -1 for a missing name.
+func (mount *testMount) getSize(name string) int64 {
+	mount.t.Helper()
+	status, err := os.Stat(mount.getPath(name))
+	if errors.Is(err, syscall.ENOENT) {
+		return -1
+	} else if err != nil {
+		mount.t.Error(err)
+		return -2
+	}
+	return status.Size()
+}
+
+func (mount *testMount) expectSize(name string, expected int64) {
+	mount.t.Helper()
+	if size := mount.getSize(name); size != expected {
+		mount.t.Errorf("size of %q is %d, expected %d (-1 means missing)", name, size, expected)
+	}
+}
+
+func (mount *testMount) expectContent(name, expected string) {
+	mount.t.Helper()
+	if content, err := os.ReadFile(mount.getPath(name)); err != nil || string(content) != expected {
+		mount.t.Errorf("content of %q is %q (error %v), expected %q", name, content, err, expected)
+	}
+}

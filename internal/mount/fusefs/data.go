@@ -1,0 +1,104 @@
+package fusefs
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+// These are uninterruptible for a writer with and without CAP_FSETID.
+var (
+	privilegedWrite   = volume.WithSetIDRight(uninterruptible, true)
+	unprivilegedWrite = volume.WithSetIDRight(uninterruptible, false)
+)
+
+func (fs *fileSystem) readFile(request request) error {
+	input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
+	handle, buffer := fs.getHandle(input.Fh), request.NewOutputBuffer(int(input.Size))
+	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only direct reads have an owner.
+		if err := fs.mappings.WaitForStores(request.id); err != nil {
+			return err
+		}
+		return handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
+	}
+	var err error
+	if fragment.IsSealed(request.id) {
+		err = handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
+	} else {
+		var length int
+		offset := input.Offset // The request's buffer is reused after the reply.
+		prefetch := func() { _, _, _ = handle.Read(uninterruptible, make([]byte, fusedev.MaxTransferSize), offset) }
+		length, err = fs.cache.FillPages(uninterruptible, request.id, request.Pid, fs.mappings.WrapRead(request.id, handle.Read), prefetch, buffer, input.Offset)
+		request.TruncateOutput(length)
+	}
+	if err != nil {
+		fs.refusalLogs.Do(func() {
+			fs.logger.Warn("cannot read a page: a mapping of it gets SIGBUS, and sendfile fails", "file", fragment.Format(request.id), "offset", input.Offset, "error", err)
+		})
+	}
+	return err
+}
+
+func (fs *fileSystem) writeFile(request request) error {
+	input, data := fusedev.ParseInput[fuse.WriteIn](request.Request)
+	handle := fs.getHandle(input.Fh)
+	fusedev.NewOutput[fuse.WriteOut](request.Request).Size = uint32(len(data))
+	if input.WriteFlags&fuse.WRITE_CACHE != 0 { // The kernel writes back pages of a shared mapping.
+		fs.mappings.WritePages(request.id, handle, data, input.Offset)
+		return nil
+	}
+	if err := fs.mappings.WaitForStores(request.id); err != nil {
+		return err
+	}
+	ctx := privilegedWrite
+	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		ctx = unprivilegedWrite
+	}
+	write := fs.cache.BeginWrite(request.id, request.Pid, input.Offset, len(data), input.Flags&syscall.O_APPEND != 0)
+	offset, err := fs.storeWrite(volume.WithWriteHook(ctx, write), request, input, data, write)
+	if err != nil {
+		data = nil
+	}
+	write.Finish(offset, len(data))
+	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // RWF_DSYNC sets it for one call, and no FSYNC follows a direct write.
+		err = handle.Sync(uninterruptible)
+	}
+	return err
+}
+
+// allocateRange reserves no space, because each write stores new extents. Applications fall back to
+// writing zeros when punching a hole fails with EOPNOTSUPP.
+func (fs *fileSystem) allocateRange(request request) error {
+	input, _ := fusedev.ParseInput[fuse.FallocateIn](request.Request)
+	switch input.Mode {
+	case 0:
+		return fs.getHandle(input.Fh).Extend(uninterruptible, input.Offset+input.Length)
+	case unix.FALLOC_FL_KEEP_SIZE:
+		return nil
+	default:
+		return syscall.EOPNOTSUPP
+	}
+}
+
+func (fs *fileSystem) seekFile(request request) (err error) {
+	input, _ := fusedev.ParseInput[fuse.LseekIn](request.Request)
+	if err := fs.mappings.WaitForStores(request.id); err != nil {
+		return err
+	}
+	output := fusedev.NewOutput[fuse.LseekOut](request.Request)
+	output.Offset, err = fs.getHandle(input.Fh).Seek(uninterruptible, input.Offset, int(input.Whence))
+	return err
+}
+
+func (fs *fileSystem) syncFile(request request) error {
+	input, _ := fusedev.ParseInput[fuse.FsyncIn](request.Request)
+	if err := fs.mappings.WaitForStores(request.id); err != nil {
+		return err
+	}
+	return fs.getHandle(input.Fh).Sync(uninterruptible)
+}

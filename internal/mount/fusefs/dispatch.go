@@ -1,0 +1,146 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/writeback"
+)
+
+// fileSystem has one method per FUSE operation.
+type fileSystem struct {
+	backend Backend
+	device  *fusedev.Device
+	cache   *kernelcache.Cache
+	logger  *slog.Logger
+	// refusalLogs limits the warnings about failed page reads.
+	refusalLogs rate.Sometimes
+	// readPolicy is the policy of read-only handles.
+	readPolicy    cachePolicy
+	files         handleTable[openFile]
+	directories   handleTable[openDirectory]
+	locks         lockTracker
+	retries       retryTracker
+	truncations   truncationFilter
+	failedAppends failedAppends
+	mappings      *writeback.Tracker
+	internalNames *internalNames
+	// checkSquashedAccess is nil without root squash.
+	checkSquashedAccess AccessCheck
+}
+
+// request is a FUSE request with the fragment that it addresses.
+type request struct {
+	*fusedev.Request
+	id            uint64
+	hasRootSquash bool
+}
+
+// uninterruptible is the context of all backend calls but blocking locks. The backend bounds its waits.
+var uninterruptible = context.Background()
+
+// operations is indexed by opcode. The kernel stops sending an operation that fails with ENOSYS.
+var operations = [fusedev.OpcodeCount]struct {
+	serve func(*fileSystem, request) error
+	// locksDirectory states that the kernel may hold the lock of the addressed directory.
+	locksDirectory bool
+}{
+	fusedev.OpLookup:      {(*fileSystem).lookUpName, true},
+	fusedev.OpMknod:       {(*fileSystem).makeNode, true},
+	fusedev.OpMkdir:       {(*fileSystem).makeDirectory, true},
+	fusedev.OpSymlink:     {(*fileSystem).makeSymlink, true},
+	fusedev.OpLink:        {(*fileSystem).makeLink, true},
+	fusedev.OpUnlink:      {(*fileSystem).removeName, true},
+	fusedev.OpRmdir:       {(*fileSystem).removeName, true},
+	fusedev.OpRename:      {(*fileSystem).renameWithoutFlags, true},
+	fusedev.OpRename2:     {(*fileSystem).renameWithFlags, true},
+	fusedev.OpCreate:      {(*fileSystem).createFile, true},
+	fusedev.OpReaddir:     {(*fileSystem).readDirectory, true},
+	fusedev.OpReaddirplus: {(*fileSystem).readDirectory, true},
+	fusedev.OpSetattr:     {(*fileSystem).setAttributes, true},
+	fusedev.OpSetxattr:    {(*fileSystem).setXattr, true},
+	fusedev.OpRemovexattr: {(*fileSystem).removeXattr, true},
+	fusedev.OpForget:      {serve: (*fileSystem).forgetInode},
+	fusedev.OpBatchForget: {serve: (*fileSystem).forgetInodes},
+	fusedev.OpGetattr:     {serve: (*fileSystem).getAttributes},
+	fusedev.OpReadlink:    {serve: (*fileSystem).readSymlink},
+	fusedev.OpStatfs:      {serve: (*fileSystem).getStatistics},
+	fusedev.OpGetxattr:    {serve: (*fileSystem).getXattr},
+	fusedev.OpListxattr:   {serve: (*fileSystem).listXattrs},
+	fusedev.OpOpen:        {serve: (*fileSystem).openFile},
+	fusedev.OpRead:        {serve: (*fileSystem).readFile},
+	fusedev.OpWrite:       {serve: (*fileSystem).writeInOrder},
+	fusedev.OpFallocate:   {serve: (*fileSystem).allocateRange},
+	fusedev.OpLseek:       {serve: (*fileSystem).seekFile},
+	fusedev.OpFsync:       {serve: (*fileSystem).syncFile},
+	fusedev.OpFlush:       {serve: (*fileSystem).flushFile},
+	fusedev.OpRelease:     {serve: (*fileSystem).releaseFile},
+	fusedev.OpGetlk:       {serve: (*fileSystem).findConflictingLock},
+	fusedev.OpSetlk:       {serve: (*fileSystem).setLock},
+	fusedev.OpSetlkw:      {serve: (*fileSystem).waitForLock},
+	fusedev.OpOpendir:     {serve: (*fileSystem).openDirectory},
+	fusedev.OpFsyncdir:    {serve: (*fileSystem).syncDirectory},
+	fusedev.OpReleasedir:  {serve: (*fileSystem).releaseDirectory},
+}
+
+func newFileSystem(mount *Mount, backend Backend) *fileSystem {
+	fs := &fileSystem{
+		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger, refusalLogs: rate.Sometimes{Interval: time.Second},
+		retries:     retryTracker{retries: map[uint32]retry{}},
+		truncations: newTruncationFilter(), mappings: writeback.New(mount.device, writeback.DefaultLimits),
+		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(),
+	}
+	fs.cache.SetBackend(cacheBackend{backend, fs})
+	return fs
+}
+
+func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
+	if message.Opcode >= fusedev.OpcodeCount || operations[message.Opcode].serve == nil {
+		return syscall.ENOSYS
+	}
+	operation, id := &operations[message.Opcode], fs.cache.GetFragmentID(message.NodeId)
+	request := request{message, id, fs.checkSquashedAccess != nil}
+	if fs.internalNames.isInternal(request) {
+		return volume.GetErrno(fs.internalNames.serveRequest(request))
+	}
+	if operation.locksDirectory {
+		fs.cache.AddLocker(id, 1)
+		defer fs.cache.AddLocker(id, -1)
+	}
+	var err error
+	if operation.locksDirectory || message.Opcode == fusedev.OpGetattr || message.Opcode == fusedev.OpOpen || message.Opcode == fusedev.OpOpendir {
+		fs.cache.RecordCaller(request.getThread())
+	}
+	if request.hasRootSquash {
+		err = fs.checkSquashedRequest(request)
+	}
+	if err == nil {
+		err = fs.checkLockOwner(request)
+	}
+	if err == nil {
+		err = operation.serve(fs, request)
+	}
+	fs.truncations.recordResult(request, err)
+	errno := volume.GetErrno(err)
+	if errno == syscall.ESTALE && !errors.Is(err, errLookUpAgain) {
+		fs.retries.recordRetry(message.Pid, "")
+	}
+	return errno
+}
+
+// finishGrant makes the timeouts of the reply safe against a delay in writing it.
+func (request request) finishGrant(grant *kernelcache.Grant) {
+	if grant.NeedsFinish() {
+		request.SetDeadline(time.Time{}, grant.Finish)
+	} else if deadline, hasTimeouts := grant.GetDeadline(); hasTimeouts {
+		request.SetDeadline(deadline, grant.Revoke)
+	}
+}

@@ -1,0 +1,139 @@
+package fusefs
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
+
+// internalDirectoryNodeID has home site 0 and sequence number 0, so it is neither a fragment nor an alias.
+const internalDirectoryNodeID = 3
+
+// internalNames are names that only this process looks up, each once. No notification lowers the kernel's
+// size of a file, but the reply to such a LOOKUP does, and it needs no path of the file.
+//
+// That lookup holds its directory's lock while it waits for a READ, which may need another one. So the names
+// are in an unlisted directory, whose lock no mutation and no notification ever waits for.
+type internalNames struct {
+	// directoryName, in the root, is random, so no application uses it.
+	directoryName string
+	count         atomic.Uint64
+	// handlers has the func(request) error that answers the first LOOKUP of each name.
+	handlers sync.Map
+}
+
+func newInternalNames() *internalNames {
+	return &internalNames{directoryName: ".roamfs-" + rand.Text()}
+}
+
+// addName returns the path of a new name, relative to the root, and the function that removes it.
+func (names *internalNames) addName(handler func(request) error) (path string, removeName func()) {
+	name := strconv.FormatUint(names.count.Add(1), 10)
+	names.handlers.Store(name, handler)
+	return filepath.Join(names.directoryName, name), func() { names.handlers.Delete(name) }
+}
+
+func (names *internalNames) isInternal(request request) bool {
+	if request.Opcode != fusedev.OpLookup || request.NodeId != fuse.FUSE_ROOT_ID {
+		return request.NodeId == internalDirectoryNodeID
+	}
+	_, name := fusedev.ParseInput[fuse.InHeader](request.Request)
+	return bytes.HasPrefix(name, []byte(names.directoryName))
+}
+
+func (names *internalNames) serveRequest(internal request) error {
+	attributes := fuse.Attr{Ino: internalDirectoryNodeID, Mode: syscall.S_IFDIR | 0o111, Nlink: 2}
+	switch {
+	case internal.NodeId == fuse.FUSE_ROOT_ID:
+		output := fusedev.NewOutput[fuse.EntryOut](internal.Request)
+		output.NodeId, output.Attr = internalDirectoryNodeID, attributes
+		output.SetEntryTimeout(kernelcache.UnlimitedTimeout)
+		output.SetAttrTimeout(kernelcache.UnlimitedTimeout)
+		return nil
+	case internal.Opcode == fusedev.OpGetattr:
+		output := fusedev.NewOutput[fuse.AttrOut](internal.Request)
+		output.Attr = attributes
+		output.SetTimeout(kernelcache.UnlimitedTimeout)
+		return nil
+	case internal.Opcode != fusedev.OpLookup:
+		return syscall.EACCES
+	}
+	_, name, _ := parseName[fuse.InHeader](internal)
+	if handler, isKnown := names.handlers.LoadAndDelete(name.Name); isKnown {
+		return handler.(func(request) error)(internal)
+	}
+	return syscall.ENOENT
+}
+
+// getKernelSize returns the size that the kernel has for path, relative to directory, without a GETATTR.
+func getKernelSize(directory int, path string) (uint64, error) {
+	var status unix.Statx_t
+	err := unix.Statx(directory, path, unix.AT_STATX_DONT_SYNC|unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH, unix.STATX_SIZE, &status)
+	return status.Size, os.NewSyscallError("statx", err)
+}
+
+// cacheBackend implements kernelcache.Backend.
+type cacheBackend struct {
+	kernelcache.Leases
+	fs *fileSystem
+}
+
+func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64, thread uint32)) (kernelSize uint64, err error) {
+	fs := backend.fs
+	// The lookup writes dirty pages back, and a recall waits for it. So that write must not wait for a lease.
+	defer fs.device.BeginPageDrop(file)()
+	var fetchErr atomic.Pointer[error]
+	name, removeName := fs.internalNames.addName(func(request request) error {
+		var attributes volume.Attributes
+		grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
+			// While a mutation of this mount is pending, attributes have no horizon although the lease is kept.
+			horizon := fs.backend.GetLeaseHorizon(file)
+			attributes, err = fs.backend.GetAttributes(uninterruptible, file)
+			attributes.BufferHorizon = max(attributes.BufferHorizon, horizon)
+			return attributes, err
+		}, kernelcache.SizeToKernel, request.getRequester())
+		if err != nil {
+			fetchErr.Store(&err)
+			return syscall.EIO
+		}
+		attributes.Horizon = 0
+		output := fusedev.NewOutput[fuse.EntryOut](request.Request)
+		output.NodeId, _ = grant.AddInode(request.NodeId, &attributes)
+		if output.Attr = convertAttributes(&attributes); !grant.IsIgnored() {
+			onReply(attributes.Size, request.Pid)
+		}
+		return nil
+	})
+	defer removeName()
+	result := make(chan error, 2)
+	go func() {
+		result <- fs.device.UseOwnMount(func(mountPoint string) error {
+			path := filepath.Join(mountPoint, name)
+			size, err := getKernelSize(unix.AT_FDCWD, path)
+			if err != nil {
+				return err
+			}
+			kernelSize = size
+			result <- nil
+			_, _ = getKernelSize(unix.AT_FDCWD, path) // The name is now missing, so the kernel drops its dentry.
+			return nil
+		})
+	}()
+	if err = <-result; fetchErr.Load() != nil {
+		err = errors.Join(*fetchErr.Load(), err)
+	}
+	return kernelSize, err
+}

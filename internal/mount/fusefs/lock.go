@@ -1,0 +1,87 @@
+package fusefs
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// lockSlotCount is prime, because the low bits of the IDs in one directory are equal.
+const lockSlotCount = 1021
+
+// lockTracker remembers the latest file of each slot on which a lock was requested.
+type lockTracker [lockSlotCount]atomic.Uint64
+
+// wasLocked reports whether closing file should send FLUSH, which releases fcntl(2) locks at once.
+func (tracker *lockTracker) wasLocked(file uint64) bool {
+	return tracker[file%lockSlotCount].Load() == file
+}
+
+var lockTypes = map[uint32]pb.LockType{
+	syscall.F_RDLCK: pb.LockType_LOCK_TYPE_SHARED,
+	syscall.F_WRLCK: pb.LockType_LOCK_TYPE_EXCLUSIVE,
+	syscall.F_UNLCK: pb.LockType_LOCK_TYPE_UNLOCK,
+}
+
+// beginLockRequest returns the arguments of the request, once the earlier closes of its file have
+// released their locks. The kernel queues RELEASE during close(2), but does not wait for the reply.
+func (fs *fileSystem) beginLockRequest(request request) (Handle, *pb.Lock) {
+	input, _ := fusedev.ParseInput[fuse.LkIn](request.Request)
+	fs.locks[request.id%lockSlotCount].Store(request.id)
+	fs.device.WaitForReleases(request.NodeId)
+	return fs.getHandle(input.Fh), &pb.Lock{
+		Owner: input.Owner, Type: lockTypes[input.Lk.Typ], Start: input.Lk.Start, End: input.Lk.End,
+		IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Pid: input.Lk.Pid,
+	}
+}
+
+func (fs *fileSystem) setLock(request request) error {
+	handle, lock := fs.beginLockRequest(request)
+	return handle.SetLock(uninterruptible, lock, false)
+}
+
+func (fs *fileSystem) waitForLock(request request) error {
+	handle, lock := fs.beginLockRequest(request)
+	request.Detach(func(ctx context.Context) syscall.Errno { return volume.GetErrno(handle.SetLock(ctx, lock, true)) })
+	return nil
+}
+
+func (fs *fileSystem) findConflictingLock(request request) error {
+	handle, lock := fs.beginLockRequest(request)
+	conflict, err := handle.FindConflictingLock(uninterruptible, lock)
+	output := fusedev.NewOutput[fuse.LkOut](request.Request)
+	output.Lk = fuse.FileLock{Start: conflict.GetStart(), End: conflict.GetEnd(), Pid: conflict.GetPid()}
+	for fcntlType, lockType := range lockTypes {
+		if lockType == conflict.GetType() {
+			output.Lk.Typ = fcntlType
+		}
+	}
+	return err
+}
+
+// checkLockOwner fails an access by a process whose lock on the file is lost. The kernel names the process
+// in direct reads and writes and in truncations.
+func (fs *fileSystem) checkLockOwner(request request) error {
+	switch request.Opcode {
+	case fusedev.OpRead:
+		if input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
+		}
+	case fusedev.OpWrite:
+		if input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request); input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
+			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
+		}
+	case fusedev.OpSetattr:
+		const truncation = fuse.FATTR_FH | fuse.FATTR_SIZE
+		if input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request); input.Valid&truncation == truncation {
+			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,307 @@
+package fusefs
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// memoryLeaseDuration is short, so that tests of expiry are.
+const memoryLeaseDuration = time.Second
+
+// cutOffDelay outlasts a lease, as the wait for a refusal does.
+const cutOffDelay = 3 * memoryLeaseDuration / 2
+
+// memoryBackend is a root directory with files, which another mount changes through changeRemotely.
+// Modification times never change, so the kernel cannot detect a change by itself.
+type memoryBackend struct {
+	Backend
+	invalidator            volume.Invalidator
+	syncCount, demandCount atomic.Int64
+	// turn orders remote changes and AcquireReadLease.
+	turn             sync.Mutex
+	overtakingAppend atomic.Pointer[[]byte]
+
+	mutex sync.Mutex
+	names map[string]uint64
+	files map[uint64]*memoryFile
+	// recalled is the fragment that is answered without a lease, between its recall and its change.
+	recalled uint64
+	// leased holds the fragments that a change must recall.
+	leased map[uint64]bool
+	// horizons has the end of the latest lease of each fragment. Only a read renews a lease.
+	horizons map[uint64]clock.Instant
+	// refusalTime is zero unless the mount is cut off. Reads of files then wait until it, and fail.
+	refusalTime time.Time
+	contention  Contention
+}
+
+type memoryFile struct {
+	Handle
+	backend *memoryBackend
+	id      uint64
+	mode    uint32
+	version uint64
+	data    []byte
+}
+
+func (backend *memoryBackend) getHorizonLocked(id uint64) clock.Instant {
+	if id == backend.recalled || backend.contention.DemandDelay != 0 && !backend.leased[id] && !fragment.IsDirectory(id) {
+		return 0
+	}
+	backend.leased[id], backend.horizons[id] = true, clock.Now().Add(memoryLeaseDuration)
+	return backend.horizons[id]
+}
+
+func (backend *memoryBackend) GetLeaseHorizon(file uint64) clock.Instant {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	if !backend.leased[file] || file == backend.recalled || backend.horizons[file] <= clock.Now() {
+		return 0
+	}
+	return backend.horizons[file]
+}
+
+func (backend *memoryBackend) AcquireReadLease(ctx context.Context, file uint64) error {
+	backend.turn.Lock()
+	defer backend.turn.Unlock()
+	backend.mutex.Lock()
+	delay := backend.contention.DemandDelay
+	backend.mutex.Unlock()
+	if delay != 0 && backend.GetLeaseHorizon(file) == 0 {
+		backend.demandCount.Add(1)
+		time.Sleep(delay)
+		backend.mutex.Lock()
+		backend.leased[file] = true
+		backend.mutex.Unlock()
+	}
+	_, err := backend.GetAttributes(ctx, file)
+	time.Sleep(time.Millisecond)
+	return err
+}
+
+// checkConnection refuses a read of a file during a cut.
+func (backend *memoryBackend) checkConnection(id uint64) error {
+	backend.mutex.Lock()
+	refusalTime := backend.refusalTime
+	backend.mutex.Unlock()
+	if refusalTime.IsZero() || fragment.IsDirectory(id) {
+		return nil
+	}
+	time.Sleep(time.Until(refusalTime))
+	return syscall.EHOSTUNREACH
+}
+
+func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
+	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, UID: uint32(syscall.Getuid()), LinkCount: 1, Horizon: backend.getHorizonLocked(id), IsSealed: fragment.IsSealed(id)}
+	if file := backend.files[id]; file != nil {
+		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|file.mode, uint64(len(file.data)), file.version
+		if backend.contention.IsMutating {
+			attributes.Horizon = 0
+		}
+	}
+	return attributes
+}
+
+func (backend *memoryBackend) createLocked(name string) *memoryFile {
+	file := &memoryFile{backend: backend, mode: 0o666, id: fragment.NewID(1, 0, uint64(len(backend.files)+1), false)}
+	backend.names[name], backend.files[file.id] = file.id, file
+	return file
+}
+
+// changeRemotely recalls id, unless its lease is assumed to have expired, and then calls change.
+func (backend *memoryBackend) changeRemotely(id uint64, isExpired bool, change func()) {
+	backend.turn.Lock()
+	defer backend.turn.Unlock()
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	if backend.leased[id] && !isExpired {
+		if wait := backend.invalidator.GetRecallWait(id); wait != nil {
+			backend.mutex.Unlock()
+			wait()
+			backend.mutex.Lock()
+		}
+		backend.recalled = id
+		backend.mutex.Unlock()
+		backend.invalidator.InvalidateFragments([]uint64{id})
+		backend.mutex.Lock()
+		backend.recalled, backend.leased[id] = 0, false
+	}
+	change()
+}
+
+func (backend *memoryBackend) Lookup(_ context.Context, directory uint64, name string) (volume.Entry, error) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	entry := volume.Entry{Horizon: backend.getHorizonLocked(directory)}
+	if id := backend.names[name]; id != 0 {
+		entry.Attributes = backend.getAttributesLocked(id)
+	}
+	return entry, nil
+}
+
+func (backend *memoryBackend) GetAttributes(_ context.Context, id uint64) (volume.Attributes, error) {
+	if err := backend.checkConnection(id); err != nil {
+		return volume.Attributes{}, err
+	}
+	attributes, _ := backend.GetCachedAttributes(id)
+	return attributes, nil
+}
+
+func (backend *memoryBackend) GetCachedAttributes(id uint64) (volume.Attributes, bool) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	return backend.getAttributesLocked(id), true
+}
+
+func (backend *memoryBackend) ListDirectory(_ context.Context, directory uint64) (volume.Listing, error) {
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	listing := volume.Listing{Parent: directory, Horizon: backend.getHorizonLocked(directory)}
+	for name, id := range backend.names {
+		if fragment.IsSealed(directory) && fragment.IsDirectory(id) {
+			continue
+		}
+		listing.Entries = append(listing.Entries, &pb.Entry{Name: []byte(name), Child: id, FileType: syscall.S_IFREG})
+	}
+	return listing, nil
+}
+
+func (backend *memoryBackend) Open(_ context.Context, _ *pb.Credentials, id uint64, flags int) (Handle, volume.Attributes, error) {
+	if flags&syscall.O_TRUNC != 0 {
+		backend.truncateFile(id, 0)
+	}
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	return backend.files[id], backend.getAttributesLocked(id), nil
+}
+
+func (backend *memoryBackend) SetAttributes(ctx context.Context, _ *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error) {
+	if change.Size != nil {
+		backend.truncateFile(id, int(*change.Size))
+	}
+	return backend.GetAttributes(ctx, id)
+}
+
+// truncateFile takes effect some time before it returns, as a mutation does.
+func (backend *memoryBackend) truncateFile(id uint64, size int) {
+	backend.invalidator.PrepareMutation([]uint64{id}, nil)
+	backend.mutex.Lock()
+	backend.files[id].writeLocked(nil, 0, size)
+	backend.mutex.Unlock()
+	time.Sleep(time.Millisecond)
+}
+
+func (*memoryBackend) GetXattr(context.Context, uint64, string) ([]byte, error) {
+	return nil, syscall.ENODATA
+}
+
+func (backend *memoryBackend) Create(_ context.Context, _ *pb.Credentials, directory uint64, name string, _ uint32, _ int) (volume.Entry, Handle, error) {
+	backend.invalidator.PrepareMutation([]uint64{directory}, []volume.Name{{Directory: directory, Name: name}})
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	if backend.names[name] != 0 {
+		return volume.Entry{}, nil, syscall.EEXIST
+	}
+	file := backend.createLocked(name)
+	return volume.Entry{Attributes: backend.getAttributesLocked(file.id)}, file, nil
+}
+
+func (backend *memoryBackend) Rename(_ context.Context, _ *pb.Credentials, source, target volume.Name, _ uint32) error {
+	backend.invalidator.PrepareMutation([]uint64{source.Directory}, []volume.Name{source, target})
+	backend.mutex.Lock()
+	defer backend.mutex.Unlock()
+	backend.names[target.Name] = backend.names[source.Name]
+	delete(backend.names, source.Name)
+	return nil
+}
+
+func (file *memoryFile) Read(_ context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error) {
+	if err := file.backend.checkConnection(file.id); err != nil {
+		return 0, volume.Attributes{}, err
+	}
+	file.backend.mutex.Lock()
+	defer file.backend.mutex.Unlock()
+	return copy(buffer, file.data[min(int(offset), len(file.data)):]), file.backend.getAttributesLocked(file.id), nil
+}
+
+func (file *memoryFile) ReadVector(ctx context.Context, buffer []byte, offset uint64, writer volume.VectorWriter) error {
+	length, _, err := file.Read(ctx, buffer, offset)
+	if err == nil {
+		writer.WriteVector([][]byte{buffer[:length/2], buffer[length/2 : length]})
+	}
+	return err
+}
+
+func (file *memoryFile) Write(ctx context.Context, data []byte, offset uint64) error {
+	volume.RunWriteHook(ctx)
+	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
+	file.backend.mutex.Lock()
+	defer file.backend.mutex.Unlock()
+	file.writeLocked(data, int(offset), max(len(file.data), int(offset)+len(data)))
+	return nil
+}
+
+func (file *memoryFile) Append(ctx context.Context, data []byte) (uint64, error) {
+	if data[0] == rejectedByte {
+		return 0, syscall.ENOSPC
+	}
+	volume.RunWriteHook(ctx)
+	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
+	file.backend.mutex.Lock()
+	defer file.backend.mutex.Unlock()
+	offset := len(file.data)
+	file.writeLocked(data, offset, offset+len(data))
+	return uint64(offset), nil
+}
+
+func (file *memoryFile) ApplyPatch(_ context.Context, patch filebuffer.Patch) error {
+	file.backend.mutex.Lock()
+	delay := file.backend.contention.StoreDelay
+	file.backend.mutex.Unlock()
+	time.Sleep(delay)
+	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
+	file.backend.mutex.Lock()
+	defer file.backend.mutex.Unlock()
+	patch.Apply(file.data, 0)
+	file.version++
+	return nil
+}
+
+func (file *memoryFile) Extend(ctx context.Context, size uint64) error {
+	return file.Write(ctx, nil, size)
+}
+
+func (file *memoryFile) writeLocked(data []byte, offset, size int) {
+	file.data = slices.Grow(file.data, max(size-len(file.data), 0))[:size]
+	copy(file.data[offset:], data)
+	file.version++
+}
+
+func (file *memoryFile) Sync(context.Context) error {
+	file.backend.syncCount.Add(1)
+	return nil
+}
+
+func (*memoryFile) Flush(context.Context, uint64) error { return nil }
+func (*memoryFile) Release(context.Context) error       { return nil }
+
+func (*memoryFile) CheckLockOwner(uint64) error { return nil }
+
+// SetLock behaves as if another mount held the lock.
+func (*memoryFile) SetLock(ctx context.Context, _ *pb.Lock, wait bool) error {
+	if !wait {
+		return syscall.EAGAIN
+	}
+	<-ctx.Done()
+	return syscall.EINTR
+}

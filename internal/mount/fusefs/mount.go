@@ -1,0 +1,125 @@
+// Package fusefs serves a volume through FUSE. It translates requests into volume calls, and leaves
+// every decision about what the kernel may cache to package kernelcache.
+//
+// Invariants:
+//   - The kernel checks permissions; root squash adds checks. The kernel caches no writes, except in shared memory mappings.
+//   - Handles bypass the page cache. Those of sealed files do not, nor read-only ones with Mount.HasCachedReads.
+//   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
+//   - The process uses its own mount only to look up internalNames.
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
+
+// capabilities are enabled where the kernel offers them. AUTO_INVAL_DATA makes each read(2)
+// revalidate expired attributes. HANDLE_KILLPRIV_V2 is left out, because direct writes send no
+// GETXATTR without it either, and truncationFilter needs that of ftruncate(2).
+const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_ATOMIC_O_TRUNC |
+	fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_CACHE_SYMLINKS |
+	fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
+	fuse.CAP_NO_EXPORT_SUPPORT
+
+// drainTimeout is how long files that are still open stay usable after Serve has unmounted.
+const drainTimeout = time.Second
+
+// Mount is a mounted file system.
+type Mount struct {
+	// HasCachedReads, if set before Serve, lets read(2) use the page cache, which about doubles the rate of
+	// repeated small reads. It is off because a read that stalls while the file's size changes can then
+	// return zeros. Set it where nothing reads files that others extend or truncate (journal/kernel-cache.md).
+	HasCachedReads bool
+	// CheckSquashedAccess must be set before Serve if the certificate has root squash.
+	CheckSquashedAccess AccessCheck
+
+	device *fusedev.Device
+	cache  *kernelcache.Cache
+	logger *slog.Logger
+}
+
+// Attach mounts at mountPoint. Serve must follow: until then, calls on the mount block.
+func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*Mount, error) {
+	options.Capabilities = capabilities
+	device, err := fusedev.Mount(mountPoint, options)
+	if err != nil {
+		return nil, fmt.Errorf("mount at %q: %w", mountPoint, err)
+	}
+	return &Mount{device: device, cache: kernelcache.New(device, logger), logger: logger}, nil
+}
+
+// GetInvalidator returns the Invalidator that the backend must call.
+func (mount *Mount) GetInvalidator() volume.Invalidator { return mount.cache }
+
+// GetDeviceNumber returns the device number of the mount, as in stat(2).
+func (mount *Mount) GetDeviceNumber() (major, minor int) { return mount.device.GetNumber() }
+
+// WaitForCloses is the value of volume.Config.WaitForCloses.
+func (mount *Mount) WaitForCloses(file uint64) {
+	mount.device.WaitForEmptyQueue()
+	mount.device.WaitForReleases(file)
+}
+
+func (mount *Mount) chooseReadPolicy() cachePolicy {
+	switch {
+	case !mount.HasCachedReads:
+		return cacheNever
+	case mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP):
+		return cacheUnlessContended
+	default:
+		return cacheAlways // A shared mapping would otherwise fail whenever its file is contended.
+	}
+}
+
+// Serve answers the kernel's requests until the file system is unmounted, or until ctx ends, when it
+// unmounts. It fails if the kernel does not let it set file sizes. After it returns, the kernel serves nothing from its caches.
+func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
+	if !mount.HasCachedReads && !mount.device.HasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
+		mount.logger.Warn("mmap with MAP_SHARED fails with ENODEV before Linux 6.6; --cached-reads allows it on read-only descriptors")
+	}
+	if limit := mount.device.GetPageLimit(); limit < fusedev.WholeTransferPageCount {
+		mount.logger.Info("a call whose buffers touch more pages than the kernel's limit is not atomic; from Linux 6.13, raise fs.fuse.max_pages_limit",
+			"limit", limit, "required", fusedev.WholeTransferPageCount)
+	}
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	var group errgroup.Group
+	fs := newFileSystem(mount, backend)
+	group.Go(func() error {
+		defer stopServing()
+		return mount.device.Serve(serving, fs.serveRequest)
+	})
+	group.Go(func() error {
+		defer stopServing()
+		return mount.cache.WatchSuspend(serving)
+	})
+	probeFailure := make(chan error, 1)
+	go func() {
+		if err := fs.checkKernel(serving); err != nil {
+			probeFailure <- err
+		}
+	}()
+	var probeErr error
+	select {
+	case <-ctx.Done():
+	case <-serving.Done():
+	case probeErr = <-probeFailure:
+	}
+	unmountErr := mount.device.Unmount()
+	select {
+	case <-serving.Done():
+	case <-time.After(drainTimeout):
+		mount.cache.Disable()
+		stopServing()
+	}
+	return errors.Join(probeErr, unmountErr, group.Wait(), mount.device.Close())
+}

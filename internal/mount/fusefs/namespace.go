@@ -1,0 +1,206 @@
+package fusefs
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+// parseName returns the fixed part of a request and the name that follows it.
+func parseName[Input any](request request) (*Input, volume.Name, []byte) {
+	input, payload := fusedev.ParseInput[Input](request.Request)
+	name, rest := fusedev.CutName(payload)
+	return input, volume.Name{Directory: request.id, Name: name}, rest
+}
+
+func (fs *fileSystem) lookUpName(request request) error {
+	_, name, _ := parseName[fuse.InHeader](request)
+	var entry volume.Entry
+	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
+		entry, err = fs.backend.LookUpForWalk(request.getReadContext(), name.Directory, name.Name)
+		return entry.Attributes, err
+	}, kernelcache.SizeUnused, request.getRequester())
+	if err != nil {
+		return err
+	}
+	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
+	if entry.Attributes.ID != 0 {
+		fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory)
+		fs.fillInode(request.getKernelName(name.Name), output, &grant, &entry.Attributes)
+	}
+	output.SetEntryTimeout(grant.AddLookup(request.getKernelName(name.Name), entry.Attributes.ID, entry.Horizon, request.getThread()))
+	request.finishGrant(&grant)
+	return nil
+}
+
+// getKernelName returns name in the directory of the request.
+func (request request) getKernelName(name string) kernelcache.Name {
+	return kernelcache.Name{DirectoryNodeID: request.NodeId, Name: name}
+}
+
+func (request request) getThread() kernelcache.Caller {
+	return kernelcache.Caller{Thread: request.Pid, Request: uint32(request.Unique)}
+}
+
+// fillInode gives the kernel a reference to the inode that has name.
+func (fs *fileSystem) fillInode(name kernelcache.Name, output *fuse.EntryOut, grant *kernelcache.Grant, attributes *volume.Attributes) {
+	nodeID, timeout := grant.AddInode(name.DirectoryNodeID, attributes)
+	fs.cache.RecordDentry(name, nodeID)
+	output.NodeId, output.Attr = nodeID, convertAttributes(attributes)
+	output.SetAttrTimeout(timeout)
+}
+
+// fillCreatedInode gives no timeouts: the kernel applies the reply to a creation even if it raced
+// with an invalidation.
+func (fs *fileSystem) fillCreatedInode(name kernelcache.Name, output *fuse.EntryOut, attributes volume.Attributes) {
+	attributes.Horizon = 0
+	time.Sleep(fs.cache.GetChangeDelay(&attributes))
+	fs.fillInode(name, output, new(fs.cache.BeginGrant()), &attributes)
+}
+
+// beginMutation returns ESTALE if the kernel should first look up names again. The new lookups get
+// no timeouts, so no thread can see the old state of a name after another mount has seen the new.
+func (fs *fileSystem) beginMutation(request request, names ...volume.Name) error {
+	mayRetry := fs.retries.takeRetry(request.Pid, names[0].Name)
+	if !fs.cache.BeginMutation(names...) {
+		return nil
+	}
+	if !mayRetry {
+		fs.cache.PrepareMutation(nil, names) // The backend omits this for a creation that it buffers.
+		return nil
+	}
+	fs.retries.recordRetry(request.Pid, names[0].Name)
+	return errLookUpAgain
+}
+
+// createName replies with the entry that create adds as name.
+func (fs *fileSystem) createName(request request, name volume.Name, create func() (volume.Entry, error)) error {
+	if err := fs.beginMutation(request, name); err != nil {
+		return err
+	}
+	entry, err := create()
+	if err == nil {
+		fs.fillCreatedInode(request.getKernelName(name.Name), fusedev.NewOutput[fuse.EntryOut](request.Request), entry.Attributes)
+	}
+	return err
+}
+
+func (fs *fileSystem) makeNode(request request) error {
+	input, name, _ := parseName[fuse.MknodIn](request)
+	if input.Mode&syscall.S_IFMT == syscall.S_IFSOCK {
+		fs.retries.recordRetry(request.Pid, "") // bind(2) does not retry after ESTALE.
+	}
+	return fs.createName(request, name, func() (volume.Entry, error) {
+		return fs.backend.MakeNode(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode, input.Rdev)
+	})
+}
+
+func (fs *fileSystem) makeDirectory(request request) error {
+	input, name, _ := parseName[fuse.MkdirIn](request)
+	return fs.createName(request, name, func() (volume.Entry, error) {
+		return fs.backend.MakeNode(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode&permissionBits|syscall.S_IFDIR, 0)
+	})
+}
+
+func (fs *fileSystem) makeSymlink(request request) error {
+	_, name, rest := parseName[fuse.InHeader](request)
+	target, _ := fusedev.CutName(rest)
+	return fs.createName(request, name, func() (volume.Entry, error) {
+		return fs.backend.MakeSymlink(uninterruptible, request.getCaller(), name.Directory, name.Name, target)
+	})
+}
+
+func (fs *fileSystem) makeLink(request request) error {
+	input, name, _ := parseName[fuse.LinkIn](request)
+	return fs.createName(request, name, func() (volume.Entry, error) {
+		return fs.backend.Link(uninterruptible, request.getCaller(), input.Oldnodeid, name.Directory, name.Name)
+	})
+}
+
+func (fs *fileSystem) readSymlink(request request) error {
+	target, err := fs.backend.ReadSymlink(request.getReadContext(), request.id)
+	copy(request.NewOutputBuffer(len(target)), target)
+	return err
+}
+
+// removeName serves UNLINK and RMDIR.
+func (fs *fileSystem) removeName(request request) error {
+	_, name, _ := parseName[fuse.InHeader](request)
+	if err := fs.beginMutation(request, name); err != nil {
+		return err
+	}
+	if request.Opcode == fusedev.OpRmdir {
+		return fs.backend.RemoveDirectory(uninterruptible, request.getCaller(), name.Directory, name.Name)
+	}
+	return fs.backend.Unlink(uninterruptible, request.getCaller(), name.Directory, name.Name)
+}
+
+func (fs *fileSystem) renameWithoutFlags(request request) error {
+	input, source, rest := parseName[struct {
+		fuse.InHeader
+		targetNodeID uint64
+	}](request)
+	return fs.renameEntry(request, source, input.targetNodeID, rest, 0)
+}
+
+func (fs *fileSystem) renameWithFlags(request request) error {
+	input, source, rest := parseName[fuse.RenameIn](request)
+	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return syscall.EINVAL
+	}
+	return fs.renameEntry(request, source, input.Newdir, rest, input.Flags)
+}
+
+func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNodeID uint64, targetName []byte, flags uint32) error {
+	target := volume.Name{Directory: fs.cache.GetFragmentID(targetNodeID)}
+	target.Name, _ = fusedev.CutName(targetName)
+	fs.cache.AddLocker(target.Directory, 1)
+	defer fs.cache.AddLocker(target.Directory, -1)
+	if err := fs.beginMutation(request, source, target); err != nil {
+		return err
+	}
+	from, to := request.getKernelName(source.Name), kernelcache.Name{DirectoryNodeID: targetNodeID, Name: target.Name}
+	moves := []dentryMove{{from: from, to: to}}
+	if flags&unix.RENAME_EXCHANGE != 0 {
+		moves = append(moves, dentryMove{from: to, to: from})
+	}
+	for index := range moves {
+		if err := fs.prepareMove(&moves[index]); err != nil {
+			return err
+		}
+	}
+	if err := fs.backend.Rename(uninterruptible, request.getCaller(), source, target, flags); err != nil {
+		return err
+	}
+	fs.cache.MoveDentry(from, to, flags&unix.RENAME_EXCHANGE != 0)
+	for _, move := range moves {
+		if fragment.IsDirectory(move.child) {
+			fs.cache.MoveDirectory(move.child, move.from.DirectoryNodeID, move.to.DirectoryNodeID)
+		}
+	}
+	return nil
+}
+
+// dentryMove is what the kernel does to one dentry after a rename.
+type dentryMove struct {
+	from, to kernelcache.Name
+	// child is 0 unless the parent changes.
+	child uint64
+}
+
+func (fs *fileSystem) prepareMove(move *dentryMove) error {
+	fs.cache.MoveName(move.from, move.to)
+	if move.from.DirectoryNodeID == move.to.DirectoryNodeID {
+		return nil
+	}
+	entry, err := fs.backend.LookUpForWalk(uninterruptible, fs.cache.GetFragmentID(move.from.DirectoryNodeID), move.from.Name)
+	move.child = entry.Attributes.ID
+	return err
+}

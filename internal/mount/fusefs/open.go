@@ -1,0 +1,177 @@
+package fusefs
+
+import (
+	"cmp"
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// maxCreateAttempts limits how often an open(2) with O_CREAT loses to another mount that alternately
+// creates and removes the name.
+const maxCreateAttempts = 100
+
+// cachePolicy says whether read(2) on a new read-only handle uses the page cache.
+type cachePolicy int
+
+// A file is contended if it has no lease or was recalled recently.
+const (
+	cacheNever cachePolicy = iota
+	cacheUnlessContended
+	cacheAlways
+)
+
+type openFile struct {
+	handle Handle
+	kind   kernelcache.HandleKind
+	// mayStore states that the handle can back a writable shared mapping.
+	mayStore bool
+}
+
+func (fs *fileSystem) getHandle(number uint64) Handle { return fs.files.getState(number).handle }
+
+func isReadOnly(flags uint32) bool {
+	return flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY
+}
+
+func (fs *fileSystem) openFile(request request) error {
+	input, _ := fusedev.ParseInput[fuse.OpenIn](request.Request)
+	if input.Flags&syscall.O_TRUNC != 0 {
+		fs.cache.BeginTruncation(request.id, 0)
+		defer fs.cache.FinishTruncation(request.id)
+	}
+	grant := fs.cache.BeginGrant()
+	handle, attributes, err := fs.openInode(request, request.id, input.Flags)
+	if err == nil {
+		*fusedev.NewOutput[fuse.OpenOut](request.Request) = fs.registerHandle(request, &grant, handle, &attributes, input.Flags)
+	}
+	return err
+}
+
+func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Handle, volume.Attributes, error) {
+	var caller *pb.Credentials // Reading needs none.
+	if !isReadOnly(flags) {
+		caller = request.getCaller()
+	}
+	if flags&syscall.O_TRUNC != 0 {
+		if err := fs.mappings.WaitForStores(file); err != nil {
+			return nil, volume.Attributes{}, err
+		}
+	}
+	return fs.backend.Open(request.getReadContext(), caller, file, int(flags))
+}
+
+// registerHandle chooses how the kernel caches a new handle. A cached read-only handle costs two
+// requests, OPEN and RELEASE.
+func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
+	number, file := fs.files.addHandle(request.Unique)
+	*file = openFile{handle: handle, kind: kernelcache.HandleKind{
+		NeedsNoLease: attributes.IsSealed || flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND,
+		IsAppending:  flags&syscall.O_APPEND != 0 && !isReadOnly(flags),
+		IsTruncated:  flags&syscall.O_TRUNC != 0 && request.Opcode == fusedev.OpOpen, IsCreated: request.Opcode == fusedev.OpCreate,
+	}}
+	isContended := grant.Open(attributes, file.kind)
+	if attributes.IsSealed { // It has no writers and no recorded locks.
+		return fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
+	}
+	if file.mayStore = flags&syscall.O_ACCMODE == syscall.O_RDWR; file.mayStore {
+		fs.mappings.AddHandle(attributes.ID)
+	}
+	output := fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE}
+	if isCached := fs.readPolicy == cacheAlways || fs.readPolicy == cacheUnlessContended && !isContended; !isCached || !isReadOnly(flags) {
+		output.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if isReadOnly(flags) && request.Opcode == fusedev.OpOpen && !fs.locks.wasLocked(attributes.ID) {
+		output.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+	return output
+}
+
+func (fs *fileSystem) createFile(request request) error {
+	input, name, _ := parseName[fuse.CreateIn](request)
+	if err := fs.beginMutation(request, name); err != nil {
+		return err
+	}
+	grant := fs.cache.BeginGrant()
+	handle, attributes, err := fs.createOrOpen(request, name, input)
+	if err == nil {
+		output := fusedev.NewOutput[fuse.CreateOut](request.Request)
+		fs.fillCreatedInode(request.getKernelName(name.Name), &output.EntryOut, attributes)
+		output.OpenOut = fs.registerHandle(request, &grant, handle, &attributes, input.Flags)
+	}
+	return err
+}
+
+// createOrOpen opens the existing file if another mount has created name since the kernel's lookup.
+func (fs *fileSystem) createOrOpen(request request, name volume.Name, input *fuse.CreateIn) (Handle, volume.Attributes, error) {
+	for range maxCreateAttempts {
+		entry, handle, err := fs.backend.Create(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode, int(input.Flags))
+		if err == nil && entry.Attributes.IsBuffered {
+			entry.Attributes.BufferHorizon = fs.backend.GetLeaseHorizon(entry.Attributes.ID)
+		}
+		if input.Flags&syscall.O_EXCL != 0 || !errors.Is(err, syscall.EEXIST) {
+			return handle, entry.Attributes, err
+		}
+		if entry, err = fs.backend.Lookup(uninterruptible, name.Directory, name.Name); err != nil {
+			return nil, entry.Attributes, err
+		}
+		if entry.Attributes.ID == 0 {
+			continue
+		}
+		caller := request.getCallerWithGroups()
+		if request.hasRootSquash {
+			caller = permission.SquashRoot(caller)
+		}
+		if err := checkOpenAccess(caller, &entry.Attributes, input.Flags); err != nil {
+			return nil, entry.Attributes, err
+		}
+		if handle, attributes, err := fs.openInode(request, entry.Attributes.ID, input.Flags); !errors.Is(err, syscall.ESTALE) {
+			return handle, attributes, err
+		}
+	}
+	return nil, volume.Attributes{}, syscall.ESTALE
+}
+
+// checkOpenAccess makes the checks that the kernel skips for a file that it believes to be new.
+func checkOpenAccess(caller *pb.Credentials, attributes *volume.Attributes, flags uint32) error {
+	if attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return syscall.ESTALE // The kernel looks the name up again and handles its type.
+	}
+	if !permission.IsGranted(caller, getOpenAccess(flags), attributes.Mode, attributes.UID, attributes.GID) {
+		return syscall.EACCES
+	}
+	return nil
+}
+
+func (fs *fileSystem) flushFile(request request) error {
+	input, _ := fusedev.ParseInput[fuse.FlushIn](request.Request)
+	file := fs.files.getState(input.Fh)
+	var err error
+	if file.mayStore {
+		err = fs.mappings.WaitForStores(request.id)
+	}
+	return cmp.Or(file.handle.Flush(uninterruptible, input.LockOwner), err)
+}
+
+// releaseFile logs its error, because close(2) has already returned.
+func (fs *fileSystem) releaseFile(request request) error {
+	input, _ := fusedev.ParseInput[fuse.ReleaseIn](request.Request)
+	file := fs.files.getState(input.Fh)
+	if file.mayStore {
+		fs.mappings.RemoveHandle(request.id, file.handle)
+	}
+	if err := file.handle.Release(uninterruptible); err != nil {
+		fs.logger.Warn("cannot release a closed file", "file", fragment.Format(request.id), "error", err)
+	}
+	fs.cache.Release(request.id, file.kind)
+	fs.files.removeHandle(input.Fh)
+	return nil
+}

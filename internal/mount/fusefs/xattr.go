@@ -1,0 +1,86 @@
+package fusefs
+
+import (
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// checkXattrName refuses the system namespace, which holds access control lists. The kernel would
+// neither enforce them nor check who sets them.
+func checkXattrName(name string) error {
+	for _, namespace := range []string{"user.", "trusted.", "security."} {
+		if strings.HasPrefix(name, namespace) {
+			return nil
+		}
+	}
+	return syscall.EOPNOTSUPP
+}
+
+// replySized sends value, or its length if the caller's bufferSize is 0.
+func (request request) replySized(value []byte, bufferSize uint32) error {
+	switch {
+	case bufferSize == 0:
+		fusedev.NewOutput[fuse.GetXAttrOut](request.Request).Size = uint32(len(value))
+	case len(value) > int(bufferSize):
+		return syscall.ERANGE
+	default:
+		copy(request.NewOutputBuffer(len(value)), value)
+	}
+	return nil
+}
+
+func (fs *fileSystem) getXattr(request request) error {
+	input, name, _ := parseName[fuse.GetXAttrIn](request)
+	if err := checkXattrName(name.Name); err != nil {
+		return err
+	}
+	if name.Name == state.CapabilityXattr {
+		fs.truncations.recordCapabilityRead(request)
+	}
+	value, err := fs.backend.GetXattr(uninterruptible, request.id, name.Name)
+	if err != nil {
+		return err
+	}
+	return request.replySized(value, input.Size)
+}
+
+func (fs *fileSystem) listXattrs(request request) error {
+	input, _ := fusedev.ParseInput[fuse.GetXAttrIn](request.Request)
+	names, err := fs.backend.ListXattrs(uninterruptible, request.id)
+	if err != nil {
+		return err
+	}
+	var list []byte
+	for _, name := range names {
+		if request.isRoot() || !strings.HasPrefix(name, "trusted.") {
+			list = append(append(list, name...), 0)
+		}
+	}
+	return request.replySized(list, input.Size)
+}
+
+func (fs *fileSystem) setXattr(request request) error {
+	input, name, value := parseName[struct { // fuse.SetXAttrIn is the layout with CAP_SETXATTR_EXT.
+		fuse.InHeader
+		size, flags uint32
+	}](request)
+	return fs.changeXattr(request, &pb.SetXattr{Name: []byte(name.Name), Value: append([]byte{}, value...), Flags: input.flags})
+}
+
+func (fs *fileSystem) removeXattr(request request) error {
+	_, name, _ := parseName[fuse.InHeader](request)
+	return fs.changeXattr(request, &pb.SetXattr{Name: []byte(name.Name), Remove: true})
+}
+
+func (fs *fileSystem) changeXattr(request request, change *pb.SetXattr) error {
+	if err := checkXattrName(string(change.Name)); err != nil {
+		return err
+	}
+	return fs.backend.SetXattr(uninterruptible, request.getCaller(), request.id, change)
+}

@@ -1,0 +1,167 @@
+package kernelcache
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
+
+// SizeUse says how the caller of a request uses the file size in the reply.
+type SizeUse int
+
+const (
+	// SizeUnused is for LOOKUP.
+	SizeUnused SizeUse = iota
+	// SizeFromReply is for stat(2), whose GETATTR looks like that of a permission check. While a call
+	// on this mount extends the file, recent kernels limit the reply's size to their own.
+	SizeFromReply
+	// SizeFromKernel is for read(2) and SEEK_END, which use the kernel's size even if it ignores the reply.
+	SizeFromKernel
+	// SizeToKernel is for Backend.LookUpFile, whose purpose is that the kernel stores the size.
+	SizeToKernel
+)
+
+var errChangeDelayed = errors.New("the attributes were withheld, and must be fetched again")
+
+// FetchAttributes calls fetch, perhaps repeatedly, and prepares the kernel's pages and file size for its
+// last result, which requester waits for. It returns the Grant of that result.
+func (cache *Cache) FetchAttributes(ctx context.Context, fetch func() (volume.Attributes, error), use SizeUse, requester Requester) (Grant, error) {
+	for wait := cache.beginLeaseWait(0); ; {
+		grant := cache.BeginGrant()
+		attributes, err := fetch()
+		if err != nil || attributes.IsSealed || attributes.ID == 0 {
+			return grant, err
+		}
+		switch err = grant.admitAttributes(ctx, &attributes, use, requester, wait.start); {
+		case errors.Is(err, errChangeDelayed):
+			continue
+		case errors.Is(err, errNotCovered):
+			if wait.file = attributes.ID; use == SizeToKernel {
+				grant.ignoreReply(attributes.ID)
+				return grant, nil
+			}
+			if err = wait.requestLease(ctx); err == nil {
+				continue
+			}
+		}
+		return grant, err
+	}
+}
+
+// ignoreReply keeps the kernel from storing the attributes in the reply. stat(2) still returns them.
+func (grant *Grant) ignoreReply(file uint64) {
+	grant.isIgnored = true
+	grant.cache.checkNotification(grant.cache.kernel.InvalidateAttributes(file))
+}
+
+// IsIgnored reports whether the kernel will not store the attributes in the reply.
+func (grant *Grant) IsIgnored() bool { return grant.isIgnored }
+
+// recordSize records the size in a reply, and reports whether the kernel may store its attributes. The
+// caller holds the stripe's lock.
+func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayBeStored bool) {
+	switch {
+	case grant.isIgnored: // The kernel stores it all the same if it has just evicted the inode.
+		pages.size.lowerBound = min(pages.size.lowerBound, size)
+	case grant.isAdmitted && (pages.userCount == 0 || pages.horizon != 0 || pages.waitingCount > 0):
+		pages.size.announceSize(size)
+	default:
+		grant.cache.recordImposedSize(file, pages, size)
+	}
+	return !grant.isIgnored
+}
+
+func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, requester Requester, receivedAt instant) error {
+	cache, file := grant.cache, attributes.ID
+	delay := cache.GetChangeDelay(attributes)
+	var hasUsers, isCovered, mayIgnore, isTruncated, mayLower, isContended bool
+	var pages *pageState
+	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
+		cache.updateNode(file, func(node *node) {
+			pages, hasUsers, isTruncated = &node.pages, node.pages.userCount > 0, node.pages.size.isTruncatedSince(receivedAt)
+			isCovered = hasUsers && cache.extendCover(file, pages, getLeaseHorizon(attributes), grant.invalidationCount)
+			if use == SizeToKernel && pages.revocationCount == 1 && pages.waitingCount == 1 && pages.hasGrace() {
+				isCovered = true // The recall waits for the READ that needs this lookup.
+			}
+			needsSize := use == SizeToKernel || use == SizeFromKernel && (hasUsers && !isCovered || pages.size.mayExceed(attributes.Size))
+			mayIgnore = !needsSize && node.sent.hasPermissions(attributes)
+			mayLower, isContended = isCovered && pages.size.mayExceed(attributes.Size), getNow() < node.contendedUntil
+		})
+	}
+	mayIgnore = mayIgnore || delay > 0 && cache.skipPermissions(attributes, use, requester)
+	// Without a lease the size would replace the marker, and no recall would restore that.
+	mustWithhold := delay > 0 || hasUsers && !isCovered
+	switch {
+	case mustWithhold && !mayIgnore && delay > 0:
+		time.Sleep(delay)
+		return errChangeDelayed
+	case mustWithhold && !mayIgnore:
+		return errNotCovered
+	}
+	if grant.isAdmitted = true; isCovered && use != SizeToKernel {
+		cache.prepareGrowth(attributes, pages)
+	}
+	if use == SizeToKernel {
+		return nil
+	}
+	// Raising could undo a truncation, whose size is no older than this request.
+	if !hasUsers || isCovered && (!isTruncated || use != SizeFromKernel) {
+		cache.raiseSize(attributes, use)
+	}
+	switch {
+	case hasUsers && use == SizeFromKernel:
+		if mustWithhold {
+			grant.ignoreReply(file)
+		}
+		return grant.addSizeReader(ctx, attributes, requester.Thread, receivedAt)
+	case mustWithhold, mayLower && mayIgnore && (isContended || use == SizeUnused):
+		grant.ignoreReply(file)
+	case mayLower && use == SizeFromReply:
+		if err := cache.lowerSize(ctx, attributes, receivedAt, func() {}); err != nil && !mayIgnore {
+			return err
+		} else if err != nil {
+			grant.ignoreReply(file)
+		}
+	}
+	return nil
+}
+
+// addSizeReader makes the kernel's size exact, and keeps the marker away until thread has read it.
+func (grant *Grant) addSizeReader(ctx context.Context, attributes *volume.Attributes, thread uint32, receivedAt instant) error {
+	if err := grant.cache.lowerSize(ctx, attributes, receivedAt, func() {}); err != nil {
+		return err
+	}
+	grant.cache.updateNode(attributes.ID, func(node *node) {
+		if node.pages.recallCount <= grant.invalidationCount {
+			node.pages.size.pendingReplyCount++
+			grant.sizeReader = &sizeReader{attributes.ID, thread}
+		}
+	})
+	if grant.sizeReader == nil {
+		return errNotCovered
+	}
+	return nil
+}
+
+// sizeReader is a thread that reads the kernel's size of file after the reply.
+type sizeReader struct {
+	file   uint64
+	thread uint32
+}
+
+// NeedsFinish reports whether Finish must follow the reply. It then replaces Revoke.
+func (grant *Grant) NeedsFinish() bool { return grant.sizeReader != nil }
+
+// Finish records that the reply is written.
+func (grant *Grant) Finish() {
+	grant.cache.updateNode(grant.sizeReader.file, func(node *node) {
+		node.pages.size.pendingReplyCount--
+		node.pages.size.addReader(grant.sizeReader.thread)
+	})
+	if deadline, hasTimeouts := grant.GetDeadline(); hasTimeouts && time.Until(deadline) < 0 {
+		grant.Revoke()
+	}
+}

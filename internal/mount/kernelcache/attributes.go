@@ -1,0 +1,81 @@
+package kernelcache
+
+import (
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+// sentAttributes describes the latest attributes of an inode that the kernel was sent.
+type sentAttributes struct {
+	permissions permissions
+	content     contentStamp
+	// skipped, unless it is zero, was in a later reply that the kernel ignored, or stored because it had just evicted the inode.
+	skipped permissions
+	// The kernel may still be applying a change of those until these times.
+	permissionsSettleAt, contentSettlesAt instant
+	// expiry is the end of all timeouts that were given. recalledExpiry is its value at the latest recall.
+	expiry, recalledExpiry instant
+}
+
+// permissions are the attributes that the kernel reads from its inode, and not from a reply, to check access.
+type permissions struct{ mode, uid, gid uint32 }
+
+// contentStamp differs after any change of a file. It is zero for a directory.
+type contentStamp struct {
+	size    uint64
+	ctimeNs int64
+}
+
+func getPermissions(attributes *volume.Attributes) permissions {
+	return permissions{attributes.Mode, attributes.UID, attributes.GID}
+}
+
+func getContentStamp(attributes *volume.Attributes) contentStamp {
+	if fragment.IsDirectory(attributes.ID) {
+		return contentStamp{}
+	}
+	return contentStamp{attributes.Size, attributes.CtimeNs}
+}
+
+func (sent *sentAttributes) differsFrom(attributes *volume.Attributes) bool {
+	isFirst := sent.permissions.mode == 0
+	return !isFirst && (sent.permissions != getPermissions(attributes) || sent.content != getContentStamp(attributes))
+}
+
+func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
+	if sent.skipped != (permissions{}) {
+		sent.skipped, sent.permissionsSettleAt = permissions{}, getNow().addDuration(ReplyMargin)
+	}
+	if sent.differsFrom(attributes) {
+		if sent.contentSettlesAt = getNow().addDuration(ReplyMargin); sent.permissions != getPermissions(attributes) {
+			sent.permissionsSettleAt = sent.contentSettlesAt
+		}
+	}
+	sent.permissions, sent.content = getPermissions(attributes), getContentStamp(attributes)
+}
+
+// isChanging reports whether a reply must have no timeout, because the kernel may be storing a change.
+func (sent *sentAttributes) isChanging() bool {
+	return sent.contentSettlesAt != 0 && getNow() < sent.contentSettlesAt
+}
+
+// GetChangeDelay returns how long a reply with attributes must be withheld. The kernel marks an inode's
+// attributes as valid before it stores them and their timeout. A stat(2) in between takes the old ones
+// from the cache if the previous timeout, which no notification resets, has not ended.
+func (cache *Cache) GetChangeDelay(attributes *volume.Attributes) (delay time.Duration) {
+	for _, nodeID := range cache.listNodeIDs(attributes.ID) {
+		cache.updateNode(nodeID, func(node *node) {
+			if sent := &node.sent; sent.recalledExpiry != 0 && sent.differsFrom(attributes) {
+				delay = max(delay, sent.recalledExpiry.getRemainingTime())
+			}
+		})
+	}
+	return delay
+}
+
+// hasPermissions reports whether the kernel's inode has the permissions of attributes.
+func (sent *sentAttributes) hasPermissions(attributes *volume.Attributes) bool {
+	return sent.permissions == getPermissions(attributes) && sent.skipped == permissions{} && getNow() >= sent.permissionsSettleAt
+}

@@ -1,0 +1,140 @@
+package kernelcache
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+const stripeBits = 12
+
+// Notifier sends notifications to the kernel. *fusedev.Device documents the methods.
+type Notifier interface {
+	InvalidateAttributes(nodeID uint64) error
+	InvalidatePages(nodeID uint64, offset, length int64) error
+	RaiseSize(nodeID, size uint64) error
+	InvalidateName(directoryNodeID uint64, name string, expireOnly bool) error
+	CanExpireNames() bool
+}
+
+// Cache is the record of one mount's kernel caches. It is safe for concurrent use. Its size is
+// bounded by the kernel's inode cache.
+type Cache struct {
+	kernel  Notifier
+	backend Backend
+	logger  *slog.Logger
+	// invalidationCount orders invalidations against the start of each Grant.
+	invalidationCount atomic.Uint64
+	isDisabled        atomic.Bool
+	// aliasTargets maps each alias in stripes to its fragment ID. aliasCount numbers new aliases.
+	aliasTargets sync.Map
+	aliasCount   atomic.Uint64
+	// expirationCount counts the directories that have an expiration.
+	expirationCount atomic.Int32
+	// lastCallers has the latest Caller of each thread, indexed by the thread's low bits.
+	lastCallers [threadSlotCount]atomic.Uint64
+	dentries    dentryTable
+	stripes     [1 << stripeBits]stripe
+}
+
+type stripe struct {
+	// mutex guards the stripe and its nodes. It is never held during a notification.
+	mutex sync.Mutex
+	// nodes is indexed by node ID.
+	nodes map[uint64]*node
+	// aliases maps a directory to those of its node IDs in nodes that differ from its fragment ID.
+	aliases map[uint64][]uint64
+	// lastInvalidation is the invalidationCount of the latest invalidation of an ID of this stripe.
+	lastInvalidation uint64
+	// lockerCount counts the requests in progress for which the kernel may hold the lock of one of
+	// the stripe's directories.
+	lockerCount atomic.Int32
+}
+
+// node is an inode that the kernel has, or will have once it processes a reply.
+type node struct {
+	lookupCount uint64
+	openCount   int
+	sent        sentAttributes
+	attributes  validity
+	// contendedUntil is contentionDuration after the latest recall or own mutation of a name.
+	contendedUntil instant
+
+	// parentNodeID is the directory under which the kernel knows a directory.
+	parentNodeID uint64
+	directoryState
+	// missingNames has the negative dentries of a sealed or detached directory.
+	missingNames map[string]struct{}
+	// detachedRoot, if not 0, is the node ID of a nameless directory above this node. That one lists its tree in detachedNodeIDs.
+	detachedRoot    uint64
+	detachedNodeIDs map[uint64]struct{}
+
+	pages pageState
+}
+
+// validity describes the latest timeout given to something. The zero value means none.
+type validity struct {
+	// grantedAt is when the timeout was computed. The kernel has stopped using it by expiry.
+	grantedAt, expiry instant
+}
+
+// instant is a reading of CLOCK_MONOTONIC. Like the kernel's timeouts, it stops during suspend.
+type instant time.Duration
+
+var processStart = time.Now()
+
+func getNow() instant { return instant(time.Since(processStart)) }
+
+func (moment instant) addDuration(duration time.Duration) instant { return moment + instant(duration) }
+
+func (moment instant) getRemainingTime() time.Duration { return time.Duration(moment - getNow()) }
+
+// New returns the record of a new mount, whose kernel has only the root.
+func New(kernel Notifier, logger *slog.Logger) *Cache {
+	cache := &Cache{kernel: kernel, logger: logger}
+	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
+	return cache
+}
+
+// Forget records that the kernel has dropped count of its references to nodeID.
+func (cache *Cache) Forget(nodeID, count uint64) {
+	cache.updateNode(nodeID, func(node *node) { node.lookupCount -= min(count, node.lookupCount) })
+}
+
+// getStripe returns the same stripe for a fragment ID and for each of its node IDs.
+func (cache *Cache) getStripe(id uint64) *stripe {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return &cache.stripes[cache.GetFragmentID(id)*goldenRatio>>(64-stripeBits)]
+}
+
+// updateNode calls update under the stripe's lock if the kernel has nodeID, and deletes the node if
+// it is then unreferenced.
+func (cache *Cache) updateNode(nodeID uint64, update func(*node)) {
+	stripe := cache.getStripe(nodeID)
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	if node := stripe.nodes[nodeID]; node != nil {
+		if update(node); node.lookupCount == 0 && node.openCount == 0 {
+			cache.deleteNode(stripe, nodeID)
+		}
+	}
+}
+
+// checkNotification reports whether the kernel no longer serves what a notification was about.
+func (cache *Cache) checkNotification(err error) bool {
+	if err == nil || errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENODEV) || errors.Is(err, os.ErrClosed) {
+		return true
+	}
+	if !cache.isDisabled.Load() {
+		cache.logger.Warn("the kernel rejected a cache notification", "error", err)
+	}
+	return false
+}

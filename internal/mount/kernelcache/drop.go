@@ -1,0 +1,103 @@
+package kernelcache
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
+
+// blockedDropInterval is the period at which a drop checks whether it waits behind a new READ.
+const blockedDropInterval = time.Millisecond
+
+// byteRange excludes end.
+type byteRange struct{ start, end uint64 }
+
+var wholeFile = byteRange{0, math.MaxInt64}
+
+// subtractRanges returns the parts of whole that are outside all of holes.
+func subtractRanges(whole byteRange, holes []byteRange) (parts []byteRange) {
+	slices.SortFunc(holes, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
+	for _, hole := range append(holes, byteRange{whole.end, whole.end}) {
+		if end := min(hole.start, whole.end); end > whole.start {
+			parts = append(parts, byteRange{whole.start, end})
+		}
+		whole.start = max(whole.start, hole.end)
+	}
+	return parts
+}
+
+// dropRange returns once dropped has no page that was filled before the call, or from an earlier read.
+//
+// A notification blocks behind each READ in its range, which may wait for a lease, and thus for this
+// recall. The pages of such a READ are empty, so they are left out and the READ is made to read again. If one
+// arrives too late for that, the blocked notification is left behind and the others are sent anew.
+func (cache *Cache) dropRange(file uint64, dropped byteRange) {
+	done := make(chan struct{}, 1)
+	var skipped []*fill
+	for isFirst := true; ; isFirst = false {
+		var holes []byteRange
+		mustSend := isFirst
+		cache.updateNode(file, func(node *node) {
+			fills := node.pages.fills
+			if mustSend = mustSend || slices.ContainsFunc(fills, func(current *fill) bool { return !slices.Contains(skipped, current) }); !mustSend {
+				return
+			}
+			skipped = slices.Clone(fills)
+			for _, current := range fills {
+				holes = append(holes, current.byteRange)
+				current.isOutdated = current.isOutdated || current.start < dropped.end && dropped.start < current.end
+			}
+		})
+		if mustSend {
+			go cache.notifyRanges(file, subtractRanges(dropped, holes), done)
+		}
+		select {
+		case <-done:
+			return
+		case <-time.After(blockedDropInterval):
+		}
+	}
+}
+
+func (cache *Cache) notifyRanges(file uint64, parts []byteRange, done chan<- struct{}) {
+	for _, part := range parts {
+		cache.checkNotification(cache.kernel.InvalidatePages(file, int64(part.start), int64(part.end-part.start)))
+	}
+	select {
+	case done <- struct{}{}:
+	default:
+	}
+}
+
+// dropPages requires changeMutex.
+func (cache *Cache) dropPages(file uint64) {
+	var mustDrop, hadLastPage bool
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		mustDrop, hadLastPage = pages.mayExist || len(pages.fills) > 0, pages.size.hasLastPage && !pages.size.isLastPageIdle
+		if pages.mayExist, pages.size.hasLastPage = false, false; hadLastPage {
+			pages.size.droppedAt = getNow() // A write waits for this drop from now on.
+		}
+	})
+	if mustDrop {
+		cache.dropRange(file, wholeFile)
+	}
+	if hadLastPage {
+		cache.updateNode(file, func(node *node) { node.pages.size.droppedAt = getNow() })
+	}
+}
+
+func (cache *Cache) dropOutdatedPages(attributes *volume.Attributes, pages *pageState) {
+	pages.changeMutex.Lock()
+	defer pages.changeMutex.Unlock()
+	var isOutdated bool
+	cache.updateNode(attributes.ID, func(*node) {
+		isOutdated, pages.version = pages.isOutdated(attributes), getDataVersion(attributes)
+	})
+	if isOutdated {
+		cache.dropPages(attributes.ID)
+	}
+}

@@ -1,0 +1,239 @@
+package kernelcache
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// A name is only ever expired, which makes the kernel revalidate its dentry. Dropping the dentry, as the
+// kernel's epoch does for all of them, would detach its mount points, working directories and programs.
+//
+// Expiring a name needs the kernel's lock of its directory. Without that lock, the directory's attributes can
+// still be invalidated. Each path walk then sends a GETATTR for its permission check before it
+// reads a dentry of the directory, so withholding that reply keeps all names out of use.
+
+const (
+	// expirationTimeout is how long a recall waits for an expiration before it blocks the directory.
+	expirationTimeout = 20 * time.Millisecond
+	// maxYieldDuration bounds YieldToExpiration. It covers the WAN round trips of a request that holds the lock.
+	maxYieldDuration = 400 * time.Millisecond
+	// progressTimeout is the time after which a notification counts as waiting for a thread whose GETATTR is delayed.
+	progressTimeout = 5 * time.Millisecond
+	// settleInterval is the period of the wait for revalidations.
+	settleInterval = time.Millisecond
+)
+
+// expiration empties the names of one directory.
+type expiration struct {
+	// done is closed when no name has a timeout.
+	done chan struct{}
+	// isBlocking states that the kernel gets the directory's attributes before done only through AdmitWalk.
+	isBlocking atomic.Bool
+	// lastProgress is the latest instant at which the directory's lock was needed and not blocked on.
+	lastProgress atomic.Int64
+}
+
+// invalidateDirectory returns once the kernel uses no name of nodeID that has a timeout now.
+func (cache *Cache) invalidateDirectory(nodeID uint64) {
+	if running := cache.startExpiration(nodeID); running != nil && !running.isBlocking.Load() && running.waitFor(expirationTimeout) {
+		return
+	}
+	cache.blockDirectory(nodeID)
+}
+
+// blockDirectory is invalidateDirectory without a wait. Path walks through nodeID wait instead.
+func (cache *Cache) blockDirectory(nodeID uint64) {
+	if running := cache.startExpiration(nodeID); running != nil {
+		running.isBlocking.Store(true)
+		cache.rejectGrants(cache.getStripe(nodeID))
+		cache.invalidateAttributes(nodeID)
+	}
+}
+
+// waitFor reports whether the expiration ended within timeout.
+func (running *expiration) waitFor(timeout time.Duration) bool {
+	select {
+	case <-running.done:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+func (cache *Cache) getExpiration(nodeID uint64) (running *expiration) {
+	if cache.mayBeExpiring(cache.GetFragmentID(nodeID)) {
+		cache.updateNode(nodeID, func(directory *node) { running = directory.expiration })
+	}
+	return running
+}
+
+// IsBlocked reports whether a reply with the attributes of the fragment id needs AdmitWalk.
+func (cache *Cache) IsBlocked(id uint64) bool {
+	return cache.mayBeExpiring(id) && slices.ContainsFunc(cache.listNodeIDs(id), func(nodeID uint64) bool { return cache.getExpiration(nodeID).blocksWalks() })
+}
+
+func (cache *Cache) mayBeExpiring(id uint64) bool {
+	return cache.expirationCount.Load() > 0 && fragment.IsDirectory(id)
+}
+
+func (running *expiration) blocksWalks() bool { return running != nil && running.isBlocking.Load() }
+
+// AdmitWalk must precede a reply with attributes, and follow the start of its Grant. For a blocked directory, it
+// returns when the names are expired, or when listDirectory shows them to be current. The expiration may be
+// waiting for this caller, because the kernel checks permissions under the directory's lock too.
+func (cache *Cache) AdmitWalk(attributes *volume.Attributes, listDirectory func(context.Context, uint64) (volume.Listing, error)) {
+	if !cache.mayBeExpiring(attributes.ID) {
+		return
+	}
+	for _, nodeID := range cache.listNodeIDs(attributes.ID) {
+		for running := cache.getExpiration(nodeID); running.blocksWalks(); running = cache.getExpiration(nodeID) {
+			if running.waitFor(progressTimeout) {
+				continue
+			}
+			// The listing may need another site, and take longer than the expiration.
+			ctx, cancel := context.WithCancel(context.Background())
+			go func() {
+				select {
+				case <-running.done:
+					cancel()
+				case <-ctx.Done():
+				}
+			}()
+			listing, err := listDirectory(ctx, attributes.ID)
+			cancel()
+			// The notification makes the kernel ignore this reply, so that the next walk is checked too.
+			if err == nil && cache.isCurrent(nodeID, attributes, listing.Entries) && cache.checkNotification(cache.kernel.InvalidateAttributes(nodeID)) {
+				attributes.Horizon = 0
+				break
+			}
+			<-running.done
+		}
+	}
+}
+
+// isCurrent reports whether the kernel has the permissions of attributes, and no name that differs from entries.
+func (cache *Cache) isCurrent(nodeID uint64, attributes *volume.Attributes, entries []*pb.Entry) (isCurrent bool) {
+	cache.updateNode(nodeID, func(directory *node) {
+		directory.pruneNames()
+		isCurrent = directory.sent.hasPermissions(attributes)
+		for name, record := range directory.names {
+			var current uint64
+			if index, exists := session.SearchEntries(entries, name); exists {
+				current = entries[index].Child
+			}
+			isCurrent = isCurrent && (record.isReplaced || !record.isUnknown && record.child == current)
+		}
+	})
+	return isCurrent
+}
+
+// YieldToExpiration delays a GETATTR of nodeID, so that new path walks do not keep the lock from an expiration.
+func (cache *Cache) YieldToExpiration(nodeID uint64) {
+	running := cache.getExpiration(nodeID)
+	if running == nil {
+		return
+	}
+	for deadline := getNow().addDuration(maxYieldDuration); ; {
+		remaining := min(instant(running.lastProgress.Load()).addDuration(progressTimeout), deadline).getRemainingTime()
+		if remaining <= 0 || running.waitFor(remaining) {
+			return
+		}
+	}
+}
+
+// startExpiration returns the expiration of nodeID. That is nil if no name has a timeout.
+func (cache *Cache) startExpiration(nodeID uint64) (running *expiration) {
+	cache.updateNode(nodeID, func(directory *node) {
+		if running = directory.expiration; running != nil {
+			return
+		}
+		if directory.pruneNames(); len(directory.names) > 0 {
+			running = &expiration{done: make(chan struct{})}
+			running.lastProgress.Store(int64(getNow()))
+			directory.expiration = running
+			cache.expirationCount.Add(1)
+			go cache.runExpiration(nodeID, running)
+		}
+	})
+	return running
+}
+
+func (cache *Cache) runExpiration(nodeID uint64, running *expiration) {
+	defer cache.expirationCount.Add(-1)
+	defer close(running.done)
+	// A rename or a revocation can add names meanwhile.
+	for expired := map[string]nameRecord(nil); ; {
+		var remaining directoryState
+		cache.updateNode(nodeID, func(directory *node) {
+			if directory.expiration != running {
+				return // The kernel has forgotten the directory since.
+			}
+			maps.DeleteFunc(directory.names, func(name string, record nameRecord) bool { return record.validity == expired[name].validity })
+			if len(directory.names) == 0 {
+				directory.directoryState = directoryState{}
+			}
+			remaining.names, remaining.revalidations = maps.Clone(directory.names), maps.Clone(directory.revalidations)
+		})
+		if expired = remaining.names; len(expired) == 0 {
+			return
+		}
+		cache.expireNames(nodeID, remaining, running)
+	}
+}
+
+// expireNames returns when the names of state are notified, or their timeouts have ended.
+func (cache *Cache) expireNames(nodeID uint64, state directoryState, running *expiration) {
+	var expiry instant
+	for _, record := range state.names {
+		expiry = max(expiry, record.expiry)
+	}
+	ctx, finish := context.WithTimeout(context.Background(), expiry.getRemainingTime())
+	defer finish()
+	go func() {
+		if cache.notifyNames(ctx, nodeID, state, running) {
+			finish()
+		}
+	}()
+	<-ctx.Done()
+}
+
+// notifyNames reports whether no name of state has a timeout any more.
+func (cache *Cache) notifyNames(ctx context.Context, nodeID uint64, state directoryState, running *expiration) bool {
+	for cache.isAnyUnprocessed(state.revalidations) {
+		if clock.SleepFor(ctx, settleInterval) != nil {
+			return false
+		}
+	}
+	markProgress := func() { running.lastProgress.Store(int64(getNow())) }
+	markProgress()
+	cache.invalidateAttributes(nodeID)
+	var lastExpiry instant
+	for name, record := range state.names {
+		if (record.child != 0 || record.isUnknown) && !cache.kernel.CanExpireNames() {
+			lastExpiry = max(lastExpiry, record.expiry)
+		} else if !cache.waitForUnlock(ctx, nodeID, markProgress) || !cache.checkNotification(cache.kernel.InvalidateName(nodeID, name, true)) {
+			return false
+		}
+	}
+	return lastExpiry == 0 || clock.SleepFor(ctx, lastExpiry.getRemainingTime()) == nil
+}
+
+// waitForUnlock reports whether the requests that hold the lock of nodeID ended before ctx. A thread that
+// blocks on that lock cannot be killed, and would keep the process from exiting.
+func (cache *Cache) waitForUnlock(ctx context.Context, nodeID uint64, onPoll func()) bool {
+	for onPoll(); cache.getStripe(nodeID).lockerCount.Load() > 0; onPoll() {
+		if clock.SleepFor(ctx, retryInterval) != nil {
+			return false
+		}
+	}
+	return ctx.Err() == nil
+}

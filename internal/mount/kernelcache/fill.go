@@ -1,0 +1,197 @@
+package kernelcache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+// fillOrderTimeout is how long a short reply waits for those of higher offsets, so that no thread holds its
+// padded page while it waits for them.
+const fillOrderTimeout = 5 * time.Millisecond
+
+// ReadFunc is volume.Handle.Read.
+type ReadFunc func(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
+
+// fill is a READ into the page cache.
+type fill struct {
+	byteRange
+	// isCovered states that it is reading under a lease, so a recall gives it fillTimeout to finish.
+	isCovered bool
+	// isOutdated states that a drop has left out its pages since it began to read.
+	isOutdated bool
+	// waitingSince is when its first attempt failed, or 0.
+	waitingSince instant
+	// wakeup ends its wait for a lease.
+	wakeup chan struct{}
+}
+
+// FillPages is read for a READ of thread into the page cache of file. It returns only bytes that a lease
+// covers, because the kernel serves them until they are dropped. It may call read repeatedly. While it waits
+// for a lease that is withheld, it calls prefetch once, on another goroutine.
+func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, read ReadFunc, prefetch func(), buffer []byte, offset uint64) (int, error) {
+	current := &fill{byteRange: byteRange{offset, offset + uint64(len(buffer))}, wakeup: make(chan struct{}, 1)}
+	wait := cache.beginLeaseWait(file)
+	var refusal error
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		if refusal = pages.refused.takeRepeatedError(current, thread); refusal == nil {
+			pages.fills, wait.isWithheld = append(pages.fills, current), pages.demandedAt != 0 && wait.start < pages.demandedAt.addDuration(contentionDuration)
+		}
+	})
+	if refusal != nil {
+		return 0, refusal
+	}
+	for wait.onDemand = sync.OnceFunc(func() { go prefetch() }); ; {
+		length, err := cache.attemptFill(ctx, file, thread, current, func() (int, volume.Attributes, error) { return read(ctx, buffer, offset) }, wait.start)
+		if errors.Is(err, errNotCovered) {
+			cache.updateNode(file, func(*node) { current.waitingSince = wait.start })
+			if err = wait.waitForLease(ctx, current.wakeup); err == nil {
+				continue
+			}
+		}
+		if err != nil {
+			cache.updateNode(file, func(node *node) {
+				node.pages.removeFill(current)
+				node.pages.recordRefusal(current, thread, err)
+			})
+		}
+		return length, err
+	}
+}
+
+func (pages *pageState) removeFill(removed *fill) {
+	pages.fills = slices.DeleteFunc(pages.fills, func(other *fill) bool { return other == removed })
+}
+
+func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32, current *fill, read func() (int, volume.Attributes, error), receivedAt instant) (int, error) {
+	var isCovered, isDrained bool
+	var writeNumber uint64
+	if current.waitingSince != 0 {
+		cache.waitWhile(file, fillTimeout, func(pages *pageState) bool { return pages.preparedCount > 0 && !pages.size.isDraining })
+	}
+	invalidationCount := cache.invalidationCount.Load()
+	horizon := cache.backend.GetLeaseHorizon(file)
+	cache.updateNode(file, func(node *node) {
+		if isDrained = node.pages.size.isDraining && current.start >= node.pages.size.announced; isDrained {
+			node.pages.commitFill(current, node.pages.size.announced, thread)
+			return
+		}
+		isCovered = node.pages.isFinishingLookups || cache.extendCover(file, &node.pages, horizon, invalidationCount)
+		current.isCovered, current.isOutdated, writeNumber = isCovered, false, node.pages.writeNumber
+	})
+	if isDrained {
+		return 0, nil
+	} else if !isCovered {
+		return 0, errNotCovered
+	}
+	uncover := func() { cache.updateNode(file, func(*node) { current.isCovered = false }) }
+	length, attributes, err := read()
+	isShort := uint64(length) < current.end-current.start
+	// The kernel pads a short reply with zeros. If it ignores the reply's size, they are data up to its own.
+	if err == nil && isShort {
+		err = cache.lowerSize(ctx, &attributes, receivedAt, uncover)
+	}
+	if err == nil && isShort {
+		cache.waitWhile(file, fillOrderTimeout, func(pages *pageState) bool { return pages.wakeFills(current.end) })
+	}
+	filled := byteRange{current.start, current.start + uint64(length)}
+	cache.waitForZeroing(file, filled)
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		switch {
+		case err != nil:
+		case pages.size.isZeroedByLookup(filled): // The failure lets the lookup finish. The kernel repeats a read-ahead.
+			err = fmt.Errorf("the kernel is still storing the size that file %s had under an expired lease: %w", fragment.Format(file), syscall.EHOSTUNREACH)
+		case current.isOutdated || !current.isCovered, isShort && (pages.preparedCount > 0 || pages.writeNumber != writeNumber):
+			err = errNotCovered
+		}
+		if current.isCovered = false; err != nil {
+			return
+		}
+		if !pages.mayExist && pages.writeCount == 0 {
+			pages.version = getDataVersion(&attributes)
+		}
+		pages.version.isBuffered = pages.version.isBuffered || attributes.IsBuffered
+		pages.commitFill(current, attributes.Size, thread)
+	})
+	return length, err
+}
+
+// commitFill precedes the reply. From then on a drop includes the pages, and blocks until the reply is written.
+func (pages *pageState) commitFill(committed *fill, fileSize uint64, thread uint32) {
+	pages.removeFill(committed)
+	if pages.mayExist, pages.filledAt = true, getNow(); committed.waitingSince != 0 {
+		pages.waitedFill.start, pages.waitedFill.end = committed.waitingSince, pages.filledAt
+		pages.priorityUntil = max(pages.priorityUntil, pages.filledAt+min(pages.filledAt-committed.waitingSince, instant(fillTimeout)))
+	}
+	if fileSize >= committed.end {
+		return
+	}
+	size := &pages.size
+	if !size.hasLastPage && size.droppedAt <= size.settledAt || fileSize < size.paddedSize {
+		size.paddedSize = fileSize
+	}
+	if size.hasLastPage && committed.start > size.lastPageOffset {
+		size.unblockedAt = getNow()
+	} else {
+		size.hasLastPage, size.lastPageOffset = true, committed.start
+	}
+	size.isLastPageIdle = false
+	size.addReader(thread)
+}
+
+// wakeFills reports whether any READ begins at offset or later, and has those try again.
+func (pages *pageState) wakeFills(offset uint64) (isFound bool) {
+	for _, current := range pages.fills {
+		if current.start >= offset {
+			isFound = true
+			select {
+			case current.wakeup <- struct{}{}:
+			default:
+			}
+		}
+	}
+	return isFound
+}
+
+// drainFills answers the READ requests past the end of file while the kernel's size is still exact. They
+// began under the marker. A thread that waits for one may hold the padded page before it, and reads the size afterwards.
+func (cache *Cache) drainFills(file uint64) {
+	var end uint64
+	var mustDrain bool
+	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
+		mustDrain = size.hasLastPage && size.markedAt != 0 && !size.isMarked
+		if size.isDraining, end = mustDrain, size.announced; mustDrain {
+			node.pages.wakeFills(end)
+		}
+	})
+	if !mustDrain {
+		return
+	}
+	pageSize, done := uint64(os.Getpagesize()), make(chan struct{}, 1)
+	go cache.notifyRanges(file, []byteRange{{(end + pageSize - 1) / pageSize * pageSize, wholeFile.end}}, done)
+	select {
+	case <-done:
+	case <-time.After(ReplyMargin):
+	}
+	cache.updateNode(file, func(node *node) { node.pages.size.isDraining = false })
+}
+
+// waitForFills lets the READ requests that have a lease finish and be consumed, for at most fillTimeout. Otherwise
+// a file that is recalled faster than a page can be fetched would never be read.
+func (cache *Cache) waitForFills(file uint64) {
+	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
+		isBusy := getNow() < pages.filledAt.addDuration(minPageLifetime) || slices.ContainsFunc(pages.fills, func(current *fill) bool { return current.isCovered })
+		return isBusy && pages.hasGrace()
+	})
+}

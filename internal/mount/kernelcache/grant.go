@@ -1,0 +1,108 @@
+package kernelcache
+
+import (
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+)
+
+// Grant gives the timeouts of one reply. It must begin before the volume call whose results it is
+// given, and must not be used across a wait.
+type Grant struct {
+	cache             *Cache
+	invalidationCount uint64
+	// now and leaseNow are read at the first timeout.
+	now      instant
+	leaseNow clock.Instant
+	// The attributes of nodeIDs, and names, were given a timeout.
+	nodeIDs []uint64
+	names   []Name
+	// isInodeKnown states that the kernel may have had the inode of the latest AddInode already.
+	isInodeKnown bool
+	// isAdmitted states that FetchAttributes has prepared the kernel for the attributes, and isIgnored that it will not store them.
+	isAdmitted, isIgnored bool
+	sizeReader            *sizeReader
+}
+
+// BeginGrant returns a Grant. A copy that has given no timeout is an independent Grant.
+func (cache *Cache) BeginGrant() Grant {
+	return Grant{cache: cache, invalidationCount: cache.invalidationCount.Load()}
+}
+
+// AddInode records that the reply gives the kernel a reference to an inode in a directory, which it
+// returns with Forget. The results are the inode's node ID and the timeout of its attributes.
+func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attributes) (uint64, time.Duration) {
+	stripe := grant.cache.getStripe(attributes.ID)
+	stripe.mutex.Lock()
+	nodeID := stripe.findNodeID(attributes.ID, directoryNodeID)
+	if nodeID == 0 {
+		nodeID = fragment.NewID(0, 0, grant.cache.aliasCount.Add(1), true)
+	}
+	if stripe.nodes[nodeID] == nil {
+		grant.cache.insertNode(stripe, attributes.ID, nodeID, &node{pages: pageState{size: sizeState{lowerBound: attributes.Size, announced: attributes.Size}}})
+	}
+	grant.isInodeKnown = stripe.nodes[nodeID].lookupCount > 0
+	stripe.nodes[nodeID].lookupCount++
+	stripe.nodes[nodeID].parentNodeID = directoryNodeID
+	stripe.mutex.Unlock()
+	return nodeID, grant.AddAttributes(nodeID, attributes)
+}
+
+// AddAttributes records that the reply carries the attributes of nodeID, and returns their timeout.
+func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) (timeout time.Duration) {
+	if attributes.IsSealed {
+		return UnlimitedTimeout
+	}
+	grant.cache.updateNode(nodeID, func(node *node) {
+		if !grant.recordSize(nodeID, &node.pages, attributes.Size) {
+			return
+		}
+		// A timeout on a file that other mounts keep changing would delay each change.
+		isContended := node.contendedUntil != 0 && !fragment.IsDirectory(attributes.ID) && getNow() < node.contendedUntil
+		delaysRestoration := node.pages.restoration.appenderCount > 0 && node.pages.userCount > 0
+		if node.sent.recordReply(attributes); isContended || delaysRestoration || node.sent.isChanging() {
+			return
+		}
+		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Horizon, maxAttributeValidity); timeout > 0 {
+			grant.nodeIDs, node.sent.expiry = append(grant.nodeIDs, nodeID), max(node.sent.expiry, node.attributes.expiry)
+		}
+	})
+	return timeout
+}
+
+// GetDeadline returns the time by which the reply must be written. If it is written later, Revoke
+// must follow. hasTimeouts is false if there is no deadline.
+func (grant *Grant) GetDeadline() (deadline time.Time, hasTimeouts bool) {
+	return processStart.Add(time.Duration(grant.now) + ReplyMargin/2), len(grant.nodeIDs)+len(grant.names) > 0
+}
+
+// Revoke invalidates all that was given a timeout, whatever the record says about it by now.
+func (grant *Grant) Revoke() {
+	cache := grant.cache
+	for _, nodeID := range grant.nodeIDs {
+		now := getNow()
+		cache.updateNode(nodeID, func(node *node) { node.attributes = validity{now, now.addDuration(lease.Duration)} })
+		cache.invalidateAttributes(nodeID)
+	}
+	cache.revokeNames(grant.names)
+}
+
+// extendValidity returns the timeout for horizon, and adds it to current. The caller holds the lock of stripe.
+func (grant *Grant) extendValidity(stripe *stripe, current *validity, horizon clock.Instant, maxValidity time.Duration) time.Duration {
+	if horizon == 0 || stripe.lastInvalidation > grant.invalidationCount || grant.cache.isDisabled.Load() {
+		return 0
+	}
+	if grant.leaseNow == 0 {
+		grant.now = getNow()
+		grant.leaseNow = clock.Now()
+	}
+	remaining := min(clock.GetTimerDuration(horizon.Sub(grant.leaseNow)), maxValidity)
+	if remaining <= ReplyMargin {
+		return 0
+	}
+	*current = validity{grantedAt: getNow(), expiry: max(current.expiry, grant.now.addDuration(remaining))}
+	return remaining - ReplyMargin
+}

@@ -1,0 +1,177 @@
+package kernelcache
+
+import (
+	"maps"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+)
+
+// minPruneCount is the smallest value of directoryState.pruneCount.
+const minPruneCount = 64
+
+// directoryState is the part of a node that only a directory uses.
+type directoryState struct {
+	// names holds the names, existing or not, that were given a timeout.
+	names map[string]nameRecord
+	// pruneCount is the size at which the expired elements of names are deleted.
+	pruneCount int
+	// revalidations has, by thread, the latest reply that may still undo the expiration of a name.
+	revalidations map[uint32]revalidation
+	// expiration is not nil while names is being emptied. No name gets a timeout meanwhile.
+	expiration *expiration
+}
+
+type nameRecord struct {
+	validity
+	// child is the fragment that the timeout was given for, or 0 for a missing name.
+	child uint64
+	// isSuperseded states that a later LOOKUP was answered without a timeout. The kernel may
+	// process the two replies in either order, so a recall still invalidates the name.
+	isSuperseded bool
+	// isReplaced states that a mutation has begun since, so the kernel has processed both.
+	isReplaced bool
+	// isUnknown states that the timeout may belong to another fragment than child.
+	isUnknown bool
+}
+
+// AddLookup records that the reply to caller's LOOKUP resolves name to child, which is 0 for a
+// missing name. It follows AddInode, and returns the name's timeout.
+func (grant *Grant) AddLookup(name Name, child uint64, horizon clock.Instant, caller Caller) (timeout time.Duration) {
+	if grant.cache.isSealedName(name) {
+		if child == 0 {
+			grant.cache.recordMissingName(name)
+		}
+		return UnlimitedTimeout
+	}
+	var detachedRoot uint64
+	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
+		timeout, detachedRoot = grant.addNameLocked(directory, name, child, horizon), directory.detachedRoot
+		if record, isRecorded := directory.names[name.Name]; timeout == 0 && isRecorded {
+			record.isSuperseded = true
+			directory.names[name.Name] = record
+		} else if timeout > 0 && grant.isInodeKnown {
+			grant.cache.addRevalidation(directory, caller, record.grantedAt)
+		}
+	})
+	grant.cache.recordDetachedName(detachedRoot, name, child)
+	return timeout
+}
+
+// AddListedName records that the reply to a READDIRPLUS has name, and returns the name's timeout.
+func (grant *Grant) AddListedName(name Name, child uint64, horizon clock.Instant) (timeout time.Duration) {
+	if grant.cache.isSealedName(name) {
+		return UnlimitedTimeout
+	}
+	var detachedRoot uint64
+	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
+		timeout, detachedRoot = grant.addNameLocked(directory, name, child, horizon), directory.detachedRoot
+	})
+	grant.cache.recordDetachedName(detachedRoot, name, child)
+	return timeout
+}
+
+func (grant *Grant) addNameLocked(directory *node, name Name, child uint64, horizon clock.Instant) time.Duration {
+	record, isRecorded := directory.names[name.Name]
+	if getNow() < directory.contendedUntil || directory.expiration != nil || !isRecorded && !directory.reserveName() {
+		return 0
+	}
+	maxValidity := lease.Duration
+	if child != 0 && !grant.cache.kernel.CanExpireNames() {
+		maxValidity = maxAttributeValidity // A recall waits for this timeout.
+	}
+	timeout := grant.extendValidity(grant.cache.getStripe(name.DirectoryNodeID), &record.validity, horizon, maxValidity)
+	if timeout > 0 {
+		record.isSuperseded, record.isReplaced, record.child = false, false, child
+		directory.names[name.Name], grant.names = record, append(grant.names, name)
+	}
+	return timeout
+}
+
+// reserveName reports whether directory.names has room for one more element.
+func (directory *node) reserveName() bool {
+	if directory.names == nil {
+		directory.names = map[string]nameRecord{}
+	}
+	if len(directory.names) >= maxNameCount {
+		directory.contendedUntil = getNow().addDuration(contentionDuration) // This limits the rate of pruning.
+	}
+	if len(directory.names) >= min(directory.pruneCount, maxNameCount) {
+		directory.pruneNames()
+		directory.pruneCount = max(2*len(directory.names), minPruneCount)
+	}
+	return len(directory.names) < maxNameCount
+}
+
+func (directory *node) pruneNames() {
+	now := getNow()
+	maps.DeleteFunc(directory.names, func(_ string, record nameRecord) bool { return record.expiry <= now })
+}
+
+// restoreName records a timeout that the kernel has without a Grant's knowledge.
+func (cache *Cache) restoreName(directory *node, name string, restored validity) {
+	directory.reserveName() // The record is needed even above maxNameCount.
+	restored.expiry = max(restored.expiry, directory.names[name].expiry)
+	directory.names[name] = nameRecord{validity: restored, isUnknown: true}
+	cache.addRevalidation(directory, Caller{}, restored.grantedAt)
+}
+
+// AddLocker adjusts the number of requests in progress that may hold the kernel's lock of directory.
+func (cache *Cache) AddLocker(directory uint64, delta int32) {
+	cache.getStripe(directory).lockerCount.Add(delta)
+}
+
+// BeginMutation stops timeouts in the directories of names. It reports whether the kernel may hold
+// one of names with a timeout, which PrepareMutation can remove only by blocking path walks. A new
+// LOOKUP of the name removes it cheaply.
+func (cache *Cache) BeginMutation(names ...volume.Name) (isCached bool) {
+	return len(cache.markMutated(names)) > 0
+}
+
+// markMutated returns the node IDs of the directories in which one of names has a timeout.
+func (cache *Cache) markMutated(names []volume.Name) (nodeIDs []uint64) {
+	for _, name := range names {
+		cache.rejectGrants(cache.getStripe(name.Directory))
+		for _, nodeID := range cache.listNodeIDs(name.Directory) {
+			cache.updateNode(nodeID, func(directory *node) {
+				directory.contendedUntil = getNow().addDuration(contentionDuration)
+				if record := directory.names[name.Name]; record.isSuperseded {
+					record.isReplaced = true
+					directory.names[name.Name] = record
+				} else if record.expiry > getNow() {
+					nodeIDs = append(nodeIDs, nodeID)
+				}
+			})
+		}
+	}
+	return nodeIDs
+}
+
+// MoveName records that a rename may give the dentry of source, with any timeout, the name target.
+func (cache *Cache) MoveName(source, target Name) {
+	var moved nameRecord
+	cache.updateNode(source.DirectoryNodeID, func(directory *node) { moved = directory.names[source.Name] })
+	if moved.expiry > getNow() && !moved.isReplaced {
+		cache.updateNode(target.DirectoryNodeID, func(directory *node) { cache.restoreName(directory, target.Name, moved.validity) })
+	}
+}
+
+// revokeNames invalidates the names of a reply that was written late.
+func (cache *Cache) revokeNames(names []Name) {
+	if len(names) == 0 {
+		return
+	}
+	nodeID, now := names[0].DirectoryNodeID, getNow()
+	cache.updateNode(nodeID, func(directory *node) {
+		for _, name := range names {
+			record, isRecorded := directory.names[name.Name]
+			if cache.restoreName(directory, name.Name, validity{now, now.addDuration(lease.Duration)}); isRecorded {
+				record.validity = directory.names[name.Name].validity
+				directory.names[name.Name] = record
+			}
+		}
+	})
+	cache.blockDirectory(nodeID)
+}

@@ -1,0 +1,151 @@
+package kernelcache
+
+import (
+	"sync"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
+
+// pageState describes the page cache and the size of a file. The stripe's lock guards all but changeMutex.
+type pageState struct {
+	// changeMutex is held while all pages are dropped, and until the size that follows is raised to the marker.
+	// Its holder never waits for a lease.
+	changeMutex sync.Mutex
+	// mayExist is set before each reply that fills pages, and cleared before the pages are dropped.
+	mayExist bool
+	// version is not newer than any page.
+	version dataVersion
+	// userCount counts the open handles through which the kernel may use the pages or its file size.
+	userCount int
+	// writeCount counts the writes in progress that bypass the page cache.
+	writeCount int
+	// preparedCount counts those that may have changed the file. writeNumber increases at each change of it.
+	preparedCount int
+	writeNumber   uint64
+	// fills are the READ requests that have locked pages and no result yet. The latest got one at filledAt.
+	fills    []*fill
+	filledAt instant
+	refused  *refusedFill
+	// waitedFill is the duration of the latest that had to wait.
+	waitedFill struct{ start, end instant }
+	// priorityUntil is when the READ requests after one that has waited stop delaying writers.
+	priorityUntil instant
+	// demandedAt is when a request last had to demand a lease.
+	demandedAt instant
+
+	// horizon is the end of the lease that covers the pages and the size while userCount is not 0. It is 0
+	// once they are revoked. checkAt is when checkLease next runs, or 0.
+	horizon, checkAt clock.Instant
+	// recallCount is the Cache.invalidationCount of the latest recall or revocation.
+	recallCount uint64
+	// revocationCount counts the revocations in progress.
+	revocationCount int
+	// recalledHorizon is the horizon that they have revoked. With isFinishingLookups, it still covers READ requests.
+	recalledHorizon    clock.Instant
+	isFinishingLookups bool
+	// waitingCount counts those that still wait for READ requests, and have sent no notification.
+	waitingCount int
+
+	size        sizeState
+	restoration restorationState
+}
+
+type dataVersion struct {
+	committed uint64
+	// isBuffered states that this mount's writes are applied on top.
+	isBuffered bool
+}
+
+func getDataVersion(attributes *volume.Attributes) dataVersion {
+	return dataVersion{attributes.DataVersion, attributes.IsBuffered}
+}
+
+func (pages *pageState) isOutdated(attributes *volume.Attributes) bool {
+	return pages.mayExist && (pages.version != getDataVersion(attributes) || pages.writeCount > 0)
+}
+
+// HandleKind describes a new handle.
+type HandleKind struct {
+	// NeedsNoLease states that the file is sealed, or that the handle can neither read nor write at the kernel's file size.
+	NeedsNoLease bool
+	// IsAppending states that the handle has O_APPEND.
+	IsAppending bool
+	// IsTruncated states that the kernel drops all pages and sets its size to 0 after the reply.
+	IsTruncated bool
+	// IsCreated states that the reply has the attributes, which the kernel applies in any case.
+	IsCreated bool
+}
+
+// Open records a new handle, and brings the pages and the kernel's size in line with attributes, which
+// grant must precede. It reports whether the file has no lease or was recalled recently.
+func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isContended bool) {
+	cache, file := grant.cache, attributes.ID
+	if kind.IsAppending {
+		defer cache.addAppender(file, !kind.IsTruncated && !kind.IsCreated && getLeaseHorizon(attributes) != 0)
+	}
+	var isFinished, isCovered, mustRevoke bool
+	pages := cache.updatePages(file, func(node *node) {
+		node.openCount++
+		isContended = attributes.Horizon == 0 || node.contendedUntil != 0 && getNow() < node.contendedUntil
+		if isFinished = kind.NeedsNoLease; isFinished {
+			return
+		}
+		pages := &node.pages
+		if pages.userCount++; pages.userCount == 1 {
+			pages.horizon = 0
+		}
+		isCovered = cache.extendCover(file, pages, getLeaseHorizon(attributes), grant.invalidationCount)
+		mustRevoke = pages.horizon == 0 || pages.userCount == 1 && pages.size.announced > attributes.Size
+		// Nearly every open finds the pages and the size current and unchanging, and needs only this step.
+		if !mustRevoke && pages.size.lowerBound >= attributes.Size && !pages.isOutdated(attributes) && pages.changeMutex.TryLock() {
+			defer pages.changeMutex.Unlock()
+			if isFinished = !kind.IsTruncated && !kind.IsCreated; isCovered {
+				pages.version = getDataVersion(attributes)
+			}
+		}
+		pages.size.isLastPageIdle = pages.userCount == 1 && !isFinished
+	})
+	if pages == nil || isFinished && !kind.IsTruncated {
+		return isContended
+	}
+	defer cache.updateNode(file, func(*node) { pages.size.isLastPageIdle = false })
+	switch {
+	case kind.IsTruncated:
+		cache.updateNode(file, func(*node) { cache.recordImposedSize(file, pages, 0) })
+	case kind.IsCreated:
+		cache.dropOutdatedPages(attributes, pages)
+		cache.updateNode(file, func(*node) { cache.recordImposedSize(file, pages, attributes.Size) })
+	case mustRevoke:
+		cache.revokeFile(file)
+	case isCovered:
+		cache.prepareGrowth(attributes, pages)
+		cache.raiseSize(attributes, SizeFromKernel)
+	}
+	return isContended
+}
+
+// Release is the inverse of Open.
+func (cache *Cache) Release(file uint64, kind HandleKind) {
+	cache.updateNode(file, func(node *node) {
+		if node.openCount--; !kind.NeedsNoLease {
+			node.pages.userCount--
+		}
+		if kind.IsAppending {
+			node.pages.restoration.appenderCount--
+		}
+	})
+}
+
+// IsOpen reports whether file has a handle. Its attributes must then come from FetchAttributes.
+func (cache *Cache) IsOpen(file uint64) bool { return cache.updatePages(file, func(*node) {}) != nil }
+
+// updatePages is updateNode. It returns the state of the pages if the file is then open.
+func (cache *Cache) updatePages(file uint64, update func(*node)) (pages *pageState) {
+	cache.updateNode(file, func(node *node) {
+		if update(node); node.openCount > 0 {
+			pages = &node.pages
+		}
+	})
+	return pages
+}

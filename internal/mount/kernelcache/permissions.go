@@ -1,0 +1,54 @@
+package kernelcache
+
+import (
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
+
+// The kernel must not store new permissions before the timeout of the old ones has ended (GetChangeDelay).
+// A request whose result does not depend on that is answered at once, with a reply that the kernel ignores.
+
+// Requester is the thread that waits for a LOOKUP or a GETATTR.
+type Requester struct {
+	Thread, UID, GID uint32
+	// IsStat reports whether the request is known to be that of stat(2), and no permission check. It may be nil.
+	IsStat func() bool
+}
+
+// isEquivalent reports whether each permission check of requester has the same result under both.
+func (old permissions) isEquivalent(current permissions, requester Requester) bool {
+	const ownerBits, groupBits, otherBits, executeBits = 0o700, 0o070, 0o007, 0o111
+	var unusedBits uint32
+	switch {
+	case requester.UID == old.uid:
+		unusedBits = groupBits | otherBits
+	case requester.GID == old.gid:
+		unusedBits = ownerBits | otherBits
+	default: // The supplementary groups are unknown.
+		unusedBits = ownerBits
+	}
+	// A privileged user may execute a file if anybody may.
+	return old.uid == current.uid && old.gid == current.gid && (old.mode^current.mode)&^unusedBits == 0 &&
+		(old.mode&executeBits == 0) == (current.mode&executeBits == 0)
+}
+
+// skipPermissions makes the kernel ignore the reply with attributes, and reports true, if requester does not need it stored.
+// A new owner is always stored, because chmod and a removal from a sticky directory use the owner without a GETATTR.
+func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, requester Requester) bool {
+	nodeIDs, current := cache.listNodeIDs(attributes.ID), getPermissions(attributes)
+	if len(nodeIDs) != 1 || use != SizeUnused && use != SizeFromReply {
+		return false
+	}
+	var maySkip, isEquivalent bool
+	cache.updateNode(nodeIDs[0], func(node *node) {
+		sent := &node.sent
+		// A larger size would have to be raised (size.go).
+		maySkip = sent.permissions.uid == current.uid && getNow() >= sent.permissionsSettleAt &&
+			getContentStamp(attributes).size <= sent.content.size && (sent.skipped == permissions{} || sent.skipped == current)
+		if isEquivalent = sent.permissions.isEquivalent(current, requester); maySkip {
+			sent.skipped = current
+		}
+	})
+	// A permission check after a LOOKUP sends its own GETATTR.
+	return maySkip && (use == SizeUnused || isEquivalent || requester.IsStat != nil && requester.IsStat()) &&
+		cache.checkNotification(cache.kernel.InvalidateAttributes(nodeIDs[0]))
+}

@@ -1,0 +1,32 @@
+package kernelcache
+
+import (
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+func TestEquivalentPermissionsGrantTheSameAccess(t *testing.T) {
+	random, equivalentCount := rand.New(rand.NewPCG(1, 0)), 0
+	for range 100_000 {
+		old := permissions{syscall.S_IFREG | random.Uint32N(0o10000), 1 + random.Uint32N(2), 1 + random.Uint32N(2)}
+		current := permissions{old.mode ^ 1<<random.IntN(12) ^ 1<<random.IntN(12), 1 + random.Uint32N(2), 1 + random.Uint32N(2)}
+		caller := &pb.Credentials{Uid: 1 + random.Uint32N(2), Gid: 1 + random.Uint32N(2), Groups: []uint32{random.Uint32N(3)}}
+		if !old.isEquivalent(current, Requester{UID: caller.Uid, GID: caller.Gid}) {
+			continue
+		}
+		equivalentCount++
+		for _, access := range []permission.Access{permission.Search, permission.Write, permission.Read} {
+			if permission.IsGranted(caller, access, old.mode, old.uid, old.gid) != permission.IsGranted(caller, access, current.mode, current.uid, current.gid) ||
+				(old.mode^current.mode)&0o7000 != 0 {
+				t.Fatalf("%+v and %+v are equivalent for %v, but differ in access %d or a special bit", old, current, caller, access)
+			}
+		}
+	}
+	if equivalentCount == 0 {
+		t.Error("no pair of permissions was equivalent")
+	}
+}

@@ -1,0 +1,146 @@
+package kernelcache
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+const (
+	// dropTimeout bounds the wait of ListReferenced for the locks of directories.
+	dropTimeout = 300 * time.Millisecond
+	// forgetDelay is the time that the kernel gets to send FORGET for the inodes of dropped dentries.
+	forgetDelay = 50 * time.Millisecond
+)
+
+// dentryTable records which inode the kernel was last given for each name. It forgets an inode with the kernel.
+type dentryTable struct {
+	mutex   sync.RWMutex
+	nodeIDs map[Name]uint64
+	names   map[uint64][]Name
+}
+
+// RecordDentry records that a reply resolves name to nodeID, a result of AddInode.
+func (cache *Cache) RecordDentry(name Name, nodeID uint64) {
+	table := &cache.dentries
+	previous := table.getNodeID(name)
+	if previous == nodeID {
+		return
+	}
+	table.mutex.Lock()
+	table.setLocked(name, nodeID)
+	table.mutex.Unlock()
+	if id := cache.GetFragmentID(previous); fragment.IsSealedRoot(cache.GetFragmentID(nodeID)) && fragment.IsDirectory(id) && !fragment.IsSealed(id) {
+		cache.trackDetachedTrees(previous)
+	}
+}
+
+// MoveDentry records a rename. With isExchange, the dentry of target gets the name source.
+func (cache *Cache) MoveDentry(source, target Name, isExchange bool) {
+	table := &cache.dentries
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	moved, replaced := table.nodeIDs[source], table.nodeIDs[target]
+	if !isExchange {
+		replaced = 0
+	}
+	table.setLocked(source, replaced)
+	table.setLocked(target, moved)
+}
+
+func (table *dentryTable) getNodeID(name Name) uint64 {
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return table.nodeIDs[name]
+}
+
+func (table *dentryTable) listNames(nodeID uint64) []Name {
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return slices.Clone(table.names[nodeID])
+}
+
+// setLocked deletes name if nodeID is 0.
+func (table *dentryTable) setLocked(name Name, nodeID uint64) {
+	if previous, isKnown := table.nodeIDs[name]; isKnown {
+		table.names[previous] = slices.DeleteFunc(table.names[previous], func(other Name) bool { return other == name })
+		delete(table.nodeIDs, name)
+	}
+	if nodeID == 0 {
+		return
+	}
+	if table.nodeIDs == nil {
+		table.nodeIDs, table.names = map[Name]uint64{}, map[uint64][]Name{}
+	}
+	if names := table.names[nodeID]; len(names) >= fragment.MaxLinkCount {
+		table.setLocked(names[0], 0)
+	}
+	table.nodeIDs[name], table.names[nodeID] = nodeID, append(table.names[nodeID], name)
+}
+
+func (table *dentryTable) deleteNode(nodeID uint64) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, name := range table.names[nodeID] {
+		delete(table.nodeIDs, name)
+	}
+	delete(table.names, nodeID)
+}
+
+// ListReferenced returns those of orphans, which have no name any more, that a process still refers to.
+// It drops their outdated dentries first, because the kernel keeps an inode for an unused dentry too.
+func (cache *Cache) ListReferenced(orphans []uint64) []uint64 {
+	ctx, cancel := context.WithTimeout(context.Background(), dropTimeout)
+	defer cancel()
+	known := slices.DeleteFunc(slices.Clone(orphans), cache.isForgotten)
+	for _, id := range known {
+		for _, nodeID := range cache.listNodeIDs(id) {
+			cache.dropDentries(ctx, nodeID)
+		}
+	}
+	if len(known) > 0 {
+		time.Sleep(forgetDelay)
+	}
+	referenced := slices.DeleteFunc(known, cache.isForgotten)
+	directories := slices.DeleteFunc(slices.Clone(referenced), func(id uint64) bool { return !fragment.IsDirectory(id) })
+	var roots []uint64
+	for _, id := range slices.DeleteFunc(slices.Clone(directories), fragment.IsSealed) {
+		roots = append(roots, cache.listNodeIDs(id)...)
+	}
+	cache.trackDetachedTrees(roots...)
+	for _, id := range directories {
+		cache.dropTreeNames(ctx, id)
+	}
+	return referenced
+}
+
+func (cache *Cache) dropDentries(ctx context.Context, nodeID uint64) {
+	for _, name := range cache.dentries.listNames(nodeID) {
+		cache.dropDentry(ctx, name, nodeID)
+	}
+}
+
+// dropDentry reports whether name resolved to nodeID, which is 0 for a missing name, and was dropped.
+func (cache *Cache) dropDentry(ctx context.Context, name Name, nodeID uint64) bool {
+	table := &cache.dentries
+	isUnlocked := cache.getStripe(name.DirectoryNodeID).lockerCount.Load() == 0 || cache.waitForUnlock(ctx, name.DirectoryNodeID, func() {})
+	if !isUnlocked || table.getNodeID(name) != nodeID || !cache.checkNotification(cache.kernel.InvalidateName(name.DirectoryNodeID, name.Name, false)) {
+		return false
+	}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.nodeIDs[name] == nodeID {
+		table.setLocked(name, 0)
+	}
+	return true
+}
+
+func (cache *Cache) isForgotten(id uint64) bool {
+	stripe := cache.getStripe(id)
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	return stripe.nodes[id] == nil && len(stripe.aliases[id]) == 0
+}

@@ -1,0 +1,334 @@
+package kernelcache
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+// The kernel takes the attributes, the pages and the file size in separate steps, under no lock, and it ignores
+// the size in any reply that raced with a notification or with another reply. A size that is too small is a
+// false end of file. One that is too large turns the padding of the last page into data, and is what SEEK_END returns.
+// So the size is raised by a notification, lowered by a LOOKUP whose effect is read back, and
+// raised above the end of the file only when no thread is about to read it.
+const (
+	// SizeMarker is the kernel's size of a revoked file. It is above the size of any file.
+	SizeMarker = 3 << 60
+	// settleDuration is the time that a running thread gets between two of those steps.
+	settleDuration = 20 * time.Millisecond
+	// threadPollInterval is the period of a wait for a thread that has just been answered.
+	threadPollInterval = time.Millisecond
+)
+
+func isMarker(offset uint64) bool {
+	return offset >= SizeMarker && offset-SizeMarker <= fragment.MaxFileSize
+}
+
+type sizeState struct {
+	// lowerBound is at most the kernel's file size.
+	lowerBound uint64
+	// announced is the size that the kernel was last sent.
+	announced uint64
+	// loweringCount counts the decreases of announced.
+	loweringCount uint64
+	// The latest of them was to decreasedSize, at decreasedAt.
+	decreasedSize uint64
+	decreasedAt   instant
+	// uncertainUntil is 0 if the kernel's size is at most announced. Only a later LOOKUP can show that it is.
+	uncertainUntil instant
+	// isMarked states that no reply has replaced the marker, which was last set at markedAt.
+	isMarked bool
+	markedAt instant
+	// marker is the highest size that the kernel was given as a marker, or by an append at one.
+	marker uint64
+	// formerSizes are the latest that a marker replaced, and the ends of writes that began at one. A write takes
+	// its offset before it waits for a READ, so it can arrive after several changes.
+	formerSizes []formerSize
+	// The lookups of lowerSize have been ignored mismatchCount times in a row, first at mismatchedAt.
+	mismatchCount int
+	mismatchedAt  instant
+	// loweredAt is the start of the latest one that was not. The kernel had finished all earlier truncations.
+	loweredAt instant
+	// lookups are those of lowerSize that were answered and have not returned.
+	lookups []*sizeLookup
+	// pendingLookupCount also counts those that were not answered yet.
+	pendingLookupCount int
+	// misplacedAt is 0 unless misplacedThread may still raise the size, after an append at another offset than the kernel's.
+	misplacedAt     instant
+	misplacedThread uint32
+	// imposedUntil is the time by which the kernel has applied the replies that would replace even a later marker.
+	imposedUntil instant
+	markTimer    *time.Timer
+
+	// hasLastPage states that the kernel may have a page that is padded with zeros. isLastPageIdle states
+	// that the only handle is still being opened, so no thread holds that page or has read the size.
+	hasLastPage, isLastPageIdle bool
+	// paddedSize is the lowest file size at which such a page was filled.
+	paddedSize uint64
+	// lastPageOffset is that of the lowest such READ. unblockedAt is when a higher one was answered after it.
+	lastPageOffset uint64
+	unblockedAt    instant
+	// isDraining states that a READ past the announced size is answered at once.
+	isDraining bool
+	// droppedAt is when such a page, which a thread may still hold, was last dropped. No thread holds
+	// one that was dropped before settledAt.
+	droppedAt, settledAt instant
+	// readers has the threads that read the size after a recent reply, with the time of that reply.
+	readers map[uint32]instant
+	// pendingReplyCount counts those replies to a GETATTR that are not written yet.
+	pendingReplyCount int
+
+	// truncationCount counts this mount's truncations in progress. The latest ended at truncatedAt.
+	truncationCount int
+	truncatedAt     instant
+}
+
+func (size *sizeState) announceSize(value uint64) {
+	if value < size.announced {
+		size.loweringCount++
+		size.decreasedSize, size.decreasedAt = value, getNow()
+		size.uncertainUntil = max(size.uncertainUntil, getNow())
+	}
+	size.lowerBound, size.announced, size.isMarked = min(size.lowerBound, value), value, false
+}
+
+// recordWrite records a reply after which the kernel's size is at least end, which isWrong if the bytes went elsewhere.
+func (size *sizeState) recordWrite(end uint64, isWrong bool) {
+	if size.announced = max(size.announced, end); isWrong {
+		if size.marker = max(size.marker, end); end < SizeMarker {
+			size.addFormerSize(end)
+		}
+		size.uncertainUntil = getNow().addDuration(ReplyMargin)
+	} else {
+		size.lowerBound = max(size.lowerBound, end)
+	}
+}
+
+type formerSize struct {
+	value      uint64
+	replacedAt instant
+}
+
+func (size *sizeState) addFormerSize(value uint64) {
+	const maxCount = 16
+	size.formerSizes = slices.DeleteFunc(size.formerSizes, func(former formerSize) bool { return former.value == value })
+	if size.formerSizes = append(size.formerSizes, formerSize{value, getNow()}); len(size.formerSizes) > maxCount {
+		size.formerSizes = slices.Delete(size.formerSizes, 0, 1)
+	}
+}
+
+// mayExceed reports whether the kernel's size can be above value.
+func (size *sizeState) mayExceed(value uint64) bool {
+	return size.announced > value || size.uncertainUntil != 0
+}
+
+// isTruncatedSince reports whether a truncation is in progress or has ended after start.
+func (size *sizeState) isTruncatedSince(start instant) bool {
+	return size.truncationCount > 0 || size.truncatedAt > max(start, 0)
+}
+
+func (size *sizeState) addReader(thread uint32) {
+	now := getNow()
+	if size.readers == nil {
+		size.readers = map[uint32]instant{}
+	}
+	maps.DeleteFunc(size.readers, func(_ uint32, repliedAt instant) bool { return repliedAt.addDuration(ReplyMargin) < now })
+	size.readers[thread] = now
+}
+
+// BeginTruncation precedes a request after which the kernel sets the size of file itself, even if the
+// reply is outdated. size is the requested size, or math.MaxUint64. FinishTruncation must follow.
+func (cache *Cache) BeginTruncation(file, size uint64) {
+	cache.updateNode(file, func(node *node) {
+		node.pages.size.truncationCount++
+		node.pages.size.lowerBound = min(node.pages.size.lowerBound, size)
+	})
+}
+
+// FinishTruncation must be followed by the reply without a wait for the pages of file.
+func (cache *Cache) FinishTruncation(file uint64) {
+	cache.updateNode(file, func(node *node) {
+		node.pages.size.truncationCount--
+		node.pages.size.truncatedAt = getNow()
+	})
+}
+
+// MarkAfterTruncation revokes a contended file that this mount has just truncated. The reply must then have marker as
+// its size, so that the kernel finds it unchanged. It would otherwise wait for each READ, and ignore all sizes
+// meanwhile, so that after a recall no READ could replace the marker.
+func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bool) {
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
+		isMarked = pages.userCount > 0 && (pages.horizon == 0 || isInUse && getNow() < node.contendedUntil)
+	})
+	if isMarked {
+		cache.revokeFile(file)
+		cache.updateNode(file, func(node *node) {
+			marker, isMarked = node.pages.size.marker, node.pages.userCount > 0 && node.pages.size.marker >= SizeMarker
+		})
+	}
+	return marker, isMarked
+}
+
+// recordImposedSize records a reply whose size the kernel applies at an unknown time, with or without a
+// lease. The caller holds the stripe's lock.
+func (cache *Cache) recordImposedSize(file uint64, pages *pageState, size uint64) {
+	if size >= SizeMarker {
+		pages.size.announced = size
+		cache.scheduleRestoration(file, pages)
+		return
+	}
+	pages.size.imposedUntil = getNow().addDuration(ReplyMargin)
+	if pages.size.announceSize(size); pages.userCount > 0 && pages.horizon == 0 {
+		cache.scheduleMark(file, &pages.size, threadPollInterval)
+	}
+}
+
+// scheduleMark sets the marker again after delay, unless a lease covers file by then. The caller holds the stripe's lock.
+func (cache *Cache) scheduleMark(file uint64, size *sizeState, delay time.Duration) {
+	if size.markTimer == nil {
+		size.markTimer = time.AfterFunc(delay, func() { cache.revokeIfUncovered(file) })
+	} else {
+		size.markTimer.Reset(delay)
+	}
+}
+
+// prepareGrowth drops the pages that are older than attributes, and waits until no thread holds a padded one
+// that a larger size would expose.
+func (cache *Cache) prepareGrowth(attributes *volume.Attributes, pages *pageState) {
+	cache.dropOutdatedPages(attributes, pages)
+	var settleTime instant
+	cache.updateNode(attributes.ID, func(*node) {
+		if pages.size.droppedAt != 0 && attributes.Size > pages.size.announced {
+			settleTime = pages.size.droppedAt.addDuration(settleDuration)
+		}
+	})
+	time.Sleep(settleTime.getRemainingTime())
+}
+
+// mustRaiseSize reports whether the kernel's file size must be raised before attributes are sent.
+func (file *node) mustRaiseSize(attributes *volume.Attributes, use SizeUse) bool {
+	pages := &file.pages
+	if use == SizeUnused || attributes.Mode&syscall.S_IFMT != syscall.S_IFREG || attributes.Size <= pages.size.lowerBound || pages.size.isMarked {
+		return false
+	}
+	// Raising makes the kernel ignore the reply, which a permission check needs if it has new permissions.
+	return use == SizeFromKernel || file.sent.hasPermissions(attributes) || pages.size.truncationCount+pages.writeCount > 0
+}
+
+// raiseSize makes the kernel's file size at least that of attributes, whatever happens to the reply.
+func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse) {
+	file, size := attributes.ID, attributes.Size
+	var mustRaise bool
+	var loweringCount uint64
+	cache.updateNode(file, func(node *node) {
+		if mustRaise = node.mustRaiseSize(attributes, use); mustRaise {
+			node.pages.size.announced = max(node.pages.size.announced, size)
+			loweringCount = node.pages.size.loweringCount
+		}
+	})
+	if mustRaise {
+		cache.sendLargerSize(file, size, loweringCount)
+	}
+}
+
+// sendLargerSize raises the kernel's size to one that was announced at loweringCount.
+func (cache *Cache) sendLargerSize(file, size, loweringCount uint64) {
+	isRaised := cache.notifySize(file, size)
+	cache.updateNode(file, func(node *node) {
+		state := &node.pages.size
+		// The kernel applies the size of a truncation whatever has happened since its request.
+		if isRaised && !state.isTruncatedSince(getNow().addDuration(-ReplyMargin)) && state.loweringCount == loweringCount {
+			state.lowerBound = max(state.lowerBound, size)
+		} else {
+			state.uncertainUntil = max(state.uncertainUntil, getNow())
+		}
+	})
+}
+
+// notifySize reports whether the kernel's size is now at least size. It blocks behind a READ of that page.
+func (cache *Cache) notifySize(file, size uint64) (isRaised bool) {
+	// This makes the kernel ignore older replies, which could lower the size again.
+	cache.checkNotification(cache.kernel.InvalidateAttributes(file))
+	isRaised = cache.checkNotification(cache.kernel.RaiseSize(file, size))
+	// The empty page would split the next read-ahead.
+	cache.checkNotification(cache.kernel.InvalidatePages(file, int64(size-1), 1))
+	return isRaised
+}
+
+// markSize raises the kernel's size of a file that has users to the marker. It requires changeMutex, and
+// that the attributes are invalid and the pages dropped.
+func (cache *Cache) markSize(file uint64) {
+	cache.waitWhile(file, ReplyMargin, func(pages *pageState) bool { return pages.size.pendingReplyCount > 0 })
+	var hasUsers bool
+	var settleTime instant
+	cache.updateNode(file, func(node *node) {
+		// A stat(2) may have found its cached attributes valid.
+		if hasUsers = node.pages.userCount > 0; !node.pages.size.isMarked && node.sent.expiry > getNow() {
+			settleTime = getNow().addDuration(settleDuration)
+		}
+	})
+	if !hasUsers {
+		return
+	}
+	cache.waitForSizeReaders(file, settleTime)
+	var marker uint64
+	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
+		if marker = max(size.marker, SizeMarker); size.announced < SizeMarker && !size.isLastPageIdle {
+			size.addFormerSize(size.announced)
+		}
+		size.announced, size.marker, size.isMarked, size.markedAt = marker, marker, true, getNow()
+		node.sent.content.size, node.sent.recalledExpiry = math.MaxUint64, node.sent.expiry
+		if size.markedAt < size.imposedUntil {
+			cache.scheduleMark(file, size, settleDuration)
+		}
+		cache.scheduleRestoration(file, &node.pages)
+	})
+	cache.notifySize(file, marker)
+}
+
+// waitForSizeReaders returns, not before settleTime, when the threads that took a dropped page or were answered
+// have read the size. It requires changeMutex.
+func (cache *Cache) waitForSizeReaders(file uint64, settleTime instant) {
+	var readers map[uint32]instant
+	var droppedAt instant
+	cache.updateNode(file, func(node *node) {
+		size := &node.pages.size
+		if droppedAt = size.droppedAt; droppedAt != 0 {
+			settleTime = max(settleTime, droppedAt.addDuration(settleDuration))
+		}
+		if size.unblockedAt != 0 { // The threads that this reply woke are unknown.
+			settleTime = max(settleTime, size.unblockedAt.addDuration(ReplyMargin/2))
+		}
+		readers, size.readers = size.readers, nil
+	})
+	time.Sleep(settleTime.getRemainingTime())
+	for thread, repliedAt := range readers {
+		waitForThread(thread, repliedAt)
+	}
+	cache.updateNode(file, func(node *node) { node.pages.size.settledAt = droppedAt })
+}
+
+// waitForThread returns when thread has used the reply that it got at repliedAt.
+func waitForThread(thread uint32, repliedAt instant) {
+	time.Sleep(repliedAt.addDuration(settleDuration).getRemainingTime())
+	for getNow() < repliedAt.addDuration(ReplyMargin) && isThreadRunnable(thread) {
+		time.Sleep(threadPollInterval)
+	}
+}
+
+// isThreadRunnable reports whether thread has or waits for a processor. Otherwise it has used its latest reply.
+func isThreadRunnable(thread uint32) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // A thread that has exited is not runnable.
+	return bytes.Contains(status, []byte("\nState:\tR"))
+}

@@ -1,0 +1,108 @@
+package kernelcache
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+// leasedFile is the kernel and the backend of one open file that always has a lease.
+type leasedFile struct {
+	Notifier
+	Backend
+	cache     *Cache
+	id        uint64
+	size      atomic.Uint64
+	dropCount atomic.Int64
+}
+
+func openLeasedFile(size uint64) *leasedFile {
+	file := &leasedFile{id: fragment.NewID(1, 0, 1, false)}
+	file.size.Store(size)
+	file.cache = New(file, slog.Default())
+	file.cache.SetBackend(file)
+	grant, attributes := file.cache.BeginGrant(), file.buildAttributes()
+	grant.AddInode(1, &attributes)
+	grant.Open(&attributes, HandleKind{})
+	return file
+}
+
+func (file *leasedFile) buildAttributes() volume.Attributes {
+	return volume.Attributes{ID: file.id, Mode: syscall.S_IFREG, Size: file.size.Load(), Horizon: file.GetLeaseHorizon(file.id)}
+}
+
+func (*leasedFile) GetLeaseHorizon(uint64) clock.Instant { return clock.Now().Add(time.Hour) }
+
+func (file *leasedFile) InvalidatePages(uint64, int64, int64) error {
+	file.dropCount.Add(1)
+	return nil
+}
+
+// fillFirstPage calls afterRead after each read, and returns the length of the reply.
+func (file *leasedFile) fillFirstPage(t *testing.T, afterRead func()) int {
+	t.Helper()
+	length, err := file.cache.FillPages(t.Context(), file.id, 0, func(context.Context, []byte, uint64) (int, volume.Attributes, error) {
+		attributes := file.buildAttributes()
+		afterRead()
+		return int(attributes.Size), attributes, nil
+	}, func() {}, make([]byte, 4096), 0)
+	if err != nil {
+		t.Error(err)
+	}
+	return length
+}
+
+func TestPaddedPageIsOutOfUseBeforeAnAppendTakesEffect(t *testing.T) {
+	file := openLeasedFile(100)
+	file.fillFirstPage(t, func() {})
+	overwrite := file.cache.BeginWrite(file.id, 0, 0, 100, false)
+	if overwrite.PrepareWrite(); file.dropCount.Load() != 0 {
+		t.Error("an overwrite dropped the page before its effect, expected only an extension to")
+	}
+	overwrite.Finish(0, 0)
+	start := time.Now()
+	file.cache.BeginWrite(file.id, 0, 100, 10, true).PrepareWrite()
+	if count, elapsed := file.dropCount.Load(), time.Since(start); count == 0 || elapsed < settleDuration {
+		t.Errorf("the append may proceed after %d drops and %v, expected a drop and %v", count, elapsed, settleDuration)
+	}
+}
+
+func TestShortReadThatOverlapsAnAppendIsRepeated(t *testing.T) {
+	file := openLeasedFile(100)
+	length := file.fillFirstPage(t, func() {
+		if file.size.Load() == 100 {
+			write := file.cache.BeginWrite(file.id, 0, 100, 10, true)
+			write.PrepareWrite()
+			file.size.Store(110)
+			time.AfterFunc(settleDuration, func() { write.Finish(100, 10) })
+		}
+	})
+	if length != 110 {
+		t.Errorf("the page has %d bytes and padding, expected 110", length)
+	}
+}
+
+func TestRepeatedPageFaultIsRefusedWithoutARequest(t *testing.T) {
+	file := openLeasedFile(100)
+	requestCount := 0
+	for range 2 * refusalCycle {
+		_, err := file.cache.FillPages(t.Context(), file.id, 1, func(context.Context, []byte, uint64) (int, volume.Attributes, error) {
+			requestCount++
+			return 0, volume.Attributes{}, syscall.EHOSTUNREACH
+		}, func() {}, make([]byte, 4096), 0)
+		if !errors.Is(err, syscall.EHOSTUNREACH) {
+			t.Errorf("the READ returned %v, expected EHOSTUNREACH", err)
+		}
+	}
+	if requestCount != refusalCycle {
+		t.Errorf("%d of %d READs made a request, expected half", requestCount, 2*refusalCycle)
+	}
+}

@@ -1,0 +1,233 @@
+package prefetch
+
+import (
+	"math"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// activeTimeout is how long after the last use of new data the planner still makes requests.
+	activeTimeout = time.Second
+	// evidenceTimeout is the pause after which the next access pattern may be another one.
+	evidenceTimeout = 10 * time.Second
+	// maxIdleStallCount is the number of consecutive WAN stalls without a request in flight that discards the evidence.
+	// The tree requests nothing twice, so it is outdated after failed loads or after a new leader has ended the leases.
+	maxIdleStallCount = 8
+)
+
+// Kind is what an application did.
+type Kind uint8
+
+// The kinds of access.
+const (
+	// KindLookup is a lookup, and KindListing a read of a directory's entries.
+	KindLookup Kind = iota
+	KindListing
+	// KindOpen is an open for reading, or the read of a symbolic link.
+	KindOpen
+	KindRead
+	// KindClose is the end of the reads of a large file.
+	KindClose
+)
+
+// Access is one call of an application.
+type Access struct {
+	Kind   Kind
+	Thread uint32
+	// Directory is that of a lookup or a listing. Inode is the fragment that was found or used, or nil.
+	Directory uint64
+	Inode     *pb.Inode
+	Site      uint32
+	// Offset and Length are those of a read. For KindClose, Offset is the end of the reads from the file's start.
+	Offset uint64
+	Length int
+	// MissedAt is when the call began to wait for a request, or 0. MissedSite has what it waited for.
+	MissedAt   clock.Instant
+	MissedSite uint32
+	// IsSequential states that a read continues earlier ones.
+	IsSequential bool
+	// ReadAhead is the next part of a sequential reader's window at another site.
+	ReadAhead Range
+
+	time clock.Instant
+}
+
+// evidence is what the planner has learnt since the last long pause.
+type evidence struct {
+	tree
+	segments  []segment
+	sequences []*sequence
+	// startedRunCount counts the opens that did not continue a sequence, and continuedRunCount those whose successor did.
+	startedRunCount, continuedRunCount int
+	// readEnds has Access.Offset of the latest closes, with math.MaxUint64 for a file that was read whole.
+	readEnds         []uint64
+	meanInlineLength int64
+	idleStallCount   int
+}
+
+// planner decides what to request.
+type planner struct {
+	site uint32
+	// maxNodeCount bounds the tree, the recordings and the replays.
+	maxNodeCount uint64
+	// maxMountBytes bounds the bytes of extents that wait in the mount's memory.
+	maxMountBytes          int64
+	now, lastUse, lastMiss clock.Instant
+	// accounts is indexed by site.
+	accounts        [fragment.MaxSite + 1]*account
+	wanCredit       credit
+	lastStalledSite uint32
+	round
+	evidence
+	recorder
+	replays []*replay
+
+	// These belong to one call of planGuesses.
+	candidates     candidateHeap
+	minProbability float64
+}
+
+func newPlanner(view View, config Config) *planner {
+	plan := &planner{
+		site: config.Site, maxNodeCount: uint64(config.MetadataCacheBytes / fileCost), maxMountBytes: int64(config.BlockCacheBytes / 2),
+		evidence: evidence{tree: newTree(view)}, recorder: newRecorder(),
+	}
+	plan.accounts[plan.site] = newLANAccount()
+	return plan
+}
+
+// getAccount returns the account of site, with the current estimate of its link.
+func (plan *planner) getAccount(site uint32) *account {
+	if site = min(site, fragment.MaxSite); site == plan.site {
+		return plan.accounts[site]
+	}
+	if plan.accounts[site] == nil {
+		plan.accounts[site] = &account{isWAN: true, credit: &plan.wanCredit}
+	}
+	plan.accounts[site].setLink(plan.view.GetLink(site))
+	return plan.accounts[site]
+}
+
+// clearCredit ends the guesses until the next stall.
+func (plan *planner) clearCredit() {
+	plan.wanCredit, *plan.accounts[plan.site].credit = credit{}, credit{}
+}
+
+// observeAccess takes the accesses in the order of their ends.
+func (plan *planner) observeAccess(access *Access) {
+	plan.now = max(plan.now, access.time)
+	isAfterPause := plan.now.Sub(plan.lastUse) > evidenceTimeout
+	if isAfterPause {
+		plan.clearCredit()
+	}
+	if isAfterPause || uint64(len(plan.files)+len(plan.directories)) > plan.maxNodeCount {
+		plan.evidence = evidence{tree: newTree(plan.view)}
+	}
+	if plan.lastUse = plan.now; access.Kind == KindClose {
+		plan.observeClose(access.Inode, access.Offset)
+		return
+	}
+	if access.MissedAt != 0 {
+		plan.lastMiss = plan.now
+	}
+	isPredicted := plan.observeReplays(access)
+	plan.recordAccess(access, isPredicted)
+	var stalled *account
+	if access.MissedAt != 0 && !isPredicted {
+		// What the site has cached of another one arrives in much less than a round trip.
+		if stalled = plan.getAccount(access.MissedSite); access.time.Sub(access.MissedAt) < stalled.roundTrip/2 {
+			stalled = plan.accounts[plan.site]
+		} else if stalled.isWAN {
+			plan.lastStalledSite = access.MissedSite
+			plan.countIdleStall()
+		}
+		stalled.recordStall(access.MissedAt, access.time)
+	}
+	inode := access.Inode
+	switch {
+	case inode == nil:
+		plan.visitDirectory(plan.getDirectory(access.Directory, 0), plan.now)
+	case fragment.IsDirectory(inode.Id):
+		dir := plan.getDirectory(inode.Id, 0)
+		dir.inode, dir.site = inode, access.Site
+		plan.visitDirectory(dir, plan.now)
+	case len(inode.Links) > 0:
+		used := plan.getFile(inode.Id, plan.getDirectory(inode.Links[0].Directory, 0), inode.Links[0].Name)
+		used.inode, used.site = inode, access.Site
+		plan.visitFile(used, plan.now)
+		plan.observeFile(used, access, stalled, isPredicted)
+	}
+}
+
+func (plan *planner) countIdleStall() {
+	if plan.idleStallCount++; plan.inFlightCount > 0 {
+		plan.idleStallCount = 0
+	} else if plan.idleStallCount == maxIdleStallCount {
+		plan.evidence = evidence{tree: newTree(plan.view)}
+	}
+}
+
+// observeFile takes the account that access stalled on, or nil.
+func (plan *planner) observeFile(used *file, access *Access, stalled *account, isPredicted bool) {
+	if access.Kind == KindLookup {
+		if !used.hasContent {
+			plan.refreshFile(used)
+			used.markPending()
+		}
+		return
+	}
+	if !used.isOpened {
+		used.isOpened, used.hasContent = true, true
+		plan.openCount++
+		if used.parent.lastOpened = used; used.parent.isListed {
+			plan.observeSequence(used)
+		}
+
+		if used.refundBytes(math.MaxInt64); used.site != plan.site && !isPredicted && used.inode.Size <= uint64(plan.getAccount(used.site).stallBytes) {
+			plan.queueSegment(used, 0, plan.getAccount(used.site))
+		}
+	}
+	used.refundBytes(int64(access.Length))
+	if stalled != nil && stalled.isWAN && access.Kind == KindRead && access.ReadAhead.End == 0 {
+		plan.queueSegment(used, access.Offset, stalled)
+	}
+	if stalled != nil && stalled.isWAN && access.Kind == KindRead && (access.Offset == 0 || access.IsSequential) {
+		plan.growWindow(used, access.Offset, stalled)
+	}
+	if access.ReadAhead.End != 0 {
+		plan.addSegment(used, access.ReadAhead, plan.getAccount(access.MissedSite), 1)
+	}
+}
+
+// planRequests returns the requests to start now. Each must be passed to finishRequest.
+func (plan *planner) planRequests(now clock.Instant) []*request {
+	plan.now = max(plan.now, now)
+	plan.planRecordings()
+	if plan.now.Sub(plan.lastUse) < activeTimeout {
+		plan.planSegments()
+	}
+	plan.planReplays()
+	if plan.now.Sub(plan.lastUse) < activeTimeout {
+		plan.planSequences()
+		plan.planGuesses()
+	}
+	return plan.takeRequests()
+}
+
+// planClose replaces planRequests once the mount is closing. It only stores the recordings.
+func (plan *planner) planClose() []*request {
+	for _, recorded := range plan.recordings {
+		plan.storeRecording(recorded)
+	}
+	plan.recordings = nil
+	return plan.takeRequests()
+}
+
+// isIdle reports whether the planner has nothing left that a later access could use.
+func (plan *planner) isIdle() bool {
+	return plan.inFlightCount == 0 && len(plan.recordings) == 0 && len(plan.replays) == 0 && plan.now.Sub(plan.lastUse) > evidenceTimeout
+}

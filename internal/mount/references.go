@@ -1,6 +1,0 @@
-package mount
-
-// ListReferenced is the value of volume.Config.ListReferenced.
-func (mount *Mount) ListReferenced(orphans []uint64) []uint64 {
-	return mount.cache.ListReferenced(orphans)
-}

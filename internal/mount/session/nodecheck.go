@@ -1,0 +1,146 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
+)
+
+const (
+	nodeCheckTimeout  = 3 * time.Second
+	nodeCheckInterval = 5 * time.Millisecond
+)
+
+// nodeReport is the result of a node's latest site update.
+type nodeReport struct {
+	// mismatch is not nil if the cluster file does not describe the node. No request is then sent to it.
+	mismatch error
+	// suspension is pb.SiteUpdate.suspension.
+	suspension string
+	// disk is the last pb.DiskVersion of the node, or nil. processID sent it on diskConn.
+	disk      *pb.DiskVersion
+	processID uint64
+	diskConn  *transport.Conn
+}
+
+// errDataLost is final: the inode numbers that the process has handed out may name other files now.
+var errDataLost = errors.New("the site was emptied or restored from a backup while this mount was running: mount again")
+
+func (connection *Connection) getNodeReport(node uint32) (report nodeReport, hasReported bool) {
+	value, hasReported := connection.nodeReports.Load(node)
+	report, _ = value.(nodeReport)
+	return report, hasReported
+}
+
+// checkSiteUpdate records the report in an encoded pb.SiteUpdate, and returns why its sender cannot be used.
+func (connection *Connection) checkSiteUpdate(conn *transport.Conn, payload []byte) error {
+	update, node := &pb.SiteUpdate{}, conn.GetPeerIdentity().Node
+	if err := update.UnmarshalVTUnsafe(payload); err != nil {
+		return fmt.Errorf("decode site update: %w", err)
+	}
+	connection.reportMutex.Lock()
+	defer connection.reportMutex.Unlock()
+	// A closed connection can deliver an update after its successor.
+	if conn.Err() != nil {
+		return nil
+	}
+	report, _ := connection.getNodeReport(node)
+	report.mismatch, report.suspension = nil, update.Suspension
+	if update.ShardCount != connection.shardCount {
+		report.mismatch = fmt.Errorf("shard_count is %d in the cluster file and %d at the node", connection.shardCount, update.ShardCount)
+	} else if disk := update.DiskVersion; disk != nil {
+		if report.disk != nil && update.ProcessId != report.processID && compareDiskVersions(disk, report.disk) <= 0 {
+			connection.hasLostData.Store(true)
+		}
+		if report.diskConn != nil && report.diskConn != conn {
+			defer connection.scheduleResends(node)
+		}
+		report.disk, report.processID, report.diskConn = disk, update.ProcessId, conn
+	}
+	connection.nodeReports.Store(node, report)
+	if connection.hasLostData.Load() {
+		return errDataLost
+	}
+	return report.mismatch
+}
+
+func compareDiskVersions(left, right *pb.DiskVersion) int {
+	return cmp.Or(cmp.Compare(left.Incarnation, right.Incarnation), cmp.Compare(left.StartGeneration, right.StartGeneration))
+}
+
+// maySend holds back the requests to a node that may have restarted, until it has reported its disk again.
+func (connection *Connection) maySend(node uint32, message *pb.Message) bool {
+	report, _ := connection.getNodeReport(node)
+	isDiskUnknown := report.diskConn != nil && report.diskConn.Err() != nil
+	return report.mismatch == nil && !connection.hasLostData.Load() && (!isDiskUnknown || message.Fragment == 0)
+}
+
+// findIncompatibility returns why this process cannot use node although it reaches it, or nil.
+func (connection *Connection) findIncompatibility(node uint32) error {
+	if connection.hasLostData.Load() {
+		return errDataLost
+	}
+	report, _ := connection.getNodeReport(node)
+	err := report.mismatch
+	if dialError := connection.getPeer(node, transport.LaneControl).GetError(); transport.IsHandshakeRefusal(dialError) {
+		err = fmt.Errorf("the connection was refused because of a version or a certificate: %w", dialError)
+	}
+	if err != nil {
+		return fmt.Errorf("node %s: %w", connection.admin.GetNodeName(node), err)
+	}
+	return nil
+}
+
+// CheckCluster fails if no node accepts this process, and one has another version, certificate
+// authority or shard count. It succeeds, after at most nodeCheckTimeout, if no node is reachable.
+func (connection *Connection) CheckCluster(ctx context.Context) (incompatibility error) {
+	for deadline := clock.Now().Add(nodeCheckTimeout); clock.Now() < deadline; {
+		isPending := false
+		for _, node := range connection.GetConfig().GetSite(connection.identity.Site).Nodes {
+			report, hasReported := connection.getNodeReport(node.Number)
+			if hasReported && report.mismatch == nil {
+				return nil
+			}
+			if err := connection.findIncompatibility(node.Number); err != nil {
+				incompatibility = err
+			} else if !connection.getPeer(node.Number, transport.LaneControl).IsDown() {
+				isPending = true
+			}
+		}
+		if !isPending {
+			break
+		}
+		if err := clock.SleepFor(ctx, nodeCheckInterval); err != nil {
+			return err
+		}
+	}
+	if incompatibility == nil {
+		connection.logger.Warn("no node of the site answers yet")
+	}
+	return incompatibility
+}
+
+// describeSilentShard returns the cause of a refusal by a shard of the mount's site that does not answer.
+func (connection *Connection) describeSilentShard(shard uint32) string {
+	var names []string
+	var cause string
+	for _, node := range sitemap.GetReplicaSet(connection.watcher.GetMap(), shard).GetVoters() {
+		names = append(names, connection.admin.GetNodeName(node))
+		report, _ := connection.getNodeReport(node)
+		if err := connection.findIncompatibility(node); err != nil {
+			cause = ": " + err.Error()
+		} else if report.suspension != "" && !connection.getPeer(node, transport.LaneControl).IsDown() {
+			cause = ": " + report.suspension
+		}
+	}
+	return fmt.Sprintf("no leader of shard %d on the nodes %s has answered for %v%s", shard, strings.Join(names, ", "), fragment.RefusalTimeout, cause)
+}

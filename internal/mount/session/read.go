@@ -1,0 +1,241 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// relistingTimeout is how long after a listing a miss of that directory predicts another one, with a stat of each file.
+const relistingTimeout = 10 * time.Second
+
+// fetchTable coalesces the concurrent misses of one shard.
+type fetchTable struct {
+	running map[fetchKey]*fetch
+	// lastNumber is the number of the latest fetch. Numbers increase.
+	lastNumber uint64
+	// unleased has only remote directories. For a local one, a request costs more than the wait for another.
+	unleased lease.UnleasedSet
+	// lastListed is the directory that was last listed, at listedAt.
+	lastListed uint64
+	listedAt   clock.Instant
+}
+
+type fetchKey struct {
+	id           uint64
+	name         string
+	list, isWalk bool
+}
+
+// fetch is one Read request.
+type fetch struct {
+	number uint64
+	read   *pb.Read
+	// subject is what the sender asked for. key may be broader.
+	subject, key fetchKey
+	// grant and err are set before done is closed. grant is nil after a failure.
+	grant *pb.Grant
+	err   error
+	done  chan struct{}
+}
+
+// Read answers query from a lease or else from the shard.
+func (session *Session) Read(ctx context.Context, id uint64, query Query) (View, error) {
+	shard, now := session.getShard(id), clock.Now()
+	shard.mutex.Lock()
+	shard.queryCount++
+	view, isCached := shard.peekLocked(id, query, now)
+	if query.List && !query.IsExact {
+		shard.fetches.lastListed, shard.fetches.listedAt = id, now
+	}
+	shard.mutex.Unlock()
+	if !isCached {
+		view, isCached = shard.peekPinned(id, query, now)
+	}
+	if isCached && !query.Uncached {
+		return view, nil
+	}
+	view, err := shard.fetchView(ctx, id, query)
+	view.MissedAt = now
+	return view, err
+}
+
+// GetCacheCounts returns how many calls of Read a lease has answered, and how many a request.
+func (session *Session) GetCacheCounts() (hitCount, missCount uint64) {
+	for shard := range session.iterateShards {
+		shard.mutex.Lock()
+		hitCount, missCount = hitCount+shard.queryCount-shard.missCount, missCount+shard.missCount
+		shard.mutex.Unlock()
+	}
+	return hitCount, missCount
+}
+
+// peekAfterMutations answers a read of a directory that missed only because of this session's own
+// mutations. A request would replace the lease that they keep, and have the listing sent again.
+// A read of a file must not wait like this: the mutation's recalls may be waiting for that read.
+func (session *Session) peekAfterMutations(ctx context.Context, id uint64, query Query) (View, bool) {
+	if session.mutations.waitForMutations(ctx, id) != nil {
+		return View{}, false
+	}
+	if view, isCached := session.Peek(id, query); isCached || query.Name != "" || query.List {
+		return view, isCached
+	}
+	// The mutations that are still unresolved began during this call, so it may precede them.
+	view, isKept := session.PeekKept(id, false)
+	view.Horizon = 0
+	return view, isKept
+}
+
+func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View, error) {
+	var lastEarlierNumber uint64
+	mayWaitForMutations := fragment.IsDirectory(id)
+	for isRepeated := false; ; isRepeated = true {
+		shard.mutex.Lock()
+		if !isRepeated {
+			shard.missCount++
+			lastEarlierNumber = shard.fetches.lastNumber
+		}
+		view, current, isSender := shard.joinFetchLocked(id, query, isRepeated, mayWaitForMutations)
+		shard.mutex.Unlock()
+		var err error
+		switch {
+		case current == nil && view.Horizon != 0:
+			return view, nil
+		case current == nil:
+			if view, isCached := shard.session.peekAfterMutations(ctx, id, query); isCached {
+				return view, nil
+			}
+			mayWaitForMutations = false
+			continue
+		case isSender:
+			err = shard.runFetch(ctx, id, query, current)
+		default:
+			err = current.waitForResult(ctx, fetchKey{id, query.Name, query.List, query.IsWalk})
+		}
+		if err != nil {
+			return View{}, err
+		}
+		if view, isCached := shard.session.Peek(id, query); isCached && !query.Uncached {
+			return view, nil
+		}
+		if current.number > lastEarlierNumber && current.grant.GetInode().GetId() == id {
+			if view, isAnswered := buildView(current.grant, query); isAnswered {
+				shard.advanceTimes(&view)
+				return view, nil
+			}
+		}
+		if isSender && current.read.KnownDataVersion == 0 {
+			return View{}, fmt.Errorf("the reply for %s lacks the requested entries or content: %w", fragment.Format(id), syscall.EIO)
+		}
+	}
+}
+
+// advanceTimes keeps a view with IsPathOnly from being older than the session's last lease.
+func (shard *shard) advanceTimes(view *View) {
+	if !view.IsPathOnly {
+		return
+	}
+	if retained, _ := shard.session.GetRetained(view.Inode.Id); retained.GetVersion() > view.Inode.Version {
+		view.Inode = retained
+	}
+}
+
+// waitForResult returns the fetch's refusal if it applies to subject too. Otherwise the waiting
+// callers would be refused one after the other.
+func (current *fetch) waitForResult(ctx context.Context, subject fetchKey) error {
+	if err := WaitForChannel(ctx, current.done); err != nil {
+		return err
+	}
+	if current.subject == subject && errors.Is(current.err, syscall.EHOSTUNREACH) {
+		return current.err
+	}
+	return nil
+}
+
+// joinFetchLocked returns a cached view and no fetch, a running fetch, or a new one that the caller must run.
+// With isRepeated, a fetch has already failed to answer the caller, so only one for its subject is joined.
+// With mayWaitForMutations, it returns neither view nor fetch while own mutations keep the lease on id.
+func (shard *shard) joinFetchLocked(id uint64, query Query, isRepeated, mayWaitForMutations bool) (view View, current *fetch, isSender bool) {
+	now := clock.Now()
+	table := &shard.fetches
+	subject := fetchKey{id, query.Name, query.List, query.IsWalk}
+	key := subject
+	if retained, _ := shard.cache.GetRetained(id); retained == nil && !isRepeated {
+		key = fetchKey{id: id} // The first reply is likely to answer every query.
+	}
+	if !query.Uncached {
+		if view, isCached := shard.peekLocked(id, query, now); isCached {
+			return view, nil, false
+		}
+		if mayWaitForMutations && shard.isKeptLocked(id, now) {
+			return View{}, nil, false
+		}
+		mayJoin := query.List || !table.unleased.Contains(id, now)
+		if running := table.running[key]; running != nil && mayJoin && (!isRepeated || running.subject == subject) {
+			return View{}, running, false
+		}
+	}
+	table.lastNumber++
+	current = &fetch{number: table.lastNumber, subject: subject, key: key, read: shard.buildReadLocked(id, query), done: make(chan struct{})}
+	if table.running == nil {
+		table.running = map[fetchKey]*fetch{}
+	}
+	if !query.Uncached {
+		table.running[key] = current
+	}
+	return View{}, current, true
+}
+
+// buildReadLocked returns the request for a miss. A file comes with its content if that is at hand, since most are read next.
+func (shard *shard) buildReadLocked(id uint64, query Query) *pb.Read {
+	read := &pb.Read{
+		Name: []byte(query.Name), List: query.List, Content: query.Content, Uncached: query.Uncached,
+		KnownDataVersion: shard.cache.GetKnownDataVersion(id), NeedsLease: query.NeedsLease, IsWalk: query.IsWalk, IsLocalOnly: query.IsLocalOnly,
+	}
+	if query.IsExact || query.Uncached {
+		return read
+	}
+	if retained, _ := shard.cache.GetRetained(id); fragment.IsDirectory(id) {
+		read.BringsNeighbors = retained == nil
+		read.BringsAttributes = !query.IsWalk && id == shard.fetches.lastListed && clock.Now().Sub(shard.fetches.listedAt) < relistingTimeout
+	} else {
+		read.Content, read.IsContentOptional = true, !query.Content
+	}
+	return read
+}
+
+func (shard *shard) isKeptLocked(id uint64, now clock.Instant) bool {
+	_, _, keptHorizon := shard.cache.GetKeptInode(id, now)
+	_, _, settledHorizon := shard.cache.GetInode(id, now)
+	return keptHorizon != settledHorizon
+}
+
+func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, current *fetch) error {
+	reply, err := shard.session.Call(ctx, &pb.Message{Fragment: id, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Read{Read: current.read}})
+
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if current.grant = FindGrant(reply, id); current.grant != nil {
+		if current.grant.OwnerSite != shard.session.address.Site {
+			shard.fetches.unleased.RecordGrant(current.grant, clock.Now())
+		}
+		if _, isAnswered := buildView(current.grant, query); !isAnswered {
+			shard.cache.Complete(current.grant, &pb.Read{List: fragment.IsDirectory(id), Content: query.Content})
+		}
+	} else if err == nil {
+		err = fmt.Errorf("the reply for %s lacks its grant: %w", fragment.Format(id), syscall.EIO)
+	}
+	if shard.fetches.running[current.key] == current {
+		delete(shard.fetches.running, current.key)
+	}
+	current.err = err
+	close(current.done)
+	return err
+}

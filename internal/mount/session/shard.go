@@ -1,0 +1,250 @@
+package session
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// A leader change or a new connection triggers a resend at once, so these intervals matter only
+	// for a message that a node dropped.
+	minResendInterval = 250 * time.Millisecond
+	maxResendInterval = time.Second
+	// maxRedirectsPerTick keeps two nodes that name each other as the leader from causing a busy loop.
+	maxRedirectsPerTick = 3
+)
+
+// shard is a session's state for one shard of its site. Nothing blocks while mutex is held.
+type shard struct {
+	session *Session
+	number  uint32
+	address *pb.Address
+
+	mutex sync.Mutex
+	cache *lease.Cache
+	// leader is the node that requests are sent to.
+	leader        uint32
+	redirectCount int
+	// sessionNumber is the highest lease session seen. A node that names a lower one is deposed.
+	sessionNumber uint64
+	requests      map[uint64]*request
+	// lastAnsweredID is the highest request ID, also of a heartbeat, that was answered on the connection of the requests.
+	lastAnsweredID uint64
+	// silentSince is the time of the first message that was sent after a leader's latest answer, or 0.
+	silentSince clock.Instant
+	// lastAnswer is the time of that answer, or 0.
+	lastAnswer clock.Instant
+	// isUnreachable is true from the refusal of the requests until the next answer.
+	isUnreachable bool
+	lastUse       clock.Instant
+	// queryCount counts the calls of Read, and missCount those that waited for a request.
+	queryCount, missCount uint64
+	// usage waits for the next heartbeat.
+	usage []*pb.Usage
+
+	// delayedRecalls are those for which the Handler still waits. lastRenewal is when a renewal was last accepted.
+	delayedRecalls []*pb.LeaseStamp
+	lastRenewal    clock.Instant
+
+	invalidations invalidationTable
+	fetches       fetchTable
+}
+
+// request is an element of shard.requests until its reply arrives or its caller gives up.
+type request struct {
+	// message is immutable, and has only the request ID, the fragment, the class and the body.
+	message        *pb.Message
+	reply          chan *pb.Reply
+	resendAt       clock.Instant
+	resendInterval time.Duration
+	// barrierID is the session's last request ID at the latest send. Until a later ID is answered, the
+	// request or its reply may be in a queue, where a copy would only add to the overload.
+	barrierID uint64
+}
+
+func (shard *shard) recordSendLocked(pending *request, now clock.Instant) {
+	pending.resendAt, pending.barrierID = now.Add(pending.resendInterval), shard.session.lastRequestID.Load()
+}
+
+func newShard(session *Session, number uint32) *shard {
+	watcher := session.connection.watcher
+	leader := watcher.GetLeader(number)
+	if leader == 0 {
+		leader = watcher.GetMap().Shards[number].Voters[0]
+	}
+	return &shard{
+		session: session, number: number, address: &pb.Address{Site: session.address.Site, Shard: number},
+		cache: lease.NewCache(session.cacheBytes), leader: leader, requests: map[uint64]*request{},
+	}
+}
+
+// sendMessage sends one copy of message with the current time. The caller must not hold the mutex.
+func (shard *shard) sendMessage(node uint32, message *pb.Message) {
+	shard.session.connection.sendMessage(node, &pb.Message{
+		From: shard.session.address, To: shard.address, RequestId: message.RequestId, SentAtNs: int64(clock.Now()),
+		Class: message.Class, Fragment: message.Fragment, IsPeriodic: message.IsPeriodic, Body: message.Body,
+	})
+}
+
+// exchangeMessages repeats message until it has a reply, which may be a refusal. If the body is a
+// mutation, it has been passed to lease.Cache.EndMutation when exchangeMessages returns.
+func (shard *shard) exchangeMessages(ctx context.Context, message *pb.Message) (*pb.Reply, error) {
+	message.RequestId = shard.session.lastRequestID.Add(1)
+	pending := &request{message: message, reply: make(chan *pb.Reply, 1), resendInterval: minResendInterval}
+	if leader, isAdmitted := shard.admitRequest(pending); isAdmitted {
+		shard.sendMessage(leader, message)
+		shard.session.startPolling()
+	}
+	var err error
+	select {
+	case reply := <-pending.reply:
+		return reply, nil
+	case <-ctx.Done():
+		err = NewInterruptError(ctx)
+	case <-shard.session.closed:
+		err = ErrClosed
+	}
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if shard.requests[message.RequestId] == nil {
+		return <-pending.reply, nil
+	}
+	shard.removeRequestLocked(pending, nil)
+	return nil, err
+}
+
+func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bool) {
+	now := clock.Now()
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if !pending.message.GetLoad().GetIsForSite() && pending.message.GetWorkingSet() == nil { // These bring no lease to renew.
+		shard.lastUse = now
+	}
+	if shard.isUnreachable {
+		shard.refuseRequestLocked(pending)
+		return 0, false
+	}
+	shard.recordSendLocked(pending, now)
+	shard.requests[pending.message.RequestId] = pending
+	shard.expectAnswerLocked(now)
+	return shard.leader, true
+}
+
+func (shard *shard) expectAnswerLocked(now clock.Instant) {
+	if shard.silentSince == 0 {
+		shard.silentSince = now
+	}
+}
+
+// removeRequestLocked takes a nil reply if the outcome is unknown.
+func (shard *shard) removeRequestLocked(pending *request, reply *pb.Reply) {
+	delete(shard.requests, pending.message.RequestId)
+	if mutation := pending.message.GetMutation(); mutation != nil {
+		shard.cache.EndMutation(mutation, reply)
+	}
+}
+
+func (shard *shard) refuseRequestLocked(pending *request) {
+	shard.removeRequestLocked(pending, nil)
+	pending.reply <- &pb.Reply{Code: pb.Code_CODE_UNREACHABLE, Detail: shard.session.connection.describeSilentShard(shard.number)}
+}
+
+func (shard *shard) receiveReply(node uint32, message *pb.Message) {
+	requestID, reply := message.RequestId, message.GetReply()
+	if reply.Code == pb.Code_CODE_NOT_LEADER {
+		shard.followRedirect(node, reply.LeaderNode)
+		return
+	}
+	shard.session.recordLinks(reply)
+	shard.mutex.Lock()
+	isNewLeader := shard.recordAnswerLocked(node, reply.Session)
+	if !message.IsPeriodic {
+		shard.lastAnsweredID = max(shard.lastAnsweredID, requestID)
+	}
+	pending := shard.requests[requestID]
+	if pending != nil && reply.Code == pb.Code_CODE_BUSY {
+		pending.barrierID = 0
+		pending = nil // The resend timer repeats it.
+	}
+	if pending != nil {
+		shard.removeRequestLocked(pending, reply)
+	}
+	shard.skipRenewalLocked(reply)
+	shard.startInvalidationLocked(node, reply.Session, shard.cache.Accept(shard.address.Site, reply), false)
+	if pending != nil {
+		pending.reply <- reply
+	}
+	shard.mutex.Unlock()
+	if isNewLeader {
+		shard.switchLeader(node)
+	}
+}
+
+func (shard *shard) applyRecalls(node uint32, recalls *pb.Recalls) {
+	shard.mutex.Lock()
+	isNewLeader := shard.recordAnswerLocked(node, recalls.Session)
+	shard.startInvalidationLocked(node, recalls.Session, shard.cache.Recall(shard.address.Site, recalls), len(recalls.Recalls) == 0)
+	shard.mutex.Unlock()
+	if isNewLeader {
+		shard.switchLeader(node)
+	}
+}
+
+// recordAnswerLocked notes a message from node as a leader, and reports whether requests should go there instead.
+func (shard *shard) recordAnswerLocked(node uint32, sessionNumber uint64) (isNewLeader bool) {
+	if node != shard.leader && sessionNumber != 0 && sessionNumber < shard.sessionNumber {
+		return false
+	}
+	shard.sessionNumber = max(shard.sessionNumber, sessionNumber)
+	shard.silentSince, shard.lastAnswer, shard.isUnreachable = 0, clock.Now(), false
+	return node != shard.leader
+}
+
+func (shard *shard) followRedirect(node, leader uint32) {
+	known, _ := shard.session.connection.GetConfig().GetNode(leader)
+	shard.mutex.Lock()
+	isFollowed := known != nil && node == shard.leader && leader != node && shard.redirectCount < maxRedirectsPerTick
+	if isFollowed {
+		shard.redirectCount++
+	}
+	shard.mutex.Unlock()
+	if isFollowed {
+		shard.switchLeader(leader)
+	}
+}
+
+// switchLeader sends all pending requests and a heartbeat to node.
+func (shard *shard) switchLeader(node uint32) {
+	now := clock.Now()
+	shard.mutex.Lock()
+	shard.leader = node
+	var messages []*pb.Message
+	for _, pending := range shard.requests {
+		pending.resendInterval = minResendInterval
+		shard.recordSendLocked(pending, now)
+		messages = append(messages, pending.message)
+	}
+	if shard.isActiveLocked(now) {
+		messages = append(messages, shard.session.newHeartbeat(nil))
+	}
+	shard.mutex.Unlock()
+	for _, message := range messages {
+		shard.sendMessage(node, message)
+	}
+}
+
+// scheduleResend makes the next tick repeat the requests that a lost connection to node may have dropped.
+func (shard *shard) scheduleResend(node uint32) {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if shard.leader == node {
+		for _, pending := range shard.requests {
+			pending.resendAt, pending.barrierID = 0, 0
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package session
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// pollInterval is the period of the timers while a request is pending.
+	pollInterval = 100 * time.Millisecond
+	// searchDelay is the silence after which the periodic heartbeat goes to all replicas of the shard.
+	// A new leader announces itself, so searching more often would only add to an overload.
+	searchDelay = 250 * time.Millisecond
+	// idleTimeout is the time without use after which a shard gets no heartbeats, so its leases expire.
+	idleTimeout = 2 * time.Minute
+	// pauseThreshold is the gap between two ticks above which this process was paused or suspended.
+	pauseThreshold = 2 * lease.RenewalInterval
+)
+
+// tick is one run of a session's timers.
+type tick struct {
+	now clock.Instant
+	// pause is how long this process did not run since the previous tick. It is no leader's silence.
+	pause        time.Duration
+	isRenewalDue bool
+}
+
+func (session *Session) startPolling() {
+	if !session.isPolling.Load() && !session.isPolling.Swap(true) {
+		select {
+		case session.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (session *Session) runTimers() {
+	previous := clock.Now()
+	// The random phase keeps the heartbeats of clients that started together from arriving together.
+	firstDelay := rand.N(lease.RenewalInterval)
+	nextRenewal := previous.Add(firstDelay)
+	timer := time.NewTimer(firstDelay)
+	defer timer.Stop()
+	for {
+		select {
+		case <-session.closed:
+			return
+		case <-session.wakeup:
+		case <-timer.C:
+			current := tick{now: clock.Now()}
+			if gap := current.now.Sub(previous); gap > pauseThreshold {
+				current.pause = gap
+			}
+			if current.isRenewalDue = current.now >= nextRenewal; current.isRenewalDue {
+				nextRenewal = current.now.Add(lease.RenewalInterval)
+			}
+			previous = current.now
+			session.runTick(current)
+		}
+		delay := nextRenewal.Sub(clock.Now())
+		if session.isPolling.Load() {
+			delay = min(delay, pollInterval)
+		}
+		timer.Reset(delay)
+	}
+}
+
+func (session *Session) runTick(current tick) {
+	if current.isRenewalDue && !session.isClosed.Load() {
+		session.handler.RunMaintenance()
+	}
+	// A request that is admitted after this store sets the flag again.
+	session.isPolling.Store(false)
+	usedBytes := 0
+	for shard := range session.iterateShards {
+		usedBytes += shard.runTick(current)
+	}
+	session.trimCaches(usedBytes-session.cacheBytes, current.now)
+}
+
+func (session *Session) newHeartbeat(usage []*pb.Usage) *pb.Message {
+	return &pb.Message{
+		RequestId: session.lastRequestID.Add(1),
+		Body:      &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: usage}},
+	}
+}
+
+// AddUsage queues usage for the next heartbeat to a shard. Call it from Handler.RunMaintenance.
+func (session *Session) AddUsage(shardNumber uint32, usage *pb.Usage) {
+	shard := session.getShardByNumber(shardNumber)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.usage = append(shard.usage, usage)
+}
+
+func (shard *shard) isActiveLocked(now clock.Instant) bool {
+	return len(shard.requests) > 0 || shard.lastUse != 0 && now.Sub(shard.lastUse) < idleTimeout
+}
+
+// runTick sends what is due and returns the size of the cache.
+func (shard *shard) runTick(current tick) (usedBytes int) {
+	shard.mutex.Lock()
+	shard.redirectCount = 0
+	silence := shard.checkSilenceLocked(current)
+	messages := shard.listDueRequestsLocked(current)
+	if current.isRenewalDue && (shard.isActiveLocked(current.now) || len(shard.usage) > 0) {
+		heartbeat := shard.session.newHeartbeat(shard.usage)
+		heartbeat.IsPeriodic = true
+		messages, shard.usage = append(messages, heartbeat), nil
+		shard.expectAnswerLocked(current.now)
+	}
+	if len(shard.requests) > 0 {
+		shard.session.isPolling.Store(true)
+	}
+	leader, usedBytes := shard.leader, shard.cache.GetUsedBytes()
+	shard.mutex.Unlock()
+
+	for _, message := range messages {
+		shard.sendMessage(leader, message)
+	}
+	if current.isRenewalDue && silence >= searchDelay && !shard.isLeaderConnected(leader) {
+		for _, node := range shard.session.connection.watcher.GetMap().Shards[shard.number].Voters {
+			if node != leader {
+				shard.sendMessage(node, shard.session.newHeartbeat(nil))
+			}
+		}
+	}
+	return usedBytes
+}
+
+// isLeaderConnected reports whether node is reachable and has announced that it leads. Its silence is then an overload.
+func (shard *shard) isLeaderConnected(node uint32) bool {
+	connection := shard.session.connection
+	return connection.watcher.GetLeader(shard.number) == node && connection.getPeer(node, laneHeartbeat).GetConn() != nil
+}
+
+// checkSilenceLocked returns how long no leader has answered, and refuses the requests if that is too long.
+func (shard *shard) checkSilenceLocked(current tick) time.Duration {
+	if !shard.isActiveLocked(current.now) {
+		shard.silentSince, shard.isUnreachable = 0, false
+	}
+	if shard.silentSince == 0 {
+		return 0
+	}
+	shard.silentSince = min(shard.silentSince.Add(current.pause), current.now)
+	silence := current.now.Sub(shard.silentSince)
+	// The timeout starts at the latest answer, but at most one heartbeat interval before silentSince.
+	if min(silence+lease.RenewalInterval, current.now.Sub(cmp.Or(shard.lastAnswer, shard.silentSince))) < fragment.RefusalTimeout {
+		return silence
+	}
+	// The answer may be among the bytes that this process has had no time to read.
+	if conn := shard.session.connection.getPeer(shard.leader, laneHeartbeat).GetConn(); conn == nil || !conn.HasUnreadBytes() {
+		shard.isUnreachable = true
+		for _, pending := range shard.requests {
+			shard.refuseRequestLocked(pending)
+		}
+	}
+	return silence
+}
+
+// listDueRequestsLocked returns the requests to repeat, and a heartbeat whose answer lets the others be repeated.
+func (shard *shard) listDueRequestsLocked(current tick) []*pb.Message {
+	var messages []*pb.Message
+	needsBarrier := false
+	for _, pending := range shard.requests {
+		switch {
+		case pending.resendAt > current.now:
+		case pending.barrierID != 0 && pending.barrierID >= shard.lastAnsweredID:
+			needsBarrier = true
+		default:
+			pending.resendInterval = min(2*pending.resendInterval, maxResendInterval)
+			shard.recordSendLocked(pending, current.now)
+			messages = append(messages, pending.message)
+		}
+	}
+	if needsBarrier && current.isRenewalDue {
+		messages = append(messages, shard.session.newHeartbeat(nil))
+	}
+	return messages
+}

@@ -1,0 +1,41 @@
+package session
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+func TestFullCacheKeepsTheOnlyFragmentOfAShardWhileItIsUsed(t *testing.T) {
+	session := &Session{shards: make([]atomic.Pointer[shard], 2), cacheBytes: 64 << 10}
+	for index := range session.shards {
+		session.shards[index].Store(&shard{session: session, cache: lease.NewCache(session.cacheBytes)})
+	}
+	var now clock.Instant
+	// useFragment caches id, and reports whether it already was.
+	useFragment := func(id uint64) bool {
+		cache := session.getShard(id).cache
+		_, _, horizon := cache.GetInode(id, now)
+		cache.Accept(testSite, &pb.Reply{
+			Session: testSession, Renewal: &pb.Renewal{Horizons: []*pb.Horizon{{OwnerSite: testSite, DurationNs: 1 << 62}}},
+			Grants: []*pb.Grant{{Inode: &pb.Inode{Id: id}, Stamp: 1, OwnerSite: testSite}},
+		})
+		return horizon != 0
+	}
+	useFragment(fragment.RootID)
+	for sequence := range uint64(1000) {
+		now++
+		useFragment(fragment.NewID(testSite, 1, sequence, false))
+		session.runTick(tick{now: now})
+		if usedBytes := session.shards[0].Load().cache.GetUsedBytes() + session.shards[1].Load().cache.GetUsedBytes(); usedBytes > session.cacheBytes {
+			t.Fatalf("the caches use %d bytes, the limit is %d", usedBytes, session.cacheBytes)
+		}
+		if !useFragment(fragment.RootID) {
+			t.Fatalf("the root was evicted after %d files", sequence+1)
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package volume
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// directorySize is the size that every directory reports.
+const directorySize = 4096
+
+// emptyBuffer is the overlay of every file whose write lease this mount does not hold. It is never modified.
+var emptyBuffer filebuffer.Buffer
+
+// buildAttributes returns the attributes of view, overlaid by buffer.
+func buildAttributes(view session.View, buffer *filebuffer.Buffer) Attributes {
+	inode := view.Inode
+	attributes := Attributes{
+		ID: inode.Id, Mode: inode.Mode, UID: inode.Uid, GID: inode.Gid, Rdev: inode.Rdev, LinkCount: uint32(len(inode.Links)),
+		Size: buffer.GetSize(inode), AtimeNs: inode.AtimeNs, MtimeNs: inode.MtimeNs, CtimeNs: inode.CtimeNs,
+		DataVersion: inode.DataVersion, Horizon: view.Horizon, IsPathOnly: view.IsPathOnly, IsSealed: fragment.IsSealed(inode.Id),
+	}
+	attributes.AllocatedBytes = buffer.GetAllocatedBytes(inode)
+	switch {
+	case fragment.IsDirectory(inode.Id):
+		attributes.Size, attributes.AllocatedBytes = directorySize, directorySize
+		if len(inode.Links) > 0 || inode.Id == fragment.RootID {
+			attributes.LinkCount = 2 + inode.SubdirectoryCount
+		}
+	case buffer.IsDirty():
+		attributes.MtimeNs = buffer.GetModificationTime()
+		attributes.CtimeNs = max(attributes.CtimeNs, attributes.MtimeNs)
+	}
+	if buffer != &emptyBuffer {
+		attributes.IsBuffered, attributes.Horizon, attributes.BufferHorizon = true, 0, view.Horizon
+	}
+	return attributes
+}
+
+// viewInode calls consume once, with the committed state of id and this mount's overlay on it at
+// one instant. consume must not block or retain the buffer.
+func (volume *Volume) viewInode(ctx context.Context, id uint64, query session.Query, consume func(session.View, *filebuffer.Buffer)) error {
+	state := volume.states.findState(id)
+	if writer := state.fileWriter.Load(); writer != nil {
+		if isConsumed, err := writer.viewBuffer(ctx, query, consume); isConsumed || err != nil {
+			return err
+		}
+	}
+	if writer := state.directoryWriter.Load(); writer != nil {
+		if view, isBuffered := writer.peekDirectory(); isBuffered {
+			consume(view, &emptyBuffer)
+			return nil
+		}
+		if err := writer.commitCreates(); err != nil {
+			return err
+		}
+	}
+	view, err := volume.readView(ctx, id, query)
+	if err == nil {
+		consume(view, &emptyBuffer)
+	}
+	return err
+}
+
+func (volume *Volume) readAttributes(ctx context.Context, id uint64, query session.Query) (view session.View, attributes Attributes, err error) {
+	err = volume.viewInode(ctx, id, query, func(current session.View, buffer *filebuffer.Buffer) {
+		view, attributes = current, buildAttributes(current, buffer)
+	})
+	return view, attributes, err
+}
+
+// GetAttributes returns the attributes of id.
+func (volume *Volume) GetAttributes(ctx context.Context, id uint64) (Attributes, error) {
+	_, attributes, err := volume.readAttributes(ctx, id, session.Query{})
+	return attributes, err
+}
+
+// GetCachedAttributes returns the attributes of id if that needs no request and no write lease exists.
+func (volume *Volume) GetCachedAttributes(id uint64) (attributes Attributes, isCached bool) {
+	view, isCached := volume.peekView(id, session.Query{})
+	if !isCached || view.Inode.Writer != nil {
+		return Attributes{}, false
+	}
+	return buildAttributes(view, &emptyBuffer), true
+}
+
+// getResultAttributes returns the attributes of id after the mutation that reply answers.
+func (volume *Volume) getResultAttributes(ctx context.Context, reply *pb.Reply, id uint64) (Attributes, error) {
+	if attributes, isCached := volume.GetCachedAttributes(id); isCached {
+		return attributes, nil
+	}
+	if grant := session.FindGrant(reply, id); grant != nil && grant.Inode.Writer == nil {
+		return buildAttributes(session.View{Inode: grant.Inode}, &emptyBuffer), nil
+	}
+	return volume.GetAttributes(ctx, id)
+}
+
+// SetAttributes is chmod, chown, truncate and utimens.
+func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetAttributes) (Attributes, error) {
+	if fragment.IsSealed(id) {
+		return Attributes{}, syscall.EROFS
+	}
+	if change.Size != nil {
+		change = change.CloneVT()
+		change.Cleared = volume.getClearedPrivileges(ctx, caller)
+	}
+	if volume.bufferAttributes(caller, id, change) {
+		return volume.GetAttributes(ctx, id)
+	}
+	mutation := newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetAttributes{SetAttributes: change}})
+	var reply *pb.Reply
+	var err error
+	if !fragment.IsDirectory(id) && (change.Size != nil || change.MtimeNs != nil) {
+		reply, err = volume.mutateUnbuffered(ctx, id, mutation)
+	} else {
+		reply, err = volume.mutateCreated(ctx, id, mutation)
+	}
+	if err != nil {
+		return Attributes{}, err
+	}
+	return volume.getResultAttributes(ctx, reply, id)
+}
+
+// mutateUnbuffered sends a mutation of file that a later commit of earlier writes would undo.
+func (volume *Volume) mutateUnbuffered(ctx context.Context, file uint64, mutation *pb.Mutation) (*pb.Reply, error) {
+	state := volume.states.retainState(file)
+	defer volume.states.releaseState(state)
+	writer, lockLossCount := volume.getFileWriter(state), state.getLockLossCount()
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	if err := writer.commitOrDiscard(commitAndKeep); err != nil {
+		return nil, err
+	}
+	reply, err := volume.sendUnderLocks(ctx, state, mutation, lockLossCount)
+	// The next write must not build on a size that a delayed copy of the mutation can still change.
+	writer.isUncertain = writer.isUncertain || writer.fence != 0 && session.IsOutcomeUnknown(err)
+	return reply, err
+}
+
+// mutateCreated sends a mutation of id after the buffered creates of id, or in id, have been committed.
+func (volume *Volume) mutateCreated(ctx context.Context, id uint64, mutation *pb.Mutation) (*pb.Reply, error) {
+	if err := volume.commitCreates(id); err != nil {
+		return nil, err
+	}
+	return volume.sendMutation(ctx, mutation)
+}
+
+// ReadSymlink returns the target of id, which never changes. The caller must not modify it.
+func (volume *Volume) ReadSymlink(ctx context.Context, id uint64) ([]byte, error) {
+	view, attributes, err := volume.readAttributes(ctx, id, session.Query{Content: true})
+	if err != nil {
+		return nil, err
+	}
+	if attributes.Mode&syscall.S_IFMT != syscall.S_IFLNK {
+		return nil, syscall.EINVAL
+	}
+	volume.observeAccess(ctx, prefetch.KindOpen, 0, view)
+	return view.Content, nil
+}
+
+// GetXattr returns the value of an extended attribute, or ENODATA. The caller must not modify it.
+func (volume *Volume) GetXattr(ctx context.Context, id uint64, name string) ([]byte, error) {
+	xattrs, err := volume.readXattrs(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	for _, xattr := range xattrs {
+		if string(xattr.Name) == name {
+			return xattr.Value, nil
+		}
+	}
+	return nil, syscall.ENODATA
+}
+
+// readXattrs does not trust a path pin, because a change of extended attributes revokes none. No pin answers a listing.
+func (volume *Volume) readXattrs(ctx context.Context, id uint64) ([]*pb.Xattr, error) {
+	view, _, err := volume.readAttributes(ctx, id, session.Query{IsWalk: fragment.IsDirectory(id)})
+	if err == nil && view.IsPinned {
+		view, err = volume.session.Read(ctx, id, session.Query{List: true, IsExact: true})
+	}
+	return view.Inode.GetXattrs(), err
+}
+
+// ListXattrs returns the names of the extended attributes of id.
+func (volume *Volume) ListXattrs(ctx context.Context, id uint64) ([]string, error) {
+	xattrs, err := volume.readXattrs(ctx, id)
+	var names []string
+	for _, xattr := range xattrs {
+		names = append(names, string(xattr.Name))
+	}
+	return names, err
+}
+
+// SetXattr sets or removes an extended attribute.
+func (volume *Volume) SetXattr(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetXattr) error {
+	_, err := volume.mutateCreated(ctx, id, newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetXattr{SetXattr: change}}))
+	return err
+}

@@ -1,0 +1,57 @@
+package volume
+
+import (
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// bufferAttributes adds change to the buffered create of a file, so that the times, owner and
+// mode that tar, cp and rsync set before close cost no log entries. It returns false if the owner
+// must apply change.
+func (volume *Volume) bufferAttributes(caller *pb.Credentials, file uint64, change *pb.SetAttributes) bool {
+	writer := volume.states.findState(file).fileWriter.Load()
+	if writer == nil || change.Size != nil || volume.isSquashed(caller) || !writer.isPending() {
+		return false
+	}
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	if writer.pending == nil || writer.isUncertain {
+		return false
+	}
+	next := *writer.pending
+	next.create, next.inode = next.create.CloneVT(), next.inode.CloneVT()
+	// The bytes move into the create too, because a later commit of them would set the modification time.
+	if writer.buffer.IsDirty() {
+		content, _, err := writer.buildChange()
+		if err != nil {
+			return false
+		}
+		next.content = content
+		next.inode.Size, next.inode.InlineLength, next.inode.MtimeNs = content.Size, uint32(len(content.InlineContent)), content.MtimeNs
+		next.inode.Slices = content.Slices
+		next.inode.DataVersion++
+	}
+	next.create.TimeNs = clock.GetWallTime().UnixNano()
+	inode := next.inode
+	state.AssignAttributes(inode, change, next.create.TimeNs)
+	next.create.Attributes = &pb.SetAttributes{Mode: &inode.Mode, Uid: &inode.Uid, Gid: &inode.Gid, AtimeNs: &inode.AtimeNs, MtimeNs: &inode.MtimeNs}
+
+	return writer.replacePending(&next)
+}
+
+// replacePending also empties the buffer. Like a write, it needs a read lease that shows the write lease.
+func (writer *fileWriter) replacePending(next *pendingCreate) bool {
+	authority, isCached := writer.volume.session.PeekKept(next.create.Directory, false)
+	if _, isHeld := writer.resolveView(authority); !isCached || !isHeld {
+		return false
+	}
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.pending, writer.buffer = next, new(filebuffer.Buffer)
+	writer.uploads.failed, writer.uploads.err = nil, nil
+	writer.generation++
+	writer.updateDirtyBytesLocked()
+	return true
+}

@@ -1,0 +1,106 @@
+package volume
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// makeFilledDirectory creates a directory with four files, each of which has an extent.
+func (volume testVolume) makeFilledDirectory(parent uint64, name string) (directory uint64, files []uint64) {
+	volume.t.Helper()
+	entry, err := volume.MakeNode(volume.t.Context(), nil, parent, name, syscall.S_IFDIR|0o755, 0)
+	requireErrno(volume.t, err, 0)
+	return entry.Attributes.ID, volume.saveFiles(entry.Attributes.ID, 4, 2*fragment.MaxInlineLength)
+}
+
+func TestRecursiveChangeBorrowsTheRestOfItsTreeWithoutItsBytes(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 2, NodesPerSite: 1, ShardCount: 2})
+	creator, far := startVolume(t, cluster, 1, Config{}), startVolume(t, cluster, 2, Config{})
+	show := creator.makeDirectory("show")
+	top, _ := creator.makeFilledDirectory(show, "top")
+	neighbour, _ := creator.makeFilledDirectory(show, "unrelated")
+	branches := make([]uint64, 3)
+	for index := range branches {
+		branches[index], _ = creator.makeFilledDirectory(top, fmt.Sprint("branch", index))
+	}
+	nested, nestedFiles := creator.makeFilledDirectory(branches[2], "nested")
+
+	// The repetition outlasts the pause after the creator's last write.
+	cluster.WaitUntil("the files ahead of the changes have moved", func() bool {
+		for _, directory := range []uint64{show, top, branches[0]} {
+			_, err := far.ListDirectory(t.Context(), directory)
+			requireErrno(t, err, 0)
+		}
+		for _, id := range []uint64{top, branches[0]} {
+			_, err := far.SetAttributes(t.Context(), nil, id, &pb.SetAttributes{Mode: new(uint32(0o750))})
+			requireErrno(t, err, 0)
+		}
+		return far.inspectInode(nested).Epoch > 1 && far.inspectInode(nestedFiles[3]).Epoch > 1
+	})
+	for _, id := range []uint64{show, neighbour} {
+		if inode := far.inspectInode(id); inode.Epoch != 1 {
+			t.Errorf("{%v} has moved", inode)
+		}
+	}
+	if byteCount := getExtentBytes(t, cluster, 2); byteCount != 0 {
+		t.Errorf("the borrower stores %d bytes, expected 0", byteCount)
+	}
+	far.requireContent(nestedFiles[3], generateBytes(3, 2*fragment.MaxInlineLength))
+}
+
+func TestLoanScope(t *testing.T) {
+	const show, top, first, second = 1, 2, 3, 4
+	inFirst, inSecond := []uint64{show, top, first}, []uint64{show, top, second}
+	for name, test := range map[string]struct {
+		listed   []uint64
+		changes  [][]uint64
+		expected loanScope
+	}{
+		"too few changes":     {[]uint64{top, first}, [][]uint64{inFirst, inFirst}, loanScope{}},
+		"no listing":          {nil, [][]uint64{inFirst, inFirst, inSecond}, loanScope{}},
+		"one directory":       {[]uint64{show, top, first}, [][]uint64{inFirst, inFirst, inFirst}, loanScope{first, false}},
+		"glob of directories": {[]uint64{top}, [][]uint64{inFirst, inSecond, inFirst}, loanScope{top, false}},
+		"preorder":            {[]uint64{show, top, first}, [][]uint64{{show, top}, inFirst, inFirst}, loanScope{top, true}},
+		"postorder":           {[]uint64{show, top, first, second}, [][]uint64{inFirst, inFirst, inFirst, inSecond}, loanScope{top, true}},
+	} {
+		var streak changeStreak
+		now := clock.Instant(time.Hour)
+		for _, directory := range test.listed {
+			streak.recordListing(directory, now)
+		}
+		for _, path := range test.changes {
+			streak.recordChange(path, 10, now)
+		}
+		if streak.scope != test.expected {
+			t.Errorf("%s: got the scope %+v, expected %+v", name, streak.scope, test.expected)
+		}
+	}
+}
+
+func TestLookaheadIsBoundedByTheCostOfTheStreak(t *testing.T) {
+	var streak changeStreak
+	var plan loanPlan
+	now := clock.Instant(time.Hour)
+	streak.recordListing(1, now)
+	for range minRemoteCount {
+		plan = streak.recordChange([]uint64{1}, 1e6, now)
+	}
+	reservedCount := 0
+	for isReserved := true; isReserved; reservedCount++ {
+		isReserved, _ = streak.reserveLookahead(plan, 1, now)
+	}
+	if expected := minRemoteCount * (entriesPerRemoteChange + entriesPerChange); reservedCount-1 != expected {
+		t.Errorf("the walk got %d entries ahead, expected %d", reservedCount-1, expected)
+	}
+	if _, isCurrent := streak.reserveLookahead(plan, 1, now.Add(2*maxChangeGap)); isCurrent {
+		t.Error("the walk outlasts its streak")
+	}
+}

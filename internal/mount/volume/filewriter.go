@@ -1,0 +1,277 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// commitInterval is the longest time that a write stays uncommitted. A lease that was not
+	// written under for one interval is released.
+	commitInterval = 5 * time.Second
+	// releaseDelay defers the release after a close with nothing to commit, so that a rename that
+	// follows is not queued behind it.
+	releaseDelay = 25 * time.Millisecond
+	// maxStreamGap separates the writes of a stream, for which the owner keeps the lease from other sites for a moment.
+	maxStreamGap = 25 * time.Millisecond
+	// maxBufferedSlices bounds the cost of one write to a buffer, and the size of one commit.
+	maxBufferedSlices = 16 << 10
+)
+
+// fileWriter is this mount's write lease on one file, with the writes that it has buffered.
+// Unless a field says otherwise, it changes under both locks of writeLease, so either one allows reading.
+type fileWriter struct {
+	writeLease
+	// buffer is empty while fence is 0. It is replaced when it is committed or discarded. Uploads
+	// change its content under mutex alone.
+	buffer *filebuffer.Buffer
+	// pending is not nil until a buffered create has been committed.
+	pending *pendingCreate
+	// generation increases when buffer is replaced, or fence or pending is cleared.
+	generation uint64
+	// uploads is guarded by mutex.
+	uploads uploadState
+
+	// These are guarded by operation.
+	// isUncertain states that the outcome of a mutation under this lease is unknown. No write is
+	// accepted until a later mutation has been answered, which rules out a delayed copy of it.
+	isUncertain bool
+	// unconfirmed is that mutation if it was to save bytes or the create. No other commit is sent, and
+	// the lease is not forgotten, until the owner has told its outcome.
+	unconfirmed *commitAttempt
+	// unsavedHandles have written since the last commit.
+	unsavedHandles map[*Handle]struct{}
+	// hasStores states that the buffer has stores of a memory mapping.
+	hasStores bool
+	// lastChange is when the previous change returned. isStreaming states that the current one began within maxStreamGap of that.
+	lastChange  clock.Instant
+	isStreaming bool
+}
+
+func (volume *Volume) getFileWriter(state *inodeState) *fileWriter {
+	return loadOrCreate(&state.fileWriter, func() *fileWriter {
+		writer := &fileWriter{buffer: new(filebuffer.Buffer), unsavedHandles: map[*Handle]struct{}{}}
+		writer.volume, writer.state, writer.onTimer = volume, state, writer.commitInBackground
+		writer.uploads.changed = sync.NewCond(&writer.mutex)
+		return writer
+	})
+}
+
+// adoptFirstLease adopts the lease that came with the creation of the file.
+func (writer *fileWriter) adoptFirstLease() {
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	if writer.adoptLocked(firstFence) {
+		writer.setTimer(commitInterval)
+	}
+}
+
+// acquireFileLease is acquireLease for a file. The caller holds operation, and no lease.
+func (writer *fileWriter) acquireFileLease(ctx context.Context, caller *pb.Credentials, truncate bool, lockLossCount uint64) error {
+	acquire := &pb.AcquireWrite{Truncate: truncate, IsStreaming: !truncate && writer.isStreaming}
+	if truncate {
+		acquire.Cleared = writer.volume.getClearedPrivileges(ctx, caller)
+	}
+	granted, err := writer.acquireLease(ctx, caller, acquire, lockLossCount)
+	if granted != nil {
+		writer.setTimer(commitInterval)
+	}
+	return err
+}
+
+// getAuthority returns the fragment and the fence of the write lease that the buffer relies on:
+// the directory's until the file exists.
+func (writer *fileWriter) getAuthority() (id, fence uint64) {
+	if pending := writer.pending; pending != nil {
+		return pending.create.Directory, pending.create.DirectoryFence
+	}
+	return writer.state.id, writer.fence
+}
+
+// resolveView returns the committed state of the file, given a view of the authority. isHeld is
+// false if the lease has ended.
+func (writer *fileWriter) resolveView(authority session.View) (view session.View, isHeld bool) {
+	_, fence := writer.getAuthority()
+	isHeld = writer.volume.isWriterOf(authority.Inode, fence)
+	if writer.pending != nil {
+		authority.Inode, authority.Content = writer.pending.inode, writer.pending.content.GetInlineContent()
+	}
+	return authority, isHeld
+}
+
+// viewBuffer is Volume.viewInode while the write lease is held. If it is not, isConsumed is false.
+func (writer *fileWriter) viewBuffer(ctx context.Context, query session.Query, consume func(session.View, *filebuffer.Buffer)) (isConsumed bool, err error) {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	for writer.fence != 0 {
+		authority, _ := writer.getAuthority()
+		view, isCached := writer.volume.session.PeekKept(authority, query.Content)
+		if !isCached || query.Uncached {
+			generation := writer.generation
+			writer.mutex.Unlock()
+			view, err = writer.volume.session.Read(ctx, authority, session.Query{Content: query.Content, Uncached: query.Uncached, IsExact: true})
+			writer.mutex.Lock()
+			if err != nil {
+				return false, err
+			}
+			if writer.generation != generation {
+				continue // view may lack bytes that have left the buffer since.
+			}
+		}
+		view, isHeld := writer.resolveView(view)
+		if isHeld {
+			consume(view, writer.buffer)
+		}
+		return isHeld, nil
+	}
+	return false, nil
+}
+
+// changeBuffer acquires the write lease if necessary, and calls change under mutex with the
+// committed inode. The caller holds operation.
+func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, change func(base *pb.Inode) error) error {
+	for {
+		if err := writer.prepareChange(ctx, handle); err != nil {
+			return err
+		}
+		if writer.peekLeasedInode() != nil {
+			RunWriteHook(ctx) // The lease can end while it waits.
+			if base := writer.peekLeasedInode(); base != nil {
+				return writer.applyChange(handle, base, change)
+			}
+		}
+		unleased, err := writer.revalidateLease(ctx)
+		if err != nil {
+			return err
+		}
+		if unleased != nil {
+			// The read lease is withheld for another mount's mutation, which may be waiting for the
+			// write lease. The change needs none if it is committed before it is acknowledged.
+			RunWriteHook(ctx)
+			return cmp.Or(writer.applyChange(handle, unleased, change), writer.commitBuffer(commitAndRelease))
+		}
+	}
+}
+
+// peekLeasedInode returns the committed inode if the write lease and a read lease are held, and otherwise nil.
+func (writer *fileWriter) peekLeasedInode() *pb.Inode {
+	authority, _ := writer.getAuthority()
+	view, isCached := writer.volume.session.PeekKept(authority, false)
+	if view, isHeld := writer.resolveView(view); isCached && isHeld {
+		return view.Inode
+	}
+	return nil
+}
+
+func (writer *fileWriter) applyChange(handle *Handle, base *pb.Inode, change func(base *pb.Inode) error) error {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	err := change(base)
+	if err == nil && writer.buffer.IsDirty() {
+		writer.unsavedHandles[handle] = struct{}{}
+	}
+	return err
+}
+
+// prepareChange waits for space in the buffer and acquires the lease.
+func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle) error {
+	lockLossCount := writer.state.getLockLossCount()
+	err := handle.getFailure()
+	switch {
+	case err != nil:
+	case writer.isUncertain:
+		err = cmp.Or(writer.commitOrDiscard(commitAndRelease), handle.getFailure())
+	case writer.pending != nil && writer.pending.create.Attributes != nil:
+		err = writer.commitBuffer(commitCreateOnly)
+	case writer.getSliceCount() >= maxBufferedSlices:
+		err = writer.commitBuffer(commitAndKeep)
+	default:
+		err = writer.waitForSpace()
+	}
+	if err == nil && writer.fence == 0 {
+		err = writer.acquireFileLease(ctx, handle.caller, false, lockLossCount)
+	}
+	if errors.Is(err, errLockLost) && handle.getLockFailure() == nil {
+		return writer.prepareChange(ctx, handle) // The lost locks were those of other handles.
+	}
+	return err
+}
+
+func (writer *fileWriter) getSliceCount() int {
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.buffer.GetSliceCount()
+}
+
+// revalidateLease renews the read lease that a write needs, or finds that the write lease has ended.
+// It returns the inode if the write lease is held and the read lease is withheld.
+func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Inode, err error) {
+	if writer.fence == 0 {
+		return nil, nil
+	}
+	if writer.pending != nil {
+		return nil, writer.commitBuffer(commitCreateOnly)
+	}
+	view, err := writer.volume.session.Read(ctx, writer.state.id, session.Query{IsExact: true})
+	switch {
+	case err != nil:
+		return nil, err
+	case !writer.volume.isWriterOf(view.Inode, writer.fence):
+		writer.discardBuffer(session.ErrFenced)
+		writer.endLease()
+	case view.Horizon == 0:
+		return view.Inode, nil
+	}
+	return nil, nil
+}
+
+// resetBuffer replaces the buffer by an empty one.
+func (writer *fileWriter) resetBuffer() {
+	clear(writer.unsavedHandles)
+	writer.hasStores = false
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.buffer, writer.uploads.failed, writer.uploads.err = new(filebuffer.Buffer), nil, nil
+	writer.generation++
+	writer.updateDirtyBytesLocked()
+}
+
+// discardBuffer loses the unsaved writes, and reports that to the handles that made them.
+func (writer *fileWriter) discardBuffer(cause error) {
+	for handle := range writer.unsavedHandles {
+		handle.failure.Store(&cause)
+	}
+	if writer.hasStores && cause != nil {
+		writer.recordStoreLoss(cause)
+	}
+	if len(writer.unsavedHandles) > 0 {
+		writer.volume.logger.Error("discarded unsaved writes", "path", writer.formatPath(), "error", cause)
+	}
+	writer.resetBuffer()
+}
+
+func (writer *fileWriter) formatPath() string {
+	if pending := writer.pending; pending != nil {
+		return writer.volume.session.FormatChildPath(pending.create.Directory, string(pending.create.Name))
+	}
+	return writer.volume.session.FormatPath(writer.state.id)
+}
+
+// endLease forgets the lease. The buffer must be empty.
+func (writer *fileWriter) endLease() {
+	writer.isUncertain = false
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	writer.generation++
+	writer.endLocked()
+}

@@ -1,0 +1,215 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// Handle is an open file. It is safe for concurrent use, and must not be used after Release.
+type Handle struct {
+	volume *Volume
+	state  *inodeState
+	caller *pb.Credentials
+	flags  int
+	stream prefetch.Stream
+	// opened is the file at the open, and thread what opened it. The prefetcher learns nothing of a handle without opened.
+	opened *pb.Inode
+	thread uint32
+	// failure is set for good once bytes that were written through this handle are lost.
+	failure    atomic.Pointer[error]
+	isReleased atomic.Bool
+	// earlierStoreLoss is the file's storeLoss at the open.
+	earlierStoreLoss *error
+	// lockLoss is set for good once a lock that the handle relies on is lost. lockLossCount is the
+	// number of the file's losses that preceded the open.
+	lockLoss      atomic.Pointer[lockLoss]
+	lockLossCount uint64
+}
+
+func isWritable(flags int) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
+
+func (volume *Volume) newHandle(caller *pb.Credentials, file uint64, flags int) *Handle {
+	state := volume.states.openState(file)
+	if isWritable(flags) {
+		state.writableCount.Add(1)
+	}
+	return &Handle{volume: volume, state: state, caller: caller, flags: flags, earlierStoreLoss: state.storeLoss.Load()}
+}
+
+func (handle *Handle) closeState() {
+	if isWritable(handle.flags) {
+		handle.state.writableCount.Add(-1)
+	}
+	handle.volume.states.closeState(handle.state)
+}
+
+// Open opens a regular file with the open(2) flags, of which it uses the access mode, O_TRUNC and
+// O_DSYNC. It returns the attributes after any truncation. caller is used only for writing.
+func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uint64, flags int) (*Handle, Attributes, error) {
+	if fragment.IsDirectory(file) {
+		return nil, Attributes{}, syscall.EISDIR
+	}
+	if fragment.IsSealed(file) && (isWritable(flags) || flags&syscall.O_TRUNC != 0) {
+		return nil, Attributes{}, syscall.EROFS
+	}
+	handle := volume.newHandle(caller, file, flags)
+	var err error
+	if flags&syscall.O_TRUNC != 0 {
+		err = handle.truncateAtOpen(ctx)
+	}
+	var view session.View
+	var attributes Attributes
+	if err == nil {
+		view, attributes, err = volume.readAttributes(ctx, file, session.Query{})
+	}
+	if err == nil && attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		err = syscall.EINVAL
+	}
+	if err != nil {
+		handle.closeState()
+		return nil, Attributes{}, err
+	}
+	_ = handle.checkLocks(view.Inode) // A new handle relies on no lock.
+	handle.lockLossCount = handle.state.getLockLossCount()
+	if volume.countOpen(view, isWritable(flags)); flags&syscall.O_ACCMODE != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0 {
+		handle.opened, handle.thread = view.Inode, prefetch.GetThread(ctx)
+		volume.observeAccess(ctx, prefetch.KindOpen, 0, view)
+	}
+	return handle, attributes, nil
+}
+
+// truncateAtOpen truncates the file and acquires its write lease with one mutation.
+func (handle *Handle) truncateAtOpen(ctx context.Context) error {
+	writer := handle.volume.getFileWriter(handle.state)
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	// The acquisition may be queued behind that of another mount, which waits for this release.
+	if err := writer.commitBuffer(commitAndRelease); writer.fence != 0 {
+		return err
+	}
+	return writer.acquireFileLease(ctx, handle.caller, true, handle.state.getLockLossCount())
+}
+
+func (handle *Handle) getFailure() error {
+	if failure := handle.failure.Load(); failure != nil {
+		return *failure
+	}
+	return cmp.Or(handle.getStoreFailure(), handle.getLockFailure())
+}
+
+// changeLeasedFile is fileWriter.changeBuffer with the locking and the O_DSYNC of the handle.
+func (handle *Handle) changeLeasedFile(ctx context.Context, change func(writer *fileWriter, base *pb.Inode) error) error {
+	if !isWritable(handle.flags) {
+		return syscall.EBADF
+	}
+	writer, startedAt := handle.volume.getFileWriter(handle.state), clock.Now()
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	writer.isStreaming = startedAt.Sub(writer.lastChange) < maxStreamGap
+	err := writer.changeBuffer(ctx, handle, func(base *pb.Inode) error { return change(writer, base) })
+	writer.lastChange = clock.Now()
+	if err == nil && handle.flags&syscall.O_DSYNC != 0 {
+		err = writer.commitBuffer(commitAndKeep)
+	}
+	return err
+}
+
+func checkFileRange(offset, length uint64) error {
+	if offset > fragment.MaxFileSize || length > fragment.MaxFileSize-offset {
+		return syscall.EFBIG
+	}
+	return nil
+}
+
+// Write writes all of data at offset, or nothing. It does not retain data.
+func (handle *Handle) Write(ctx context.Context, data []byte, offset uint64) error {
+	if err := checkFileRange(offset, uint64(len(data))); err != nil || len(data) == 0 {
+		return err
+	}
+	return handle.changeFile(ctx, func(writer *fileWriter, _ *pb.Inode) error {
+		writer.writeLocked(data, offset, clock.GetWallTime().UnixNano())
+		return nil
+	})
+}
+
+// Append writes all of data at the end of the file, atomically, and returns the offset it chose.
+func (handle *Handle) Append(ctx context.Context, data []byte) (offset uint64, err error) {
+	err = handle.changeFile(ctx, func(writer *fileWriter, base *pb.Inode) error {
+		offset = writer.buffer.GetSize(base)
+		if err := checkFileRange(offset, uint64(len(data))); err != nil || len(data) == 0 {
+			return err
+		}
+		writer.writeLocked(data, offset, clock.GetWallTime().UnixNano())
+		return nil
+	})
+	return offset, err
+}
+
+// Extend makes the file at least size bytes long, atomically. It reserves no space.
+func (handle *Handle) Extend(ctx context.Context, size uint64) error {
+	if err := checkFileRange(0, size); err != nil {
+		return err
+	}
+	return handle.changeFile(ctx, func(writer *fileWriter, base *pb.Inode) error {
+		if size > writer.buffer.GetSize(base) {
+			writer.buffer.Extend(size, clock.GetWallTime().UnixNano())
+		}
+		return nil
+	})
+}
+
+// Sync is fsync. A commit cannot be abandoned, so it ignores the context, like Flush and Release.
+func (handle *Handle) Sync(context.Context) error {
+	var err error
+	if writer := handle.state.fileWriter.Load(); writer != nil {
+		err = writer.runCommit(commitAndKeep)
+	}
+	return cmp.Or(handle.getFailure(), err)
+}
+
+// saveWrites commits the file's buffer and gives up its write lease.
+func (handle *Handle) saveWrites() error {
+	writer := handle.state.fileWriter.Load()
+	if writer == nil || !isWritable(handle.flags) {
+		return nil
+	}
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	var err error
+	if writer.hasUnsavedState() {
+		err = writer.commitOrDiscard(commitAndRelease)
+	} else if writer.fence != 0 {
+		writer.setTimer(releaseDelay)
+	}
+	return cmp.Or(handle.getFailure(), err)
+}
+
+// Flush is close(2) of one descriptor: it commits the buffered writes, and then releases the
+// fcntl(2) locks of owner on the file. The handle stays usable.
+func (handle *Handle) Flush(_ context.Context, owner uint64) error {
+	err := handle.saveWrites()
+	// A failed unlock is repeated in the background, and says nothing about the writes.
+	_ = handle.volume.releaseLocks(handle.state, func(held lockOwner, _ *Handle) bool { return held == lockOwner{id: owner} })
+	return cmp.Or(err, handle.getLockFailure())
+}
+
+// Release ends the handle: it commits what was written since Flush, and releases the locks whose
+// owner last locked through this handle.
+func (handle *Handle) Release(context.Context) error {
+	if handle.isReleased.Swap(true) {
+		return syscall.EBADF
+	}
+	handle.volume.prefetcher.ObserveClose(&handle.stream, handle.opened)
+	err := handle.saveWrites()
+	_ = handle.volume.releaseLocks(handle.state, func(_ lockOwner, holder *Handle) bool { return holder == handle })
+	handle.closeState()
+	return err
+}

@@ -1,0 +1,202 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+type lockOwner struct {
+	id      uint64
+	isFlock bool
+}
+
+func getLockOwner(lock *pb.Lock) lockOwner { return lockOwner{lock.Owner, lock.IsFlock} }
+
+// lockTable lists the owners that may hold locks on one file.
+type lockTable struct {
+	// mutex is held during each lock mutation, so their replies are processed in order.
+	mutex sync.Mutex
+	// holders maps an owner to the handle through which it last locked, or to nil if its release
+	// has failed and must be repeated. While it is not empty, it has a reference on the inodeState.
+	holders map[lockOwner]*Handle
+	// waiterCount is the number of blocking requests that have met a conflict.
+	waiterCount atomic.Int64
+	confirmed   confirmedLocks
+}
+
+func (file *inodeState) getLockTable() *lockTable {
+	return loadOrCreate(&file.locks, func() *lockTable { return &lockTable{holders: map[lockOwner]*Handle{}} })
+}
+
+// SetLock takes or releases a lock, of which the caller sets owner, type, start, end, is_flock and
+// pid. A conflict is EAGAIN or, with wait, blocks until ctx ends (EINTR). Waiters get the lock in
+// their order of arrival at the file's owner.
+func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) error {
+	if fragment.IsSealed(handle.state.id) {
+		return checkSealedLock(lock)
+	}
+	if err := handle.volume.commitCreates(handle.state.id); err != nil {
+		return err
+	}
+	table := handle.state.getLockTable()
+	table.mutex.Lock()
+	err := handle.attemptLock(lock, wait, wait)
+	if !wait || !errors.Is(err, syscall.EAGAIN) {
+		table.mutex.Unlock()
+		return err
+	}
+	table.waiterCount.Add(1)
+	defer table.waiterCount.Add(-1)
+	if lock.IsFlock {
+		// As on a local disk, a conversion gives up the old lock, or two of them would deadlock.
+		err = cmp.Or(handle.attemptLock(newUnlock(getLockOwner(lock)), false, false), err)
+	}
+	table.mutex.Unlock()
+	awaited := lock.CloneVT()
+	awaited.Mount = handle.volume.session.GetMountID()
+	for start := clock.Now(); errors.Is(err, syscall.EAGAIN); {
+		poll := &pb.Inspect{Fragments: []uint64{handle.state.id}, AwaitedLock: awaited, WaitedNs: int64(clock.Now().Sub(start))}
+		if _, err = handle.volume.inspectFirst(ctx, poll); err == nil {
+			table.mutex.Lock()
+			err = handle.attemptLock(lock, true, false)
+			table.mutex.Unlock()
+		}
+	}
+	return err
+}
+
+// attemptLock sends one request. With mayQueue, it gives EAGAIN without one if this mount knows of a
+// conflict: a row of failing requests would delay the unlock that they wait for. The caller holds the table's mutex.
+func (handle *Handle) attemptLock(lock *pb.Lock, isBlocking, mayQueue bool) error {
+	table, owner := handle.state.getLockTable(), getLockOwner(lock)
+	holder, mayHold := table.holders[owner]
+	if mayHold && holder == nil {
+		// The new lock must not be merged with those that a close should have released.
+		if err := handle.volume.sendLock(handle.state, newUnlock(owner), nil, false); err != nil {
+			return err
+		}
+		mayHold = false
+	}
+	if lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
+		var err error
+		if mayHold {
+			err = handle.volume.sendLock(handle.state, lock, holder, false)
+		}
+		return cmp.Or(handle.getLockFailure(), err)
+	}
+	if handle.isConvertingLostLock(lock) {
+		return errLockLost
+	}
+	if mayQueue && (table.waiterCount.Load() > 0 || table.confirmed.hasConflict(lock)) {
+		return syscall.EAGAIN
+	}
+	return handle.volume.sendLock(handle.state, lock, handle, isBlocking)
+}
+
+func newUnlock(owner lockOwner) *pb.Lock {
+	return &pb.Lock{Owner: owner.id, IsFlock: owner.isFlock, End: math.MaxUint64}
+}
+
+// sendLock sends one lock mutation, which cannot be abandoned, and records holder for its owner
+// while that may hold a lock. The caller holds the table's mutex.
+func (volume *Volume) sendLock(file *inodeState, lock *pb.Lock, holder *Handle, isBlocking bool) error {
+	table := file.getLockTable()
+	reply, err := volume.exchangeLock(file, lock, holder, isBlocking)
+	if errors.Is(err, errLockLost) && !holder.isConvertingLostLock(lock) {
+		reply, err = volume.exchangeLock(file, lock, holder, isBlocking) // The handles that relied on them have the failure.
+	}
+
+	wasEmpty := len(table.holders) == 0
+	if err == nil || session.IsOutcomeUnknown(err) {
+		table.holders[getLockOwner(lock)] = holder
+	}
+	if grant := session.FindGrant(reply, file.id); grant != nil || errors.Is(err, syscall.ESTALE) {
+		maps.DeleteFunc(table.holders, func(owner lockOwner, _ *Handle) bool {
+			return !slices.ContainsFunc(grant.GetInode().GetLocks(), func(held *pb.Lock) bool {
+				return held.Mount == volume.session.GetMountID() && owner == getLockOwner(held)
+			})
+		})
+	}
+	if isEmpty := len(table.holders) == 0; wasEmpty && !isEmpty {
+		volume.states.retainState(file.id)
+	} else if isEmpty && !wasEmpty {
+		volume.states.releaseState(file)
+	}
+	return err
+}
+
+// exchangeLock is the mutation of sendLock, with its effect on the confirmed locks.
+func (volume *Volume) exchangeLock(file *inodeState, lock *pb.Lock, holder *Handle, isBlocking bool) (*pb.Reply, error) {
+	confirmed := &file.getLockTable().confirmed
+	condition := confirmed.beginRequest(lock)
+	defer confirmed.endRequest()
+	operation := &pb.Operation{Fragment: file.id, Kind: &pb.Operation_SetLock{SetLock: lock}, RequireLock: condition.isRequired, IsBlocking: isBlocking}
+	// A lock changes nothing that the caches below hold.
+	reply, err := volume.session.Mutate(volume.background, newUpdate(nil, operation), func([]uint64) {})
+	if condition.isRequired && errors.Is(err, session.ErrFenced) {
+		volume.reportLockLoss(file, condition)
+		return nil, errLockLost
+	}
+	if err != nil || lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
+		return reply, err
+	}
+	grant := session.FindGrant(reply, file.id)
+	if grant == nil {
+		if grant, err = volume.inspectFragment(volume.background, file.id); err != nil {
+			return nil, err
+		}
+	}
+	confirmed.addLock(lock, holder, grant.Inode)
+	return reply, nil
+}
+
+// releaseLocks releases all locks of the selected owners, and those whose release failed before.
+func (volume *Volume) releaseLocks(file *inodeState, isSelected func(lockOwner, *Handle) bool) (err error) {
+	table := file.locks.Load()
+	if table == nil {
+		return nil
+	}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for owner, holder := range table.holders {
+		if holder == nil || isSelected(owner, holder) {
+			err = cmp.Or(err, volume.sendLock(file, newUnlock(owner), nil, false))
+		}
+	}
+	return err
+}
+
+// FindConflictingLock is F_GETLK. It returns nil if lock could be taken. The pid of another mount's lock is 0.
+func (handle *Handle) FindConflictingLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
+	if fragment.IsSealed(handle.state.id) {
+		return nil, nil
+	}
+	volume := handle.volume
+	requested := lock.CloneVT()
+	requested.Mount = volume.session.GetMountID()
+	grant, err := volume.inspectWithLock(ctx, handle.state.id, requested)
+	if err != nil {
+		return nil, err
+	}
+	conflicting := state.ListConflictingLocks(grant.Inode.Locks, requested)
+	if len(conflicting) == 0 {
+		return nil, nil
+	}
+	if conflicting[0].Mount != requested.Mount {
+		conflicting[0].Pid = 0
+	}
+	return conflicting[0], nil
+}

@@ -1,0 +1,131 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+func newByteLock(owner, offset uint64, lockType pb.LockType) *pb.Lock {
+	return &pb.Lock{Owner: owner, Type: lockType, Start: offset, End: offset}
+}
+
+func TestLostLockFailsEveryCallOnItsHandlesOnly(t *testing.T) {
+	const owner, otherOwner, exclusive = 1, 2, pb.LockType_LOCK_TYPE_EXCLUSIVE
+	cluster, near, far := startTwoSites(t)
+	ctx := t.Context()
+	writeByte := func(handle *Handle) error { return handle.Write(ctx, []byte("X"), 0) }
+	readByte := func(handle *Handle) error { _, _, err := handle.Read(ctx, make([]byte, 1), 0); return err }
+	// Each of these is the first call after the loss. sibling is another descriptor of the same process.
+	firstCalls := map[string]func(handle, sibling *Handle) error{
+		"write": func(handle, _ *Handle) error { return writeByte(handle) },
+		"read":  func(handle, _ *Handle) error { return readByte(handle) },
+		"lock again": func(handle, _ *Handle) error {
+			requireErrno(t, handle.SetLock(ctx, newByteLock(owner, 1, exclusive), true), 0)
+			return writeByte(handle)
+		},
+		"convert": func(handle, _ *Handle) error {
+			return handle.SetLock(ctx, newByteLock(owner, 0, pb.LockType_LOCK_TYPE_SHARED), true)
+		},
+		"unlock": func(handle, _ *Handle) error { return handle.SetLock(ctx, newUnlock(lockOwner{id: owner}), false) },
+		"close":  func(handle, _ *Handle) error { return handle.Flush(ctx, owner) },
+		"truncate": func(handle, _ *Handle) error {
+			_, err := far.SetAttributes(ctx, nil, handle.GetFile(), &pb.SetAttributes{Size: new(uint64)})
+			return err
+		},
+		"write to a sibling": func(_, sibling *Handle) error { return errors.Join(sibling.CheckLockOwner(owner), writeByte(sibling)) },
+	}
+	handles := map[string][3]*Handle{}
+	for name := range firstCalls {
+		handle := far.createFile(fragment.RootID, name, []byte("saved"))
+		requireErrno(t, errors.Join(handle.Flush(ctx, 0), handle.SetLock(ctx, newByteLock(owner, 0, exclusive), false)), 0)
+		handles[name] = [3]*Handle{handle, far.openFile(handle.GetFile(), syscall.O_RDWR), far.openFile(handle.GetFile(), syscall.O_RDWR)}
+	}
+	cluster.SetSiteDown(2, true)
+	var group errgroup.Group
+	for _, opened := range handles {
+		successor := near.openFile(opened[0].GetFile(), syscall.O_RDWR)
+		group.Go(func() error { return successor.SetLock(ctx, newByteLock(owner, 0, exclusive), true) })
+	}
+	requireErrno(t, group.Wait(), 0)
+	cluster.SetSiteDown(2, false)
+
+	for name, runCall := range firstCalls {
+		handle, sibling, unrelated := handles[name][0], handles[name][1], handles[name][2]
+		cluster.WaitUntil("the site is reachable", func() bool { _, err := far.inspectFragment(ctx, handle.GetFile()); return err == nil })
+		if err := runCall(handle, sibling); GetErrno(err) != syscall.EIO {
+			t.Errorf("%s: got %v, expected EIO", name, err)
+		}
+		requireErrno(t, unrelated.CheckLockOwner(otherOwner), 0)
+		requireErrno(t, unrelated.SetLock(ctx, newByteLock(otherOwner, 2, exclusive), false), 0)
+		for _, err := range []error{writeByte(handle), readByte(handle), handle.Sync(ctx)} {
+			requireErrno(t, err, syscall.EIO)
+		}
+		if hasUnlocked := name == "unlock" || name == "close"; (sibling.CheckLockOwner(owner) == nil) != hasUnlocked {
+			t.Errorf("%s: the process's other descriptor must fail unless the process gave up its lock", name)
+		}
+		near.requireContent(handle.GetFile(), []byte("saved"))
+		reopened := far.openFile(handle.GetFile(), syscall.O_RDWR)
+		requireErrno(t, errors.Join(reopened.CheckLockOwner(owner), writeByte(reopened), writeByte(unrelated), reopened.Sync(ctx)), 0)
+		near.requireContent(handle.GetFile(), []byte("Xaved"))
+	}
+}
+
+func TestWaitersOfTwoSitesGetALockInOrder(t *testing.T) {
+	const waiterCount, exclusive = 6, pb.LockType_LOCK_TYPE_EXCLUSIVE
+	_, near, far := startTwoSites(t)
+	ctx := t.Context()
+	holder := near.createFile(fragment.RootID, "lock", nil)
+	requireErrno(t, holder.SetLock(ctx, newByteLock(100, 0, exclusive), false), 0)
+	var mutex sync.Mutex
+	var order []uint64
+	var group errgroup.Group
+	for owner := range uint64(waiterCount) {
+		volume := []testVolume{far, near}[owner%2]
+		handle, awaited := volume.openFile(holder.GetFile(), syscall.O_RDWR), newByteLock(owner, 0, exclusive)
+		group.Go(func() error {
+			if err := handle.SetLock(ctx, awaited, true); err != nil {
+				return err
+			}
+			mutex.Lock()
+			order = append(order, owner)
+			mutex.Unlock()
+			return handle.Release(ctx)
+		})
+		// A poll of the same waiter returns after its timeout, with the waiter in the queue.
+		poll := awaited.CloneVT()
+		poll.Mount = volume.session.GetMountID()
+		_, err := volume.inspectFirst(ctx, &pb.Inspect{Fragments: []uint64{holder.GetFile()}, AwaitedLock: poll})
+		requireErrno(t, err, syscall.EAGAIN)
+	}
+	requireErrno(t, errors.Join(holder.Release(ctx), group.Wait()), 0)
+	if len(order) != waiterCount || !slices.IsSorted(order) {
+		t.Errorf("the waiters got the lock in the order %v, expected 0 to %d", order, waiterCount-1)
+	}
+}
+
+func TestBlockedWaiterDoesNotDelayAnUpgrade(t *testing.T) {
+	_, near, far := startTwoSites(t)
+	ctx := t.Context()
+	holder := near.createFile(fragment.RootID, "lock", nil)
+	requireErrno(t, holder.SetLock(ctx, newByteLock(1, 0, pb.LockType_LOCK_TYPE_SHARED), false), 0)
+	waiter := far.openFile(holder.GetFile(), syscall.O_RDWR)
+	waitContext, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	result := make(chan error)
+	go func() {
+		result <- waiter.SetLock(waitContext, newByteLock(2, 0, pb.LockType_LOCK_TYPE_EXCLUSIVE), true)
+	}()
+	time.Sleep(500 * time.Millisecond)
+	requireErrno(t, holder.SetLock(waitContext, newByteLock(1, 0, pb.LockType_LOCK_TYPE_EXCLUSIVE), true), 0)
+	requireErrno(t, <-result, syscall.EINTR)
+}

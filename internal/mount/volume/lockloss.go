@@ -1,0 +1,231 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// errLockLost is the result of every read, write, unlock and close on a handle whose lock a fence has ended.
+var errLockLost = fmt.Errorf("a lock on the file was revoked: %w", syscall.EIO)
+
+// confirmedLocks are the locks that applications on this mount believe they hold on one file. A fence
+// ends all of a mount's locks on a file, and each request requires that one remains. So they are
+// either all held, or the file's owner knows no lock of this mount.
+type confirmedLocks struct {
+	// mutex is never held during a request.
+	mutex sync.Mutex
+	// locks has no mount.
+	locks []*pb.Lock
+	// version is that of an inode that had all of locks. A fence raises the version.
+	version uint64
+	// generation increases when locks becomes empty.
+	generation uint64
+	// dependents has the handles that rely on each owner's locks.
+	dependents map[lockDependent]struct{}
+	// lossCount numbers the losses, and lostOwners has the latest one of each fcntl(2) owner.
+	lossCount  uint64
+	lostOwners map[uint64]*lockLoss
+}
+
+// lockLoss is one fence of this mount on a file.
+type lockLoss struct {
+	number uint64
+	locks  []*pb.Lock
+}
+
+type lockDependent struct {
+	owner  lockOwner
+	handle *Handle
+}
+
+// lockCondition is Operation.require_lock, and the locks that it stands for.
+type lockCondition struct {
+	isRequired bool
+	generation uint64
+	// isExclusive states that no unlock but the request's own can have emptied the locks since.
+	isExclusive bool
+}
+
+func (confirmed *confirmedLocks) hasOwnerLocked(owner lockOwner) bool {
+	return slices.ContainsFunc(confirmed.locks, func(lock *pb.Lock) bool { return getLockOwner(lock) == owner })
+}
+
+func (confirmed *confirmedLocks) hasConflict(requested *pb.Lock) bool {
+	confirmed.mutex.Lock()
+	defer confirmed.mutex.Unlock()
+	return len(state.ListConflictingLocks(confirmed.locks, requested)) > 0
+}
+
+// beginRequest returns the condition for a lock mutation. An unlock counts from now on, whatever its outcome.
+func (confirmed *confirmedLocks) beginRequest(lock *pb.Lock) lockCondition {
+	confirmed.mutex.Lock()
+	defer confirmed.mutex.Unlock()
+	condition := lockCondition{isRequired: len(confirmed.locks) > 0, isExclusive: true}
+	if lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
+		if confirmed.locks = state.ReplaceLocks(confirmed.locks, lock); len(confirmed.locks) == 0 {
+			confirmed.generation++
+		}
+	}
+	return condition
+}
+
+// endRequest forgets the dependents of owners without locks.
+func (confirmed *confirmedLocks) endRequest() {
+	confirmed.mutex.Lock()
+	defer confirmed.mutex.Unlock()
+	maps.DeleteFunc(confirmed.dependents, func(dependent lockDependent, _ struct{}) bool {
+		return dependent.handle.isReleased.Load() || !confirmed.hasOwnerLocked(dependent.owner)
+	})
+}
+
+// addLock records a granted lock. inode is the file at the grant or later.
+func (confirmed *confirmedLocks) addLock(lock *pb.Lock, handle *Handle, inode *pb.Inode) {
+	confirmed.mutex.Lock()
+	defer confirmed.mutex.Unlock()
+	confirmed.locks, confirmed.version = state.ReplaceLocks(confirmed.locks, lock.CloneVT()), inode.Version
+	confirmed.addDependentLocked(getLockOwner(lock), handle)
+	if !state.HasLock(inode, handle.volume.session.GetMountID()) {
+		handle.volume.failDependentsLocked(handle.state)
+	}
+}
+
+func (confirmed *confirmedLocks) addDependentLocked(owner lockOwner, handle *Handle) {
+	if confirmed.dependents == nil {
+		confirmed.dependents, confirmed.lostOwners = map[lockDependent]struct{}{}, map[uint64]*lockLoss{}
+	}
+	confirmed.dependents[lockDependent{owner, handle}] = struct{}{}
+}
+
+// failDependentsLocked reports the loss of all confirmed locks on file to the handles that rely on them.
+func (volume *Volume) failDependentsLocked(file *inodeState) {
+	confirmed := &file.getLockTable().confirmed
+	confirmed.lossCount++
+	loss := &lockLoss{confirmed.lossCount, confirmed.locks}
+	for dependent := range confirmed.dependents {
+		dependent.handle.lockLoss.CompareAndSwap(nil, loss)
+	}
+	for _, lock := range confirmed.locks {
+		if !lock.IsFlock {
+			confirmed.lostOwners[lock.Owner] = loss
+		}
+	}
+	if len(confirmed.dependents) > 0 {
+		volume.logger.Error("lost the locks on a file, because its owner fenced this mount", "path", volume.session.FormatPath(file.id))
+	}
+	clear(confirmed.dependents)
+	confirmed.locks = nil
+	confirmed.generation++
+}
+
+// reportLockLoss handles the failure of condition, unless an unlock may have caused that.
+func (volume *Volume) reportLockLoss(file *inodeState, condition lockCondition) {
+	confirmed := &file.getLockTable().confirmed
+	confirmed.mutex.Lock()
+	defer confirmed.mutex.Unlock()
+	if condition.isExclusive || confirmed.generation == condition.generation {
+		volume.failDependentsLocked(file)
+	}
+}
+
+// getLockCondition returns the condition for a change of the file's bytes.
+func (file *inodeState) getLockCondition() (condition lockCondition) {
+	if table := file.locks.Load(); table != nil {
+		table.confirmed.mutex.Lock()
+		defer table.confirmed.mutex.Unlock()
+		condition = lockCondition{isRequired: len(table.confirmed.locks) > 0, generation: table.confirmed.generation}
+	}
+	return condition
+}
+
+func (file *inodeState) getLockLossCount() uint64 {
+	table := file.locks.Load()
+	if table == nil {
+		return 0
+	}
+	table.confirmed.mutex.Lock()
+	defer table.confirmed.mutex.Unlock()
+	return table.confirmed.lossCount
+}
+
+// sendUnderLocks sends an update of file that takes effect only if this mount's locks on it are intact.
+// It fails with errLockLost once getLockLossCount exceeds lossCount.
+func (volume *Volume) sendUnderLocks(ctx context.Context, file *inodeState, mutation *pb.Mutation, lossCount uint64) (*pb.Reply, error) {
+	for {
+		condition := file.getLockCondition()
+		if file.getLockLossCount() != lossCount {
+			return nil, errLockLost
+		}
+		mutation = mutation.CloneVT()
+		mutation.GetUpdate().RequireLock = condition.isRequired
+		reply, err := volume.sendMutation(ctx, mutation)
+		if !condition.isRequired || !errors.Is(err, session.ErrFenced) {
+			return reply, err
+		}
+		volume.reportLockLoss(file, condition)
+	}
+}
+
+// checkLocks fails if the handle relies on a lock that is lost. inode is a current state of the file.
+func (handle *Handle) checkLocks(inode *pb.Inode) error {
+	table := handle.state.locks.Load()
+	if table == nil {
+		return nil
+	}
+	confirmed := &table.confirmed
+	confirmed.mutex.Lock()
+	defer confirmed.mutex.Unlock()
+	// A lease does not cover locks, so an inode of the same version may predate them.
+	if len(confirmed.locks) > 0 && inode.Version > confirmed.version && !state.HasLock(inode, handle.volume.session.GetMountID()) {
+		handle.volume.failDependentsLocked(handle.state)
+	}
+	return handle.getLockFailure()
+}
+
+func (handle *Handle) getLockFailure() error {
+	if handle.lockLoss.Load() != nil {
+		return errLockLost
+	}
+	return nil
+}
+
+// isConvertingLostLock reports whether requested overlaps a lost lock of its owner. Granting it would tell the
+// application that it has held the range all along. SQLite would then leave a journal that undoes later commits.
+func (handle *Handle) isConvertingLostLock(requested *pb.Lock) bool {
+	if requested.Type == pb.LockType_LOCK_TYPE_UNLOCK {
+		return false
+	}
+	if !requested.IsFlock {
+		_ = handle.CheckLockOwner(requested.Owner) // It records the loss in the handle.
+	}
+	loss := handle.lockLoss.Load()
+	return loss != nil && slices.ContainsFunc(loss.locks, func(lost *pb.Lock) bool {
+		return state.HaveSameOwner(lost, requested) && lost.Start <= requested.End && requested.Start <= lost.End
+	})
+}
+
+// CheckLockOwner precedes an access through the handle by the process with the fcntl(2) owner ID owner,
+// whose locks cover all its descriptors of the file. It fails if the handle relies on a lost lock.
+func (handle *Handle) CheckLockOwner(owner uint64) error {
+	table := handle.state.locks.Load()
+	if table == nil {
+		return nil
+	}
+	confirmed := &table.confirmed
+	confirmed.mutex.Lock()
+	defer confirmed.mutex.Unlock()
+	if loss := confirmed.lostOwners[owner]; loss != nil && loss.number > handle.lockLossCount {
+		handle.lockLoss.CompareAndSwap(nil, loss)
+	} else if confirmed.hasOwnerLocked(lockOwner{id: owner}) {
+		confirmed.addDependentLocked(lockOwner{id: owner}, handle)
+	}
+	return handle.getLockFailure()
+}

@@ -1,0 +1,88 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name string, isWalk bool) (Entry, error) {
+	if err := validateName(Name{directory, name}); err != nil {
+		return Entry{}, err
+	}
+	var goneChild uint64
+	for mayGuess := true; ; mayGuess = false {
+		found, err := volume.findEntry(ctx, directory, session.Query{Name: name, Uncached: goneChild != 0, IsWalk: mayGuess})
+		child := found.Entry.GetChild()
+		if err == nil && child == 0 {
+			volume.observeLookup(ctx, directory, found, session.View{})
+		}
+		if err != nil || child == 0 {
+			return Entry{Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
+		}
+		view, attributes, err := volume.readAttributes(ctx, child, session.Query{
+			IsWalk: isWalk && fragment.IsDirectory(child), IsLocalOnly: found.IsPathOnly,
+		})
+		if found.IsPathOnly && (err != nil || !volume.hasLink(ctx, view, Name{directory, name})) {
+			continue
+		}
+		if errors.Is(err, syscall.ESTALE) && child != goneChild {
+			goneChild = child // It was removed or replaced after its entry was read.
+			continue
+		}
+		if err == nil {
+			volume.observeLookup(ctx, directory, found, view)
+			volume.refreshListedFiles(view)
+		}
+		return Entry{Attributes: attributes, Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
+	}
+}
+
+// findEntry returns the entry of query.Name, which may be a buffered create.
+func (volume *Volume) findEntry(ctx context.Context, directory uint64, query session.Query) (session.View, error) {
+	name := Name{directory, query.Name}
+	// A committed create enters the session's cache before it leaves the writer, so this order cannot miss it.
+	if writer := volume.states.findState(name.Directory).directoryWriter.Load(); writer != nil {
+		if view, isBuffered := writer.peekEntry(name.Name); isBuffered {
+			return view, nil
+		}
+		if err := writer.commitCreate(name.Name); err != nil {
+			return session.View{}, err
+		}
+	}
+	return volume.readView(ctx, directory, query)
+}
+
+// ListDirectory returns a snapshot of directory.
+func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (Listing, error) {
+	view, err := volume.readListing(ctx, directory, session.Query{})
+	if err != nil {
+		return Listing{}, err
+	}
+	if !fragment.IsSealed(directory) {
+		volume.changes.recordListing(directory, clock.Now())
+	}
+	volume.observeAccess(ctx, prefetch.KindListing, directory, view)
+	volume.recordRecentListing(directory, view.Entries)
+	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon, IsSealed: fragment.IsSealed(directory)}
+	if links := view.Inode.Links; len(links) > 0 {
+		listing.Parent = links[0].Directory
+	}
+	return listing, nil
+}
+
+func (volume *Volume) readListing(ctx context.Context, directory uint64, query session.Query) (session.View, error) {
+	if !fragment.IsDirectory(directory) {
+		return session.View{}, syscall.ENOTDIR
+	}
+	if err := volume.commitCreates(directory); err != nil {
+		return session.View{}, err
+	}
+	query.List = true
+	return volume.readView(ctx, directory, query)
+}

@@ -1,0 +1,151 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// getDataSite returns the site from which the rest of a fragment comes. The end of a file moves last.
+func getDataSite(view session.View) uint32 {
+	if fileSlices := view.Inode.GetSlices(); len(fileSlices) > 0 {
+		return fileSlices[len(fileSlices)-1].Extent.GetSite()
+	}
+	return view.OwnerSite
+}
+
+// observeAccess tells the prefetcher of a call that has used view, of a fragment or of a name in directory.
+func (volume *Volume) observeAccess(ctx context.Context, kind prefetch.Kind, directory uint64, view session.View) {
+	volume.prefetcher.Observe(prefetch.Access{
+		Kind: kind, Thread: prefetch.GetThread(ctx), Directory: directory, Inode: view.Inode, Site: getDataSite(view),
+		MissedAt: view.MissedAt, MissedSite: view.OwnerSite,
+	})
+}
+
+// observeLookup takes the views of the name and of its child. The second is zero if there is none.
+func (volume *Volume) observeLookup(ctx context.Context, directory uint64, found, child session.View) {
+	if found.MissedAt != 0 {
+		_, found.OwnerSite = volume.session.GetRetained(directory)
+	}
+	if found.Inode = nil; found.MissedAt != 0 || child.Inode == nil {
+		volume.observeAccess(ctx, prefetch.KindLookup, directory, found)
+	}
+	if child.Inode != nil {
+		volume.observeAccess(ctx, prefetch.KindLookup, directory, child)
+	}
+}
+
+// prefetchSource implements prefetch.Source.
+type prefetchSource struct{ volume *Volume }
+
+func (source prefetchSource) GetCached(id uint64) prefetch.Cached {
+	isDirectory := fragment.IsDirectory(id)
+	view, hasData := source.volume.peekView(id, session.Query{List: isDirectory, Content: !isDirectory})
+	if view.Inode == nil {
+		return prefetch.Cached{}
+	}
+	return prefetch.Cached{Inode: view.Inode, Site: getDataSite(view), HasData: hasData, Entries: view.Entries}
+}
+
+func (source prefetchSource) GetParent(directory uint64) uint64 {
+	inode, _ := source.volume.session.GetRetained(directory)
+	if inode == nil && fragment.IsSealed(directory) {
+		view, _ := source.volume.peekView(directory, session.Query{})
+		inode = view.Inode
+	}
+	if len(inode.GetLinks()) == 0 {
+		return 0
+	}
+	return inode.Links[0].Directory
+}
+
+func (source prefetchSource) GetCachedChild(directory uint64, name string) uint64 {
+	if directory == 0 || name == "" {
+		return 0
+	}
+	view, _ := source.volume.peekView(directory, session.Query{Name: name})
+	return view.Entry.GetChild()
+}
+
+func (source prefetchSource) GetLink(site uint32) *pb.LinkEstimate {
+	return source.volume.session.GetLink(site)
+}
+
+func (source prefetchSource) GetProcess(thread uint32) (process, parent uint32) {
+	if getProcess := source.volume.config.GetProcess; getProcess != nil && thread != 0 {
+		return getProcess(thread)
+	}
+	return 0, 0
+}
+
+// LoadFragments loads the manifest for a sealed node.
+func (source prefetchSource) LoadFragments(ctx context.Context, load *pb.Load, class pb.Class) int64 {
+	var roots []uint64
+	load.Fragments = slices.DeleteFunc(load.Fragments, func(id uint64) bool {
+		if fragment.IsSealed(id) && !slices.Contains(roots, fragment.GetSealedRoot(id)) {
+			roots = append(roots, fragment.GetSealedRoot(id))
+		}
+		return fragment.IsSealed(id)
+	})
+	load.Fragments = append(load.Fragments, roots...)
+	wanBytes, _ := source.volume.session.Load(ctx, load, class)
+	var group sync.WaitGroup
+	for _, root := range roots {
+		if _, isCached := source.volume.session.Peek(root, session.Query{}); isCached {
+			group.Go(func() { _, _ = source.volume.loadTree(ctx, root) })
+		}
+	}
+	group.Wait()
+	return int64(wanBytes)
+}
+
+// LoadRanges lets the bytes reach the site before it reads them into the mount, so that an application
+// which needs them meanwhile raises their priority instead of waiting for this call.
+func (source prefetchSource) LoadRanges(ctx context.Context, file *pb.Inode, ranges []prefetch.Range, class pb.Class, isForMount bool) int64 {
+	var wanBytes atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(maxBackgroundConcurrency)
+	for _, slice := range mergeSlices(file.Slices, ranges) {
+		group.Go(func() error {
+			claim := &pb.ExtentClaim{Extent: slice.Extent, File: file.Id}
+			byteCount, err := source.volume.config.Connection.GetExtentClient().Warm(ctx, claim, slice.ExtentOffset, slice.Length, class)
+			if wanBytes.Add(byteCount); err == nil && isForMount {
+				source.volume.blocks.Load(slice)
+			}
+			return err
+		})
+	}
+	_ = group.Wait()
+	return wanBytes.Load()
+}
+
+// mergeSlices returns ranges of extents that cover the ranges of a file. A file that was written with seeks has
+// many short slices of few extents, and those that are less than a block apart there become one.
+func mergeSlices(fileSlices []*pb.Slice, ranges []prefetch.Range) (merged []*pb.Slice) {
+	byExtent := map[fragment.ExtentID]*pb.Slice{}
+	for _, part := range ranges {
+		for _, slice := range fragment.ClipSlices(fileSlices, part.Start, part.End) {
+			start, end, last := slice.ExtentOffset, slice.ExtentOffset+slice.Length, byExtent[fragment.GetExtentID(slice.Extent)]
+			if last != nil && start < last.ExtentOffset+last.Length+fragment.MaxInlineLength && last.ExtentOffset < end+fragment.MaxInlineLength {
+				start, end = min(start, last.ExtentOffset), max(end, last.ExtentOffset+last.Length)
+				last.ExtentOffset, last.Length = start, end-start
+				continue
+			}
+			merged = append(merged, &pb.Slice{Extent: slice.Extent, ExtentOffset: start, Length: slice.Length})
+			byExtent[fragment.GetExtentID(slice.Extent)] = merged[len(merged)-1]
+		}
+	}
+	return merged
+}
+
+func (source prefetchSource) CallWorkingSet(ctx context.Context, directory uint64, request *pb.StoredWorkingSet) (*pb.StoredWorkingSet, error) {
+	return source.volume.session.CallWorkingSet(ctx, directory, request)
+}

@@ -1,0 +1,48 @@
+package volume
+
+import (
+	"context"
+	"errors"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+var errHasPrivileges = errors.New("the file has privileges that its change must clear")
+
+type setIDRightKey struct{}
+
+// WithSetIDRight returns a context whose writes keep the set-ID bits of a file exactly if hasRight, which is
+// CAP_FSETID. Without it, they do if the handle's caller is root. Under root squash they never do.
+func WithSetIDRight(ctx context.Context, hasRight bool) context.Context {
+	return context.WithValue(ctx, setIDRightKey{}, hasRight)
+}
+
+// getClearedPrivileges returns what a change of a file's content by caller removes, as on Linux.
+func (volume *Volume) getClearedPrivileges(ctx context.Context, caller *pb.Credentials) *pb.Privileges {
+	hasRight, isKnown := ctx.Value(setIDRightKey{}).(bool)
+	if !isKnown {
+		hasRight = caller.GetUid() == 0
+	}
+	return &pb.Privileges{SetId: !hasRight || volume.HasRootSquash(), Capabilities: true}
+}
+
+// changeFile is changeLeasedFile after the file's privileges are cleared. The inode that a change builds on
+// is leased, so it shows the privileges that any mount has set.
+func (handle *Handle) changeFile(ctx context.Context, change func(writer *fileWriter, base *pb.Inode) error) error {
+	for {
+		err := handle.changeLeasedFile(ctx, func(writer *fileWriter, base *pb.Inode) error {
+			if state.HasCapabilities(base) || state.GetSetIDBits(base.Mode) != 0 && handle.volume.getClearedPrivileges(ctx, handle.caller).SetId {
+				return errHasPrivileges
+			}
+			return change(writer, base)
+		})
+		if !errors.Is(err, errHasPrivileges) {
+			return err
+		}
+		clearing := &pb.SetAttributes{Cleared: handle.volume.getClearedPrivileges(ctx, handle.caller)}
+		if _, err := handle.volume.SetAttributes(ctx, handle.caller, handle.state.id, clearing); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package volume
+
+import (
+	"context"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+// AcquireReadLease asks for a lease on a file that was read without one, because mutations stream in.
+// It waits for the mutation in progress, so no Invalidator method may wait for it. The lease can be
+// recalled again before it returns.
+func (volume *Volume) AcquireReadLease(ctx context.Context, file uint64) error {
+	if err := volume.commitCreates(file); err != nil {
+		return err
+	}
+	_, err := volume.readView(ctx, file, session.Query{Content: true, Uncached: true, NeedsLease: true})
+	return err
+}
+
+// GetLeaseHorizon returns the time until which another mount's change of file is preceded by a call of
+// the Invalidator, or 0. It never waits for a request, and it keeps the lease renewed.
+func (volume *Volume) GetLeaseHorizon(file uint64) clock.Instant {
+	if fragment.IsSealed(file) {
+		return getSealedHorizon()
+	}
+	authority := file
+	if writer := volume.states.findState(file).fileWriter.Load(); writer != nil {
+		writer.mutex.Lock()
+		defer writer.mutex.Unlock()
+		authority, _ = writer.getAuthority()
+	}
+	view, _ := volume.session.PeekKept(authority, false)
+	return view.Horizon
+}

@@ -1,0 +1,165 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// changeNames locks names and calls change with their entries, whose child is 0 for a missing name.
+// It repeats that with uncached entries while the mutation of change meets a conflict.
+func (volume *Volume) changeNames(ctx context.Context, names []Name, change func(current []*pb.Entry, isRetry bool) error) error {
+	unlock, err := volume.names.lockNames(ctx, names...)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	for attempt := 0; ; attempt++ {
+		current := make([]*pb.Entry, len(names))
+		for index, name := range names {
+			if current[index], err = volume.readCommittedEntry(ctx, name, attempt > 0); err != nil {
+				return err
+			}
+		}
+		if err := change(current, attempt > 0); !errors.Is(err, session.ErrConflict) {
+			return err
+		}
+		for _, name := range names {
+			volume.session.Forget(name.Directory)
+		}
+		if err := waitBeforeRetry(ctx, attempt); err != nil {
+			return err
+		}
+	}
+}
+
+func (volume *Volume) readCommittedEntry(ctx context.Context, name Name, isUncached bool) (*pb.Entry, error) {
+	if err := volume.commitCreate(name); err != nil {
+		return nil, err
+	}
+	view, err := volume.session.Read(ctx, name.Directory, session.Query{Name: name.Name, Uncached: isUncached})
+	if view.Entry == nil {
+		return &pb.Entry{Name: []byte(name.Name)}, err
+	}
+	return view.Entry, err
+}
+
+// mutateRemoving sends a mutation that removes a link of child, which may be 0. A directory is kept
+// free of buffered creates meanwhile.
+func (volume *Volume) mutateRemoving(ctx context.Context, mutation *pb.Mutation, child uint64) error {
+	if fragment.IsDirectory(child) {
+		state := volume.states.retainState(child)
+		defer volume.states.releaseState(state)
+		writer := volume.getDirectoryWriter(state)
+		writer.operation.Lock()
+		defer writer.operation.Unlock()
+		if err := writer.releaseLease(); err != nil {
+			return err
+		}
+	}
+	_, err := volume.sendMutation(ctx, mutation)
+	if err == nil {
+		volume.countEntryChange(fragment.ListAffected(mutation)[0], mutation.GetRename().GetSource().GetChild())
+	}
+	return err
+}
+
+// Unlink removes a name that is not a directory.
+func (volume *Volume) Unlink(ctx context.Context, caller *pb.Credentials, directory uint64, name string) error {
+	return volume.removeName(ctx, caller, Name{directory, name}, false)
+}
+
+// RemoveDirectory removes an empty directory.
+func (volume *Volume) RemoveDirectory(ctx context.Context, caller *pb.Credentials, directory uint64, name string) error {
+	return volume.removeName(ctx, caller, Name{directory, name}, true)
+}
+
+func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, name Name, isDirectory bool) error {
+	return volume.changeNames(ctx, []Name{name}, func(current []*pb.Entry, _ bool) error {
+		child := current[0].Child
+		switch {
+		case child == 0:
+			return syscall.ENOENT
+		case isDirectory && !fragment.IsDirectory(child):
+			return syscall.ENOTDIR
+		case !isDirectory && fragment.IsDirectory(child):
+			return syscall.EISDIR
+		}
+		remove := &pb.Remove{Directory: name.Directory, Entry: current[0]}
+		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Remove{Remove: remove}}, child)
+	})
+}
+
+// Rename is renameat2. flags is 0, unix.RENAME_NOREPLACE or unix.RENAME_EXCHANGE.
+func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source, target Name, flags uint32) error {
+	if flags != 0 && flags != unix.RENAME_NOREPLACE && flags != unix.RENAME_EXCHANGE {
+		return syscall.EINVAL
+	}
+	return volume.changeNames(ctx, []Name{source, target}, func(current []*pb.Entry, isRetry bool) error {
+		rename := &pb.Rename{
+			SourceDirectory: source.Directory, Source: current[0], TargetDirectory: target.Directory, Target: current[1],
+			Exchange: flags == unix.RENAME_EXCHANGE, ReplacesAnyFile: flags == 0 && !fragment.IsDirectory(current[0].Child),
+		}
+		moved, replaced := rename.Source.Child, rename.Target.Child
+		switch {
+		case moved == 0, replaced == 0 && rename.Exchange:
+			return syscall.ENOENT
+		case moved == replaced && source != target && !isRetry:
+			return session.ErrConflict // The two reads may straddle another mount's rename of this file.
+		case replaced != 0 && flags == unix.RENAME_NOREPLACE:
+			return syscall.EEXIST
+		case moved == replaced:
+			return nil
+		case moved == target.Directory, rename.Exchange && replaced == source.Directory:
+			return syscall.EINVAL
+		case replaced == source.Directory:
+			return syscall.ENOTEMPTY
+		}
+		if fragment.ReparentsDirectory(rename) {
+			if err := volume.listAncestors(ctx, rename, isRetry); err != nil {
+				return err
+			}
+		}
+		if rename.Exchange {
+			replaced = 0
+		}
+		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Rename{Rename: rename}}, replaced)
+	})
+}
+
+// listAncestors sets the ancestor lists of rename, from which the owner detects a cycle. It extends
+// them in turns, so that it reads few directories above the common ancestor.
+func (volume *Volume) listAncestors(ctx context.Context, rename *pb.Rename, isUncached bool) error {
+	rename.SourceAncestors, rename.TargetAncestors = []uint64{rename.SourceDirectory}, []uint64{rename.TargetDirectory}
+	for own, other := &rename.SourceAncestors, &rename.TargetAncestors; ; own, other = other, own {
+		highest := (*own)[len(*own)-1]
+		if highest == fragment.RootID {
+			continue
+		}
+		view, err := volume.session.Read(ctx, highest, session.Query{Uncached: isUncached, IsExact: true})
+		switch {
+		case err != nil:
+			return err
+		case len(view.Inode.Links) == 0:
+			return syscall.ENOENT
+		case len(*own) == fragment.MaxAncestorCount:
+			return syscall.ENAMETOOLONG
+		}
+		parent := view.Inode.Links[0].Directory
+		if slices.Contains(*own, parent) {
+			return session.ErrConflict // The links were read at different times.
+		}
+		*own = append(*own, parent)
+		if index := slices.Index(*other, parent); index >= 0 {
+			*other = (*other)[:index+1]
+			return nil
+		}
+	}
+}

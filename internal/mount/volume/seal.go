@@ -1,0 +1,230 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/sealedtree"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// copyPollInterval is the pause between the checks of a seal that waits for its copies.
+const copyPollInterval = 200 * time.Millisecond
+
+// SealRequest describes a call of Seal.
+type SealRequest struct {
+	// Source is a directory.
+	Source Attributes
+	// Target is the name of Source or, with IsSnapshot, a free one.
+	Target     Name
+	IsSnapshot bool
+	CopySites  []uint32
+	// Wait returns only when each copy is durable and its path pinned.
+	Wait bool
+	// Report is Subtree.Report.
+	Report func(Progress)
+}
+
+// Seal makes an immutable tree with the content of request.Source, or adds copies to one. caller needs read
+// access to the source, and unless it takes a snapshot write access. Seal does not check the access to the target's directory.
+func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request SealRequest) error {
+	source, root := request.Source, request.Source.ID
+	options := sealedtree.SealOptions{
+		Caller: caller, Source: source.ID, Mode: source.Mode, UID: source.UID, GID: source.GID,
+		Directory: request.Target.Directory, Name: request.Target.Name, IsInPlace: !request.IsSnapshot,
+	}
+	for _, site := range request.CopySites {
+		if err := volume.validateSite(site); err != nil {
+			return err
+		}
+		options.CopySites |= 1 << site
+	}
+	cluster := &treeCluster{volume: volume, ctx: ctx, report: request.Report}
+	var err error
+	switch {
+	case !fragment.IsDirectory(source.ID):
+		return fmt.Errorf("only a directory can be sealed: %w", syscall.ENOTDIR)
+	case !request.IsSnapshot && fragment.IsSealedRoot(source.ID):
+		err = sealedtree.AddCopies(cluster, caller, root, options.CopySites)
+	case !request.IsSnapshot && source.IsSealed:
+		return fmt.Errorf("it is part of a sealed tree: %w", syscall.EROFS)
+	default:
+		err = volume.changeTreeName(ctx, request.Target, func(current uint64) (err error) {
+			if request.IsSnapshot && current != 0 {
+				return syscall.EEXIST
+			}
+			root, err = sealedtree.Seal(cluster, options)
+			return err
+		})
+	}
+	if err != nil || !request.Wait {
+		return err
+	}
+	if err := cluster.waitForCopies(root); err != nil {
+		return fmt.Errorf("the tree is sealed, and its copies continue when they can: %w", err)
+	}
+	return nil
+}
+
+// Unseal replaces the sealed tree at name by an ordinary one with the same content, which this site owns, or
+// with isRemoved by nothing. It does not check the access to the name's directory. report is Subtree.Report.
+func (volume *Volume) Unseal(ctx context.Context, caller *pb.Credentials, name Name, isRemoved bool, report func(Progress)) error {
+	if fragment.IsSealed(name.Directory) {
+		return fmt.Errorf("it is not the root of its sealed tree: %w", syscall.EROFS)
+	}
+	return volume.changeTreeName(ctx, name, func(root uint64) error {
+		cluster := &treeCluster{volume: volume, ctx: ctx, report: report}
+		switch {
+		case root == 0:
+			return syscall.ENOENT
+		case !fragment.IsSealed(root):
+			return fmt.Errorf("it is not sealed: %w", syscall.EINVAL)
+		case isRemoved:
+			return sealedtree.Remove(cluster, caller, name.Directory, name.Name, root)
+		}
+		return sealedtree.Unseal(cluster, caller, name.Directory, name.Name, root)
+	})
+}
+
+// changeTreeName locks name before anything is frozen, since a mutation that waits for a freeze may hold that lock.
+func (volume *Volume) changeTreeName(ctx context.Context, name Name, change func(current uint64) error) error {
+	unlock, err := volume.names.lockNames(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	current, err := volume.readCommittedEntry(ctx, name, false)
+	if err == nil {
+		err = volume.commitCreates(name.Directory)
+	}
+	if err != nil {
+		return err
+	}
+	return change(current.Child)
+}
+
+// treeCluster implements sealedtree.Cluster for one call.
+type treeCluster struct {
+	volume *Volume
+	ctx    context.Context
+	report func(Progress)
+
+	// mutex guards progress and the calls of report.
+	mutex    sync.Mutex
+	progress Progress
+}
+
+func (cluster *treeCluster) GetSite() uint32 { return cluster.volume.GetSite() }
+
+func (cluster *treeCluster) Call(message *pb.Message) (*pb.Reply, error) {
+	return cluster.volume.session.Call(cluster.ctx, message)
+}
+
+func (cluster *treeCluster) Mutate(mutation *pb.Mutation) (*pb.Reply, error) {
+	return cluster.volume.session.MutateWithRecall(cluster.ctx, mutation)
+}
+
+func (cluster *treeCluster) HoldDraft(draft uint64) (release func()) {
+	volume := cluster.volume
+	volume.drafts.Store(draft, nil)
+	return func() {
+		volume.drafts.Delete(draft)
+		// After a failure, the owner asks again.
+		_, _ = volume.sendCommit(draft, &pb.CommitWrite{Fence: firstFence, Release: true})
+	}
+}
+
+func (cluster *treeCluster) LoadTree(root uint64) (*sealedtree.Tree, error) {
+	return cluster.volume.loadTree(cluster.ctx, root)
+}
+
+func (cluster *treeCluster) NewExtent() *pb.Extent { return cluster.volume.newExtent() }
+
+func (cluster *treeCluster) PutExtent(claim *pb.ExtentClaim, data []byte) error {
+	_, err := cluster.volume.config.Connection.GetExtentClient().Put(cluster.ctx, claim, data)
+	return cluster.volume.convertExtentError(cluster.ctx, claim.File, err)
+}
+
+func (cluster *treeCluster) ReadSlice(slice *pb.Slice) ([]byte, error) {
+	data := make([]byte, slice.Length)
+	_, err := cluster.volume.blocks.Read(cluster.ctx, []*pb.Slice{slice}, data, slice.FileOffset, nil)
+	return data, cluster.volume.convertExtentError(cluster.ctx, slice.Extent.ClaimFile, err)
+}
+
+func (cluster *treeCluster) RunAll(count, limit int, function func(index int) error) error {
+	group, ctx := errgroup.WithContext(context.Background())
+	group.SetLimit(limit)
+	for index := 0; index < count && ctx.Err() == nil; index++ {
+		group.Go(func() error { return function(index) })
+	}
+	return group.Wait()
+}
+
+func (cluster *treeCluster) ReportProgress(nodeCount, byteCount uint64) {
+	cluster.updateProgress(func(progress *Progress) {
+		progress.DoneFragments, progress.DoneBytes = progress.DoneFragments+nodeCount, progress.DoneBytes+byteCount
+		progress.TotalFragments, progress.TotalBytes = progress.DoneFragments, progress.DoneBytes
+	})
+}
+
+func (cluster *treeCluster) updateProgress(update func(*Progress)) {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	if update(&cluster.progress); cluster.report != nil {
+		cluster.report(cluster.progress)
+	}
+}
+
+func (cluster *treeCluster) waitForCopies(root uint64) error {
+	for {
+		pendingBytes, err := sealedtree.AdvanceCopies(cluster, root)
+		if err != nil {
+			return err
+		}
+		cluster.updateProgress(func(progress *Progress) {
+			if progress.TotalFragments == 0 {
+				progress.TotalBytes = max(progress.TotalBytes, pendingBytes)
+			}
+			progress.DoneBytes = progress.TotalBytes - min(pendingBytes, progress.TotalBytes)
+		})
+		if pendingBytes == 0 {
+			return nil
+		}
+		if clock.SleepFor(cluster.ctx, copyPollInterval) != nil {
+			return session.NewInterruptError(cluster.ctx)
+		}
+	}
+}
+
+func (volume *Volume) isHoldingDraft(id uint64) bool {
+	_, isHeld := volume.drafts.Load(id)
+	return isHeld
+}
+
+// ListWritable implements session.Handler.
+func (handler sessionHandler) ListWritable() []uint64 {
+	var open []*inodeState
+	var closes sync.WaitGroup
+	for _, state := range handler.volume.states.listStates() {
+		if state.writableCount.Load() > 0 {
+			open = append(open, state)
+			closes.Go(func() { handler.WaitForCloses(state.id) })
+		}
+	}
+	closes.Wait()
+	var files []uint64
+	for _, state := range open {
+		if state.writableCount.Load() > 0 {
+			files = append(files, state.id)
+		}
+	}
+	return files
+}

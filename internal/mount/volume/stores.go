@@ -1,0 +1,73 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+var errLeaseChanged = errors.New("the write lease has changed since the read")
+
+// ApplyPatch writes the stores of a memory mapping, and leaves all other bytes and the size as they are.
+// If it fails, it has written nothing. A later loss of the stores is reported as by ReportLostStores.
+func (handle *Handle) ApplyPatch(ctx context.Context, patch filebuffer.Patch) error {
+	writer := handle.volume.getFileWriter(handle.state)
+	writer.operation.Lock()
+	defer writer.operation.Unlock()
+	// The whole range is rewritten under the lease, because a slice for each run of stored bytes would fragment the file.
+	content := make([]byte, len(patch.After))
+	for {
+		if err := writer.prepareChange(ctx, handle); err != nil {
+			return err
+		}
+		fence := writer.fence
+		current, err := handle.volume.readFile(ctx, handle.state.id, content, patch.Offset, nil, nil)
+		if err != nil {
+			return err
+		}
+		patch.Apply(content[:current.length], patch.Offset)
+		var isApplied bool
+		err = writer.changeBuffer(ctx, handle, func(*pb.Inode) error {
+			if !current.attributes.IsBuffered || writer.fence != fence {
+				return errLeaseChanged
+			}
+			if isApplied = true; current.length > 0 {
+				writer.writeLocked(content[:current.length], patch.Offset, clock.GetWallTime().UnixNano())
+				writer.hasStores = true
+			}
+			return nil
+		})
+		if isApplied { // A failed commit has kept the buffer, or reported its loss.
+			return nil
+		}
+		if !errors.Is(err, errLeaseChanged) {
+			return err
+		}
+	}
+}
+
+// ReportLostStores fails, for good, the writes, syncs and closes of each handle of the file that is open for
+// reading and writing. The kernel does not tell through which of them a page was mapped.
+func (handle *Handle) ReportLostStores(cause error) {
+	handle.volume.logger.Error("discarded stores into a shared mapping", "path", handle.volume.session.FormatPath(handle.state.id), "error", cause)
+	handle.volume.getFileWriter(handle.state).recordStoreLoss(cause)
+}
+
+func (writer *fileWriter) recordStoreLoss(cause error) {
+	if GetErrno(cause) == syscall.EHOSTUNREACH { // That errno promises a retry.
+		cause = fmt.Errorf("%w: %w", syscall.EIO, cause)
+	}
+	writer.state.storeLoss.Store(&cause)
+}
+
+func (handle *Handle) getStoreFailure() error {
+	if loss := handle.state.storeLoss.Load(); loss != handle.earlierStoreLoss && handle.flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		return *loss
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package volume
+
+import (
+	"context"
+	"syscall"
+	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+func TestPatchChangesOnlyStoredBytesWithinTheFile(t *testing.T) {
+	_, near, far := startTwoSites(t)
+	ctx, handle := t.Context(), far.createFile(fragment.RootID, "file", []byte("......"))
+	requireErrno(t, handle.Sync(ctx), 0)
+	near.replaceContent(handle.GetFile(), "abcd")
+	requireErrno(t, handle.ApplyPatch(ctx, filebuffer.Patch{Offset: 1, Before: []byte("....."), After: []byte("S.T.U")}), 0)
+	requireErrno(t, handle.ApplyPatch(ctx, filebuffer.Patch{Offset: 5, Before: []byte("."), After: []byte("V")}), 0)
+	near.requireContent(handle.GetFile(), []byte("aScT"))
+}
+
+func TestFencedStoresFailEachHandleThatMayHaveMadeThem(t *testing.T) {
+	cluster, near, far := startTwoSites(t)
+	ctx, carrier := t.Context(), far.createDirtyFile(cluster, "file", []byte("old"))
+	file := carrier.GetFile()
+	mapper, reader, writer := far.openFile(file, syscall.O_RDWR), far.openFile(file, syscall.O_RDONLY), far.openFile(file, syscall.O_WRONLY)
+	requireErrno(t, carrier.ApplyPatch(ctx, filebuffer.Patch{Before: []byte("old"), After: []byte("new")}), 0)
+	cluster.GetLink(1, 2).SetDown(true)
+	near.replaceContent(file, "other")
+	cluster.GetLink(1, 2).SetDown(false)
+	requireErrno(t, syncAfterHeal(t, cluster, carrier), syscall.EIO)
+	for range 2 {
+		requireErrno(t, mapper.Sync(ctx), syscall.EIO)
+		requireErrno(t, mapper.Flush(ctx, 0), syscall.EIO)
+	}
+	for _, handle := range []*Handle{reader, writer, far.openFile(file, syscall.O_RDWR)} {
+		requireErrno(t, handle.Sync(ctx), 0)
+	}
+	far.requireContent(file, []byte("other"))
+}
+
+func TestChangesOfContentClearPrivilegesThatAnotherMountHasSet(t *testing.T) {
+	_, near, far := startTwoSites(t)
+	ctx, user, handle := t.Context(), &pb.Credentials{Uid: 7}, far.createFile(fragment.RootID, "file", nil)
+	file := handle.GetFile()
+	requireErrno(t, handle.Sync(ctx), 0)
+	changes := map[string]func(context.Context) error{
+		"write":  func(ctx context.Context) error { return handle.Write(ctx, []byte("x"), 0) },
+		"extend": func(ctx context.Context) error { return handle.Extend(ctx, 100) },
+		"truncate": func(ctx context.Context) error {
+			_, err := far.SetAttributes(ctx, user, file, &pb.SetAttributes{Size: new(uint64)})
+			return err
+		},
+		"O_TRUNC": func(ctx context.Context) error {
+			_, _, err := far.Open(ctx, user, file, syscall.O_WRONLY|syscall.O_TRUNC)
+			return err
+		},
+	}
+	for name, change := range changes {
+		for _, test := range []struct {
+			ctx            context.Context
+			mode, expected uint32
+		}{{ctx, 0o6755, 0o755}, {ctx, 0o6745, 0o2745}, {WithSetIDRight(ctx, true), 0o6755, 0o6755}} {
+			_, err := near.SetAttributes(ctx, nil, file, &pb.SetAttributes{Mode: &test.mode})
+			requireErrno(t, err, 0)
+			requireErrno(t, near.SetXattr(ctx, nil, file, &pb.SetXattr{Name: []byte(state.CapabilityXattr), Value: []byte{1}}), 0)
+			requireErrno(t, change(test.ctx), 0)
+			if inode := near.inspectInode(file); inode.Mode&permissionMask != test.expected || len(inode.Xattrs) != 0 {
+				t.Errorf("%s changed the mode %o to %o and left %v, expected %o and no attribute", name, test.mode, inode.Mode&permissionMask, inode.Xattrs, test.expected)
+			}
+		}
+	}
+}

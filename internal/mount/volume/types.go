@@ -1,0 +1,88 @@
+package volume
+
+import (
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// Attributes is the state of an inode, with this mount's buffered writes applied.
+type Attributes struct {
+	// ID is the fragment ID. It is never reused, and the root is fragment.RootID.
+	ID uint64
+	// Mode includes the S_IFMT bits.
+	Mode, UID, GID, Rdev, LinkCount uint32
+	Size                            uint64
+	// AllocatedBytes is Size without the holes.
+	AllocatedBytes            uint64
+	AtimeNs, MtimeNs, CtimeNs int64
+	// DataVersion increases with each committed change of the bytes, the size or the entries.
+	DataVersion uint64
+	// IsBuffered reports that this mount holds the write lease, so the bytes may differ from
+	// those of DataVersion. Horizon is then 0.
+	IsBuffered bool
+	// Horizon is the end of the lease on the attributes and on the bytes of DataVersion. If it
+	// is 0, they must not be cached.
+	Horizon clock.Instant
+	// BufferHorizon is, with IsBuffered, the end of the lease until which only this mount can change the file, or 0.
+	BufferHorizon clock.Instant
+	// IsPathOnly reports that the times and the link count of a directory may be outdated. Horizon is then 0.
+	IsPathOnly bool
+	// IsSealed reports that the inode is in a sealed tree. Its attributes and bytes never change, so they
+	// may be cached beyond Horizon.
+	IsSealed bool
+}
+
+// Entry is the result of a lookup or of the creation of a name.
+type Entry struct {
+	// Attributes is zero if the name does not exist.
+	Attributes Attributes
+	// Horizon is the end of the lease on the name, whether or not it exists. If it is 0, the
+	// result must not be cached.
+	Horizon clock.Instant
+	// IsSealed reports that the directory is sealed, so the name never changes. The name of a sealed root can.
+	IsSealed bool
+}
+
+// Listing is a snapshot of a directory.
+type Listing struct {
+	// Entries is sorted by name, has neither "." nor "..", and is immutable.
+	Entries []*pb.Entry
+	// Parent is the directory's parent, or the directory itself for the root and for a removed one.
+	Parent uint64
+	// Horizon is the end of the lease on Entries. If it is 0, they must not be cached.
+	Horizon clock.Instant
+	// IsSealed reports that Entries never changes. The Parent of a sealed root can.
+	IsSealed bool
+}
+
+// Statistics is the capacity of the mount's site.
+type Statistics struct {
+	CapacityBytes, AvailableBytes uint64
+}
+
+// Name is one name of a directory.
+type Name struct {
+	Directory uint64
+	Name      string
+}
+
+// Invalidator removes state from the caches below a Volume, such as the kernel's. Each method
+// returns once those caches can no longer serve that state. The methods are called concurrently,
+// and with no lock that a read needs.
+//
+// A Volume stops serving the state before it calls a method. A result with a horizon can therefore
+// be outdated only if its call began before the method's call did. The Invalidator must order
+// itself against such calls: it waits until their results are in its caches, or it keeps them out.
+type Invalidator interface {
+	// GetRecallWait is that of session.Handler.
+	GetRecallWait(id uint64) (wait func())
+	// InvalidateFragments removes the attributes, the bytes, the listing and all names, missing
+	// ones too, of each fragment. It runs for a recall, and must not wait for a mutation.
+	InvalidateFragments(fragments []uint64)
+	// InvalidateShard is InvalidateFragments for every fragment of a shard.
+	InvalidateShard(shard uint32)
+	// PrepareMutation runs on the goroutine of the call that mutates, or on a background goroutine
+	// for a commit, before the mutation is sent. It removes the attributes and listings of
+	// fragments, and names. The caller of a write or truncation removes the cached bytes itself.
+	PrepareMutation(fragments []uint64, names []Name)
+}

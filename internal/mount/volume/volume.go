@@ -1,0 +1,256 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/blockcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/extent"
+)
+
+// Defaults of Config.
+const (
+	DefaultMetadataCacheBytes = 512 << 20
+	DefaultBlockCacheBytes    = 256 << 20
+	DefaultDirtyBytes         = 256 << 20
+)
+
+const (
+	// maxBackgroundConcurrency bounds the concurrent requests of one sweep over many inodes.
+	maxBackgroundConcurrency = 64
+	minRetryDelay            = time.Millisecond
+	maxRetryDelay            = 200 * time.Millisecond
+)
+
+// Config configures a Volume. Only Connection is required.
+type Config struct {
+	// Connection may be shared by many volumes. The caller closes it after them.
+	Connection  *session.Connection
+	Invalidator Invalidator
+	// WaitForCloses returns once Release has returned for each handle of file that the application has closed.
+	WaitForCloses func(file uint64)
+	// ListReferenced returns those of orphans that the application refers to without a handle.
+	ListReferenced func(orphans []uint64) []uint64
+	// GetProcess returns the process of a thread of prefetch.WithThread and its parent, or zeros.
+	GetProcess func(thread uint32) (process, parent uint32)
+	// MetadataCacheBytes bounds the cached inodes, entries and inline content.
+	MetadataCacheBytes int
+	// BlockCacheBytes bounds the cached and read-ahead bytes of extents.
+	BlockCacheBytes int
+	// DirtyBytes is the amount of written, not yet stored data above which writes wait. Each open
+	// file can exceed it by one write and its inline content.
+	DirtyBytes int
+}
+
+// Volume is one mount's view of the file system. It is safe for concurrent use.
+type Volume struct {
+	config     Config
+	logger     *slog.Logger
+	session    *session.Session
+	blocks     *blockcache.Cache
+	prefetcher *prefetch.Prefetcher
+	// background is the context of commits and other work that no caller may abandon. Close ends it.
+	background     context.Context
+	stopBackground context.CancelFunc
+
+	states      stateTable
+	names       nameLocks
+	usage       usageCounter
+	creates     createHistory
+	changes     changeStreak
+	lostCreates lostCreates
+	// releases has the key of each write lease that is being released on request.
+	releases      sync.Map
+	trees         treeCache
+	recentListing atomic.Pointer[recentListing]
+	// drafts has the ID of each draft that a call is working on.
+	drafts sync.Map
+
+	dirtyBytes         atomic.Int64
+	lastExtentSequence atomic.Uint64
+	refresh            refreshSchedule
+}
+
+// New returns a Volume with a new mount ID. It sends nothing until its first use.
+func New(config Config) *Volume {
+	config.MetadataCacheBytes = cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes)
+	config.BlockCacheBytes = cmp.Or(config.BlockCacheBytes, DefaultBlockCacheBytes)
+	config.DirtyBytes = cmp.Or(config.DirtyBytes, DefaultDirtyBytes)
+	if config.Invalidator == nil {
+		config.Invalidator = nullInvalidator{}
+	}
+	volume := &Volume{config: config, logger: config.Connection.GetLogger()}
+	volume.background, volume.stopBackground = context.WithCancel(context.Background())
+	volume.usage.recentFiles = make([]atomic.Uint64, max(config.MetadataCacheBytes/cacheBytesPerRecentFile, 1))
+	volume.blocks = blockcache.New(volume.background, config.Connection.GetExtentClient(), config.BlockCacheBytes)
+	volume.session = config.Connection.NewSession(sessionHandler{config.Invalidator, volume}, config.MetadataCacheBytes)
+	volume.prefetcher = prefetch.New(prefetchSource{volume}, prefetch.Config{
+		Site: volume.GetSite(), MetadataCacheBytes: config.MetadataCacheBytes, BlockCacheBytes: config.BlockCacheBytes,
+	})
+	volume.session.Start()
+	return volume
+}
+
+// sessionHandler implements session.Handler.
+type sessionHandler struct {
+	Invalidator
+	volume *Volume
+}
+
+func (handler sessionHandler) RequestRelease(id, fence uint64) {
+	handler.volume.startRelease(id, fence)
+}
+
+func (handler sessionHandler) WaitForCloses(file uint64) {
+	if wait := handler.volume.config.WaitForCloses; wait != nil {
+		wait(file)
+	}
+}
+
+func (handler sessionHandler) RunMaintenance() {
+	handler.volume.reportUsage()
+	handler.volume.startRefresh()
+}
+
+type nullInvalidator struct{}
+
+func (nullInvalidator) InvalidateFragments([]uint64)     {}
+func (nullInvalidator) GetRecallWait(uint64) func()      { return nil }
+func (nullInvalidator) InvalidateShard(uint32)           {}
+func (nullInvalidator) PrepareMutation([]uint64, []Name) {}
+
+// Close commits all buffered writes, and releases all leases and locks. It gives up when ctx ends.
+// An error means that some writes may not be saved.
+func (volume *Volume) Close(ctx context.Context) error {
+	defer context.AfterFunc(ctx, volume.stopBackground)()
+	var group errgroup.Group
+	group.SetLimit(maxBackgroundConcurrency)
+	for _, state := range volume.states.listStates() {
+		group.Go(func() error {
+			var err error
+			if writer := state.fileWriter.Load(); writer != nil {
+				err = writer.runCommit(commitAndRelease)
+			}
+			if writer := state.directoryWriter.Load(); writer != nil {
+				err = writer.runRelease()
+			}
+			return cmp.Or(err, volume.releaseLocks(state, func(lockOwner, *Handle) bool { return true }))
+		})
+	}
+	err := group.Wait()
+	volume.stopBackground()
+	volume.prefetcher.Close()
+	volume.session.Close()
+	return err
+}
+
+// GetSite returns the number of the mount's site.
+func (volume *Volume) GetSite() uint32 { return volume.config.Connection.GetIdentity().Site }
+
+// GetMountID returns the random ID of the mount.
+func (volume *Volume) GetMountID() uint64 { return volume.session.GetMountID() }
+
+// GetConnection returns Config.Connection, which has the cluster file and the admin client.
+func (volume *Volume) GetConnection() *session.Connection { return volume.config.Connection }
+
+// GetStatistics returns the capacity of the mount's site.
+func (volume *Volume) GetStatistics(ctx context.Context) (Statistics, error) {
+	capacity, err := volume.config.Connection.GetAdminClient().GetCapacity(ctx, volume.GetSite())
+	if err != nil {
+		return Statistics{}, fmt.Errorf("query the site's capacity: %w: %w", err, syscall.EHOSTUNREACH)
+	}
+	return Statistics{CapacityBytes: capacity.GetTotalBytes(), AvailableBytes: capacity.GetAvailableBytes()}, nil
+}
+
+// CacheCounts has the hits and misses of a Volume's caches.
+type CacheCounts struct{ MetadataHits, MetadataMisses, BlockHits, BlockMisses uint64 }
+
+// GetCacheCounts returns the totals since New.
+func (volume *Volume) GetCacheCounts() (counts CacheCounts) {
+	counts.MetadataHits, counts.MetadataMisses = volume.session.GetCacheCounts()
+	counts.BlockHits, counts.BlockMisses = volume.blocks.GetCounts()
+	return counts
+}
+
+// GetErrno returns the errno that err wraps, 0 for nil, and EIO for any other error.
+func GetErrno(err error) syscall.Errno {
+	if err == nil {
+		return 0
+	}
+	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		return errno
+	}
+	return syscall.EIO
+}
+
+// convertExtentError adds the errno to an error of the extent client about file.
+func (volume *Volume) convertExtentError(ctx context.Context, file uint64, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return session.NewInterruptError(ctx)
+	case volume.background.Err() != nil:
+		return session.ErrClosed
+	case errors.Is(err, extent.ErrNoSpace):
+		return fmt.Errorf("%w: %w", syscall.ENOSPC, err)
+	case errors.Is(err, extent.ErrUnreachable):
+		_, ownerSite := volume.session.GetRetained(file)
+		volume.session.LogRefusal(file, ownerSite, err.Error())
+		return fmt.Errorf("%w: %w", syscall.EHOSTUNREACH, err)
+	default:
+		volume.logger.Error("extent request failed", "path", volume.session.FormatPath(file), "error", err)
+		return fmt.Errorf("%w: %w", syscall.EIO, err)
+	}
+}
+
+// sendMutation sends mutation after it has removed what that changes from the caches below.
+func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (*pb.Reply, error) {
+	if err := checkUnsealed(mutation); err != nil {
+		return nil, err
+	}
+	reply, err := volume.session.Mutate(ctx, mutation, func(affected []uint64) {
+		var names []Name
+		// The name of a buffered create has been visible since that create returned.
+		if mutation.GetCreate().GetFile() == 0 {
+			for _, id := range affected {
+				for _, name := range fragment.ListChangedNames(mutation, id) {
+					names = append(names, Name{id, name})
+				}
+			}
+		}
+		volume.config.Invalidator.PrepareMutation(affected, names)
+	})
+	if err == nil {
+		volume.observeMutation(mutation, reply)
+	}
+	return reply, err
+}
+
+func newUpdate(caller *pb.Credentials, operation *pb.Operation) *pb.Mutation {
+	return &pb.Mutation{Credentials: caller, Kind: &pb.Mutation_Update{Update: operation}}
+}
+
+// waitBeforeRetry sleeps for a random time that grows with attempt, which starts at 0.
+func waitBeforeRetry(ctx context.Context, attempt int) error {
+	limit := min(minRetryDelay<<min(attempt, 16), maxRetryDelay)
+	if clock.SleepFor(ctx, limit/2+rand.N(limit/2)) != nil {
+		return session.NewInterruptError(ctx)
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package volume
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// acquisitionGrace is how long a release request waits for the reply to an acquisition, which it
+	// may have overtaken. It cannot wait longer: the acquisition may be waiting for that release.
+	acquisitionGrace = time.Second
+	// commitRetryDelay separates the background attempts of a refused commit or release.
+	commitRetryDelay = time.Second
+)
+
+// writeLease is the part that the writers of files and of directories share.
+type writeLease struct {
+	volume *Volume
+	state  *inodeState
+	// onTimer runs, with operation held, when timer fires while the lease is held.
+	onTimer func()
+
+	// operation serialises everything that acquires, uses or ends the lease, except reads.
+	operation sync.Mutex
+	timer     *time.Timer
+
+	// mutex is never held during a request.
+	mutex sync.Mutex
+	// fence is the lease that this mount believes it holds, or 0. It changes under both locks.
+	// While it is not 0, the lease has a reference on state.
+	fence uint64
+	// revokedFence is the highest lease that was released on request without having been adopted.
+	revokedFence uint64
+	// acquisition is not nil while an AcquireWrite is in flight, and is closed after its adoption.
+	acquisition chan struct{}
+}
+
+// isWriterOf reports whether inode names this mount as its writer with fence.
+func (volume *Volume) isWriterOf(inode *pb.Inode, fence uint64) bool {
+	return inode.GetWriter().GetMount() == volume.session.GetMountID() && inode.Writer.Fence == fence
+}
+
+// acquireLease returns the new lease, or nil if it has already ended again. lockLossCount is that of
+// sendUnderLocks. The caller holds operation.
+func (lease *writeLease) acquireLease(ctx context.Context, caller *pb.Credentials, acquire *pb.AcquireWrite, lockLossCount uint64) (*pb.Writer, error) {
+	volume, id := lease.volume, lease.state.id
+	lease.mutex.Lock()
+	lease.acquisition = make(chan struct{})
+	lease.mutex.Unlock()
+
+	mutation := newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_AcquireWrite{AcquireWrite: acquire}})
+	reply, err := volume.sendUnderLocks(ctx, lease.state, mutation, lockLossCount)
+	view := session.View{Inode: session.FindGrant(reply, id).GetInode()}
+	if err == nil && view.Inode == nil {
+		view, err = volume.session.Read(ctx, id, session.Query{IsExact: true})
+	}
+
+	lease.mutex.Lock()
+	defer lease.mutex.Unlock()
+	close(lease.acquisition)
+	lease.acquisition = nil
+	if granted := view.Inode.GetWriter(); granted.GetMount() == volume.session.GetMountID() && lease.adoptLocked(granted.Fence) {
+		return granted, nil
+	}
+	return nil, err
+}
+
+// adoptLocked starts to use the lease with fence, unless that has been revoked.
+func (lease *writeLease) adoptLocked(fence uint64) bool {
+	if lease.fence != 0 || fence <= lease.revokedFence {
+		return false
+	}
+	lease.fence = fence
+	lease.volume.states.retainState(lease.state.id)
+	return true
+}
+
+func (lease *writeLease) endLocked() {
+	if lease.timer != nil {
+		lease.timer.Stop()
+	}
+	lease.fence = 0
+	lease.volume.states.releaseState(lease.state)
+}
+
+// setTimer replaces the time of the next onTimer. The caller holds operation.
+func (lease *writeLease) setTimer(delay time.Duration) {
+	if lease.timer != nil {
+		lease.timer.Reset(delay)
+		return
+	}
+	lease.timer = time.AfterFunc(delay, func() {
+		lease.operation.Lock()
+		defer lease.operation.Unlock()
+		if lease.fence != 0 && lease.volume.background.Err() == nil {
+			lease.onTimer()
+		}
+	})
+}
+
+// checkAdopted reports whether fence is in use. If it is not, it never will be.
+func (lease *writeLease) checkAdopted(fence uint64) bool {
+	lease.mutex.Lock()
+	defer lease.mutex.Unlock()
+	if acquisition := lease.acquisition; acquisition != nil {
+		lease.mutex.Unlock()
+		select {
+		case <-acquisition:
+		case <-time.After(acquisitionGrace):
+		}
+		lease.mutex.Lock()
+	}
+	if lease.fence != fence {
+		lease.revokedFence = max(lease.revokedFence, fence)
+	}
+	return lease.fence == fence
+}
+
+func newCommitMutation(id uint64, commit *pb.CommitWrite) *pb.Mutation {
+	return newUpdate(nil, &pb.Operation{Fragment: id, Kind: &pb.Operation_CommitWrite{CommitWrite: commit}})
+}
+
+func (volume *Volume) sendCommit(id uint64, commit *pb.CommitWrite) (*pb.Reply, error) {
+	return volume.sendMutation(volume.background, newCommitMutation(id, commit))
+}
+
+// startRelease answers an owner's request to release a write lease. The owner repeats the request
+// until it succeeds, so failures need no handling here.
+func (volume *Volume) startRelease(id, fence uint64) {
+	if volume.isHoldingDraft(id) {
+		return
+	}
+	key := [2]uint64{id, fence}
+	if _, isRunning := volume.releases.LoadOrStore(key, nil); isRunning {
+		return
+	}
+	go func() {
+		defer volume.releases.Delete(key)
+		state := volume.states.retainState(id)
+		defer volume.states.releaseState(state)
+		var lease *writeLease
+		var release func() error
+		if fragment.IsDirectory(id) {
+			volume.creates.recordRecall(id)
+			writer := volume.getDirectoryWriter(state)
+			lease, release = &writer.writeLease, writer.releaseLease
+		} else {
+			writer := volume.getFileWriter(state)
+			lease, release = &writer.writeLease, func() error { return writer.commitBuffer(commitAndRelease) }
+		}
+		if !lease.checkAdopted(fence) {
+			_, _ = volume.sendCommit(id, &pb.CommitWrite{Fence: fence, Release: true})
+			return
+		}
+		// The write that acquired the lease holds operation until its bytes are in the buffer.
+		lease.operation.Lock()
+		defer lease.operation.Unlock()
+		if lease.fence == fence {
+			_ = release()
+		}
+	}()
+}

@@ -1,0 +1,173 @@
+package writeback
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+)
+
+const (
+	// notificationPollInterval is the longest time for which a waiting write-back delays a notification.
+	notificationPollInterval = time.Millisecond
+	// retryInterval separates the attempts to apply a patch while the owner is unreachable.
+	retryInterval = time.Second
+)
+
+type queuedPatch struct {
+	filebuffer.Patch
+	handle Handle
+	// removed is closed when the patch has been applied or lost.
+	removed chan struct{}
+	// isLastAttempt states that a refusal loses the patch. mappedFile.mutex guards it.
+	isLastAttempt bool
+}
+
+// applyAttempt is one pass over a queue, up to the first refusal.
+type applyAttempt struct {
+	// refused is closed once err is set.
+	refused chan struct{}
+	err     error
+}
+
+// WritePages takes the write-back of data at offset. It returns when the stores are applied, refused or
+// lost, or as soon as a notification may be waiting for it.
+func (tracker *Tracker) WritePages(id uint64, handle Handle, data []byte, offset uint64) {
+	file := tracker.findFile(id)
+	patch, err := file.buildPatch(handle, data, offset)
+	if err != nil {
+		file.reportLoss(handle, err)
+		return
+	}
+	if len(patch.After) == 0 {
+		return
+	}
+	isOverLimit := tracker.queuedBytes.Add(int64(len(patch.After))) > int64(tracker.limits.QueuedBytes)
+	queued := &queuedPatch{Patch: patch, handle: handle, removed: make(chan struct{}), isLastAttempt: isOverLimit}
+	file.mutex.Lock()
+	file.queue = append(file.queue, queued)
+	attempt := file.startAttemptLocked()
+	file.mutex.Unlock()
+
+	ticker := time.NewTicker(notificationPollInterval)
+	defer ticker.Stop()
+	for isOverLimit || !tracker.kernel.HasPageNotification(id) {
+		select {
+		case <-queued.removed:
+			return
+		case <-attempt.refused:
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// WaitForStores returns once the queued stores of the file id are applied or lost. It fails if the
+// owner is unreachable. The kernel must hold no page lock for the caller.
+func (tracker *Tracker) WaitForStores(id uint64) error {
+	if tracker.queuedBytes.Load() == 0 {
+		return nil
+	}
+	if file := tracker.findFile(id); file != nil {
+		return file.waitForQueue()
+	}
+	return nil
+}
+
+func (file *mappedFile) waitForQueue() error {
+	file.mutex.Lock()
+	if len(file.queue) == 0 {
+		file.mutex.Unlock()
+		return nil
+	}
+	last, attempt := file.queue[len(file.queue)-1], file.startAttemptLocked()
+	file.mutex.Unlock()
+	select {
+	case <-last.removed:
+		return nil
+	case <-attempt.refused:
+		return attempt.err
+	}
+}
+
+// finishPatches returns once no queued patch uses handle.
+func (file *mappedFile) finishPatches(handle Handle) {
+	var hasPatches bool
+	file.mutex.Lock()
+	for _, patch := range file.queue {
+		if patch.handle == handle {
+			patch.isLastAttempt, hasPatches = true, true
+		}
+	}
+	file.mutex.Unlock()
+	if hasPatches {
+		_ = file.waitForQueue() // A refusal has reported the loss.
+	}
+}
+
+// startAttemptLocked returns the running attempt, or starts one.
+func (file *mappedFile) startAttemptLocked() *applyAttempt {
+	if file.attempt == nil {
+		file.attempt = &applyAttempt{refused: make(chan struct{})}
+		go file.applyQueue(file.attempt)
+	}
+	return file.attempt
+}
+
+func (file *mappedFile) applyQueue(attempt *applyAttempt) {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	defer func() { file.attempt = nil }()
+	for len(file.queue) > 0 {
+		patch := file.queue[0]
+		file.mutex.Unlock()
+		err := patch.handle.ApplyPatch(context.Background(), patch.Patch)
+		file.mutex.Lock()
+		if errors.Is(err, syscall.EHOSTUNREACH) {
+			file.handleRefusalLocked(err)
+			attempt.err = err
+			close(attempt.refused)
+			return
+		}
+		file.queue = file.queue[1:]
+		file.finishPatch(patch, err)
+	}
+	file.queue = nil
+}
+
+func (file *mappedFile) handleRefusalLocked(cause error) {
+	file.queue = slices.DeleteFunc(slices.Clone(file.queue), func(patch *queuedPatch) bool {
+		if patch.isLastAttempt {
+			file.finishPatch(patch, cause)
+		}
+		return patch.isLastAttempt
+	})
+	if file.retryTimer != nil {
+		file.retryTimer.Stop()
+	}
+	file.retryTimer = time.AfterFunc(retryInterval, func() { _ = file.waitForQueue() }) // A refusal sets the next timer.
+}
+
+func (file *mappedFile) finishPatch(patch *queuedPatch, err error) {
+	if err != nil {
+		file.reportLoss(patch.handle, err)
+	}
+	file.tracker.queuedBytes.Add(-int64(len(patch.After)))
+	close(patch.removed)
+}
+
+// reportLoss also drops the file's pages, which still show the lost stores.
+func (file *mappedFile) reportLoss(handle Handle, cause error) {
+	handle.ReportLostStores(cause)
+	if file.lossCount.Add(1) > 1 {
+		return
+	}
+	go func() {
+		for count := file.lossCount.Load(); count > 0; count = file.lossCount.Add(-count) {
+			_ = file.tracker.kernel.InvalidatePages(file.id, 0, 0) // It fails only if the kernel no longer has the file.
+		}
+	}()
+}

@@ -1,0 +1,75 @@
+package fragment
+
+import (
+	"sort"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// GetSliceEnd returns the file offset after slice.
+func GetSliceEnd(slice *pb.Slice) uint64 { return slice.FileOffset + uint64(slice.Length) }
+
+// ClipSlices returns the parts of sorted slices that lie in [start, end). It changes no slice.
+func ClipSlices(slices []*pb.Slice, start, end uint64) []*pb.Slice {
+	return appendClipped(nil, slices, start, end)
+}
+
+func appendClipped(result, slices []*pb.Slice, start, end uint64) []*pb.Slice {
+	if start >= end {
+		return result
+	}
+	first := sort.Search(len(slices), func(index int) bool { return GetSliceEnd(slices[index]) > start })
+	count := sort.Search(len(slices)-first, func(index int) bool { return slices[first+index].FileOffset >= end })
+	if count > 0 {
+		result = append(result, slices[first:first+count]...)
+		added := result[len(result)-count:]
+		added[0] = clipSlice(added[0], start, end)
+		added[count-1] = clipSlice(added[count-1], start, end)
+	}
+	return result
+}
+
+func clipSlice(slice *pb.Slice, start, end uint64) *pb.Slice {
+	from, to := max(slice.FileOffset, start), min(GetSliceEnd(slice), end)
+	if to-from == uint64(slice.Length) {
+		return slice
+	}
+	return &pb.Slice{FileOffset: from, Length: uint32(to - from), ExtentOffset: slice.ExtentOffset + uint32(from-slice.FileOffset), Extent: slice.Extent}
+}
+
+// OverlaySlices returns lower with the ranges of upper replaced. Both are sorted and have no overlaps.
+func OverlaySlices(lower, upper []*pb.Slice) []*pb.Slice {
+	return PatchSlices(lower, &pb.SlicePatch{RetainedSize: MaxFileSize, Slices: upper})
+}
+
+// PatchSlices returns the result of patch on base, which it does not change.
+func PatchSlices(base []*pb.Slice, patch *pb.SlicePatch) []*pb.Slice {
+	result := make([]*pb.Slice, 0, len(base)+2*len(patch.Slices))
+	var offset uint64
+	for _, slice := range patch.Slices {
+		result = append(appendClipped(result, base, offset, min(slice.FileOffset, patch.RetainedSize)), slice)
+		offset = GetSliceEnd(slice)
+	}
+	return appendClipped(result, base, offset, patch.RetainedSize)
+}
+
+// ExtentID identifies an extent as a map key.
+type ExtentID struct{ Mount, Sequence uint64 }
+
+// GetExtentID returns the ID of extent.
+func GetExtentID(extent *pb.Extent) ExtentID {
+	return ExtentID{extent.GetMount(), extent.GetSequence()}
+}
+
+// ListExtents returns the distinct extents of slices in order of first use.
+func ListExtents(slices []*pb.Slice) []*pb.Extent {
+	var extents []*pb.Extent
+	seen := make(map[ExtentID]bool, len(slices))
+	for _, slice := range slices {
+		if id := GetExtentID(slice.Extent); !seen[id] {
+			seen[id] = true
+			extents = append(extents, slice.Extent)
+		}
+	}
+	return extents
+}

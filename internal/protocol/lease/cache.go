@@ -1,0 +1,316 @@
+package lease
+
+import (
+	"bytes"
+	"container/list"
+	"maps"
+	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// Estimates of heap usage, for the bound of a Cache.
+const (
+	objectOverheadBytes = 700
+	entryOverheadBytes  = 150
+	sliceOverheadBytes  = 160
+)
+
+// Cache is what one holder knows about the fragments of one shard number. A grantor is identified
+// by its site: a mount has one grantor, a peer shard has one per other site.
+//
+// Methods that return a horizon return 0 unless the result is covered by a lease at now.
+type Cache struct {
+	objects  map[uint64]*object
+	sessions map[uint32]*heldSession
+	// lastRead is the time of the latest read. A grant counts as used then.
+	lastRead clock.Instant
+	// recency orders objects, most recently used first.
+	recency   list.List
+	usedBytes int
+	maxBytes  int
+	// pinnedTimes is nil until a grant has a directory with path pins.
+	pinnedTimes *simplelru.LRU[uint64, directoryTimes]
+}
+
+// object is the cached state of one fragment. content and entries belong to inode.DataVersion.
+type object struct {
+	inode     *pb.Inode
+	ownerSite uint32
+	// session and stamp are the lease. stamp is 0 without one.
+	session *heldSession
+	stamp   uint64
+	lastUse clock.Instant
+	// pin is nil unless the object is a path pin.
+	pin *pb.Grant
+	// path is nil unless the object is a part of a directory: its path, or missingName.
+	path        *pathState
+	missingName string
+
+	content    []byte
+	hasContent bool
+	// entries may hold missing names, unless hasAllEntries is set.
+	entries       map[string]*pb.Entry
+	hasAllEntries bool
+	entryBytes    int
+	// listing is the sorted form of entries, or nil if it has not been built.
+	listing []*pb.Entry
+
+	// mutationCount is the number of the holder's own unresolved mutations that keep this lease.
+	// While it is positive, only entries that are not in changingNames are usable.
+	mutationCount int
+	changingNames map[string]int
+
+	element   *list.Element
+	usedBytes int
+}
+
+// NewCache returns a cache that evicts the least recently used fragments above maxBytes.
+func NewCache(maxBytes int) *Cache {
+	return &Cache{objects: map[uint64]*object{}, sessions: map[uint32]*heldSession{}, maxBytes: maxBytes}
+}
+
+func (cache *Cache) getLeased(id uint64, now clock.Instant) (*object, clock.Instant) {
+	cache.lastRead = max(cache.lastRead, now)
+	cached := cache.objects[id]
+	if cached == nil || !cached.isLeased() {
+		return nil, 0
+	}
+	horizon := cached.session.horizons[cached.ownerSite]
+	if horizon <= now {
+		return nil, 0
+	}
+	cache.markUsed(cached)
+	return cached, horizon
+}
+
+func (cached *object) isLeased() bool { return cached.stamp != 0 && !cached.session.hasEnded }
+
+func (cache *Cache) getSettled(id uint64, now clock.Instant) (*object, clock.Instant) {
+	if cached, horizon := cache.getLeased(id, now); cached != nil && cached.mutationCount == 0 {
+		return cached, horizon
+	}
+	return nil, 0
+}
+
+// GetInode returns the inode of id and its owner site.
+func (cache *Cache) GetInode(id uint64, now clock.Instant) (inode *pb.Inode, ownerSite uint32, horizon clock.Instant) {
+	cached, horizon := cache.getSettled(id, now)
+	if cached == nil {
+		return nil, 0, 0
+	}
+	return cached.inode, cached.ownerSite, horizon
+}
+
+// GetEntry returns the entry of name in directory, or nil if the name does not exist.
+func (cache *Cache) GetEntry(directory uint64, name string, now clock.Instant) (*pb.Entry, clock.Instant) {
+	cached, horizon := cache.getLeased(directory, now)
+	if cached == nil || cached.changingNames[name] > 0 {
+		return nil, 0
+	}
+	entry, isKnown := cached.entries[name]
+	switch {
+	case !isKnown && !cached.hasAllEntries:
+		return nil, 0
+	case entry.GetChild() == 0:
+		return nil, horizon
+	}
+	return entry, horizon
+}
+
+// ListEntries returns all entries of directory, sorted by name. The slice is immutable.
+func (cache *Cache) ListEntries(directory uint64, now clock.Instant) ([]*pb.Entry, clock.Instant) {
+	cached, horizon := cache.getSettled(directory, now)
+	if cached == nil || !cached.hasAllEntries {
+		return nil, 0
+	}
+	return cached.getListing(), horizon
+}
+
+func (cached *object) getListing() []*pb.Entry {
+	if cached.listing == nil {
+		cached.listing = slices.SortedFunc(maps.Values(cached.entries), func(a, b *pb.Entry) int {
+			return bytes.Compare(a.Name, b.Name)
+		})
+	}
+	return cached.listing
+}
+
+// GetContent returns the inline content that file has at dataVersion. It needs no lease.
+func (cache *Cache) GetContent(file, dataVersion uint64) (content []byte, found bool) {
+	if cached := cache.objects[file]; cached != nil && cached.hasContent && cached.inode.DataVersion == dataVersion {
+		return cached.content, true
+	}
+	return nil, false
+}
+
+// SetContent records the inline content of file, if the cached inode has dataVersion.
+func (cache *Cache) SetContent(file, dataVersion uint64, content []byte) {
+	if cached := cache.objects[file]; cached != nil && cached.inode.DataVersion == dataVersion {
+		cached.content, cached.hasContent = content, true
+		cache.updateUsage(cached)
+	}
+}
+
+// GetRetained returns the last known inode of id and its owner site, or nil. Both may be outdated.
+func (cache *Cache) GetRetained(id uint64) (inode *pb.Inode, ownerSite uint32) {
+	if cached := cache.objects[id]; cached != nil {
+		return cached.inode, cached.ownerSite
+	}
+	return nil, 0
+}
+
+// GetKnownDataVersion returns the value for Read.known_data_version.
+func (cache *Cache) GetKnownDataVersion(id uint64) uint64 {
+	if cached := cache.objects[id]; cached != nil && cached.mutationCount == 0 && (cached.hasAllEntries || cached.hasContent) {
+		return cached.inode.DataVersion
+	}
+	return 0
+}
+
+// Complete adds to grant the entries or the content that read asks for and the grantor omitted
+// because of known_data_version. If it returns false, they are no longer cached: read again.
+func (cache *Cache) Complete(grant *pb.Grant, read *pb.Read) bool {
+	needsEntries := read.List && !grant.HasAllEntries
+	needsContent := read.Content && grant.InlineContent == nil && grant.Inode.InlineLength > 0
+	if !needsEntries && !needsContent {
+		return true
+	}
+	if cache.GetKnownDataVersion(grant.Inode.Id) != grant.Inode.DataVersion {
+		return false
+	}
+	cached := cache.objects[grant.Inode.Id]
+	if needsEntries {
+		grant.Entries, grant.HasAllEntries = cached.getListing(), true
+	} else {
+		grant.InlineContent = cached.content
+	}
+	return true
+}
+
+// Accept processes a reply of the grantor at grantorSite: its session, its renewal and its stamped
+// grants. It clears the stamp of each grant that it rejects. The holder must invalidate the caches
+// below it as the result says before it relies on a new horizon.
+func (cache *Cache) Accept(grantorSite uint32, reply *pb.Reply) Invalidation {
+	session, invalidation := cache.enterSession(grantorSite, reply.Session)
+	if session != nil && reply.Renewal != nil {
+		invalidation.Recalls = reply.Renewal.Recalls
+		cache.recallLeases(session, invalidation.Recalls)
+		session.applyRenewal(reply.Renewal)
+	}
+	for _, grant := range reply.Grants {
+		cache.recordPinnedTimes(grant)
+		if grant.Stamp != 0 && !grant.IsPatch && (session == nil || !cache.storeGrant(session, grant)) {
+			grant.Stamp = 0
+		}
+		if grant.PathStamp != 0 && session != nil {
+			cache.storeParts(session, grant)
+		}
+		if grant.PinStamp != 0 && session != nil {
+			cache.storePin(session, grantorSite, grant)
+		}
+	}
+	return invalidation
+}
+
+func (cache *Cache) storeGrant(session *heldSession, grant *pb.Grant) bool {
+	id := grant.Inode.Id
+	if session.isOvertaken(id, grant.Stamp) || grant.Inode.OmittedSliceCount > 0 {
+		return false
+	}
+	cached := cache.objects[id]
+	switch {
+	case cached == nil:
+		cached = &object{}
+		cached.element = cache.recency.PushFront(cached)
+		cache.objects[id] = cached
+	case cached.inode.Version > grant.Inode.Version:
+		return false
+	case cached.inode.DataVersion != grant.Inode.DataVersion || cached.mutationCount > 0:
+		cached.discardData()
+	}
+	if cached.session != session || cached.stamp < grant.Stamp {
+		cached.session, cached.stamp = session, grant.Stamp
+	}
+	cached.inode, cached.ownerSite = grant.Inode, grant.OwnerSite
+	cached.mergeData(grant)
+	cache.markUsed(cached)
+	cache.updateUsage(cached)
+	return true
+}
+
+func (cached *object) discardData() {
+	cached.content, cached.hasContent = nil, false
+	cached.entries, cached.hasAllEntries, cached.listing, cached.entryBytes = nil, false, nil, 0
+}
+
+func (cached *object) mergeData(grant *pb.Grant) {
+	if grant.InlineContent != nil {
+		cached.content, cached.hasContent = grant.InlineContent, true
+	}
+	if grant.HasAllEntries && !cached.hasAllEntries {
+		cached.discardData()
+	}
+	if cached.entries == nil && len(grant.Entries) > 0 {
+		cached.entries = make(map[string]*pb.Entry, len(grant.Entries))
+	}
+	for _, entry := range grant.Entries {
+		cached.setEntry(entry)
+	}
+	if grant.HasAllEntries {
+		cached.hasAllEntries, cached.listing = true, grant.Entries
+	}
+}
+
+func (cached *object) setEntry(entry *pb.Entry) {
+	previous, isKnown := cached.entries[string(entry.Name)]
+	if previous.GetChild() != entry.Child {
+		cached.listing = nil
+	}
+	if isKnown {
+		cached.entryBytes -= entryOverheadBytes + 2*len(entry.Name)
+	}
+	if entry.Child == 0 && cached.hasAllEntries {
+		delete(cached.entries, string(entry.Name))
+		return
+	}
+	cached.entries[string(entry.Name)] = entry
+	cached.entryBytes += entryOverheadBytes + 2*len(entry.Name)
+}
+
+// updateUsage accounts for the size of cached and evicts other objects. An evicted lease stays
+// registered at its grantor, which still sends its recall.
+func (cache *Cache) updateUsage(cached *object) {
+	if !cached.hasAllEntries && cached.entryBytes > cache.maxBytes/2 {
+		cached.discardData() // Missing names are unbounded.
+	}
+	size := objectOverheadBytes + len(cached.content) + cached.entryBytes + sliceOverheadBytes*len(cached.inode.Slices)
+	cache.usedBytes += size - cached.usedBytes
+	cached.usedBytes = size
+	cache.evictObjects(cache.maxBytes, cached)
+}
+
+// Forget discards the lease and the data of id, and of its parts.
+func (cache *Cache) Forget(id uint64) {
+	if fragment.HasParts(id) {
+		cache.deleteObject(fragment.GetPathKey(id))
+	}
+	cache.deleteObject(id)
+}
+
+func (cache *Cache) deleteObject(id uint64) {
+	cached := cache.objects[id]
+	if cached == nil {
+		return
+	}
+	cached.stamp = 0
+	if cached.mutationCount == 0 {
+		cache.usedBytes -= cached.usedBytes
+		cache.recency.Remove(cached.element)
+		delete(cache.objects, id)
+	}
+}

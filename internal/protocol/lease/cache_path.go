@@ -1,0 +1,98 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// maxGuessedListing is the longest listing without a lease whose entries are kept as guesses.
+const maxGuessedListing = 8192
+
+// pathState belongs to the object of a directory's path key, whose entries are guesses. The objects of
+// the directory's missing names point to it too, and are unusable once that object is deleted.
+type pathState struct {
+	inode       *pb.Inode
+	nextRefresh clock.Instant
+}
+
+// storeParts stores the leases of grant on the path and on a missing name.
+func (cache *Cache) storeParts(session *heldSession, grant *pb.Grant) {
+	directory := grant.Inode.Id
+	key := fragment.GetPathKey(directory)
+	guesses := &pb.Grant{Inode: &pb.Inode{Id: key, DataVersion: grant.Inode.DataVersion}, OwnerSite: grant.OwnerSite, Stamp: grant.PathStamp}
+	if grant.Stamp == 0 && len(grant.Entries) <= maxGuessedListing {
+		guesses.Entries = grant.Entries
+	}
+	// A change of data_version discards the guesses. That is right only if grant replaces them.
+	if previous := cache.objects[key]; previous != nil && !grant.HasAllEntries {
+		guesses.Inode.DataVersion = previous.inode.DataVersion
+	}
+	if !cache.storeGrant(session, guesses) {
+		return
+	}
+	stored := cache.objects[key]
+	if stored.path == nil {
+		stored.path = new(pathState)
+	}
+	if stored.path.inode = grant.Inode; grant.NameStamp == 0 {
+		return
+	}
+	key = fragment.GetNameKey(directory, grant.MissingName)
+	if cache.storeGrant(session, &pb.Grant{Inode: &pb.Inode{Id: key}, OwnerSite: grant.OwnerSite, Stamp: grant.NameStamp}) {
+		cache.objects[key].path, cache.objects[key].missingName = stored.path, string(grant.MissingName)
+	}
+}
+
+// GetPath returns an inode of directory whose permissions and parent link a lease covers, and its owner site, or nil.
+func (cache *Cache) GetPath(directory uint64, now clock.Instant) (inode *pb.Inode, ownerSite uint32) {
+	if cached, _ := cache.getLeased(fragment.GetPathKey(directory), now); cached != nil {
+		return cached.path.inode, cached.ownerSite
+	}
+	return nil, 0
+}
+
+// IsMissing reports whether a lease on that name alone proves that directory lacks name.
+func (cache *Cache) IsMissing(directory uint64, name []byte, now clock.Instant) bool {
+	cached, _ := cache.getLeased(fragment.GetNameKey(directory, name), now)
+	parent := cache.objects[fragment.GetPathKey(directory)]
+	return cached != nil && parent != nil && cached.path == parent.path && cached.missingName == string(name)
+}
+
+// GuessEntry returns an entry with a child that directory has had for name, or nil. It may be outdated.
+func (cache *Cache) GuessEntry(directory uint64, name []byte) *pb.Entry {
+	for _, id := range []uint64{fragment.GetPathKey(directory), directory} {
+		if cached := cache.objects[id]; cached != nil {
+			if entry, isKnown := cached.entries[string(name)]; entry.GetChild() != 0 {
+				return entry
+			} else if isKnown {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// TakeRefresh returns true at most once in each interval for a directory that GetPath finds.
+func (cache *Cache) TakeRefresh(directory uint64, now clock.Instant, interval time.Duration) bool {
+	path := cache.objects[fragment.GetPathKey(directory)].path
+	if now < path.nextRefresh {
+		return false
+	}
+	path.nextRefresh = now.Add(interval)
+	return true
+}
+
+// ReleaseLeases discards the leases on keys, and returns the value for Mutation.released.
+func (cache *Cache) ReleaseLeases(keys []uint64) (released []*pb.LeaseStamp) {
+	for _, key := range keys {
+		if cached := cache.objects[key]; cached != nil && cached.isLeased() {
+			released = append(released, &pb.LeaseStamp{Fragment: key, Stamp: cached.stamp, Session: cached.session.number})
+			cached.session.rejectGrantsBelow(key, cached.stamp+1) // No recall will end a delayed grant.
+			cached.stamp = 0
+		}
+	}
+	return released
+}

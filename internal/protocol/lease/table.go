@@ -1,0 +1,208 @@
+package lease
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// sessionRetention is how long an expired session can still be renewed with its leases.
+const sessionRetention = 2 * time.Second
+
+// Holder is a mount of the grantor's site or, if Mount is 0, the peer shard at Site.
+type Holder struct {
+	Site  uint32
+	Mount uint64
+}
+
+// Compare orders holders.
+func (holder Holder) Compare(other Holder) int {
+	return cmp.Or(cmp.Compare(holder.Site, other.Site), cmp.Compare(holder.Mount, other.Mount))
+}
+
+// Session is the grantor's side of a session.
+type Session struct {
+	Holder Holder
+	Number uint64
+	// horizon is not before any horizon that the holder computes.
+	horizon clock.Instant
+	leases  map[uint64]grantedLease
+	// recalls are unacknowledged. unsent is the part that TakeUnsent has not returned yet.
+	recalls map[uint64]pendingRecall
+	unsent  []*pb.LeaseStamp
+}
+
+type grantedLease struct {
+	stamp     uint64
+	ownerSite uint32
+}
+
+type pendingRecall struct {
+	grantedLease
+	// deadline is the horizon that the session had when the recall was made.
+	deadline clock.Instant
+}
+
+// Table records the leases that one leader of one shard has granted.
+type Table struct {
+	sessions map[Holder]*Session
+	// holders lists, by fragment, the sessions that have a lease or an unacknowledged recall.
+	holders    map[uint64]map[*Session]struct{}
+	parts      partIndex
+	withUnsent []*Session
+	lastNumber uint64
+	lastStamp  uint64
+	leaseCount int
+	maxLeases  int
+}
+
+// GetFirstSession returns a session number above those of all earlier terms and below those of term.
+func GetFirstSession(term uint64) uint64 { return term << 32 }
+
+// NewTable returns the empty table of the leader of term. Above maxLeases it recalls old leases.
+func NewTable(term uint64, maxLeases int) *Table {
+	return &Table{
+		sessions: map[Holder]*Session{}, holders: map[uint64]map[*Session]struct{}{},
+		lastNumber: GetFirstSession(term), maxLeases: maxLeases,
+	}
+}
+
+// GetSession returns the session of holder, or nil.
+func (table *Table) GetSession(holder Holder) *Session { return table.sessions[holder] }
+
+// GetHorizon returns when the leases of holder end unless they are renewed, or 0 if it has no session.
+func (table *Table) GetHorizon(holder Holder) clock.Instant {
+	if session := table.sessions[holder]; session != nil {
+		return session.horizon
+	}
+	return 0
+}
+
+// OpenSession returns the session of holder, and creates it if there is none.
+func (table *Table) OpenSession(holder Holder, now clock.Instant) *Session {
+	session := table.sessions[holder]
+	if session == nil {
+		table.lastNumber++
+		session = &Session{
+			Holder: holder, Number: table.lastNumber, horizon: now,
+			leases: map[uint64]grantedLease{}, recalls: map[uint64]pendingRecall{},
+		}
+		table.sessions[holder] = session
+	}
+	return session
+}
+
+// CloseSession removes session with its leases, and returns the fragments whose recall this completes.
+func (table *Table) CloseSession(session *Session) []uint64 {
+	delete(table.sessions, session.Holder)
+	recalled := slices.Sorted(maps.Keys(session.recalls))
+	leased := session.leases
+	table.leaseCount -= len(leased)
+	session.leases, session.recalls, session.unsent = nil, nil, nil
+	for id := range leased {
+		table.unlinkHolder(id, session)
+	}
+	for _, id := range recalled {
+		table.unlinkHolder(id, session)
+	}
+	return recalled
+}
+
+// ListExpired returns the sessions that should be closed, in a deterministic order.
+func (table *Table) ListExpired(now clock.Instant) []*Session {
+	var expired []*Session
+	for _, session := range table.sessions {
+		if now > session.horizon.Add(sessionRetention) {
+			expired = append(expired, session)
+		}
+	}
+	slices.SortFunc(expired, compareSessions)
+	return expired
+}
+
+func compareSessions(a, b *Session) int { return cmp.Compare(a.Number, b.Number) }
+
+func (table *Table) unlinkHolder(id uint64, session *Session) {
+	_, isLeased := session.leases[id]
+	if _, isRecalled := session.recalls[id]; isLeased || isRecalled {
+		return
+	}
+	if delete(table.holders[id], session); len(table.holders[id]) == 0 {
+		delete(table.holders, id)
+		table.parts.deleteKey(id)
+	}
+}
+
+// HasRecalls reports whether the session has unacknowledged recalls.
+func (session *Session) HasRecalls() bool { return len(session.recalls) > 0 }
+
+// IsRecalled reports whether the session has an unacknowledged recall of id.
+func (session *Session) IsRecalled(id uint64) bool { return session.recalls[id].stamp != 0 }
+
+// GetStamp returns the stamp of the session's lease on id, or 0.
+func (session *Session) GetStamp(id uint64) uint64 { return session.leases[id].stamp }
+
+// Renew extends the session by Duration. No element of horizons may be longer.
+func (session *Session) Renew(now clock.Instant, sentAtNs int64, horizons []*pb.Horizon) *pb.Renewal {
+	session.horizon = now.Add(Duration + DriftMargin)
+	renewal := &pb.Renewal{SentAtNs: sentAtNs, Horizons: horizons}
+	for _, id := range slices.Sorted(maps.Keys(session.recalls)) {
+		renewal.Recalls = append(renewal.Recalls, &pb.LeaseStamp{Fragment: id, Stamp: session.recalls[id].stamp})
+	}
+	return renewal
+}
+
+// Grant gives session a lease on id, which ownerSite owns, and returns its stamp.
+func (table *Table) Grant(session *Session, id uint64, ownerSite uint32) uint64 {
+	if table.leaseCount >= table.maxLeases {
+		table.evictLeases()
+	}
+	if _, isLeased := session.leases[id]; !isLeased {
+		table.leaseCount++
+	}
+	if table.holders[id] == nil {
+		table.holders[id] = map[*Session]struct{}{}
+	}
+	table.holders[id][session] = struct{}{}
+	table.lastStamp++
+	session.leases[id] = grantedLease{table.lastStamp, ownerSite}
+	return table.lastStamp
+}
+
+// evictLeases recalls half of the leases of the session that has the most, the oldest first. Those on
+// directories are last, because the holder would lose a listing that may be too large to fetch again.
+func (table *Table) evictLeases() {
+	session := slices.MaxFunc(slices.Collect(maps.Values(table.sessions)), func(a, b *Session) int {
+		return cmp.Or(cmp.Compare(len(a.leases), len(b.leases)), compareSessions(a, b))
+	})
+	type candidate struct{ id, rank uint64 }
+	candidates := make([]candidate, 0, len(session.leases))
+	for id, granted := range session.leases {
+		rank := granted.stamp
+		if fragment.IsDirectory(id) {
+			rank += table.lastStamp
+		}
+		candidates = append(candidates, candidate{id, rank})
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	for _, evicted := range candidates[:(len(candidates)+1)/2] {
+		table.recallLease(session, evicted.id)
+	}
+}
+
+// GetCounts returns the number of sessions and of leases.
+func (table *Table) GetCounts() (sessionCount, leaseCount int) {
+	return len(table.sessions), table.leaseCount
+}
+
+// HasKeptLease reports whether kept names the lease that session, which may be nil, has on id.
+func (session *Session) HasKeptLease(id uint64, kept []*pb.LeaseStamp) bool {
+	return session != nil && slices.ContainsFunc(kept, func(named *pb.LeaseStamp) bool {
+		return named.Fragment == id && named.Session == session.Number && named.Stamp != 0 && named.Stamp == session.GetStamp(id)
+	})
+}

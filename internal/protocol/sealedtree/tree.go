@@ -1,0 +1,231 @@
+package sealedtree
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// maxManifestBytes bounds a manifest before its compression.
+	maxManifestBytes = 2 << 30
+	// decodedNodeBytes estimates the memory of a Node besides its encoding.
+	decodedNodeBytes = 600
+)
+
+// The constructors fail only for invalid options.
+var (
+	getEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+		return encoder
+	})
+	getDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxManifestBytes))
+		return decoder
+	})
+)
+
+// Tree is the manifest of a sealed tree. It is immutable and safe for concurrent use.
+type Tree struct {
+	// Root is the root's fragment when the tree was loaded. Its link and its copies may have changed since.
+	Root    *pb.Inode
+	encoded [][]byte
+	// decoded has the nodes that were used.
+	decoded   []atomic.Pointer[Node]
+	byteCount int
+}
+
+// Node is one file or directory in the form that readers need. It is immutable.
+type Node struct {
+	// Inode has the packed content as a slice.
+	Inode   *pb.Inode
+	Entries []*pb.Entry
+	Content []byte
+}
+
+// Load reads the manifest of root. readAll returns the concatenated bytes of extents.
+func Load(root *pb.Inode, readAll func(extents []*pb.Extent) ([]byte, error)) (*Tree, error) {
+	extents := root.Seal.GetManifestExtents()
+	if len(extents) == 0 {
+		return LoadInline(root)
+	}
+	compressed, err := readAll(extents)
+	if err != nil {
+		return nil, err
+	}
+	return decodeTree(root, compressed)
+}
+
+// LoadInline returns the part of the tree that the fragment root holds. With manifest extents, that is only the root's attributes.
+func LoadInline(root *pb.Inode) (*Tree, error) {
+	return decodeTree(root, root.Seal.GetInlineManifest())
+}
+
+func decodeTree(root *pb.Inode, compressed []byte) (*Tree, error) {
+	manifest := new(pb.Manifest)
+	encoded, err := getDecoder().DecodeAll(compressed, nil)
+	if err == nil {
+		err = manifest.UnmarshalVTUnsafe(encoded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode the manifest of %s: %w: %w", fragment.Format(root.Id), err, syscall.EIO)
+	}
+	nodeCount := len(manifest.Nodes)
+	return &Tree{Root: root, encoded: manifest.Nodes, decoded: make([]atomic.Pointer[Node], nodeCount), byteCount: len(encoded) + nodeCount*decodedNodeBytes}, nil
+}
+
+// GetByteCount estimates the memory of the tree when all its nodes have been used.
+func (tree *Tree) GetByteCount() int { return tree.byteCount }
+
+// GetNode returns the node id.
+func (tree *Tree) GetNode(id uint64) (*Node, error) {
+	index := fragment.GetSealedIndex(id)
+	if index < len(tree.decoded) {
+		if node := tree.decoded[index].Load(); node != nil && node.Inode.Id == id {
+			return node, nil
+		}
+	}
+	stored, err := tree.decodeNode(id)
+	if err != nil {
+		return nil, err
+	}
+	inode := stored.Inode
+	inode.InlineLength, inode.Epoch, inode.Version, inode.DataVersion = uint32(len(stored.Content)), 1, 1, 1
+	if packed := stored.PackedContent; packed != nil {
+		inode.Slices = fragment.OverlaySlices([]*pb.Slice{packed}, inode.Slices)
+	}
+	if index == 0 {
+		inode.Links = tree.Root.Links
+	}
+	node := &Node{Inode: inode, Entries: stored.Entries, Content: stored.Content}
+	tree.decoded[index].Store(node)
+	return node, nil
+}
+
+// FindEntry returns the entry of name, or nil.
+func (node *Node) FindEntry(name string) *pb.Entry {
+	if index, isFound := slices.BinarySearchFunc(node.Entries, []byte(name), func(entry *pb.Entry, name []byte) int {
+		return bytes.Compare(entry.Name, name)
+	}); isFound {
+		return node.Entries[index]
+	}
+	return nil
+}
+
+// decodeNode returns a new message, which is valid although any mount may have written the manifest.
+func (tree *Tree) decodeNode(id uint64) (*pb.SealedNode, error) {
+	index, stored := fragment.GetSealedIndex(id), new(pb.SealedNode)
+	if index >= len(tree.encoded) || stored.UnmarshalVT(tree.encoded[index]) != nil || !isValidNode(stored, id) {
+		return nil, fmt.Errorf("the manifest has no valid node %s: %w", fragment.Format(id), syscall.EIO)
+	}
+	inode := stored.Inode
+	if stored.Inode = copyAttributes(inode); tree.Root.Seal.GetIsSquashed() {
+		removePrivileges(stored.Inode, inode.Uid == 0, inode.Gid == 0)
+		stored.Inode.Rdev = 0
+	}
+	stored.Inode.Id, stored.Inode.Links = id, inode.Links
+	return stored, nil
+}
+
+func isValidNode(node *pb.SealedNode, id uint64) bool {
+	inode := node.Inode
+	if inode.GetId() != id || fragment.IsDirectory(id) != (inode.Mode&syscall.S_IFMT == syscall.S_IFDIR) || inode.Size > fragment.MaxFileSize ||
+		uint64(len(node.Content)) > inode.Size || !areValidSlices(inode.Slices, inode.Size) ||
+		node.PackedContent != nil && !areValidSlices([]*pb.Slice{node.PackedContent}, min(inode.Size, fragment.MaxInlineLength)) {
+		return false
+	}
+	var previousName []byte
+	for _, entry := range node.Entries {
+		child := entry.GetChild()
+		if fragment.GetSealedRoot(child) != fragment.GetSealedRoot(id) || fragment.IsDirectory(child) && child <= id ||
+			fragment.CheckName(id, string(entry.Name)) != 0 || bytes.Compare(previousName, entry.Name) >= 0 {
+			return false
+		}
+		previousName = entry.Name
+	}
+	return true
+}
+
+func areValidSlices(fileSlices []*pb.Slice, size uint64) bool {
+	var offset uint64
+	for _, slice := range fileSlices {
+		if extent := slice.GetExtent(); extent.GetClaimFile() == 0 || extent.Site > fragment.MaxSite || extent.Length > fragment.MaxExtentLength ||
+			slice.FileOffset < offset || slice.FileOffset > size || uint64(slice.ExtentOffset)+uint64(slice.Length) > uint64(extent.Length) {
+			return false
+		}
+		offset = fragment.GetSliceEnd(slice)
+	}
+	return offset <= size
+}
+
+// copyAttributes returns what a sealed tree keeps of source, besides its names. It shares the slices.
+func copyAttributes(source *pb.Inode) *pb.Inode {
+	return &pb.Inode{
+		Mode: source.Mode, Uid: source.Uid, Gid: source.Gid, Rdev: source.Rdev, Size: source.Size,
+		AtimeNs: source.AtimeNs, MtimeNs: source.MtimeNs, CtimeNs: source.CtimeNs,
+		EntryCount: source.EntryCount, SubdirectoryCount: source.SubdirectoryCount, Xattrs: source.Xattrs, Slices: source.Slices,
+	}
+}
+
+// removePrivileges removes a file's capabilities, and the selected set-ID bits.
+func removePrivileges(inode *pb.Inode, clearsSetUID, clearsSetGID bool) {
+	if inode.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+		return
+	}
+	if clearsSetUID {
+		inode.Mode &^= syscall.S_ISUID
+	}
+	if clearsSetGID {
+		inode.Mode &^= syscall.S_ISGID
+	}
+	inode.Xattrs = slices.DeleteFunc(slices.Clone(inode.Xattrs), func(xattr *pb.Xattr) bool { return string(xattr.GetName()) == state.CapabilityXattr })
+}
+
+// ListExtents returns the distinct extents of the files and of the manifest.
+func (tree *Tree) ListExtents() ([]*pb.Extent, error) {
+	var extents extentSet
+	extents.addExtents(tree.Root.Seal.GetManifestExtents()...)
+	for index := range tree.encoded {
+		if stored, err := tree.decodeNode(fragment.NewSealedID(tree.Root.Id, index, false)); err == nil {
+			extents.addNode(stored)
+		} else if _, err := tree.decodeNode(fragment.NewSealedID(tree.Root.Id, index, true)); err != nil {
+			return nil, err
+		}
+	}
+	return extents.extents, nil
+}
+
+// extentSet lists extents in the order of their first addition.
+type extentSet struct {
+	extents  []*pb.Extent
+	isListed map[fragment.ExtentID]bool
+}
+
+func (set *extentSet) addExtents(extents ...*pb.Extent) {
+	if set.isListed == nil {
+		set.isListed = map[fragment.ExtentID]bool{}
+	}
+	for _, extent := range extents {
+		if id := fragment.GetExtentID(extent); !set.isListed[id] {
+			set.isListed[id], set.extents = true, append(set.extents, extent)
+		}
+	}
+}
+
+func (set *extentSet) addNode(node *pb.SealedNode) {
+	if node.PackedContent != nil {
+		set.addExtents(node.PackedContent.Extent)
+	}
+	for _, slice := range node.Inode.Slices {
+		set.addExtents(slice.Extent)
+	}
+}

@@ -1,0 +1,195 @@
+package sealedtree
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	maxConcurrentCreates = 128
+	// ownerAccess lets a caller with root squash fill a directory, whatever its final mode is.
+	ownerAccess = 0o700
+	// firstFence is the write lease that a fragment is created with.
+	firstFence = 1
+)
+
+// Remove removes name in directory, which is the sealed tree root. The caller has checked that the user may change the name.
+func Remove(cluster Cluster, caller *pb.Credentials, directory uint64, name string, root uint64) error {
+	inode, err := InspectRoot(cluster, root)
+	if err != nil {
+		return err
+	}
+	if !state.MayUnseal(caller, inode) {
+		return errNotOwner
+	}
+	return publishDraft(cluster, caller, &pb.Publish{Directory: directory, Name: []byte(name), Replaced: root})
+}
+
+// restorer builds an ordinary tree with the content of a sealed one.
+type restorer struct {
+	cluster Cluster
+	caller  *pb.Credentials
+	tree    *Tree
+	// created has the new fragment of each node, by index.
+	created []uint64
+}
+
+// restoredName is one entry of the sealed tree.
+type restoredName struct {
+	directory uint64
+	entry     *pb.Entry
+	path      string
+}
+
+// Unseal is Remove that puts an ordinary tree with the same content, at the mount's site, in the place of root.
+func Unseal(cluster Cluster, caller *pb.Credentials, directory uint64, name string, root uint64) error {
+	tree, err := loadPermittedTree(cluster, caller, root)
+	if err != nil {
+		return err
+	}
+	top, err := tree.decodeNode(root)
+	if err != nil {
+		return err
+	}
+	draft, err := createDraft(cluster, caller, root, &pb.Inode{Mode: ownerAccess, Uid: top.Inode.Uid, Gid: top.Inode.Gid})
+	if err != nil {
+		return err
+	}
+	defer cluster.HoldDraft(draft)()
+	restore := &restorer{cluster: cluster, caller: caller, tree: tree, created: make([]uint64, len(tree.encoded))}
+	restore.created[0] = draft
+	if err := restore.fillDraft(top); err != nil {
+		return err
+	}
+	return publishDraft(cluster, caller, &pb.Publish{Directory: directory, Name: []byte(name), Replaced: root, Draft: draft})
+}
+
+func (restore *restorer) fillDraft(top *pb.SealedNode) error {
+	levels, links, err := restore.listNames(top)
+	if err != nil {
+		return err
+	}
+	for _, level := range levels {
+		if err := restore.visitNames(level, restore.createNode); err != nil {
+			return err
+		}
+	}
+	if err := restore.visitNames(links, restore.linkNode); err != nil {
+		return err
+	}
+	directories := slices.DeleteFunc(slices.Concat(levels...), func(name restoredName) bool { return !fragment.IsDirectory(name.entry.Child) })
+	if err := restore.visitNames(directories, func(name restoredName) error { return restore.finishDirectory(name.entry.Child, nil) }); err != nil {
+		return err
+	}
+	restore.cluster.ReportProgress(1, 0)
+	return restore.finishDirectory(top.Inode.Id, top.Inode.Xattrs)
+}
+
+// listNames returns the first name of each node by depth, and the other names.
+func (restore *restorer) listNames(top *pb.SealedNode) (levels [][]restoredName, links []restoredName, err error) {
+	isListed := map[uint64]bool{}
+	for next := listEntries(top, "."); len(next) > 0; {
+		var level, children []restoredName
+		for _, name := range next {
+			if isListed[name.entry.Child] {
+				links = append(links, name)
+				continue
+			}
+			node, err := restore.tree.decodeNode(name.entry.Child)
+			if err != nil {
+				return nil, nil, err
+			}
+			isListed[name.entry.Child], level, children = true, append(level, name), append(children, listEntries(node, name.path)...)
+		}
+		levels, next = append(levels, level), children
+	}
+	return levels, links, nil
+}
+
+func listEntries(directory *pb.SealedNode, directoryPath string) (names []restoredName) {
+	for _, entry := range directory.Entries {
+		names = append(names, restoredName{directory.Inode.Id, entry, path.Join(directoryPath, string(entry.Name))})
+	}
+	return names
+}
+
+func (restore *restorer) visitNames(names []restoredName, visit func(restoredName) error) error {
+	return restore.cluster.RunAll(len(names), maxConcurrentCreates, func(index int) error {
+		if err := visit(names[index]); err != nil {
+			return fmt.Errorf("%q: %w", names[index].path, err)
+		}
+		return nil
+	})
+}
+
+func (restore *restorer) getCreated(id uint64) uint64 {
+	return restore.created[fragment.GetSealedIndex(id)]
+}
+
+func (restore *restorer) createNode(name restoredName) error {
+	node, err := restore.tree.decodeNode(name.entry.Child)
+	if err == nil && node.PackedContent != nil {
+		node.Content, err = restore.cluster.ReadSlice(node.PackedContent)
+	}
+	if err != nil {
+		return err
+	}
+	template := copyAttributes(node.Inode)
+	template.Slices = nil
+	create := &pb.Create{
+		Directory: restore.getCreated(name.directory), Name: name.entry.Name, Mode: template.Mode, Rdev: template.Rdev,
+		Template: template, InlineContent: node.Content, AcquireWrite: len(node.Inode.Slices) > 0,
+	}
+	if fragment.IsDirectory(name.entry.Child) {
+		create.Mode |= ownerAccess
+	}
+	reply, err := restore.cluster.Mutate(&pb.Mutation{Credentials: restore.caller, Kind: &pb.Mutation_Create{Create: create}})
+	restore.created[fragment.GetSealedIndex(name.entry.Child)] = reply.GetCreated()
+	if err == nil && create.AcquireWrite {
+		// The owner adds the file's references, and copies the extents that its site lacks.
+		commit := &pb.CommitWrite{Fence: firstFence, Release: true, Change: &pb.ContentChange{Slices: node.Inode.Slices, Size: template.Size, MtimeNs: template.MtimeNs}}
+		err = restore.updateFragment(reply.Created, &pb.Operation{Kind: &pb.Operation_CommitWrite{CommitWrite: commit}})
+	}
+	restore.cluster.ReportProgress(1, template.Size)
+	return err
+}
+
+func (restore *restorer) updateFragment(id uint64, operation *pb.Operation) error {
+	operation.Fragment = id
+	_, err := restore.cluster.Mutate(&pb.Mutation{Credentials: restore.caller, Kind: &pb.Mutation_Update{Update: operation}})
+	return err
+}
+
+func (restore *restorer) linkNode(name restoredName) error {
+	if fragment.IsDirectory(name.entry.Child) {
+		return fmt.Errorf("the manifest has several names for this directory: %w", syscall.EIO)
+	}
+	entry := &pb.Entry{Name: name.entry.Name, Child: restore.getCreated(name.entry.Child), FileType: name.entry.FileType}
+	_, err := restore.cluster.Mutate(&pb.Mutation{Credentials: restore.caller, Kind: &pb.Mutation_Link{Link: &pb.Link{Directory: restore.getCreated(name.directory), Entry: entry}}})
+	return err
+}
+
+// finishDirectory adds xattrs to the new fragment of id, and restores the mode and the times, which filling it has changed.
+func (restore *restorer) finishDirectory(id uint64, xattrs []*pb.Xattr) error {
+	node, err := restore.tree.GetNode(id)
+	if err != nil {
+		return err
+	}
+	var operations []*pb.Operation
+	for _, xattr := range xattrs {
+		operations = append(operations, &pb.Operation{Kind: &pb.Operation_SetXattr{SetXattr: &pb.SetXattr{Name: xattr.GetName(), Value: xattr.GetValue()}}})
+	}
+	change := &pb.SetAttributes{Mode: new(node.Inode.Mode), AtimeNs: new(node.Inode.AtimeNs), MtimeNs: new(node.Inode.MtimeNs)}
+	for _, operation := range append(operations, &pb.Operation{Kind: &pb.Operation_SetAttributes{SetAttributes: change}}) {
+		if err := restore.updateFragment(restore.getCreated(id), operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}

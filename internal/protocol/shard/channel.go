@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/task"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// maxDeliveryBytes is the size at which a Deliver message takes no further transfer.
+	maxDeliveryBytes = 4 << 20
+	// freshContactAge is the oldest round trip after which a release may start.
+	freshContactAge = lease.RenewalInterval + 200*time.Millisecond
+)
+
+// channel is the state of the handoffs between this shard and one peer.
+type channel struct {
+	// unstaged and staged are queues. moveCount also counts the moves that a task has taken from them.
+	unstaged, staged []*move
+	moveCount        int
+	stagerCount      int
+	// isOutboxEmpty is true only if the outbox is known to be empty.
+	isOutboxEmpty bool
+	// batchLength counts the moves that are being recalled, released or delivered.
+	batchLength int
+	// outboundGrant is from the peer, and inboundGrant for it.
+	outboundGrant, inboundGrant windowGrant
+	// unpinnedCount counts the arrivals from the peer whose paths are being pinned. pinned is notified when it falls.
+	unpinnedCount int
+	pinned        task.Signal
+}
+
+// startChannel makes sure that a task releases the staged moves and empties the outbox.
+func (leader *Leader) startChannel(peer *peer) {
+	if peer.isOutboxEmpty && len(peer.staged) == 0 {
+		return
+	}
+	leader.startExclusive(lockKey{lockChannel, uint64(peer.site), 0}, func() {
+		failure := leader.deliverOutbox(peer)
+		for failure == nil && len(peer.staged) > 0 {
+			failure = leader.releaseBatch(peer)
+		}
+		for _, attempt := range peer.staged {
+			leader.finishMove(attempt, failure)
+		}
+		peer.staged = nil
+	})
+}
+
+// releaseBatch releases the next staged moves and waits until the peer has installed them.
+func (leader *Leader) releaseBatch(peer *peer) (failure *pb.Reply) {
+	batch := peer.staged[:min(leader.getReleaseWindow(peer), len(peer.staged))]
+	peer.staged, peer.batchLength = peer.staged[len(batch):], len(batch)
+	released, failure := leader.releaseMoves(peer, batch)
+	if failure == nil {
+		leader.status.MovesInTransfer += released
+		failure = leader.deliverOutbox(peer)
+		leader.status.MovesInTransfer -= released
+	}
+	peer.batchLength = 0
+	for _, attempt := range batch {
+		leader.finishMove(attempt, failure)
+	}
+	return failure
+}
+
+// releaseMoves commits the release of those moves that are still possible, and returns their number.
+// The destination keeps its leases: nobody can change the fragments before it installs them.
+func (leader *Leader) releaseMoves(peer *peer, batch []*move) (releasedCount int, failure *pb.Reply) {
+	command := &pb.Release{DestinationSite: peer.site, TimeNs: leader.env.GetWallTime()}
+	ids := make([]uint64, len(batch))
+	for index, attempt := range batch {
+		ids[index], command.Candidates = attempt.candidate.Fragment, append(command.Candidates, attempt.candidate)
+	}
+	destination := lease.Holder{Site: peer.site}
+	frozen := leader.freezeForHandoff(ids, peer.site)
+	frozen.recalled = nil // A handoff is not contention.
+	defer frozen.thawFragments()
+	leader.status.MovesRecalling += len(batch)
+	frozen.waitForAllHolders()
+	leader.status.MovesRecalling -= len(batch)
+	for leader.getSilence(peer.site) > freshContactAge {
+		if leader.isUnreachable(peer.site) {
+			return 0, makeRefusal("%s", leader.describeSilence(peer.site))
+		}
+		leader.scheduler.Sleep(livenessPollInterval)
+	}
+	peer.isOutboxEmpty = false
+	result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Release{Release: command}})
+	for _, id := range result.Fragments {
+		if session := leader.table.GetSession(destination); session != nil {
+			leader.table.Drop(session, id)
+		}
+		leader.orphans.forgetFragment(id)
+	}
+	leader.status.ReleasedCount += uint64(len(result.Fragments))
+	return len(result.Fragments), nil
+}
+
+// deliverOutbox sends the outbox to peer, in order, and trims what the peer has installed.
+func (leader *Leader) deliverOutbox(peer *peer) (failure *pb.Reply) {
+	for !peer.isOutboxEmpty {
+		trimmed, end := leader.view.GetOutboxRange(peer.site)
+		if peer.isOutboxEmpty = trimmed == end; peer.isOutboxEmpty {
+			break
+		}
+		deliver := &pb.Deliver{FirstSequence: trimmed + 1, MoveCount: uint32(peer.moveCount)}
+		for sequence, byteCount := trimmed+1, 0; sequence <= end && byteCount < maxDeliveryBytes; sequence++ {
+			transfer := leader.view.GetTransfer(peer.site, sequence)
+			deliver.Transfers, byteCount = append(deliver.Transfers, transfer), byteCount+len(transfer)
+		}
+		reply := leader.callShard(leader.getPeerAddress(peer.site), &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Deliver{Deliver: deliver}})
+		if reply.Code != pb.Code_CODE_OK {
+			return reply
+		}
+		peer.lastContact = leader.env.Now()
+		peer.outboundGrant = windowGrant{window: int(reply.ReleaseWindow), unpinnedCount: int(reply.UnpinnedCount), expiresAt: peer.lastContact.Add(grantValidity)}
+		trim := &pb.TrimOutbox{DestinationSite: peer.site, ThroughSequence: reply.Sequence}
+		leader.proposeCommand(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: trim}})
+	}
+	return nil
+}
+
+// serveDeliver installs transfers. The mounts keep their leases, which this leader now backs as owner.
+func (leader *Leader) serveDeliver(source uint32, deliver *pb.Deliver) *pb.Reply {
+	peer := leader.getPeer(source)
+	if peer == nil {
+		return makeErrno(syscall.EINVAL)
+	}
+	if deliver.FirstSequence+uint64(len(deliver.Transfers)) > leader.view.GetReceived(source)+1 {
+		result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source, Deliver: deliver, RecordsPartial: true}}})
+		for _, id := range result.Fragments {
+			leader.cache.Forget(id)
+			leader.hints.Remove(id)
+		}
+		leader.status.InstalledCount += uint64(len(result.Fragments))
+		leader.startOnce(lockRequestedAnchors, leader.ensureRequestedAnchors)
+		leader.startPinningArrivals(peer, result)
+		if int(deliver.MoveCount) > len(result.Fragments) {
+			leader.scheduler.Wait(&peer.pinned, leader.env.Now().Add(pinCheckTimeout))
+		}
+	}
+	return &pb.Reply{
+		Sequence: leader.view.GetReceived(source), ReleaseWindow: uint32(leader.grantWindow(peer, int(deliver.MoveCount))), UnpinnedCount: uint32(peer.unpinnedCount),
+	}
+}

@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// suspensionTimeout is the silence, of a peer and of its site, after which the leader suspends the renewals of
+// that peer. A leader that fails sooner leaves its successor a wait of a whole lease, so the 5 s of a refusal must
+// cover this timeout, an election and lease.Duration. See journal/refusal-time.md.
+const suspensionTimeout = lease.RenewalInterval + 150*time.Millisecond
+
+// LeaseEnds has, by site, when the leases of a peer whose renewals are suspended end on this machine's
+// clock, and 0 if that is unknown. Each replica keeps one, and resets it when it skips log entries.
+type LeaseEnds [fragment.MaxSite + 1]clock.Instant
+
+// RecordResult must get the result of each applied command, with the time after its commit.
+func (ends *LeaseEnds) RecordResult(result *state.Result, now clock.Instant) {
+	if change := result.RosterChange; change != nil && change.Mount == 0 {
+		if ends[change.Site] = 0; change.RemainingLeaseNs != nil {
+			ends[change.Site] = now.Add(time.Duration(change.GetRemainingLeaseNs()))
+		}
+	}
+}
+
+// renewalState is what a leader has logged about the renewals of a peer.
+type renewalState uint8
+
+const (
+	// renewalUnlogged permits no renewal, because another replica may know of a suspension in an earlier term.
+	renewalUnlogged renewalState = iota
+	renewalActive
+	renewalSuspended
+)
+
+// getCutSilence returns for how long neither this shard nor the gateways have had a round trip with site.
+func (leader *Leader) getCutSilence(site uint32) time.Duration {
+	return min(leader.getSilence(site), leader.config.GetSiteSilence(site))
+}
+
+// isRenewable reports whether the log permits a renewal of the session of holder.
+func (leader *Leader) isRenewable(holder lease.Holder) bool {
+	return holder.Mount != 0 || holder.Site == leader.config.Site || leader.renewalStates[holder.Site] == renewalActive
+}
+
+// isEnrolled is false if holder is not in the roster, or is a peer whose renewals should resume.
+func (leader *Leader) isEnrolled(holder lease.Holder) bool {
+	return leader.roster[holder] && (leader.isRenewable(holder) || leader.getCutSilence(holder.Site) >= suspensionTimeout)
+}
+
+// watchSilentPeers suspends the renewals of each peer that reaches suspensionTimeout.
+func (leader *Leader) watchSilentPeers() {
+	for {
+		delay := suspensionTimeout
+		for _, peer := range leader.peers {
+			if remaining := suspensionTimeout - leader.getCutSilence(peer.site); remaining > 0 {
+				delay = min(delay, remaining)
+			} else {
+				leader.startSuspension(lease.Holder{Site: peer.site})
+			}
+		}
+		leader.scheduler.Sleep(delay)
+	}
+}
+
+// startSuspension stops the renewals of the peer holder, and logs when its leases end.
+func (leader *Leader) startSuspension(holder lease.Holder) {
+	if !leader.roster[holder] || leader.renewalStates[holder.Site] == renewalSuspended {
+		return
+	}
+	leader.startExclusive(getRosterLock(holder), func() {
+		leader.renewalStates[holder.Site] = renewalSuspended
+		now := leader.env.Now()
+		remaining := max(leader.table.GetHorizon(holder), leader.unreset[holder], now).Sub(now)
+		change := &pb.ChangeRoster{Site: holder.Site, RemainingLeaseNs: new(int64(remaining))}
+		leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeRoster{ChangeRoster: change}})
+	})
+}
+
+// getEarlierLeaseEnd returns when the leases that holder has from earlier terms end. Those were granted
+// before this term began, so they have expired one lease duration later at the latest.
+func (leader *Leader) getEarlierLeaseEnd(holder lease.Holder) clock.Instant {
+	if end := leader.config.LeaseEnds[holder.Site]; holder.Mount == 0 && end != 0 {
+		return end
+	}
+	return leader.env.Now().Add(lease.Duration + lease.DriftMargin)
+}

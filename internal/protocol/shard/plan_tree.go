@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// maxSealBytes bounds a pb.Seal, which every read and pin of its root carries.
+const maxSealBytes = 2 * fragment.MaxInlineManifestLength
+
+func planPublish(publish *pb.Publish) ([]*pb.Operation, syscall.Errno) {
+	directory, draft, replaced := publish.GetDirectory(), publish.GetDraft(), publish.GetReplaced()
+	if draft == replaced || fragment.IsSealed(draft) != (publish.Seal != nil) || publish.Seal.SizeVT() > maxSealBytes {
+		return nil, syscall.EINVAL
+	}
+	link := &pb.ParentLink{Directory: directory, Name: publish.Name}
+	next, expected := &pb.Entry{Name: link.Name, Child: draft, FileType: syscall.S_IFDIR}, &pb.Entry{Name: link.Name, Child: replaced, FileType: syscall.S_IFDIR}
+	operations := []*pb.Operation{makeSetEntry(directory, link.Name, next, expected)}
+	if draft != 0 {
+		if errno := checkEntry(directory, next); errno != 0 {
+			return nil, errno
+		}
+		operations = append(operations, &pb.Operation{Fragment: draft, Kind: &pb.Operation_PublishDraft{PublishDraft: &pb.PublishDraft{Link: link, Seal: publish.Seal}}})
+	}
+	if replaced != 0 {
+		if errno := checkEntry(directory, expected); errno != 0 {
+			return nil, errno
+		}
+		operations = append(operations, &pb.Operation{Fragment: replaced, Kind: &pb.Operation_ChangeLink{ChangeLink: &pb.ChangeLink{Removed: link, DetachesTree: true}}})
+	}
+	for _, operation := range operations {
+		operation.Draft = draft
+	}
+	return operations, 0
+}
+
+// planRestore is planCreate with Create.template.
+func planRestore(create *pb.Create, parent *pb.Inode) ([]*pb.Operation, syscall.Errno) {
+	template, plain := create.Template, &pb.Create{Directory: create.Directory, Name: create.Name, Mode: create.Mode, Rdev: create.Rdev, AcquireWrite: create.AcquireWrite}
+	fileType := create.Mode & syscall.S_IFMT
+	if fileType == syscall.S_IFLNK {
+		plain.SymlinkTarget = create.InlineContent
+	}
+	operations, errno := planCreate(plain, nil, parent)
+	if errno != 0 {
+		return nil, errno
+	}
+	if fileType != syscall.S_IFREG && template.Size != uint64(len(plain.SymlinkTarget)) || !areValidXattrs(template.Xattrs) {
+		return nil, syscall.EINVAL
+	}
+	created := operations[1].GetCreateInode()
+	created.InlineContent, created.KeepsTimes = create.InlineContent, true
+	inode := created.Inode
+	inode.Mode, inode.Uid, inode.Gid, inode.AtimeNs, inode.MtimeNs = fileType|create.Mode&0o7777, template.Uid, template.Gid, template.AtimeNs, template.MtimeNs
+	inode.Xattrs, inode.Size = template.Xattrs, template.Size
+	return operations, checkContent(&pb.ContentChange{Size: inode.Size, InlineContent: create.InlineContent})
+}
+
+func areValidXattrs(xattrs []*pb.Xattr) bool {
+	byteCount := 0
+	for _, xattr := range xattrs {
+		byteCount += len(xattr.GetName()) + len(xattr.GetValue())
+	}
+	return byteCount <= fragment.MaxXattrBytes && slices.IsSortedFunc(xattrs, func(a, b *pb.Xattr) int { return bytes.Compare(a.GetName(), b.GetName()) })
+}

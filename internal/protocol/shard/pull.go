@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/placement"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// bytesPerEntry estimates the transfer of one directory entry.
+	bytesPerEntry = 64
+	// siblingsPerRoundTrip bounds the files that a pull examines, for each round trip that was paid.
+	siblingsPerRoundTrip = 128
+)
+
+// countWriteRoundTrips returns what a remote mutation costs towards a pull. A write lease includes its
+// commit. Removals, attributes and subdirectories count nothing: they need no file data, so loans serve them.
+func countWriteRoundTrips(mutation *pb.Mutation) int {
+	switch create, update := mutation.GetCreate(), mutation.GetUpdate(); {
+	case create.GetAcquireWrite(), update.GetAcquireWrite() != nil:
+		return 2
+	case create != nil && create.Mode&syscall.S_IFMT != syscall.S_IFDIR, mutation.GetLink() != nil,
+		mutation.GetRename() != nil && !fragment.IsDirectory(mutation.GetRename().GetSource().GetChild()),
+		update.GetCommitWrite().GetChange() != nil && !update.GetCommitWrite().GetRelease():
+		return 1
+	}
+	return 0
+}
+
+// getUsageDirectory returns the directory under which the use of inode is counted, or 0 for an unlinked file.
+func getUsageDirectory(inode *pb.Inode) uint64 {
+	if fragment.IsDirectory(inode.GetId()) {
+		return inode.Id
+	}
+	if links := inode.GetLinks(); len(links) > 0 {
+		return links[0].Directory
+	}
+	return 0
+}
+
+// followWrite is called after mutation of the fragment id has been executed, and hands its directory to a
+// remote writer once that is cheaper than serving it. See journal/placement.md.
+func (leader *Leader) followWrite(id uint64, mutation *pb.Mutation, result *state.Result) {
+	// The end of a write lease can come seconds after its last write.
+	commit := mutation.GetUpdate().GetCommitWrite()
+	if result.Code != pb.Code_CODE_OK || !changesLeasedState(mutation) || commit != nil && commit.Change == nil {
+		return
+	}
+	directory, peer, now := id, leader.getPeer(mutation.Site), leader.env.Now()
+	if !fragment.IsDirectory(id) {
+		directory = getUsageDirectory(leader.view.GetHeader(id))
+	}
+	roundTripCount := 0
+	if peer != nil {
+		roundTripCount = countWriteRoundTrips(mutation)
+	}
+	leader.usage.writes.RecordWrite(directory, mutation.Site, roundTripCount, now)
+	if roundTripCount == 0 || directory == 0 || directory == fragment.RootID {
+		return
+	}
+	if pull, isDue := leader.usage.writes.DecidePull(directory, !leader.demand.IsUnusedByOthers(directory, peer.site, now), now); isDue {
+		leader.pullFragments(peer, pull, slices.Concat([]uint64{directory, result.Created}, fragment.ListAffected(mutation)))
+	}
+}
+
+// pullFragments moves members, of which the first is the written directory, and its other files, as far
+// as the budget of pull allows. Those without extents go first, so that they wait for no copy.
+func (leader *Leader) pullFragments(peer *peer, pull placement.Pull, members []uint64) {
+	directory, wallTime := members[0], leader.env.GetWallTime()
+	if pull.IncludesSiblings {
+		members = leader.appendFiles(members, directory, siblingsPerRoundTrip*pull.PaidCount)
+	}
+	var immediate, withExtents []*pb.ReleaseCandidate
+	var movedBytes uint64
+	budget, reason := pull.GetByteBudget(peer.roundTripTime), fmt.Sprintf("the site's writes in its directory had cost %d round trips", pull.PaidCount)
+	for _, id := range members {
+		inode := leader.view.GetInode(id)
+		if inode == nil || getUsageDirectory(inode) != directory || inode.HoldSite != 0 || leader.moves[id] != nil || leader.isBackingOff(id) ||
+			getLender(inode) != peer.site && !placement.IsPullable(inode.LastMove, wallTime) {
+			continue
+		}
+		byteCount := countMovedBytes(inode, peer.site) + inode.EntryCount*bytesPerEntry
+		if movedBytes+byteCount > budget {
+			continue
+		}
+		movedBytes += byteCount
+		_, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
+		if candidate := (&pb.ReleaseCandidate{Fragment: id, ReversalCount: reversalCount, Reason: reason}); len(inode.Slices) == 0 {
+			immediate = append(immediate, candidate)
+		} else {
+			withExtents = append(withExtents, candidate)
+		}
+	}
+	if leader.checkSpace(peer.site, movedBytes) != nil {
+		return
+	}
+	if moves := leader.startMoves(peer, immediate); len(withExtents) > 0 {
+		leader.scheduler.Go(func() {
+			if leader.waitForMoves(moves) == nil {
+				leader.startMoves(peer, withExtents)
+			}
+		})
+	}
+}
+
+// appendFiles appends to ids the files of directory that this shard owns, among its first maxCount children here.
+func (leader *Leader) appendFiles(ids []uint64, directory uint64, maxCount int) []uint64 {
+	leader.view.ScanChildren(&pb.ParentLink{Directory: directory}, func(entry *pb.Entry) bool {
+		if !fragment.IsDirectory(entry.Child) {
+			ids = append(ids, entry.Child)
+		}
+		maxCount--
+		return maxCount > 0
+	})
+	return ids
+}

@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+)
+
+// A cut leaves a fragment unusable from its release until the destination has installed it and pinned
+// its path. All links of a site, in both directions, therefore share one limit on such fragments:
+// siteReleaseWindow, or one in releaseWindowDivisor of the site's handoffs if that is more. Each shard
+// enforces its part. See journal/release-window.md.
+const (
+	siteReleaseWindow    = 192
+	releaseWindowDivisor = 13
+	maxReleaseCount      = 4096
+	// A source starts a release within grantValidity of getting its window. The destination reserves
+	// that window for longer, to allow for the recalls and the delivery.
+	grantValidity       = freshContactAge
+	reservationValidity = suspicionTimeout
+	// pinCheckTimeout lets the local shards confirm existing pins before the next window is granted.
+	pinCheckTimeout = 50 * time.Millisecond
+)
+
+// windowGrant is the permission of a destination for the next release of a source. Without one, a
+// source releases a single fragment, and the reply to its delivery brings one.
+type windowGrant struct {
+	window    int
+	expiresAt clock.Instant
+	// moveCount is the number of handoffs that the source reported. Only the destination sets it.
+	moveCount int
+	// unpinnedCount is the destination's channel.unpinnedCount. Only the source sets it.
+	unpinnedCount int
+}
+
+// getCurrent returns the zero value if the grant has expired.
+func (grant windowGrant) getCurrent(now clock.Instant) windowGrant {
+	if now >= grant.expiresAt {
+		return windowGrant{}
+	}
+	return grant
+}
+
+// computeWindow returns the share of this shard's limit for a direction of a link that has moveCount
+// handoffs and no reservation. It is at least 1, so that no link starves.
+func (leader *Leader) computeWindow(moveCount int) int {
+	now, totalCount, reservedCount := leader.env.Now(), 0, 0
+	for _, peer := range leader.peers {
+		inbound := peer.inboundGrant.getCurrent(now)
+		totalCount += peer.moveCount + inbound.moveCount
+		reservedCount += peer.batchLength + peer.outboundGrant.getCurrent(now).unpinnedCount + inbound.window + peer.unpinnedCount
+	}
+	limit := max(siteReleaseWindow/int(leader.config.ShardCount), totalCount/releaseWindowDivisor)
+	share := (limit*moveCount + totalCount - 1) / max(totalCount, 1)
+	return max(min(share, limit-reservedCount, moveCount, maxReleaseCount), 1)
+}
+
+// grantWindow replaces the grant of a source that has reported moveCount handoffs.
+func (leader *Leader) grantWindow(source *peer, moveCount int) int {
+	source.inboundGrant = windowGrant{moveCount: min(moveCount, maxMoveCount), expiresAt: leader.env.Now().Add(reservationValidity)}
+	source.inboundGrant.window = leader.computeWindow(source.inboundGrant.moveCount)
+	return source.inboundGrant.window
+}
+
+// getReleaseWindow returns how many fragments both ends admit to the next release to destination.
+func (leader *Leader) getReleaseWindow(destination *peer) int {
+	granted := destination.outboundGrant.getCurrent(leader.env.Now()).window
+	return min(max(granted, 1), leader.computeWindow(destination.moveCount))
+}
+
+// startPinningArrivals counts the fragments that were installed from source until their paths are pinned.
+// After a failure, their anchor requests remain.
+func (leader *Leader) startPinningArrivals(source *peer, installed *state.Result) {
+	source.unpinnedCount += len(installed.Fragments)
+	leader.scheduler.Go(func() {
+		slices.Sort(installed.Parents)
+		leader.ensureAnchors(slices.Compact(installed.Parents))
+		source.unpinnedCount -= len(installed.Fragments)
+		source.pinned.Notify()
+	})
+}

@@ -1,0 +1,171 @@
+package state
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/base/kv"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// Result is the outcome of a command.
+type Result struct {
+	// Code is CODE_BUSY or CODE_NOT_OWNER if the command had no effect and may be repeated.
+	Code  pb.Code
+	Errno syscall.Errno
+	// IsDuplicate means that Code, Errno and Created are those of an earlier copy of the mutation.
+	IsDuplicate bool
+	Created     uint64
+	// Stamp identifies the intent that a Prepare stored.
+	Stamp uint64
+	// Fragments lists the fragments that were changed, released or installed.
+	Fragments []uint64
+	// Parents has the directory of each link of the installed fragments.
+	Parents []uint64
+	// Unreferenced lists extents that their site may no longer need.
+	Unreferenced []*pb.ExtentClaim
+	// SlicePatches has the change of each file whose slices were in pages, if one patch describes it.
+	SlicePatches map[uint64]*pb.SlicePatch
+	// RosterChange is the command, if it was one.
+	RosterChange *pb.ChangeRoster
+}
+
+// machine applies one command.
+type machine struct {
+	View
+	store       kv.Store
+	site, shard uint32
+	index       uint64
+}
+
+// Apply applies the encoded pb.Command at log position index to the rows of shard at site.
+// It returns a *Result.
+func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any {
+	command := new(pb.Command)
+	if err := command.UnmarshalVTUnsafe(encoded); err != nil {
+		panic(fmt.Errorf("decode command %d of shard %d: %w", index, shard, err))
+	}
+	state := &machine{NewView(store), store, site, shard, index}
+	result := new(Result)
+	switch kind := command.Kind.(type) {
+	case *pb.Command_CreateRoot:
+		state.createRoot(kind.CreateRoot)
+	case *pb.Command_Execute:
+		result = state.applyExecute(kind.Execute)
+	case *pb.Command_Prepare:
+		result = state.applyPrepare(kind.Prepare)
+	case *pb.Command_Resolve:
+		result = state.applyResolve(kind.Resolve)
+	case *pb.Command_ForgetDecision:
+		store.Delete(makeDecisionKey(kind.ForgetDecision))
+	case *pb.Command_Release:
+		result = state.applyRelease(kind.Release)
+	case *pb.Command_Install:
+		result = state.applyInstall(kind.Install)
+	case *pb.Command_TrimOutbox:
+		state.trimOutbox(kind.TrimOutbox)
+	case *pb.Command_UpdatePointers:
+		state.updatePointers(kind.UpdatePointers)
+	case *pb.Command_ChangeRoster:
+		change := kind.ChangeRoster
+		state.setFlag(makeKey(tableRoster, uint64(change.Site), change.Mount), !change.Remove)
+		result.RosterChange = change
+		if change.ChangesRegistration {
+			state.setFlag(makeKey(tableMount, change.Mount), !change.Remove)
+		}
+	case *pb.Command_StoreWorkingSet:
+		state.storeWorkingSet(kind.StoreWorkingSet)
+	case *pb.Command_StorePin:
+		state.storePin(kind.StorePin)
+	case *pb.Command_RevokePin:
+		state.revokePin(kind.RevokePin)
+	case *pb.Command_DropPins:
+		for _, directory := range kind.DropPins.Fragments {
+			state.dropUnusedPin(directory)
+		}
+	case *pb.Command_ClearAnchorRequests:
+		for _, directory := range kind.ClearAnchorRequests.Directories {
+			state.clearAnchorRequest(directory, kind.ClearAnchorRequests.ThroughIndex)
+		}
+	case *pb.Command_CreateDraft:
+		result = state.createDraft(kind.CreateDraft)
+	case *pb.Command_FreezeFragments:
+		result = state.freezeFragments(kind.FreezeFragments)
+	case *pb.Command_ThawFragments:
+		result = state.thawFragments(kind.ThawFragments)
+	case *pb.Command_ChangeReferences:
+		result = state.changeReferences(kind.ChangeReferences)
+	case *pb.Command_Recover:
+		result = state.applyRecover(kind.Recover)
+	default:
+		panic(fmt.Errorf("command %d of shard %d has an unknown kind: a newer version wrote it", index, shard))
+	}
+	return result
+}
+
+// setFlag creates or deletes a row without a value.
+func (state *machine) setFlag(key []byte, isSet bool) {
+	if isSet {
+		state.store.Set(key, nil)
+	} else {
+		state.store.Delete(key)
+	}
+}
+
+func (state *machine) setCounter(counter uint64, site uint32, value uint64) {
+	state.store.Set(makeKey(tableCounter, counter, uint64(site)), encodeNumber(value))
+}
+
+// advanceCounter adds count to a counter and returns the first new value.
+func (state *machine) advanceCounter(counter uint64, site uint32, count uint64) uint64 {
+	previous := state.getCounter(counter, site)
+	state.setCounter(counter, site, previous+count)
+	return previous + 1
+}
+
+// createRoot makes the root writable by everyone and sticky, like /tmp, so that a new cluster is
+// usable before an administrator sets its permissions.
+func (state *machine) createRoot(command *pb.CreateRoot) {
+	if state.IsOwned(fragment.RootID) || state.GetPointer(fragment.RootID) != nil {
+		return
+	}
+	root := NewInode(fragment.RootID, &pb.Inode{Mode: syscall.S_IFDIR | syscall.S_ISVTX | 0o777}, command.TimeNs)
+	state.store.Set(makeRowKey(root.Id, rowInode), Encode(root))
+}
+
+// IsOrphan reports whether inode was unlinked.
+func IsOrphan(inode *pb.Inode) bool { return len(inode.Links) == 0 && inode.Id != fragment.RootID }
+
+// indexLinks adds or removes the rows of tableChildLink for links of inode.
+func (state *machine) indexLinks(inode *pb.Inode, links []*pb.ParentLink, isPresent bool) {
+	for _, link := range links {
+		if key := makeLinkKey(link, inode.Id); isPresent {
+			state.store.Set(key, []byte{byte(inode.Mode >> fileTypeShift)})
+		} else {
+			state.store.Delete(key)
+		}
+	}
+}
+
+// removeRows deletes the rows of id in tableFragment and returns them.
+func (state *machine) removeRows(id uint64) []*pb.Row {
+	var rows []*pb.Row
+	state.store.Scan(makeKey(tableFragment, id), nil, func(key, value []byte) bool {
+		rows = append(rows, &pb.Row{Key: append([]byte(nil), key...), Value: append([]byte(nil), value...)})
+		return true
+	})
+	for _, row := range rows {
+		state.store.Delete(row.Key)
+	}
+	return rows
+}
+
+// listClaims returns the claims of the extents in slices of file.
+func listClaims(file uint64, slices []*pb.Slice) []*pb.ExtentClaim {
+	var claims []*pb.ExtentClaim
+	for _, extent := range fragment.ListExtents(slices) {
+		claims = append(claims, &pb.ExtentClaim{Extent: extent.CloneVT(), File: file})
+	}
+	return claims
+}

@@ -1,0 +1,118 @@
+package state
+
+import (
+	"bytes"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// Obstacle is a transient reason why an operation cannot be applied.
+type Obstacle int
+
+// The leader removes an obstacle and proposes the operation again.
+const (
+	NoObstacle Obstacle = iota
+	// IntentObstacle is a conflicting prepared operation.
+	IntentObstacle
+	// WriterObstacle is the write lease of another mount.
+	WriterObstacle
+	// PinObstacle is a path pin that has not been revoked.
+	PinObstacle
+	// FreezeObstacle is a freeze whose draft is not known to be decided.
+	FreezeObstacle
+)
+
+// FindObstacle returns what keeps operation of origin from being applied to inode.
+func FindObstacle(inode *pb.Inode, intents []*pb.Intent, operation *pb.Operation, origin *pb.Origin) Obstacle {
+	switch {
+	case FindConflict(intents, operation) != nil:
+		return IntentObstacle
+	case isHeldBack(inode, operation):
+		return FreezeObstacle
+	case inode.Writer != nil && inode.Writer.Mount != origin.GetMount() && needsCommittedState(operation):
+		return WriterObstacle
+	case inode.PinSites != 0 && inode.PinClock > operation.RevokedPinClock && RevokesPins(operation):
+		return PinObstacle
+	}
+	return NoObstacle
+}
+
+// needsCommittedState reports whether operation depends on what a write lease holder may have buffered.
+func needsCommittedState(operation *pb.Operation) bool {
+	switch operation.Kind.(type) {
+	case *pb.Operation_SetAttributes, *pb.Operation_AcquireWrite, *pb.Operation_SetEntry:
+		return true
+	}
+	return isDirectoryRemoval(operation)
+}
+
+func isDirectoryRemoval(operation *pb.Operation) bool {
+	change := operation.GetChangeLink()
+	return change != nil && change.Added == nil && fragment.IsDirectory(operation.Fragment)
+}
+
+// IsLeased reports whether operation changes state that read leases cover.
+func IsLeased(operation *pb.Operation) bool {
+	switch operation.Kind.(type) {
+	case *pb.Operation_SetLock, *pb.Operation_SetPin, *pb.Operation_CheckParent, *pb.Operation_SetCopies:
+		return false
+	}
+	return true
+}
+
+// RevokesPins reports whether operation changes state that path pins cover.
+func RevokesPins(operation *pb.Operation) bool {
+	attributes := operation.GetSetAttributes()
+	changesPermissions := attributes != nil && (attributes.Mode != nil || attributes.Uid != nil || attributes.Gid != nil)
+	changesPermissions = changesPermissions || operation.GetDetachSites() != 0 // A restored directory may differ from its pins.
+	return fragment.IsDirectory(operation.Fragment) && (changesPermissions || operation.GetChangeLink() != nil)
+}
+
+// FindConflict returns an intent that must be resolved before operation, or nil.
+func FindConflict(intents []*pb.Intent, operation *pb.Operation) *pb.Intent {
+	return findIntent(intents, func(prepared *pb.Operation) bool { return areConflicting(prepared, operation) })
+}
+
+// FindReadConflict returns an intent that must be resolved before read is answered, or nil. A change
+// of other entries of a directory affects only its times and counts, and is not reported.
+func FindReadConflict(intents []*pb.Intent, read *pb.Read) *pb.Intent {
+	return findIntent(intents, func(prepared *pb.Operation) bool {
+		if entry := prepared.GetSetEntry(); entry != nil {
+			return read.List || bytes.Equal(entry.Entry.Name, read.Name)
+		}
+		return IsLeased(prepared)
+	})
+}
+
+// FindLeaseConflict returns an intent on state that read leases cover, or nil.
+func FindLeaseConflict(intents []*pb.Intent) *pb.Intent { return findIntent(intents, IsLeased) }
+
+func findIntent(intents []*pb.Intent, matches func(*pb.Operation) bool) *pb.Intent {
+	for _, intent := range intents {
+		for _, prepared := range intent.Prepare.Operations {
+			if matches(prepared) {
+				return intent
+			}
+		}
+	}
+	return nil
+}
+
+// areConflicting is as narrow as correctness allows, because an intent whose coordinator is cut off
+// stays until the link heals.
+func areConflicting(prepared, operation *pb.Operation) bool {
+	switch {
+	case operation.GetSetLock() != nil || operation.GetFenceMount() != nil:
+		return false
+	case !fragment.IsDirectory(operation.Fragment) || isDirectoryRemoval(prepared) || isDirectoryRemoval(operation) || prepared.GetPublishDraft() != nil:
+		return true
+	case prepared.GetCheckParent() != nil:
+		return operation.GetChangeLink() != nil
+	case prepared.GetSetEntry() != nil:
+		return operation.GetAcquireWrite() != nil ||
+			bytes.Equal(prepared.GetSetEntry().Entry.Name, operation.GetSetEntry().GetEntry().GetName())
+	}
+	// prepared moves or creates the directory.
+	return operation.GetSetEntry() == nil
+}

@@ -1,0 +1,83 @@
+package state
+
+import (
+	"encoding/binary"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// setPin is the owner's side of a path pin.
+func setPin(directory *pb.Inode, operation *pb.SetPin) error {
+	switch {
+	case !fragment.IsDirectory(directory.Id):
+		return syscall.ENOTDIR
+	case operation.Remove:
+		if directory.PinClock <= operation.PinClock {
+			directory.PinSites &^= 1 << operation.Site
+		}
+	case IsOrphan(directory):
+		return syscall.ENOENT
+	default:
+		directory.PinClock++
+		directory.PinSites |= 1 << operation.Site
+	}
+	return nil
+}
+
+// requestAnchors records that this site must own or pin the directories of links.
+func (state *machine) requestAnchors(links []*pb.ParentLink) {
+	for _, link := range links {
+		state.store.Set(makeKey(tableAnchorRequest, link.Directory), binary.AppendUvarint(nil, state.index))
+	}
+}
+
+// clearAnchorRequest keeps the request if it was repeated, or its pin revoked, since it was satisfied.
+func (state *machine) clearAnchorRequest(directory, throughIndex uint64) {
+	if pin := state.GetPin(directory); state.GetAnchorRequestIndex(directory) <= throughIndex && (pin == nil || pin.Inode != nil) {
+		state.store.Delete(makeKey(tableAnchorRequest, directory))
+	}
+}
+
+func (state *machine) storePin(directory *pb.Inode) {
+	previous := state.GetPin(directory.Id)
+	if state.IsOwned(directory.Id) || directory.PinClock <= max(previous.GetRevokedPinClock(), previous.GetInode().GetPinClock()) {
+		return
+	}
+	state.dropPin(directory.Id)
+	state.indexLinks(directory, directory.Links, true)
+	state.store.Set(makeKey(tablePin, directory.Id), Encode(&pb.Pin{Inode: directory}))
+}
+
+func (state *machine) revokePin(command *pb.RevokePin) {
+	previous := state.GetPin(command.Directory)
+	if state.IsOwned(command.Directory) || command.PinClock < max(previous.GetRevokedPinClock(), previous.GetInode().GetPinClock()) {
+		return
+	}
+	state.dropPin(command.Directory)
+	state.store.Set(makeKey(tablePin, command.Directory), Encode(&pb.Pin{RevokedPinClock: command.PinClock}))
+	if previous.GetInode() != nil {
+		state.requestAnchors([]*pb.ParentLink{{Directory: command.Directory}})
+	}
+}
+
+func (state *machine) dropPin(directory uint64) {
+	if pin := state.GetPin(directory); pin != nil {
+		state.indexLinks(pin.Inode, pin.Inode.GetLinks(), false)
+		state.store.Delete(makeKey(tablePin, directory))
+	}
+}
+
+// dropUnusedPin also drops the request of a revocation, unless a child in this shard shares it.
+func (state *machine) dropUnusedPin(directory uint64) {
+	state.dropPin(directory)
+	hasChild := false
+	state.ScanChildren(&pb.ParentLink{Directory: directory}, func(*pb.Entry) bool {
+		hasChild = true
+		return false
+	})
+	if !hasChild {
+		state.store.Delete(makeKey(tableAnchorRequest, directory))
+	}
+}

@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+)
+
+// Liveness is counted in ticks of one timer per endpoint and not in elapsed time, so a process that
+// was itself paused or starved does not blame its peers.
+const (
+	tickInterval = 100 * time.Millisecond
+	// ackDelayTicks is how long received traffic may wait for other traffic to answer it.
+	ackDelayTicks = 4
+	// silenceTicks is how long sent traffic may stay unanswered, besides the round trip.
+	silenceTicks = 12
+	// callPingTicks and idlePingTicks are the silence after which a connection with and without
+	// outgoing calls sends a ping.
+	callPingTicks = 2
+	idlePingTicks = 100
+)
+
+// liveness detects a silent peer. Every frame but an ack must be followed by some bytes in the
+// opposite direction, and so must the bytes of a TLS record that a slow link delivers over several ticks.
+type liveness struct {
+	isAnswerExpected atomic.Bool
+	isAnswerOwed     atomic.Bool
+	isReadSuspended  atomic.Bool
+	// hasDecrypted is set by each received part of a frame, and cleared by each tick.
+	hasDecrypted atomic.Bool
+	// minTimeoutTicks is from SetMinSilenceTimeout.
+	minTimeoutTicks atomic.Int32
+	// owedTicks counts the ticks for which an answer has been owed. Every sent frame resets it.
+	owedTicks atomic.Int32
+
+	// These belong to the monitor goroutine.
+	timeoutTicks    int
+	unansweredTicks int
+	quietTicks      int
+}
+
+func (l *liveness) noteSent(kind frameKind) {
+	l.isAnswerOwed.Store(false)
+	l.owedTicks.Store(0)
+	if kind != kindAck {
+		l.isAnswerExpected.Store(true)
+	}
+}
+
+func (l *liveness) noteReceived(kind frameKind) {
+	if !l.hasDecrypted.Load() {
+		l.hasDecrypted.Store(true)
+	}
+	if l.isAnswerExpected.Load() {
+		l.isAnswerExpected.Store(false)
+	}
+	if kind != kindAck && !l.isAnswerOwed.Load() {
+		l.isAnswerOwed.Store(true)
+	}
+}
+
+// HasUnreadBytes reports whether the peer has answered, and the reader goroutine is waiting for a processor.
+func (conn *Conn) HasUnreadBytes() bool {
+	byteCount := 0
+	err := conn.socket.raw.Control(func(descriptor uintptr) {
+		byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) // It is 0 after a failure.
+	})
+	return err == nil && byteCount > 0
+}
+
+// SetMinSilenceTimeout lets the peer leave traffic unanswered for at least timeout. It suits a connection
+// whose user detects the peer's failure by other means.
+func (conn *Conn) SetMinSilenceTimeout(timeout time.Duration) {
+	conn.liveness.minTimeoutTicks.Store(int32(timeout / tickInterval))
+}
+
+// checkLiveness runs once per tick.
+func (conn *Conn) checkLiveness() {
+	l := &conn.liveness
+	isReadSuspended := l.isReadSuspended.Load()
+	hasReceived, timeoutTicks := conn.socket.hasReceived.Swap(false), max(l.timeoutTicks, int(l.minTimeoutTicks.Load()))
+	if !l.hasDecrypted.Swap(false) && hasReceived {
+		l.isAnswerOwed.Store(true)
+	}
+	if hasReceived || isReadSuspended || l.unansweredTicks == timeoutTicks-1 && conn.HasUnreadBytes() {
+		l.quietTicks, l.unansweredTicks = 0, 0
+	} else {
+		l.quietTicks++
+		if l.isAnswerExpected.Load() {
+			l.unansweredTicks++
+		}
+	}
+	switch {
+	case conn.endpoint.credentials.IsRevoked(conn.serial):
+		conn.closeWithCause(pki.ErrRevoked)
+	case l.unansweredTicks >= timeoutTicks:
+		conn.closeWithCause(ErrPeerSilent)
+	case (isReadSuspended || l.isAnswerOwed.Load()) && l.owedTicks.Add(1) == ackDelayTicks:
+		conn.sendSignal(kindAck, 0)
+	case l.isAnswerExpected.Load():
+	case l.quietTicks >= idlePingTicks || (l.quietTicks >= callPingTicks && conn.caller.hasCalls()):
+		// The ping may stay queued behind a blocked write, so the timeout starts here.
+		l.isAnswerExpected.Store(true)
+		conn.sendSignal(kindPing, 0)
+	}
+}

@@ -1,0 +1,164 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// maxCursorCount limits the shards of one list_logs request.
+	maxCursorCount = 64
+	// catchUpRetryInterval separates the attempts of CatchUp.
+	catchUpRetryInterval = 250 * time.Millisecond
+)
+
+// pollSiblings copies the extents that other members of this node's shards have logged since the
+// last poll. Without new entries it costs one request per sibling and no disk write.
+func (service *Service) pollSiblings(ctx context.Context) error {
+	shardsByNode := map[uint32][]uint32{}
+	for shard := range service.config.ShardCount {
+		if set := service.config.Shards.GetReplicas(shard); isMember(set, service.config.Node) {
+			for _, node := range listMembers(set) {
+				shardsByNode[node] = append(shardsByNode[node], shard)
+			}
+		}
+	}
+	delete(shardsByNode, service.config.Node)
+	var failures []error
+	for _, node := range slices.Sorted(maps.Keys(shardsByNode)) {
+		for shards := range slices.Chunk(shardsByNode[node], maxCursorCount) {
+			failures = append(failures, service.copyLogs(ctx, node, shards, false, func(*pb.ExtentLogPage) error { return nil }))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// CatchUp returns nil once this node, a learner or a voter that lost its disk, has every extent that
+// was durable in shard when the voters learnt of it. It retries until then, or until ctx ends.
+// An extent that is damaged on all reachable voters does not block it, and stays queued for repair.
+func (service *Service) CatchUp(ctx context.Context, shard uint32) error {
+	return service.runUnlessClosed(ctx, func(ctx context.Context) error {
+		for {
+			err := service.copyShard(ctx, shard)
+			if err == nil {
+				return nil
+			}
+			if clock.SleepFor(ctx, catchUpRetryInterval) != nil {
+				return fmt.Errorf("catch up with the extents of shard %d: %w; last attempt: %w", shard, ctx.Err(), err)
+			}
+		}
+	})
+}
+
+// copyShard copies the logs of the other voters. A majority of them intersects every write quorum.
+func (service *Service) copyShard(ctx context.Context, shard uint32) error {
+	set := service.config.Shards.GetReplicas(shard)
+	if !isMember(set, service.config.Node) {
+		return fmt.Errorf("node %d is no replica in site map version %d", service.config.Node, set.Version)
+	}
+	sources := slices.DeleteFunc(slices.Clone(set.Voters), func(node uint32) bool { return node == service.config.Node })
+	var failures []error
+	for _, node := range sources {
+		isCaughtUp := true
+		err := service.copyLogs(ctx, node, []uint32{shard}, true, func(page *pb.ExtentLogPage) error {
+			if page.MapVersion < set.Version {
+				return fmt.Errorf("node %d has site map version %d, not yet %d", node, page.MapVersion, set.Version)
+			}
+			isCaughtUp = isCaughtUp && page.IsCaughtUp
+			return nil
+		})
+		if err == nil && !isCaughtUp {
+			err = fmt.Errorf("node %d has not caught up itself", node)
+		}
+		if err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(sources)-len(failures) >= len(set.Voters)/2+1 {
+		return nil
+	}
+	return errors.Join(failures...)
+}
+
+// copyLogs copies the logs of shards at node to their ends.
+func (service *Service) copyLogs(ctx context.Context, node uint32, shards []uint32, includeRecent bool, checkPage func(*pb.ExtentLogPage) error) (err error) {
+	for len(shards) > 0 && err == nil {
+		shards, err = service.copyLogPages(ctx, node, shards, includeRecent, checkPage)
+	}
+	return err
+}
+
+// copyLogPages copies one page of each log, and returns the shards that have more.
+func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []uint32, includeRecent bool, checkPage func(*pb.ExtentLogPage) error) (remaining []uint32, err error) {
+	service.cursorMutex.RLock()
+	defer service.cursorMutex.RUnlock()
+	list := &pb.ExtentListLogs{IncludeRecent: includeRecent, Cursors: make([]*pb.ExtentLogCursor, len(shards))}
+	for index, shard := range shards {
+		if list.Cursors[index], err = service.store.GetCursor(shard, node); err != nil {
+			return nil, err
+		}
+	}
+	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_ListLogs{ListLogs: list}}
+	received, err := service.client.callNode(ctx, node, laneWrite, request, encodeMessage(request, nil))
+	if err != nil {
+		return nil, err
+	}
+	var failures []error
+	for index, page := range received.Pages {
+		err := checkPage(page)
+		if err == nil {
+			err = service.copyLogPage(ctx, node, list.Cursors[index], page)
+		}
+		if err == nil && page.HasMore {
+			remaining = append(remaining, shards[index])
+		}
+		failures = append(failures, err)
+	}
+	return remaining, errors.Join(failures...)
+}
+
+func (service *Service) copyLogPage(ctx context.Context, node uint32, previous *pb.ExtentLogCursor, page *pb.ExtentLogPage) error {
+	if err := validateClaims(page.Claims); err != nil {
+		return err
+	}
+	if err := service.restoreMissingReplicas(ctx, page.Claims); err != nil {
+		return err
+	}
+	next := &pb.ExtentLogCursor{Shard: previous.Shard, Incarnation: page.Cursor.GetIncarnation(), Sequence: page.Cursor.GetSequence()}
+	if next.Incarnation == previous.Incarnation && next.Sequence == previous.Sequence {
+		return nil
+	}
+	return service.store.SetCursor(node, next)
+}
+
+func (service *Service) handleListLogs(list *pb.ExtentListLogs) (response, error) {
+	if len(list.GetCursors()) > maxCursorCount {
+		return response{}, fmt.Errorf("%w: %d cursors exceed the limit of %d", ErrInvalid, len(list.Cursors), maxCursorCount)
+	}
+	minAge := service.config.Intervals.AntiEntropy
+	if list.GetIncludeRecent() {
+		minAge = 0
+	}
+	result := &pb.ExtentResponse{}
+	for _, cursor := range list.GetCursors() {
+		if cursor.Shard >= service.config.ShardCount {
+			return response{}, fmt.Errorf("%w: shard %d is not below the shard count %d", ErrInvalid, cursor.Shard, service.config.ShardCount)
+		}
+		mapVersion := service.config.Shards.GetReplicas(cursor.Shard).Version
+		isCaughtUp := list.IncludeRecent && service.isCaughtUpVoter(cursor.Shard)
+		page, err := service.store.ListLog(cursor, minAge)
+		if err != nil {
+			return response{}, err
+		}
+		page.MapVersion, page.IsCaughtUp = mapVersion, isCaughtUp
+		result.Pages = append(result.Pages, page)
+	}
+	return response{ExtentResponse: result}, nil
+}

@@ -1,0 +1,182 @@
+package extent
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+)
+
+// Each lane is a connection with its own call window, so reads never queue behind puts or
+// prefetches. Handlers call other nodes only on laneRead, with requests that make no further call.
+const (
+	laneRead transport.Lane = 16 + iota
+	laneWrite
+	laneBackground
+	// laneFirstStripe begins the lanes of large demand reads.
+	laneFirstStripe
+)
+
+// Reads of at least minStripedBlockCount blocks share stripeCount further connections to a node,
+// because one goroutine decrypts all that a connection carries.
+const (
+	stripeCount          = 3
+	minStripedBlockCount = 4
+)
+
+// LAN reaches the nodes of the caller's site.
+type LAN interface {
+	// CallNode calls transport.ServiceExtent of node, with the semantics of transport.Peer.Call.
+	CallNode(ctx context.Context, node uint32, lane transport.Lane, request ...[]byte) ([]byte, error)
+}
+
+// ClientConfig configures a Client.
+type ClientConfig struct {
+	Site       uint32
+	ShardCount uint32
+	Shards     ShardMap
+	LAN        LAN
+}
+
+// Client reads and writes extents through the nodes of its own site. It is safe for concurrent use.
+type Client struct {
+	config ClientConfig
+	health healthTable
+	// stragglerBytes bounds the data of puts that have returned while a replica is still receiving it.
+	stragglerBytes *semaphore.Weighted
+	slowDiskHedges *semaphore.Weighted
+}
+
+// NewClient returns a Client. It needs no closing: its goroutines end when the LAN's connections close.
+func NewClient(config ClientConfig) *Client {
+	return &Client{
+		config:         config,
+		stragglerBytes: semaphore.NewWeighted(maxStragglerBytes),
+		slowDiskHedges: semaphore.NewWeighted(maxSlowDiskHedgeCount),
+	}
+}
+
+// Put makes data durable on a majority of the extent's replicas at the client's site.
+// claim.Extent.Length must equal len(data). The transfer to the slowest replica continues after Put
+// returns, so the caller may modify data only after an error, or once waitForTransfers has returned.
+func (client *Client) Put(ctx context.Context, claim *pb.ExtentClaim, data []byte) (waitForTransfers func(), err error) {
+	if err := validateExtent(claim.GetExtent()); err != nil {
+		return nil, err
+	}
+	id := block.GetID(claim.Extent)
+	if len(data) != int(claim.Extent.Length) {
+		return nil, fmt.Errorf("%w: extent %v has length %d, but data has %d bytes", ErrInvalid, id, claim.Extent.Length, len(data))
+	}
+	return client.putRun(ctx, &pb.ExtentPut{Claim: claim, Class: pb.Class_CLASS_DEMAND}, block.NewRun(id, data))
+}
+
+// putRun sets put.Checksums and sends put with the bytes of run.
+func (client *Client) putRun(ctx context.Context, put *pb.ExtentPut, run block.Run) (waitForTransfers func(), err error) {
+	put.Checksums = run.Checksums
+	claim, request := put.Claim, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Put{Put: put}}
+	call, err := client.callQuorum(ctx, GetShard(claim.Extent, client.config.ShardCount), request, run.Data)
+	if err != nil {
+		call.transfers.Wait() // They have been cancelled.
+		return nil, fmt.Errorf("put extent %v: %w", block.GetID(claim.Extent), err)
+	}
+	return call.transfers.Wait, nil
+}
+
+// ReadRange passes disjoint parts of the length bytes at offset of extent to consume, concurrently.
+// position is relative to offset, and data is valid only during that call. The whole 64 KiB blocks
+// that contain the range are transferred.
+func (client *Client) ReadRange(ctx context.Context, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error {
+	if err := validateByteRange(extent, offset, int64(length)); err != nil || length == 0 {
+		return err
+	}
+	return client.readBlocks(ctx, extent, block.GetCoveringRange(offset, uint32(length)), class, func(run block.Run) {
+		shift := int(run.GetRange().GetOffset()) - int(offset)
+		consume(max(shift, 0), run.Data[max(-shift, 0):min(len(run.Data), length-shift)])
+	})
+}
+
+// readBlocks passes disjoint runs that cover blocks to consume, concurrently. A run is valid only
+// during that call.
+func (client *Client) readBlocks(ctx context.Context, extent *pb.Extent, blocks block.Range, class pb.Class, consume func(block.Run)) error {
+	readPiece := func(ctx context.Context, piece block.Range) error {
+		request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: newRead(extent, piece, class)}}
+		received, err := client.callCacheNode(ctx, request, request.GetRead())
+		if err != nil {
+			return fmt.Errorf("read extent %v of site %d: %w", block.GetID(extent), extent.Site, err)
+		}
+		consume(received.getRun(piece.First))
+		received.releaseBuffer()
+		return nil
+	}
+	if blocks.GetCount() <= maxReadBlockCount {
+		return readPiece(ctx, blocks)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, piece := range blocks.Split(maxReadBlockCount) {
+		group.Go(func() error { return readPiece(ctx, piece) })
+	}
+	return group.Wait()
+}
+
+// Warm copies a range into the site cache and returns the number of bytes that crossed the WAN
+// because of this call. It does nothing for an extent of the client's own site, and skips the blocks
+// for which the cache has no space in class.
+func (client *Client) Warm(ctx context.Context, claim *pb.ExtentClaim, offset, length uint32, class pb.Class) (wanBytes int64, err error) {
+	reply, err := client.sendWarm(ctx, claim.GetExtent(), offset, length, class, false)
+	return reply.GetWanBytes(), err
+}
+
+// sendWarm returns no response if it fails or the range needs no cache.
+func (client *Client) sendWarm(ctx context.Context, extent *pb.Extent, offset, length uint32, class pb.Class, isExplicit bool) (*pb.ExtentResponse, error) {
+	if err := validateByteRange(extent, offset, int64(length)); err != nil || length == 0 || extent.Site == client.config.Site {
+		return nil, err
+	}
+	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Warm{Warm: newRead(extent, block.GetCoveringRange(offset, length), class)}}
+	request.GetWarm().IsExplicit = isExplicit
+	received, err := client.callCacheNode(ctx, request, request.GetWarm())
+	if err != nil {
+		return nil, fmt.Errorf("warm extent %v of site %d: %w", block.GetID(extent), extent.Site, err)
+	}
+	return received.ExtentResponse, nil
+}
+
+// callNode sends the encoded parts of request once.
+func (client *Client) callNode(ctx context.Context, node uint32, lane transport.Lane, request *pb.ExtentRequest, parts [][]byte) (response, error) {
+	start := time.Now()
+	buffer, err := client.config.LAN.CallNode(ctx, node, lane, parts...)
+	if err != nil {
+		if ctx.Err() != nil {
+			return response{}, ctx.Err()
+		}
+		return response{}, client.health.recordFailure(node, start, fmt.Errorf("node %d: %w", node, err))
+	}
+	client.health.recordSuccess(node)
+	received, err := decodeResponse(request, buffer)
+	if err != nil {
+		return response{}, fmt.Errorf("node %d: %w", node, err)
+	}
+	return received, nil
+}
+
+func (client *Client) probeNode(node uint32) {
+	client.health.startProbe(node, func() {
+		ctx, cancel := context.WithTimeout(context.Background(), fragment.RefusalTimeout)
+		defer cancel()
+		// callNode records the outcome.
+		_, _ = client.callNode(ctx, node, transport.LaneControl, &pb.ExtentRequest{}, nil)
+	})
+}
+
+// nodeResult is the outcome of one callNode.
+type nodeResult struct {
+	node     uint32
+	received response
+	err      error
+}

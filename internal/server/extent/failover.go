@@ -1,0 +1,172 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+)
+
+const (
+	// A demand read avoids a node that has left a ping unanswered for this long. Avoiding a cache
+	// node wrongly transfers its cached bytes over the WAN again, so that needs more evidence.
+	replicaPingTimeout   = 150 * time.Millisecond
+	cacheNodePingTimeout = 600 * time.Millisecond
+	// maxSlowDiskHedgeCount limits the second requests after healthTable.getHedgeDelay, which add load when all nodes are slow.
+	maxSlowDiskHedgeCount = 8
+)
+
+// failoverCall is a request that any one voter can answer.
+type failoverCall struct {
+	request *pb.ExtentRequest
+	// read is the ExtentRead of request.
+	read *pb.ExtentRead
+	lane transport.Lane
+	// mayCrossWAN is true if asking a second node could transfer the bytes over the WAN twice.
+	mayCrossWAN bool
+	// isFinal reports whether one node's error is also the answer of the others.
+	isFinal func(error) bool
+}
+
+func (call failoverCall) getPingTimeout() time.Duration {
+	switch {
+	case isBackground(call.read.Class):
+		return fragment.RefusalTimeout
+	case call.mayCrossWAN:
+		return cacheNodePingTimeout
+	default:
+		return replicaPingTimeout
+	}
+}
+
+// getRequest returns the request for the next node. Even a read of the site's own extent may be
+// waiting for another site, if Extent.site is outdated, and a hedge must not repeat that transfer.
+func (call failoverCall) getRequest(isHedge bool) *pb.ExtentRequest {
+	if !isHedge || call.mayCrossWAN || call.request.GetRead() == nil {
+		return call.request
+	}
+	hedge := call.request.CloneVT()
+	hedge.GetRead().IsHedge = true
+	return hedge
+}
+
+// callCacheNode sends a read or warm, which the node answers with the help of other nodes and sites.
+func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead) (received response, err error) {
+	call := failoverCall{
+		request: request, read: read, lane: laneRead,
+		mayCrossWAN: read.Extent.Site != client.config.Site,
+		isFinal:     func(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalid) },
+	}
+	if isBackground(read.Class) || request.GetWarm() != nil {
+		call.lane = laneBackground
+	} else if getBlocks(read).GetCount() >= minStripedBlockCount {
+		call.lane = laneFirstStripe + transport.Lane((read.Extent.Sequence+uint64(read.FirstBlock/maxReadBlockCount))%stripeCount)
+	}
+	err = retryUntilRefusal(ctx, func() (err error) {
+		received, err = client.callAnyVoter(ctx, call)
+		return err
+	})
+	return received, err
+}
+
+// callHolder sends a read_stored or locate, which each node answers from its own disk. It does not retry.
+func (client *Client) callHolder(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead) (response, error) {
+	return client.callAnyVoter(ctx, failoverCall{
+		request: request, read: read, lane: laneRead,
+		isFinal: func(err error) bool { return errors.Is(err, ErrInvalid) },
+	})
+}
+
+// callAnyVoter asks the voters in order until one succeeds. It asks the next one when the previous
+// one fails and, for a demand read, also when that one is suspect or slow.
+func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (response, error) {
+	id, pingTimeout := block.GetID(call.read.Extent), call.getPingTimeout()
+	set := client.config.Shards.GetReplicas(id.GetShard(client.config.ShardCount))
+	nodes := client.moveSuspectsLast(moveLast(orderVoters(set, id), client.config.Shards.IsDegraded), pingTimeout)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	if isBackground(call.read.Class) {
+		ticker.Stop()
+	}
+	results, failures := make(chan nodeResult, len(nodes)), map[uint32]error{}
+	tickCount, startTime := 0, time.Now()
+	for startedCount, shouldStart := 0, true; len(failures) < len(nodes); {
+		if shouldStart && startedCount < len(nodes) {
+			request := call.getRequest(len(failures) < startedCount)
+			go func(node uint32) {
+				received, err := client.callNode(ctx, node, call.lane, request, encodeMessage(request, nil))
+				results <- nodeResult{node, received, err}
+			}(nodes[startedCount])
+			startedCount++
+		}
+		select {
+		case result := <-results:
+			if result.err == nil && !call.mayCrossWAN && !isBackground(call.read.Class) {
+				client.health.recordRead(time.Since(startTime))
+			}
+			isLatest := result.node == nodes[startedCount-1]
+			if result.err == nil || call.isFinal(result.err) || isLatest && isConfirmedRefusal(result.err, failures, time.Since(startTime)) {
+				return result.received, result.err
+			}
+			failures[result.node], shouldStart = result.err, isLatest
+		case <-ticker.C:
+			client.probeNode(nodes[startedCount-1])
+			shouldStart = client.health.isSuspect(nodes[startedCount-1], pingTimeout)
+			tickCount++
+			isSlow := time.Duration(tickCount)*probeInterval >= client.health.getHedgeDelay()
+			if isSlow && startedCount == 1 && len(nodes) > 1 && !call.mayCrossWAN && client.slowDiskHedges.TryAcquire(1) {
+				defer client.slowDiskHedges.Release(1)
+				shouldStart = true
+			}
+		case <-ctx.Done():
+			return response{}, ctx.Err()
+		}
+	}
+	client.health.extendSilence(nodes, time.Duration(tickCount)*probeInterval)
+	err := combineReadFailures(set, failures)
+	if isUnavailable(err) {
+		client.config.Shards.RequestRefresh()
+	}
+	return response{}, err
+}
+
+// isConfirmedRefusal reports whether err is an ErrUnreachable that the other voters would repeat. A node
+// that has just rejoined its site counts its own isolation as its peers' silence and refuses at once,
+// so a refusal after a short duration needs an earlier one among failures.
+func isConfirmedRefusal(err error, failures map[uint32]error, duration time.Duration) bool {
+	isRefusal := func(err error) bool { return errors.Is(err, ErrUnreachable) }
+	return isRefusal(err) && (duration >= maxDetectionDelay || slices.ContainsFunc(slices.Collect(maps.Values(failures)), isRefusal))
+}
+
+// moveSuspectsLast also pings the suspects, so that they regain their position when they answer.
+func (client *Client) moveSuspectsLast(nodes []uint32, pingTimeout time.Duration) []uint32 {
+	return moveLast(nodes, func(node uint32) bool {
+		isSuspect := client.health.isSuspect(node, pingTimeout)
+		if isSuspect {
+			client.probeNode(node)
+		}
+		return isSuspect
+	})
+}
+
+// combineReadFailures returns the error of a request that failed at every voter of set.
+func combineReadFailures(set *pb.ExtentReplicaSet, failures map[uint32]error) error {
+	causes := slices.Collect(maps.Values(failures))
+	corruptIndex := slices.IndexFunc(causes, func(err error) bool { return errors.Is(err, ErrCorrupt) })
+	switch {
+	case corruptIndex >= 0 && !slices.ContainsFunc(causes, isUnavailable):
+		return causes[corruptIndex]
+	case corruptIndex < 0 && isMajority(set.Voters, func(node uint32) bool { return errors.Is(failures[node], ErrNotFound) }):
+		return ErrNotFound
+	default:
+		return newUnavailableError(causes...)
+	}
+}

@@ -1,0 +1,271 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
+)
+
+// requestHandler returns a response whose buffer, if any, is released after it has been sent.
+type requestHandler func(context.Context, *pb.ExtentRequest) (response, error)
+
+// HandleCall is the transport.CallHandler of transport.ServiceExtent. A mount may only put, read
+// and warm, and peers of other sites must use the gateway.
+func (service *Service) HandleCall(ctx context.Context, conn *transport.Conn, request []byte) (transport.Payload, error) {
+	defer transport.PutBuffer(request)
+	peer := conn.GetPeerIdentity()
+	switch {
+	case peer.Site != service.config.Site:
+		return transport.Payload{}, fmt.Errorf("%s may not call the extent service of site %d", peer, service.config.Site)
+	case peer.Role == pki.RoleNode:
+		return service.serveRequest(ctx, request, service.handleNodeRequest), nil
+	default:
+		return service.serveRequest(ctx, request, service.handleMountRequest), nil
+	}
+}
+
+// serveRequest returns the encoded response, which does not reference encoded.
+func (service *Service) serveRequest(ctx context.Context, encoded []byte, handle requestHandler) transport.Payload {
+	var result response
+	err := service.runUnlessClosed(ctx, func(ctx context.Context) (err error) {
+		request := &pb.ExtentRequest{}
+		if err := request.UnmarshalVTUnsafe(encoded); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
+		result, err = handle(ctx, request)
+		return err
+	})
+	if err != nil {
+		return transport.NewPayload(encodeMessage(encodeError(err), nil)...)
+	}
+	if result.ExtentResponse == nil {
+		return transport.Payload{}
+	}
+	data := result.Data
+	result.Data = nil
+	return transport.Payload{Parts: encodeMessage(result.ExtentResponse, data), Release: result.releaseBuffer}
+}
+
+func (service *Service) handleMountRequest(ctx context.Context, request *pb.ExtentRequest) (response, error) {
+	switch kind := request.Kind.(type) {
+	case nil:
+		return response{}, nil
+	case *pb.ExtentRequest_Put:
+		return response{}, service.handlePut(kind.Put, request)
+	case *pb.ExtentRequest_Read:
+		return respondWithBlocks(kind.Read, func(run block.Run) error { return service.readAnyCopy(ctx, kind.Read, run) })
+	case *pb.ExtentRequest_Warm:
+		result, err := service.handleWarm(ctx, kind.Warm)
+		return response{ExtentResponse: &pb.ExtentResponse{
+			WanBytes: result.wanBytes, IsRefused: result.isRefused, CacheNode: service.config.Node, CacheLimitBytes: service.space.getCacheLimit(),
+		}}, err
+	default:
+		return response{}, fmt.Errorf("%w: a mount may not send %T", ErrInvalid, kind)
+	}
+}
+
+func (service *Service) handleNodeRequest(ctx context.Context, request *pb.ExtentRequest) (response, error) {
+	switch kind := request.Kind.(type) {
+	case *pb.ExtentRequest_Touch:
+		return service.handleBatch(kind.Touch, request.ReplicaSet, service.store.Touch)
+	case *pb.ExtentRequest_Inspect:
+		return service.handleBatch(kind.Inspect, request.ReplicaSet, service.findDurableReplicas)
+	case *pb.ExtentRequest_CacheRecords:
+		return response{}, service.handleCacheRecords(kind.CacheRecords.GetRecords())
+	case *pb.ExtentRequest_ListLogs:
+		return service.handleListLogs(kind.ListLogs)
+	case *pb.ExtentRequest_ReadStored:
+		return respondWithBlocks(kind.ReadStored, func(run block.Run) error { return service.readStoredCopy(kind.ReadStored.Extent, run) })
+	case *pb.ExtentRequest_Locate:
+		_, err := respondWithBlocks(kind.Locate, func(run block.Run) error { return service.readStoredCopy(kind.Locate.Extent, run) })
+		return response{}, err
+	case *pb.ExtentRequest_SuggestAudit:
+		return response{}, service.handleSuggestAudit(kind.SuggestAudit.GetClaims())
+	default:
+		return service.handleMountRequest(ctx, request)
+	}
+}
+
+func (service *Service) handlePut(put *pb.ExtentPut, request *pb.ExtentRequest) error {
+	extent := put.GetClaim().GetExtent()
+	if err := validateExtent(extent); err != nil {
+		return err
+	}
+	run := block.Run{Data: request.Data, Checksums: put.Checksums}
+	if err := run.Verify(extent, block.GetCoveringRange(0, extent.Length)); err != nil {
+		return err
+	}
+	return service.runForReplicaSet(service.getShard(extent), request.ReplicaSet, func() error {
+		return service.storeReplica(put, run)
+	})
+}
+
+// storeReplica makes a verified whole extent durable on this node.
+func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
+	claim := put.Claim
+	release, err := service.space.reserveReplica(int64(len(run.Data)), put.HeadroomPercent)
+	if err != nil {
+		return err
+	}
+	defer release()
+	// Unknown fields would make the record header unbounded.
+	extent := &pb.Extent{Mount: claim.Extent.Mount, Sequence: claim.Extent.Sequence, Length: claim.Extent.Length, Site: claim.Extent.Site, Epoch: claim.Extent.Epoch}
+	shards := service.config.Shards
+	voters := moveLast(orderVoters(shards.GetReplicas(service.getShard(extent)), block.GetID(extent)), shards.IsDegraded)
+	options := store.PutOptions{IsBackground: isBackground(put.Class), IsSecondary: slices.Index(voters, service.config.Node) != 0}
+	if err := service.store.Put(&pb.ExtentClaim{Extent: extent, File: claim.File, Fence: claim.Fence}, run, options); err != nil {
+		return err
+	}
+	service.cache.Remove(extent)
+	service.counters.writtenBytes.Add(int64(len(run.Data)))
+	return nil
+}
+
+// runForReplicaSet succeeds only if senderSet is not known to be outdated when operation has ended.
+// A learner may already have read this node's log if it is.
+func (service *Service) runForReplicaSet(shard uint32, senderSet *pb.ExtentReplicaSet, operation func() error) error {
+	if err := service.checkReplicaSet(shard, senderSet); err != nil {
+		return err
+	}
+	if err := operation(); err != nil {
+		return err
+	}
+	return service.checkReplicaSet(shard, senderSet)
+}
+
+func (service *Service) checkReplicaSet(shard uint32, senderSet *pb.ExtentReplicaSet) error {
+	current := service.config.Shards.GetReplicas(shard)
+	if senderSet.GetVersion() > current.Version {
+		service.config.Shards.RequestRefresh()
+	} else if !hasSameRoles(senderSet, current) {
+		return &staleMapError{current}
+	}
+	return nil
+}
+
+func (service *Service) handleBatch(batch *pb.ExtentBatch, senderSet *pb.ExtentReplicaSet, operation func([]*pb.ExtentClaim) ([]bool, error)) (response, error) {
+	claims := batch.GetClaims()
+	if err := validateClaims(claims); err != nil {
+		return response{}, err
+	}
+	if shardCount := len(groupByShard(claims, service.config.ShardCount)); shardCount != 1 || len(claims) > maxBatchLength {
+		return response{}, fmt.Errorf("%w: %d claims of %d shards are not 1 to %d claims of one shard", ErrInvalid, len(claims), shardCount, maxBatchLength)
+	}
+	result := &pb.ExtentResponse{}
+	err := service.runForReplicaSet(service.getShard(claims[0].Extent), senderSet, func() (err error) {
+		result.IsDurable, err = operation(claims)
+		return err
+	})
+	return response{ExtentResponse: result}, err
+}
+
+// respondWithBlocks returns a response with the blocks of read, which fill provides.
+func respondWithBlocks(read *pb.ExtentRead, fill func(block.Run) error) (response, error) {
+	if err := validateRead(read, maxReadBlockCount); err != nil {
+		return response{}, err
+	}
+	blocks := getBlocks(read)
+	run := block.NewEmptyRun(blocks, transport.GetBuffer(int(blocks.GetLength(read.Extent.Length))))
+	if err := fill(run); err != nil {
+		transport.PutBuffer(run.Data)
+		return response{}, err
+	}
+	return response{&pb.ExtentResponse{Checksums: run.Checksums, Data: run.Data}, run.Data}, nil
+}
+
+// readReplica fills run from this node's durable or demoted replica.
+func (service *Service) readReplica(extent *pb.Extent, run block.Run) error {
+	return service.countReplicaRead(run, service.store.Read(extent, run))
+}
+
+// countReplicaRead returns err, the result of reading run from the store.
+func (service *Service) countReplicaRead(run block.Run, err error) error {
+	if err == nil {
+		service.counters.readBytes.Add(int64(len(run.Data)))
+	} else if errors.Is(err, ErrCorrupt) {
+		service.counters.corruptReadCount.Add(1)
+	}
+	return err
+}
+
+// readStoredCopy fills run from this node's disk. It returns ErrNotFound only as a caught-up voter.
+func (service *Service) readStoredCopy(extent *pb.Extent, run block.Run) error {
+	shard := service.getShard(extent)
+	err := service.readReplica(extent, run)
+	if err == nil || service.cache.Read(extent, run) {
+		return nil
+	}
+	if errors.Is(err, ErrNotFound) && !service.isCaughtUpVoter(shard) {
+		return fmt.Errorf("extent %v is absent, but the node has not caught up with shard %d", block.GetID(extent), shard)
+	}
+	return err
+}
+
+// readAnyCopy fills run from this node's replica or cache, a sibling replica or another site.
+func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, run block.Run) error {
+	err := service.countReplicaRead(run, service.store.Use(read.Extent, run))
+	if err == nil || errors.Is(err, store.ErrConflict) {
+		return err
+	}
+	if read.IsHedge {
+		return newUnavailableError(err)
+	}
+	err = service.fetcher.readBlocks(ctx, read.Extent, run, read.Class)
+	if !errors.Is(err, ErrCorrupt) || len(run.Checksums) == 1 {
+		return err
+	}
+	// The replicas may be damaged in different blocks.
+	return service.readEachBlock(ctx, read.Extent, run, read.Class)
+}
+
+func (service *Service) readEachBlock(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class) error {
+	for _, blocks := range run.GetRange().Split(1) {
+		if err := service.readAnyCopy(ctx, newRead(extent, blocks, class), run.Slice(blocks)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (service *Service) handleWarm(ctx context.Context, read *pb.ExtentRead) (warmResult, error) {
+	if err := validateRead(read, fragment.MaxExtentLength/block.Size); err != nil {
+		return warmResult{}, err
+	}
+	if _, err := service.store.GetReplica(block.GetID(read.Extent)); !errors.Is(err, ErrNotFound) {
+		if err == nil && read.IsExplicit {
+			err = service.store.RecordUse(block.GetID(read.Extent))
+		}
+		return warmResult{}, err
+	}
+	return service.fetcher.warmBlocks(ctx, read)
+}
+
+// loopbackLAN is the LAN of a Service, which calls its own node without a connection.
+type loopbackLAN struct{ service *Service }
+
+func (lan loopbackLAN) CallNode(ctx context.Context, node uint32, lane transport.Lane, request ...[]byte) ([]byte, error) {
+	if node != lan.service.config.Node {
+		return lan.service.config.LAN.CallNode(ctx, node, lane, request...)
+	}
+	encoded := joinPayload(transport.NewPayload(request...))
+	defer transport.PutBuffer(encoded)
+	return joinPayload(lan.service.serveRequest(ctx, encoded, lan.service.handleNodeRequest)), nil
+}
+
+// joinPayload releases payload and returns its bytes in a pooled buffer.
+func joinPayload(payload transport.Payload) []byte {
+	defer payload.Discard()
+	joined := transport.GetBuffer(payload.GetLength())[:0]
+	for _, part := range payload.Parts {
+		joined = append(joined, part...)
+	}
+	return joined
+}

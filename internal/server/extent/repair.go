@@ -1,0 +1,178 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/time/rate"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
+)
+
+const (
+	// maxRepairBytes bounds the extents that anti-entropy holds in memory.
+	maxRepairBytes = 32 << 20
+	// repairBatchLength is the number of queued repairs that are attempted per Intervals.AntiEntropy,
+	// unless all succeed.
+	repairBatchLength = 64
+	// scrubBytesPerSecond verifies 40 TB in 28 days.
+	scrubBytesPerSecond = 16 << 20
+	scrubBatchLength    = 64
+)
+
+// restoreMissingReplicas gives this node a durable replica of each claim that the site still needs.
+// An extent that no sibling can serve is queued for repair. On success, the result is durable.
+func (service *Service) restoreMissingReplicas(ctx context.Context, claims []*pb.ExtentClaim) error {
+	if len(claims) == 0 {
+		return nil
+	}
+	missing, err := service.store.Confirm(claims)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	// A sibling lists an extent until its own audit, so copying without a verdict would undo this node's.
+	var needed []*pb.ExtentClaim
+	for index, verdict := range service.getVerdicts(ctx, missing) {
+		if !store.IsRelease(verdict) {
+			needed = append(needed, missing[index])
+		}
+	}
+	isTouched, err := service.store.Touch(needed)
+	if err != nil {
+		return err
+	}
+	return visitClaimsWithBudget(ctx, service.repairBytes, selectClaims(needed, isTouched, false), func(ctx context.Context, claim *pb.ExtentClaim) error {
+		err := service.restoreReplica(claim, func(run block.Run) error { return service.readFromSiblings(ctx, claim.Extent, run) })
+		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrInvalid) {
+			return errors.Join(service.store.QueueRepair(claim), service.store.SyncIndex())
+		}
+		return err
+	})
+}
+
+// selectClaims returns the claims whose element of values equals selected.
+func selectClaims(claims []*pb.ExtentClaim, values []bool, selected bool) []*pb.ExtentClaim {
+	var result []*pb.ExtentClaim
+	for index, claim := range claims {
+		if values[index] == selected {
+			result = append(result, claim)
+		}
+	}
+	return result
+}
+
+// restoreReplica stores the extent that fill provides, unless a concurrent call or put has.
+func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Run) error) error {
+	_, err, _ := service.restores.Do(block.GetID(claim.Extent).String(), func() (any, error) {
+		if missing, err := service.store.Confirm([]*pb.ExtentClaim{claim}); err != nil || len(missing) == 0 {
+			return nil, err
+		}
+		if !service.HasFreeSpace() {
+			return nil, ErrNoSpace
+		}
+		run := newWholeRun(claim.Extent)
+		if err := fill(run); err != nil {
+			return nil, err
+		}
+		if err := service.storeReplica(&pb.ExtentPut{Claim: claim, Class: pb.Class_CLASS_MIGRATION}, run); err != nil {
+			return nil, err
+		}
+		service.counters.repairedCount.Add(1)
+		return nil, nil
+	})
+	return err
+}
+
+func (service *Service) readFromSiblings(ctx context.Context, extent *pb.Extent, run block.Run) error {
+	for _, blocks := range run.GetRange().Split(maxReadBlockCount) {
+		read := newRead(extent, blocks, pb.Class_CLASS_MIGRATION)
+		received, err := service.client.callHolder(ctx, newReadStoredRequest(read), read)
+		if err != nil {
+			return err
+		}
+		run.CopyFrom(received.getRun(blocks.First))
+		received.releaseBuffer()
+	}
+	return nil
+}
+
+// repairQueuedReplicas works through the repair queue until a batch has a failure.
+func (service *Service) repairQueuedReplicas(ctx context.Context) error {
+	for {
+		claims, err := service.store.ScanClaims(store.ScanRepair, repairBatchLength)
+		if err != nil || len(claims) == 0 {
+			return err
+		}
+		if _, err := service.auditReplicas(ctx, claims); err != nil {
+			return err
+		}
+		var failures []error
+		for index, verdict := range service.getVerdicts(ctx, claims) {
+			failures = append(failures, service.repairReplica(ctx, claims[index], verdict))
+		}
+		if err := errors.Join(failures...); err != nil || len(claims) < repairBatchLength {
+			return err
+		}
+	}
+}
+
+// repairReplica takes each block from any good copy, so it succeeds even if every replica is damaged.
+func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim, verdict pb.ExtentVerdict) error {
+	id, extent := block.GetID(claim.Extent), claim.Extent.CloneVT()
+	extent.Site = service.config.Site
+	if !store.IsRelease(verdict) && isMember(service.config.Shards.GetReplicas(service.getShard(extent)), service.config.Node) {
+		err := service.restoreReplica(claim, func(run block.Run) error {
+			return service.readEachBlock(ctx, extent, run, pb.Class_CLASS_MIGRATION)
+		})
+		if err != nil {
+			return fmt.Errorf("repair extent %v: %w", id, err)
+		}
+	}
+	return service.store.FinishRepair(id)
+}
+
+// scrubReplicas verifies every replica once. The store queues the damaged ones for repair.
+func (service *Service) scrubReplicas(ctx context.Context) error {
+	limiter := rate.NewLimiter(scrubBytesPerSecond, fragment.MaxExtentLength)
+	return service.scanReplicas(store.ScanScrub, scrubBatchLength, func(claims []*pb.ExtentClaim) error {
+		for _, claim := range claims {
+			if err := limiter.WaitN(ctx, max(int(claim.Extent.Length), block.Size)); err != nil {
+				return err
+			}
+			if err := service.verifyReplica(claim.Extent); err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNotFound) {
+				return err
+			}
+			service.counters.scrubbedBytes.Add(int64(claim.Extent.Length))
+		}
+		return nil
+	})
+}
+
+// scanReplicas passes the rest of the current cycle of scan to visit, in batches.
+func (service *Service) scanReplicas(scan store.Scan, batchLength int, visit func([]*pb.ExtentClaim) error) error {
+	for {
+		claims, err := service.store.ScanClaims(scan, batchLength)
+		if err != nil || len(claims) == 0 {
+			return err
+		}
+		if err := visit(claims); err != nil || len(claims) < batchLength {
+			return err
+		}
+	}
+}
+
+func (service *Service) verifyReplica(extent *pb.Extent) error {
+	buffer := transport.GetBuffer(maxReadBlockCount * block.Size)
+	defer transport.PutBuffer(buffer)
+	for _, blocks := range block.GetCoveringRange(0, extent.Length).Split(maxReadBlockCount) {
+		if err := service.readReplica(extent, block.NewEmptyRun(blocks, buffer[:blocks.GetLength(extent.Length)])); err != nil {
+			return err
+		}
+	}
+	return nil
+}

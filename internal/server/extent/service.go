@@ -1,0 +1,205 @@
+package extent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/cache"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
+)
+
+// Auditor returns one linearizable verdict per claim, from the current owner of the claim's file.
+// The claims may belong to different files and shards. A claim without an answer gets UNKNOWN.
+type Auditor func(ctx context.Context, claims []*pb.ExtentClaim) ([]pb.ExtentVerdict, error)
+
+// ServiceConfig configures a Service.
+type ServiceConfig struct {
+	Directory  string
+	Site       uint32
+	Node       uint32
+	ShardCount uint32
+	// Sites returns the numbers of all sites of the cluster.
+	Sites func() []uint32
+	// IsSiteRemoved, if not nil, reports whether a site was declared lost.
+	IsSiteRemoved func(site uint32) bool
+	// Shards must not return a map that is older than one it returned before a restart.
+	Shards  ShardMap
+	LAN     LAN
+	Gateway Gateway
+	Auditor Auditor
+	// IsCaughtUp reports whether this node is a voter of shard that has kept its disk since it was
+	// founded or since CatchUp.
+	IsCaughtUp func(shard uint32) bool
+	// CapacityBytes limits replicas plus cache. 0 means the size of the file system.
+	CapacityBytes int64
+	// CacheBytes limits cached and demoted extents. 0 means a tenth of the capacity.
+	CacheBytes int64
+	// ReserveBytes is the space that extents leave free for the Raft log and the indexes. 0 means
+	// 5% of the file system, from 512 MiB to 2 GiB, but at most half of it.
+	ReserveBytes int64
+	Intervals    Intervals
+	Logger       *slog.Logger
+	// OnFatalError is called when an fsync fails. The node must stop. It must not call Close itself.
+	OnFatalError   func(error)
+	OnWriteFailure diskio.FailureHandler
+}
+
+// Intervals paces the background work of a Service. A zero field selects its default.
+type Intervals struct {
+	// Maintenance separates index checkpoints, space reclamation and deliveries of audit hints.
+	Maintenance time.Duration
+	// AntiEntropy separates polls of the sibling replicas, and is the age at which they list a put.
+	AntiEntropy time.Duration
+	// AuditDelay is the time from an audit hint to its audit, and to each retry.
+	AuditDelay time.Duration
+	// Sweep and Scrub are the pauses between two passes over all replicas.
+	Sweep, Scrub time.Duration
+}
+
+func (intervals Intervals) fillDefaults() Intervals {
+	return Intervals{
+		Maintenance: cmp.Or(intervals.Maintenance, time.Second),
+		AntiEntropy: cmp.Or(intervals.AntiEntropy, 2*time.Second),
+		AuditDelay:  cmp.Or(intervals.AuditDelay, 10*time.Second),
+		Sweep:       cmp.Or(intervals.Sweep, 5*time.Minute),
+		Scrub:       cmp.Or(intervals.Scrub, 10*time.Minute),
+	}
+}
+
+var errClosed = errors.New("extent service is closed")
+
+// Service is the extent server of one node. It is safe for concurrent use.
+type Service struct {
+	config   ServiceConfig
+	store    *store.Store
+	cache    *cache.Cache
+	space    *spaceManager
+	client   *Client
+	fetcher  *fetcher
+	hints    hintQueues
+	counters counters
+	// recordBudgets has a *semaphore.Weighted per node, so that a slow node does not cost the others their records.
+	recordBudgets sync.Map
+
+	// stageBytes and repairBytes bound the whole extents in memory.
+	stageBytes, repairBytes *semaphore.Weighted
+	restores                singleflight.Group
+	// cursorMutex is held for reading from a log cursor's load to its update, and for writing while
+	// replicas that cursors have passed are dropped.
+	cursorMutex sync.RWMutex
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// closeMutex is held for reading by each call in progress. Close never releases it.
+	closeMutex sync.RWMutex
+	// workers counts the background goroutines.
+	workers sync.WaitGroup
+}
+
+// OpenService opens or creates the store in config.Directory and starts repair, scrub and collection.
+// It registers its handler with config.Gateway. The caller registers HandleCall with its endpoint.
+func OpenService(config ServiceConfig) (*Service, error) {
+	config.Intervals = config.Intervals.fillDefaults()
+	service := &Service{
+		config:      config,
+		stageBytes:  semaphore.NewWeighted(maxStageBytes),
+		repairBytes: semaphore.NewWeighted(maxRepairBytes),
+	}
+	if err := service.openStorage(); err != nil {
+		return nil, err
+	}
+	service.ctx, service.cancel = context.WithCancel(context.Background())
+	service.client = NewClient(ClientConfig{Site: config.Site, ShardCount: config.ShardCount, Shards: config.Shards, LAN: loopbackLAN{service}})
+	service.fetcher = newFetcher(service)
+	config.Gateway.HandleCalls(transport.ServiceExtent, service.handleWANCall)
+	service.startTask("maintenance", config.Intervals.Maintenance, service.maintainStorage)
+	service.startTask("hint delivery", config.Intervals.Maintenance, service.deliverHints)
+	service.startTask("hinted audit", config.Intervals.Maintenance, service.auditHints)
+	service.startTask("anti-entropy", config.Intervals.AntiEntropy, service.pollSiblings)
+	service.startTask("repair", config.Intervals.AntiEntropy, service.repairQueuedReplicas)
+	service.startTask("sweep", config.Intervals.Sweep, service.sweepReplicas)
+	service.startTask("scrub", config.Intervals.Scrub, service.scrubReplicas)
+	return service, nil
+}
+
+func (service *Service) openStorage() (err error) {
+	config := service.config
+	fileSystem := store.NewLocalFileSystem(config.OnWriteFailure)
+	service.store, err = store.Open(store.Config{
+		FileSystem: fileSystem, Directory: config.Directory, ShardCount: config.ShardCount,
+		Logger: config.Logger, OnFatalError: config.OnFatalError,
+	})
+	if err != nil {
+		return err
+	}
+	service.cache, err = cache.Open(cache.Config{
+		IndexFileSystem: fileSystem, Directory: filepath.Join(config.Directory, "cache"), Demoted: service.store,
+		Logger: config.Logger, OnFatalError: config.OnFatalError,
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("open site cache in %q: %w", config.Directory, err), service.store.Close())
+	}
+	if service.space, err = newSpaceManager(config, service.store, service.cache); err != nil {
+		return errors.Join(err, service.cache.Close(), service.store.Close())
+	}
+	return nil
+}
+
+// Close cancels and waits for all calls and background work, and closes the store. It may be called once.
+func (service *Service) Close() error {
+	service.cancel()
+	service.closeMutex.Lock()
+	service.workers.Wait()
+	return errors.Join(service.cache.Close(), service.store.Close())
+}
+
+// runUnlessClosed runs operation with a context that Close cancels.
+func (service *Service) runUnlessClosed(ctx context.Context, operation func(context.Context) error) error {
+	if !service.closeMutex.TryRLock() {
+		return errClosed
+	}
+	defer service.closeMutex.RUnlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(service.ctx, cancel)()
+	return operation(ctx)
+}
+
+// startTask runs task after each pause until Close. It logs the first error of a series.
+func (service *Service) startTask(name string, pause time.Duration, task func(context.Context) error) {
+	service.workers.Go(func() {
+		for wasFailing := false; clock.SleepFor(service.ctx, clock.AlignDelay(pause)) == nil; {
+			err := task(service.ctx)
+			if err != nil && !wasFailing && service.ctx.Err() == nil {
+				service.config.Logger.Warn("extent task failed and will be retried", "task", name, "error", err)
+			}
+			wasFailing = err != nil
+		}
+	})
+}
+
+func (service *Service) maintainStorage(context.Context) error {
+	return errors.Join(service.store.Checkpoint(), service.cache.Checkpoint(), service.space.enforceLimits())
+}
+
+func (service *Service) getShard(extent *pb.Extent) uint32 {
+	return GetShard(extent, service.config.ShardCount)
+}
+
+// isCaughtUpVoter reports whether this node has, or will be repaired to have, each durable extent of shard.
+func (service *Service) isCaughtUpVoter(shard uint32) bool {
+	return isMember(service.config.Shards.GetReplicas(shard), service.config.Node) && service.config.IsCaughtUp(shard)
+}

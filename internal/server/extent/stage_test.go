@@ -1,0 +1,78 @@
+package extent
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+func (site *testSite) stageExtents(extents ...testExtent) error {
+	return site.getService(4).Stage(site.cluster.test.Context(), getClaims(extents), migration)
+}
+
+func TestStageTransfersOnlyUncachedBytes(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	site, extents := cluster.sites[2], cluster.sites[1].putExtents(10, 1_100_000)
+	for _, extent := range extents[:5] {
+		_, err := site.client.Warm(t.Context(), extent.claim, 0, 700_000, prefetch)
+		requireError(t, err, nil)
+	}
+	for range 2 {
+		requireError(t, site.stageExtents(append(extents, extents...)...), nil)
+		for _, extent := range extents {
+			requireEqual(t, "has a majority", site.countReplicas(extent) >= 2, true)
+		}
+		requireEqual(t, "WAN bytes", cluster.wanBytes.Load(), 11_000_000)
+	}
+	cluster.cutOffSite(1)
+	for _, extent := range extents {
+		requireError(t, site.readExtents(extent.withSite(2)), nil)
+	}
+}
+
+func TestStageFailsWithoutSource(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	requireError(t, cluster.sites[2].stageExtents(cluster.sites[1].newExtent(100)), ErrNotFound)
+	cluster.cutOffSite(1)
+	requireError(t, cluster.sites[2].stageExtents(cluster.sites[1].putExtent(100)), ErrUnreachable)
+}
+
+func TestMoveBackPromotesDemotedReplicas(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	site := cluster.sites[1]
+	extent := site.putExtent(200_000).withSite(2)
+	site.setVerdict(verdictCache)
+	cluster.sites[2].getService(1).SuggestAudit(1, []*pb.ExtentClaim{extent.claim})
+	waitUntil(t, "the replicas are demoted", func() bool { return site.countReplicas(extent) == 0 })
+	requireEqual(t, "counts as cache", site.nodes[1].getStatus().CacheBytes >= 200_000, true)
+
+	cluster.cutOffSite(2)
+	requireError(t, site.readExtents(extent), nil)
+	requireError(t, site.stageExtents(extent), nil)
+	requireEqual(t, "has a majority", site.countReplicas(extent) >= 2, true)
+}
+
+func TestVerdictFromBeforeStageOrPutIsIgnored(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, nil).sites[1]
+	// With node 3 stopped, both other voters are in the quorum.
+	site.nodes[3].stopService()
+	for _, verdict := range []pb.ExtentVerdict{verdictCache, verdictFree} {
+		extents := site.putExtents(3, 100)
+		site.setAuditor(func(ctx context.Context, claims []*pb.ExtentClaim) ([]pb.ExtentVerdict, error) {
+			requireError(t, site.stageExtents(extents[0]), nil)
+			requireError(t, site.putData(ctx, extents[1].claim, extents[1].data), nil)
+			return slices.Repeat([]pb.ExtentVerdict{verdict}, len(claims)), nil
+		})
+		kept, err := site.getService(1).auditReplicas(t.Context(), getClaims(extents))
+		requireError(t, err, nil)
+		requireEqual(t, "kept count", len(kept), 2)
+		requireEqual(t, "has the staged and the put extent", site.nodes[1].hasReplicas(extents[:2]...), true)
+		requireEqual(t, "has the other extent", site.nodes[1].hasReplicas(extents[2]), false)
+	}
+}

@@ -1,0 +1,123 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
+)
+
+// Status is a snapshot of a node's extent storage.
+type Status struct {
+	CapacityBytes int64
+	// AvailableBytes is the space for more replicas. It includes CacheBytes.
+	AvailableBytes int64
+	// ReplicaBytes and ReplicaCount describe the durable replicas.
+	ReplicaBytes, ReplicaCount int64
+	// CacheBytes is the size of the cached blocks and the demoted replicas.
+	CacheBytes int64
+
+	// The remaining fields count from the start of the service.
+
+	// WrittenBytes and ReadBytes are the I/O of replicas, including repair and scrub.
+	WrittenBytes, ReadBytes int64
+	// CacheHitBytes were served from cached blocks, and WANFetchedBytes were received from other sites.
+	CacheHitBytes, WANFetchedBytes int64
+	// CacheFailureCount counts the fetches that were refused for lack of space, or could not be cached.
+	CacheFailureCount int64
+	// StagedBytes were copied by Stage calls on this node.
+	StagedBytes   int64
+	ScrubbedBytes int64
+	// CorruptReadCount counts the reads of a replica that failed verification.
+	CorruptReadCount int64
+	// RepairedCount counts the missing or damaged replicas that were restored.
+	RepairedCount                               int64
+	FreedCount, DemotedCount, AuditFailureCount int64
+}
+
+type counters struct {
+	writtenBytes, readBytes, cacheHitBytes, wanFetchedBytes, stagedBytes, scrubbedBytes atomic.Int64
+	cacheFailureCount, corruptReadCount, repairedCount                                  atomic.Int64
+	freedCount, demotedCount, auditFailureCount                                         atomic.Int64
+}
+
+// GetStatus returns usage and counters. It does no I/O.
+func (service *Service) GetStatus() Status {
+	state, counters := service.store.GetState(), &service.counters
+	return Status{
+		CapacityBytes:     service.space.usableBytes.Load(),
+		AvailableBytes:    service.space.availableBytes.Load(),
+		ReplicaBytes:      state.ReplicaBytes,
+		ReplicaCount:      state.ReplicaCount,
+		CacheBytes:        service.space.getEvictableBytes(),
+		WrittenBytes:      counters.writtenBytes.Load(),
+		ReadBytes:         counters.readBytes.Load(),
+		CacheHitBytes:     counters.cacheHitBytes.Load(),
+		WANFetchedBytes:   counters.wanFetchedBytes.Load(),
+		CacheFailureCount: counters.cacheFailureCount.Load(),
+		StagedBytes:       counters.stagedBytes.Load(),
+		ScrubbedBytes:     counters.scrubbedBytes.Load(),
+		CorruptReadCount:  counters.corruptReadCount.Load(),
+		RepairedCount:     counters.repairedCount.Load(),
+		FreedCount:        counters.freedCount.Load(),
+		DemotedCount:      counters.demotedCount.Load(),
+		AuditFailureCount: counters.auditFailureCount.Load(),
+	}
+}
+
+// ReplicaState is the result of InspectReplicas for one claim.
+type ReplicaState int
+
+// The states of a replica. A demoted replica is ReplicaMissing.
+const (
+	ReplicaMissing ReplicaState = iota
+	ReplicaDurable
+	ReplicaCorrupt
+)
+
+// InspectReplicas reports for each claim whether this node holds a durable replica. With verify, it
+// also reads every block, and queues a corrupt replica for repair.
+func (service *Service) InspectReplicas(ctx context.Context, claims []*pb.ExtentClaim, verify bool) ([]ReplicaState, error) {
+	states := make([]ReplicaState, len(claims))
+	err := service.runUnlessClosed(ctx, func(ctx context.Context) (err error) {
+		for index := 0; index < len(claims) && err == nil; index++ {
+			states[index], err = service.inspectReplica(claims[index].GetExtent(), verify)
+			err = errors.Join(err, ctx.Err())
+		}
+		return err
+	})
+	return states, err
+}
+
+func (service *Service) inspectReplica(extent *pb.Extent, verify bool) (ReplicaState, error) {
+	replica, err := service.store.GetReplica(block.GetID(extent))
+	if verify && store.IsDurable(replica) {
+		err = service.verifyReplica(replica.Claim.Extent)
+	}
+	switch {
+	case errors.Is(err, ErrNotFound) || replica.GetIsDemoted():
+		return ReplicaMissing, nil
+	case errors.Is(err, ErrCorrupt) || err == nil && (replica.IsDamaged || replica.Claim.Extent.Length != extent.GetLength()):
+		return ReplicaCorrupt, nil
+	default:
+		return ReplicaDurable, err
+	}
+}
+
+func (service *Service) findDurableReplicas(claims []*pb.ExtentClaim) ([]bool, error) {
+	states, err := service.InspectReplicas(service.ctx, claims, false)
+	isDurable := make([]bool, len(states))
+	for index, state := range states {
+		isDurable[index] = state == ReplicaDurable
+	}
+	return isDurable, err
+}
+
+// GetTransferredBytes returns the total of the file data that the node has stored, served or fetched. It omits the scrub.
+func (service *Service) GetTransferredBytes() int64 {
+	counters := &service.counters
+	return counters.writtenBytes.Load() + counters.readBytes.Load() - counters.scrubbedBytes.Load() + counters.cacheHitBytes.Load() + counters.wanFetchedBytes.Load()
+}

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
+)
+
+// maxReclaimCount limits the garbage rows that Reclaim holds in memory.
+const maxReclaimCount = 4096
+
+// Audit is a compare-and-delete on replicas: begin it, ask for verdicts, then finish it.
+type Audit struct {
+	store *Store
+	// Claims holds the stored claims of the replicas that existed when the audit began.
+	Claims []*pb.ExtentClaim
+	// unprotected holds the replicas that a verdict still applies to. It is guarded by updateMutex.
+	unprotected map[block.ID]struct{}
+}
+
+// BeginAudit starts an audit of those extents of claims that the store has. The caller must call
+// Finish, unless there is an error.
+func (store *Store) BeginAudit(claims []*pb.ExtentClaim) (*Audit, error) {
+	audit := &Audit{store: store, unprotected: map[block.ID]struct{}{}}
+	err := store.updateIndex(func(update *indexUpdate) {
+		for _, claim := range claims {
+			id := block.GetID(claim.Extent)
+			if replica := update.getReplica(id); replica != nil {
+				audit.Claims = append(audit.Claims, replica.Claim)
+				audit.unprotected[id] = struct{}{}
+			}
+		}
+		if update.Err == nil {
+			store.audits[audit] = struct{}{}
+		}
+	})
+	return audit, err
+}
+
+// protectLocked exempts id from all audits in progress. It requires updateMutex.
+func (store *Store) protectLocked(id block.ID) {
+	for audit := range store.audits {
+		delete(audit.unprotected, id)
+	}
+}
+
+// AuditResult describes the effect of Audit.Finish.
+type AuditResult struct {
+	FreedCount, DemotedCount int
+	// Kept lists the claims that had no FREE or CACHE verdict, or one that may be outdated.
+	Kept []*pb.ExtentClaim
+}
+
+// Finish applies verdicts, which has one element per element of Claims.
+func (audit *Audit) Finish(verdicts []pb.ExtentVerdict) (result AuditResult, err error) {
+	err = audit.store.updateIndex(func(update *indexUpdate) {
+		delete(audit.store.audits, audit)
+		for index, verdict := range verdicts {
+			id := block.GetID(audit.Claims[index].Extent)
+			replica := update.getReplica(id)
+			_, isUnprotected := audit.unprotected[id]
+			switch {
+			case replica == nil:
+			case !isUnprotected || !IsRelease(verdict):
+				result.Kept = append(result.Kept, replica.Claim)
+			case verdict == pb.ExtentVerdict_EXTENT_VERDICT_FREE || replica.IsDamaged:
+				update.freeReplica(replica)
+				result.FreedCount++
+			case !replica.IsDemoted:
+				update.removeReplica(replica)
+				replica.IsDemoted = true
+				update.insertReplica(replica)
+				result.DemotedCount++
+			}
+		}
+	})
+	return result, err
+}
+
+// IsRelease reports whether verdict ends the duty to keep a durable replica.
+func IsRelease(verdict pb.ExtentVerdict) bool {
+	return verdict == pb.ExtentVerdict_EXTENT_VERDICT_FREE || verdict == pb.ExtentVerdict_EXTENT_VERDICT_CACHE
+}
+
+// segmentGarbage is the part of a segment that no replica uses.
+type segmentGarbage struct {
+	segment uint64
+	ranges  []ByteRange
+	// isWhole is true if the segment is sealed and has no replicas.
+	isWhole bool
+}
+
+// Reclaim returns the disk space of freed replicas to the file system.
+func (store *Store) Reclaim() error {
+	store.reclaimMutex.Lock()
+	defer store.reclaimMutex.Unlock()
+	for store.hasGarbage.Swap(false) {
+		if err := store.reclaimBatch(); err != nil {
+			store.hasGarbage.Store(true)
+			return err
+		}
+	}
+	return nil
+}
+
+func (store *Store) reclaimBatch() error {
+	segments, err := store.listGarbage()
+	if err != nil || len(segments) == 0 {
+		return err
+	}
+	if err := store.SyncIndex(); err != nil {
+		return err
+	}
+	for _, garbage := range segments {
+		if err := store.deallocateGarbage(garbage); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return store.updateIndex(func(update *indexUpdate) {
+		for _, garbage := range segments {
+			for _, hole := range garbage.ranges {
+				update.DeleteRow(rows.MakeKey(prefixGarbage, garbage.segment, uint64(hole.Offset)))
+			}
+			if garbage.isWhole {
+				update.DeleteRow(rows.MakeKey(prefixLiveCount, garbage.segment))
+			}
+		}
+	})
+}
+
+func (store *Store) listGarbage() ([]*segmentGarbage, error) {
+	snapshot := store.index.NewSnapshot()
+	defer snapshot.Close()
+	var segments []*segmentGarbage
+	rowCount := 0
+	err := rows.Visit(snapshot, rows.MakeKey(prefixGarbage), rows.MakeKey(prefixGarbage+1), func(key []byte, length *rows.Number) bool {
+		if segment := rows.GetKeyValue(key, 0); len(segments) == 0 || segments[len(segments)-1].segment != segment {
+			segments = append(segments, &segmentGarbage{segment: segment})
+		}
+		last := segments[len(segments)-1]
+		last.ranges = append(last.ranges, ByteRange{int64(rows.GetKeyValue(key, 1)), int64(*length)})
+		rowCount++
+		return rowCount < maxReclaimCount
+	})
+	if rowCount == maxReclaimCount {
+		store.hasGarbage.Store(true)
+	}
+	for _, garbage := range segments {
+		var liveCount rows.Number
+		_, liveErr := rows.Get(snapshot, rows.MakeKey(prefixLiveCount, garbage.segment), &liveCount)
+		isOpen, openErr := rows.Get(snapshot, rows.MakeKey(prefixOpenSegment, garbage.segment), new(rows.Number))
+		garbage.isWhole = liveCount == 0 && !isOpen
+		err = errors.Join(err, liveErr, openErr)
+	}
+	return segments, err
+}
+
+func (store *Store) deallocateGarbage(garbage *segmentGarbage) error {
+	fileSystem, path := store.config.FileSystem, store.getSegmentPath(garbage.segment)
+	if garbage.isWhole {
+		if err := fileSystem.Remove(path); err != nil {
+			return err
+		}
+		return syncDirectory(fileSystem, store.getSegmentDirectory())
+	}
+	var holes []ByteRange
+	for _, hole := range garbage.ranges {
+		if last := len(holes) - 1; last >= 0 && holes[last].Offset+holes[last].Length == hole.Offset {
+			holes[last].Length += hole.Length
+		} else if hole.Length > 0 {
+			holes = append(holes, hole)
+		}
+	}
+	return fileSystem.PunchHoles(path, holes)
+}

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
+)
+
+// A record is a little-endian uint32 length and CRC-32 of an ExtentRecordHeader, that header, and the
+// bytes of the extent. Records are aligned, so appending or punching one never rewrites a page of another.
+const (
+	recordAlignment    = 4096
+	headerPrefixLength = 8
+)
+
+// errInvalidRecord marks the end of the complete records of a segment.
+var errInvalidRecord = errors.New("invalid record")
+
+func alignLength(length int64) int64 { return (length + recordAlignment - 1) &^ (recordAlignment - 1) }
+
+func getRecordLength(replica *pb.ExtentReplica) int64 {
+	return alignLength(int64(replica.HeaderLength) + int64(replica.Claim.Extent.Length))
+}
+
+func (store *Store) getSegmentDirectory() string {
+	return store.config.FileSystem.PathJoin(store.config.Directory, "segments")
+}
+
+func (store *Store) getSegmentPath(segment uint64) string {
+	return store.config.FileSystem.PathJoin(store.getSegmentDirectory(), fmt.Sprintf("%012d", segment))
+}
+
+func encodeHeader(header *pb.ExtentRecordHeader) ([]byte, error) {
+	encoded := make([]byte, headerPrefixLength+header.SizeVT())
+	_, err := header.MarshalToVT(encoded[headerPrefixLength:])
+	binary.LittleEndian.PutUint32(encoded, uint32(len(encoded)-headerPrefixLength))
+	binary.LittleEndian.PutUint32(encoded[4:], crc32.ChecksumIEEE(encoded[headerPrefixLength:]))
+	return encoded, err
+}
+
+// readRecord returns the row for the record at offset, or errInvalidRecord if it is incomplete.
+func readRecord(file io.ReaderAt, segment uint64, offset int64) (*pb.ExtentReplica, error) {
+	page := make([]byte, recordAlignment)
+	if _, err := file.ReadAt(page, offset); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	headerLength := headerPrefixLength + int64(binary.LittleEndian.Uint32(page))
+	if headerLength > recordAlignment {
+		return nil, errInvalidRecord
+	}
+	encoded, header := page[headerPrefixLength:headerLength], &pb.ExtentRecordHeader{}
+	if crc32.ChecksumIEEE(encoded) != binary.LittleEndian.Uint32(page[4:]) || header.UnmarshalVT(encoded) != nil {
+		return nil, errInvalidRecord
+	}
+	length := header.GetClaim().GetExtent().GetLength()
+	blocks := block.GetCoveringRange(0, length)
+	if length == 0 || length > fragment.MaxExtentLength || len(header.Checksums) != int(blocks.End) {
+		return nil, errInvalidRecord
+	}
+	replica := &pb.ExtentReplica{
+		Claim: header.Claim, Checksums: header.Checksums,
+		Segment: segment, RecordOffset: offset, HeaderLength: uint32(headerLength),
+	}
+	err := readBlocks(file, replica, block.NewEmptyRun(blocks, make([]byte, length)))
+	if errors.Is(err, block.ErrCorrupt) {
+		return nil, errInvalidRecord
+	}
+	return replica, err
+}
+
+// readBlocks fills run from the record of replica and verifies it.
+func readBlocks(file io.ReaderAt, replica *pb.ExtentReplica, run block.Run) error {
+	blocks := run.GetRange()
+	length, err := file.ReadAt(run.Data, replica.RecordOffset+int64(replica.HeaderLength)+blocks.GetOffset())
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	run.Data = run.Data[:length]
+	copy(run.Checksums, replica.Checksums[blocks.First:])
+	return run.Verify(replica.Claim.Extent, blocks)
+}
+
+// createSegment returns a new empty segment that Open would replay.
+func (store *Store) createSegment() (segment uint64, file vfs.File, err error) {
+	err = store.updateIndex(func(update *indexUpdate) {
+		update.state.LastSegment++
+		segment = update.state.LastSegment
+		update.SetRow(rows.MakeKey(prefixOpenSegment, segment), rows.Number(0))
+	})
+	if err == nil {
+		err = store.SyncIndex()
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	if file, err = store.config.FileSystem.Create(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified); err != nil {
+		return 0, nil, errors.Join(err, store.sealSegment(segment, 0))
+	}
+	if err := syncDirectory(store.config.FileSystem, store.getSegmentDirectory()); err != nil {
+		return 0, nil, errors.Join(err, file.Close(), store.sealSegment(segment, 0))
+	}
+	return segment, file, nil
+}
+
+// indexRecords adds consecutive fsynced records of one open segment to the index. A record
+// replaces an earlier one of the same extent.
+func (store *Store) indexRecords(replicas []*pb.ExtentReplica) error {
+	return store.updateIndex(func(update *indexUpdate) {
+		for _, replica := range replicas {
+			id := block.GetID(replica.Claim.Extent)
+			if previous := update.getReplica(id); previous != nil {
+				replica.Claim = selectClaim(previous.Claim, replica.Claim)
+				update.freeReplica(previous)
+			}
+			update.insertReplica(replica)
+			store.protectLocked(id)
+		}
+		last := replicas[len(replicas)-1]
+		update.addLiveCount(last.Segment, len(replicas))
+		update.SetRow(rows.MakeKey(prefixOpenSegment, last.Segment), rows.Number(last.RecordOffset+getRecordLength(last)))
+	})
+}
+
+// sealSegment closes a segment whose records end at length. Any bytes after it are garbage.
+func (store *Store) sealSegment(segment uint64, length int64) error {
+	var fileLength int64
+	if info, err := store.config.FileSystem.Stat(store.getSegmentPath(segment)); err == nil {
+		fileLength = alignLength(info.Size())
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return store.updateIndex(func(update *indexUpdate) {
+		update.DeleteRow(rows.MakeKey(prefixOpenSegment, segment))
+		// An empty range also makes Reclaim check whether the segment has any replica left.
+		update.addGarbage(segment, ByteRange{length, max(0, fileLength-length)})
+	})
+}
+
+func (store *Store) replayOpenSegments() error {
+	var replayErr error
+	err := rows.Visit(store.index, rows.MakeKey(prefixOpenSegment), rows.MakeKey(prefixOpenSegment+1), func(key []byte, indexedLength *rows.Number) bool {
+		segment := rows.GetKeyValue(key, 0)
+		var length int64
+		if length, replayErr = store.replaySegment(segment, int64(*indexedLength)); replayErr == nil {
+			replayErr = store.sealSegment(segment, length)
+		}
+		return replayErr == nil
+	})
+	return errors.Join(err, replayErr)
+}
+
+// replaySegment indexes the complete records from offset on and returns their end. A lane appends
+// without gaps, so no record after an incomplete one was acknowledged.
+func (store *Store) replaySegment(segment uint64, offset int64) (int64, error) {
+	file, err := store.config.FileSystem.OpenReadWrite(store.getSegmentPath(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	// After a crash of only the process, or a failed sync, complete records may exist only in the page cache.
+	info, err := file.Stat()
+	if err == nil {
+		err = diskio.RewriteRange(file, offset, max(0, info.Size()-offset))
+	}
+	if err := errors.Join(err, file.SyncData()); err != nil {
+		return 0, err
+	}
+	for {
+		replica, err := readRecord(file, segment, offset)
+		if errors.Is(err, errInvalidRecord) {
+			return offset, nil
+		}
+		if err == nil {
+			err = store.indexRecords([]*pb.ExtentReplica{replica})
+		}
+		if err != nil {
+			return 0, err
+		}
+		offset += getRecordLength(replica)
+	}
+}

@@ -1,0 +1,173 @@
+// Package store keeps the extent replicas of one node on disk.
+//
+// Extents are appended as self-describing records to segment files, and a Pebble index maps each ID
+// to its record. Memory use is bounded, and Open reads only the records since the last checkpoint.
+//
+// Invariants:
+//   - A record is fsynced before the index names it. A put therefore needs one fsync, which it
+//     shares with concurrent puts; the index is not synced for it.
+//   - Each open segment has an index row with the length that has been indexed. Open replays the
+//     records after that length, and then seals the segment. A sealed segment is never appended to.
+//   - The bytes of a record are deallocated only after the removal of its row is durable.
+//   - Each replica has one entry in the log of its shard, or in an eviction queue if it is demoted.
+//     Each put and touch moves the entry to the end of the log.
+//   - A verdict never applies to a replica that was put, touched or confirmed after its Audit began.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
+)
+
+const (
+	formatVersion = 1
+	// maxAncestorCount is the number of restarts that a log cursor stays valid for.
+	maxAncestorCount    = 32
+	defaultSegmentBytes = 1 << 30
+	indexCacheBytes     = 32 << 20
+)
+
+// ErrNotFound means that the store has no replica of an extent.
+var ErrNotFound = errors.New("extent not found")
+
+// ErrConflict means that a request describes an extent differently than its stored replica.
+var ErrConflict = errors.New("extent ID is in use for other content")
+
+// Config configures a Store.
+type Config struct {
+	FileSystem FileSystem
+	Directory  string
+	ShardCount uint32
+	// SegmentBytes is the length at which a segment is sealed. 0 means 1 GiB.
+	SegmentBytes int64
+	Logger       *slog.Logger
+	// OnFatalError is called when an fsync fails. The lane refuses every later put.
+	OnFatalError func(error)
+}
+
+// Store is safe for concurrent use. No method may be called during or after Close.
+type Store struct {
+	config   Config
+	index    *pebble.DB
+	identity *pb.ExtentStoreIdentity
+	lanes    laneSet
+
+	// updateMutex serialises index updates. It is never held during an fsync.
+	updateMutex sync.Mutex
+	// state is immutable. It is replaced after the batch that stores it is visible.
+	state atomic.Pointer[pb.ExtentStoreState]
+	// audits is guarded by updateMutex.
+	audits map[*Audit]struct{}
+
+	// evictionStarts has, by the prefix of an eviction queue, a sequence below which it has only deleted rows.
+	// It is guarded by updateMutex.
+	evictionStarts map[byte]uint64
+
+	// reclaimMutex serialises Reclaim.
+	reclaimMutex sync.Mutex
+	// hasUnsyncedUpdates and hasGarbage keep an idle store from doing I/O.
+	hasUnsyncedUpdates atomic.Bool
+	hasGarbage         atomic.Bool
+}
+
+// Open opens or creates the store in config.Directory.
+func Open(config Config) (*Store, error) {
+	if config.SegmentBytes == 0 {
+		config.SegmentBytes = defaultSegmentBytes
+	}
+	store := &Store{config: config, audits: map[*Audit]struct{}{}, evictionStarts: map[byte]uint64{}}
+	if err := store.createDirectories(); err != nil {
+		return nil, fmt.Errorf("create extent store %q: %w", config.Directory, err)
+	}
+	options := &pebble.Options{
+		FS:                 config.FileSystem,
+		CacheSize:          indexCacheBytes,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	var err error
+	if store.index, err = diskio.OpenDatabase(config.FileSystem.PathJoin(config.Directory, "index"), options, "extent index", config.Logger); err != nil {
+		return nil, fmt.Errorf("open index of extent store %q: %w", config.Directory, err)
+	}
+	if err := store.recoverState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("recover extent store %q: %w", config.Directory, err), store.index.Close())
+	}
+	store.lanes = newLaneSet(store)
+	return store, nil
+}
+
+// Close seals the open segments and closes the index.
+func (store *Store) Close() error {
+	return errors.Join(store.lanes.sealAll(), store.SyncIndex(), store.index.Close())
+}
+
+// GetState returns the store's counters. The caller must not modify them.
+func (store *Store) GetState() *pb.ExtentStoreState { return store.state.Load() }
+
+func (store *Store) createDirectories() error {
+	fileSystem, directory := store.config.FileSystem, store.config.Directory
+	if err := fileSystem.MkdirAll(store.getSegmentDirectory(), 0o700); err != nil {
+		return err
+	}
+	for ; ; directory = fileSystem.PathDir(directory) {
+		err := syncDirectory(fileSystem, directory)
+		// An unreadable ancestor was not created by this process.
+		if errors.Is(err, fs.ErrPermission) {
+			return nil
+		}
+		if err != nil || directory == fileSystem.PathDir(directory) {
+			return err
+		}
+	}
+}
+
+func (store *Store) recoverState() error {
+	state := &pb.ExtentStoreState{}
+	if _, err := rows.Get(store.index, []byte{prefixState}, state); err != nil {
+		return err
+	}
+	store.state.Store(state)
+	store.hasGarbage.Store(true)
+	if err := store.startIncarnation(); err != nil {
+		return err
+	}
+	if err := store.replayOpenSegments(); err != nil {
+		return err
+	}
+	return store.SyncIndex()
+}
+
+// startIncarnation records where the previous incarnation's logs end. Later sequence numbers may
+// have been seen by other nodes, but were lost in a crash or with a newer disk, and are used again.
+func (store *Store) startIncarnation() error {
+	identity := &pb.ExtentStoreIdentity{}
+	isFound, err := rows.Get(store.index, []byte{prefixIdentity}, identity)
+	switch {
+	case err != nil:
+		return err
+	case !isFound:
+		identity.FormatVersion, identity.ShardCount = formatVersion, store.config.ShardCount
+	case identity.FormatVersion != formatVersion:
+		return fmt.Errorf("disk format version is %d, but this program supports %d", identity.FormatVersion, formatVersion)
+	case identity.ShardCount != store.config.ShardCount:
+		return fmt.Errorf("stored shard count is %d, but the configured one is %d", identity.ShardCount, store.config.ShardCount)
+	default:
+		end := &pb.ExtentLogCursor{Incarnation: identity.Incarnation, Sequence: store.GetState().LastSequence}
+		identity.Ancestors = append(identity.Ancestors[max(0, len(identity.Ancestors)+1-maxAncestorCount):], end)
+	}
+	identity.Incarnation = rand.Uint64()
+	store.identity = identity
+	return store.updateIndex(func(update *indexUpdate) { update.SetRow([]byte{prefixIdentity}, identity) })
+}

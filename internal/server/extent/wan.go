@@ -1,0 +1,141 @@
+package extent
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/server/gateway"
+)
+
+// locateTimeout limits the search for another copy while Extent.site is unreachable, so that the
+// search delays a refusal by less than a second.
+const locateTimeout = 700 * time.Millisecond
+
+// Gateway is the part of *gateway.Gateway that a Service uses.
+type Gateway interface {
+	CallWithPriority(ctx context.Context, site uint32, priority *gateway.Priority, service transport.Service, request []byte) ([]byte, error)
+	HandleCalls(service transport.Service, handler gateway.CallHandler)
+}
+
+// handleWANCall is the gateway.CallHandler of transport.ServiceExtent.
+func (service *Service) handleWANCall(ctx context.Context, _ uint32, request []byte) (transport.Payload, error) {
+	return service.serveRequest(ctx, request, service.handleSiteRequest), nil
+}
+
+// handleSiteRequest answers for the whole site. It never calls another site.
+func (service *Service) handleSiteRequest(ctx context.Context, request *pb.ExtentRequest) (response, error) {
+	switch kind := request.Kind.(type) {
+	case *pb.ExtentRequest_ReadStored, *pb.ExtentRequest_Locate:
+		read := cmp.Or(request.GetReadStored(), request.GetLocate())
+		if err := validateRead(read, maxReadBlockCount); err != nil {
+			return response{}, err
+		}
+		return service.client.callHolder(ctx, request, read)
+	case *pb.ExtentRequest_SuggestAudit:
+		err := validateClaims(kind.SuggestAudit.GetClaims())
+		if err == nil {
+			service.distributeHints(ctx, kind.SuggestAudit.GetClaims())
+		}
+		return response{}, err
+	default:
+		return response{}, fmt.Errorf("%w: another site may not send %T", ErrInvalid, kind)
+	}
+}
+
+// callSite sends request once to handleSiteRequest at site, which may be the node's own.
+func (service *Service) callSite(ctx context.Context, site uint32, priority *gateway.Priority, request *pb.ExtentRequest) (response, error) {
+	if site == service.config.Site {
+		return service.handleSiteRequest(ctx, request)
+	}
+	buffer, err := service.config.Gateway.CallWithPriority(ctx, site, priority, transport.ServiceExtent, bytes.Join(encodeMessage(request, nil), nil))
+	var received response
+	switch {
+	case errors.Is(err, gateway.ErrUnreachable):
+		err = &unavailableError{time.Now().Add(-fragment.RefusalTimeout), err}
+	case err != nil:
+		err = newUnavailableError(err)
+	default:
+		received, err = decodeResponse(request, buffer)
+	}
+	if err != nil {
+		return response{}, fmt.Errorf("site %d: %w", site, err)
+	}
+	return received, nil
+}
+
+// receiveFromAnySite makes one attempt to set the result of active. Extent.site costs one round
+// trip. Only if it fails are the other sites asked, and its error is returned if they fail too.
+func (service *Service) receiveFromAnySite(ctx context.Context, active *fetch) error {
+	sourceErr := service.checkRemoval(active.extent.Site)
+	if sourceErr == nil {
+		sourceErr = service.receiveFromSite(ctx, active.extent.Site, active)
+	}
+	if sourceErr == nil || errors.Is(sourceErr, ErrInvalid) || ctx.Err() != nil {
+		return sourceErr
+	}
+	site, isFound := service.locateCopy(ctx, active, isUnavailable(sourceErr))
+	if !isFound {
+		return sourceErr
+	}
+	if err := service.receiveFromSite(ctx, site, active); err != nil {
+		return newUnavailableError(sourceErr, err)
+	}
+	return nil
+}
+
+// checkRemoval fails with ErrNotFound if site was removed from the cluster.
+func (service *Service) checkRemoval(site uint32) error {
+	if isRemoved := service.config.IsSiteRemoved; isRemoved != nil && isRemoved(site) {
+		return &codedError{ErrNotFound, fmt.Sprintf("the extent was lost with site %d, which was removed, and no other site has a copy", site)}
+	}
+	return nil
+}
+
+func (service *Service) receiveFromSite(ctx context.Context, site uint32, active *fetch) error {
+	request := newReadStoredRequest(newRead(active.extent, active.blocks, active.priority.GetClass()))
+	received, err := service.callSite(ctx, site, active.priority, request)
+	if err == nil {
+		active.run, active.isFromWAN = received.getRun(active.blocks.First), site != service.config.Site
+	}
+	return err
+}
+
+// locateCopy returns the first site other than Extent.site that reports good blocks for active.
+// Asking all sites for the blocks themselves would save a round trip, but transfer them several times.
+func (service *Service) locateCopy(ctx context.Context, active *fetch, hasTimeout bool) (site uint32, isFound bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sites := slices.DeleteFunc(slices.Clone(service.config.Sites()), func(site uint32) bool { return site == active.extent.Site })
+	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Locate{Locate: newRead(active.extent, active.blocks, active.priority.GetClass())}}
+	holders := make(chan uint32, len(sites))
+	for _, site := range sites {
+		go func() {
+			if _, err := service.callSite(ctx, site, active.priority, request); err != nil {
+				site = 0
+			}
+			holders <- site
+		}()
+	}
+	ticker := time.NewTicker(suspicionTick)
+	defer ticker.Stop()
+	for pendingCount, waited := len(sites), time.Duration(0); pendingCount > 0 && (!hasTimeout || waited < locateTimeout); {
+		select {
+		case site := <-holders:
+			if site != 0 {
+				return site, true
+			}
+			pendingCount--
+		case <-ticker.C:
+			waited += suspicionTick
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,108 @@
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// makeSelfNames returns keys without a name, which stand for the fragments themselves.
+func makeSelfNames(ids []uint64) []lookupKey {
+	keys := make([]lookupKey, len(ids))
+	for index, id := range ids {
+		keys[index].fragment = id
+	}
+	return keys
+}
+
+// getPin returns the newest path pin of any site, or nil.
+func (sites observation) getPin() (newest *pb.Inode) {
+	for _, stored := range sites {
+		if pin := stored.record.GetPin(); pin != nil && (newest == nil || pin.PinClock > newest.PinClock) {
+			newest = pin
+		}
+	}
+	return newest
+}
+
+// getLink returns the first link that the owner or, without one, a pin has, or nil.
+func (sites observation) getLink() *pb.ParentLink {
+	links := sites.getPin().GetLinks()
+	if owners := sites.listOwners(); len(owners) > 0 {
+		links = owners[0].record.Links
+	}
+	if len(links) == 0 {
+		return nil
+	}
+	return links[0]
+}
+
+// ancestry has the first link of some fragments and of their ancestors, and which of those a transaction is changing.
+type ancestry struct {
+	links      map[uint64]*pb.ParentLink
+	isChanging map[uint64]bool
+}
+
+// readAncestry reads one level per round. Its result is incomplete after a failure.
+func (recovery *Recovery) readAncestry(ctx context.Context, names []lookupKey) (tree ancestry, err error) {
+	tree = ancestry{map[uint64]*pb.ParentLink{fragment.RootID: nil}, map[uint64]bool{}}
+	var level []uint64
+	addToLevel := func(id uint64) {
+		if _, isKnown := tree.links[id]; !isKnown && id != 0 {
+			tree.links[id], level = nil, append(level, id)
+		}
+	}
+	for _, name := range names {
+		addToLevel(name.fragment)
+	}
+	for len(level) > 0 {
+		current, readErr := recovery.readFragments(ctx, level)
+		err, level = cmp.Or(err, readErr), nil
+		for key, sites := range current.fragments {
+			tree.links[key.fragment], tree.isChanging[key.fragment] = sites.getLink(), !sites.isSettled()
+			addToLevel(tree.links[key.fragment].GetDirectory())
+		}
+	}
+	return tree, err
+}
+
+// listAncestors returns id and its ancestors, as far as they have links.
+func (tree ancestry) listAncestors(id uint64) []uint64 {
+	ids := []uint64{id}
+	for ; tree.links[id] != nil && len(ids) <= len(tree.links); ids = append(ids, id) { // The links may form a cycle.
+		id = tree.links[id].Directory
+	}
+	return ids
+}
+
+func (tree ancestry) hasPath(id uint64) bool {
+	return slices.Contains(tree.listAncestors(id), fragment.RootID)
+}
+
+func (tree ancestry) isPathChanging(id uint64) bool {
+	return slices.ContainsFunc(tree.listAncestors(id), func(ancestor uint64) bool { return tree.isChanging[ancestor] })
+}
+
+func (tree ancestry) formatPath(name lookupKey) string {
+	ids, suffix := tree.listAncestors(name.fragment), name.name
+	for _, id := range ids[:len(ids)-1] {
+		suffix = path.Join(string(tree.links[id].Name), suffix)
+	}
+	if top := ids[len(ids)-1]; top != fragment.RootID {
+		return path.Join(fragment.Format(top), suffix)
+	}
+	return "/" + suffix
+}
+
+// addPaths appends the path of each of names to paths, even if it fails to read some ancestors.
+func (recovery *Recovery) addPaths(ctx context.Context, paths *[]string, names []lookupKey) error {
+	tree, err := recovery.readAncestry(ctx, names)
+	for _, name := range names {
+		*paths = append(*paths, tree.formatPath(name))
+	}
+	return err
+}

@@ -1,0 +1,222 @@
+package fsck
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
+)
+
+const maxConcurrentStepCount = 64
+
+// RepairReport has sorted paths within the file system. A path starts with a fragment's ID if its ancestors are unknown.
+type RepairReport struct {
+	// Lost has the freed names. Each stands for all that was below it too.
+	Lost []string `json:"lost"`
+	// Restored has the sealed trees that exist again, from their copies.
+	Restored []string `json:"restored"`
+	// Rebuilt has the lost directories that exist again, with only the entries whose children have survived.
+	Rebuilt []string `json:"rebuilt"`
+	// Reclaimed has what was taken back from a handoff to a removed site. Changes at that site are lost.
+	Reclaimed []string `json:"reclaimed"`
+	// Relinked has the new names of fragments that had survived without one.
+	Relinked []string `json:"relinked"`
+	// Incomplete has the files and sealed trees with extents that only a removed site had. Reads of those give EIO.
+	Incomplete []string `json:"incomplete"`
+}
+
+// Recovery makes a running cluster independent of its removed sites.
+type Recovery struct {
+	// Sleep and RunAll, which calls function for each index below count, let a simulation supply time and order.
+	Sleep  func(context.Context, time.Duration) error
+	RunAll func(count int, function func(index int) error) error
+
+	client       *admin.Client
+	removedSites uint32
+	// sealedCopies has the lost sealed roots that a remaining site has a copy of.
+	sealedCopies []uint64
+	report       RepairReport
+}
+
+// NewRecovery returns a Recovery from the removed sites that client knows.
+func NewRecovery(client *admin.Client) *Recovery {
+	return &Recovery{Sleep: clock.SleepFor, RunAll: runConcurrently, client: client, removedSites: client.GetConfig().GetRemovedSiteMask()}
+}
+
+func runConcurrently(count int, function func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentStepCount)
+	for index := range count {
+		group.Go(func() error { return function(index) })
+	}
+	return group.Wait()
+}
+
+// Repair runs a whole Recovery, unless no site was removed. The report is also valid after a failure.
+func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials) (*RepairReport, error) {
+	for _, site := range client.GetStatus(ctx).Sites {
+		if !site.IsReachable {
+			return nil, fmt.Errorf("a repair needs site %q; if that is lost for good, run \"roamfs site remove %[1]s\" first: %s", site.Name, site.Error)
+		}
+	}
+	recovery := NewRecovery(client)
+	if recovery.removedSites == 0 {
+		return recovery.GetReport(), nil
+	}
+	err := recovery.DetachSites(ctx)
+	if err == nil {
+		err = recovery.RepairNames(ctx, owner)
+	}
+	return recovery.GetReport(), err
+}
+
+// GetReport returns what the recovery has changed and found so far.
+func (recovery *Recovery) GetReport() *RepairReport {
+	report := recovery.report
+	for _, paths := range []*[]string{&report.Lost, &report.Restored, &report.Rebuilt, &report.Reclaimed, &report.Relinked, &report.Incomplete} {
+		*paths = append([]string{}, slices.Compact(slices.Sorted(slices.Values(*paths)))...)
+	}
+	return &report
+}
+
+// DetachSites ends all that waits for the removed sites, and takes back the handoffs to them.
+func (recovery *Recovery) DetachSites(ctx context.Context) error {
+	var mutex sync.Mutex
+	stranded := map[siteShard][]*pb.Pointer{}
+	err := recovery.runAtShards(func(target siteShard) error {
+		reply, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_Fence{Fence: true}})
+		mutex.Lock()
+		defer mutex.Unlock()
+		recovery.sealedCopies = append(recovery.sealedCopies, reply.GetSealedCopies()...)
+		if len(reply.GetStranded()) > 0 {
+			stranded[target] = reply.Stranded
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := recovery.reclaimFragments(ctx, stranded); err != nil {
+		return err
+	}
+	return recovery.runAtShards(func(target siteShard) error { return recovery.detachShard(ctx, target) })
+}
+
+// detachShard detaches the fragments that target owns. It misses those that are in transfer.
+func (recovery *Recovery) detachShard(ctx context.Context, target siteShard) error {
+	for after := uint64(0); ; {
+		reply, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_DetachAfter{DetachAfter: after}})
+		if after = reply.GetNextAfter(); after == 0 {
+			return err
+		}
+	}
+}
+
+// reclaimFragments needs all shards fenced, so that no transfer from a removed site can still be installed.
+func (recovery *Recovery) reclaimFragments(ctx context.Context, stranded map[siteShard][]*pb.Pointer) error {
+	var ids []uint64
+	for _, copies := range stranded {
+		for _, stored := range copies {
+			ids = append(ids, stored.Fragment)
+		}
+	}
+	current, err := recovery.readFragments(ctx, ids)
+	if err != nil {
+		return err
+	}
+	steps := map[siteShard]*pb.Recover{}
+	for target, copies := range stranded {
+		steps[target] = &pb.Recover{Step: &pb.Recover_Reclaim{Reclaim: &pb.ReclaimFragments{
+			Copies: slices.DeleteFunc(copies, func(stored *pb.Pointer) bool { return !current.isNewestCopy(stored) }),
+		}}}
+	}
+	reclaimed, err := recovery.restoreFragments(ctx, steps)
+	return errors.Join(err, recovery.addPaths(ctx, &recovery.report.Reclaimed, makeSelfNames(reclaimed)))
+}
+
+// isNewestCopy reports whether no remaining site has had the fragment since stored was released, or has deleted it.
+func (current *reading) isNewestCopy(stored *pb.Pointer) bool {
+	sites := current.getSites(stored.Fragment)
+	return len(sites.listOwners()) == 0 && !sites.isDeleted(stored.Fragment) &&
+		!slices.ContainsFunc(sites, func(other siteRecord) bool { return other.record.GetPointer().GetEpoch() > stored.Epoch })
+}
+
+func (current *reading) getSites(id uint64) observation {
+	return current.fragments[lookupKey{fragment: id}]
+}
+
+// restoreFragments runs steps and returns the fragments that they have installed.
+func (recovery *Recovery) restoreFragments(ctx context.Context, steps map[siteShard]*pb.Recover) ([]uint64, error) {
+	targets := slices.SortedFunc(maps.Keys(steps), compareTargets)
+	restored := make([][]uint64, len(targets))
+	err := recovery.RunAll(len(targets), func(index int) error {
+		reply, err := recovery.runStep(ctx, targets[index], steps[targets[index]])
+		restored[index] = reply.GetFragments()
+		return err
+	})
+	return slices.Concat(restored...), err
+}
+
+func compareTargets(a, b siteShard) int {
+	return cmp.Or(cmp.Compare(a.site, b.site), cmp.Compare(a.shard, b.shard))
+}
+
+func (recovery *Recovery) runAtShards(function func(siteShard) error) error {
+	config := recovery.client.GetConfig()
+	sites := config.GetSiteNumbers()
+	return recovery.RunAll(len(sites)*int(config.ShardCount), func(index int) error {
+		return function(siteShard{sites[index%len(sites)], uint32(index / len(sites))})
+	})
+}
+
+func (recovery *Recovery) runStep(ctx context.Context, target siteShard, step *pb.Recover) (*pb.RecoveryReply, error) {
+	step.RemovedSites = recovery.removedSites
+	response, err := recovery.client.Call(ctx, &pb.AdminRequest{
+		Site: target.site, Kind: &pb.AdminRequest_RecoverShard{RecoverShard: &pb.ShardRecovery{Shard: target.shard, Recover: step}},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("shard %d at %s: %w", target.shard, recovery.client.GetSiteName(target.site), err)
+	}
+	return response.Recovery, nil
+}
+
+func (recovery *Recovery) newAudit() *audit {
+	var sites []admin.SiteStatus
+	for _, number := range recovery.client.GetConfig().GetSiteNumbers() {
+		sites = append(sites, admin.SiteStatus{Number: number, IsReachable: true})
+	}
+	created := newAudit(recovery.client, sites)
+	created.sleep, created.damage = recovery.Sleep, &damageList{dependentShards: map[siteShard]bool{}, unverified: newUnverifiedSet()}
+	return created
+}
+
+// readKeys fails unless all sites answer.
+func (recovery *Recovery) readKeys(ctx context.Context, suspects []suspect) (*reading, error) {
+	reader := recovery.newAudit()
+	return reader.readSuspects(ctx, suspects), reader.checkCompleteness()
+}
+
+func (recovery *Recovery) readFragments(ctx context.Context, ids []uint64) (*reading, error) {
+	suspects := make([]suspect, len(ids))
+	for index, id := range ids {
+		suspects[index] = ownerSuspect(id)
+	}
+	return recovery.readKeys(ctx, suspects)
+}
+
+func (audit *audit) checkCompleteness() error {
+	if len(audit.report.Unreachable) > 0 {
+		return fmt.Errorf("cannot read %s", audit.report.Unreachable[0])
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// transferContext marks the vote requests that the library sends in response to MsgTimeoutNow.
+const transferContext = "CampaignTransfer"
+
+// drawElectionTime returns a random time after delay. The preferred leader draws an earlier one.
+func (local *replica) drawElectionTime(delay time.Duration) clock.Instant {
+	const preferredJitter = electionJitter / 4
+	node := local.node
+	if node.isDegraded() {
+		delay += degradedElectionDelay
+	}
+	if placement := node.placements[local.group.number]; len(placement) > 0 && placement[0] == node.config.Node {
+		return node.now.Add(delay + time.Duration(node.random.Int64N(int64(preferredJitter))))
+	}
+	return node.now.Add(delay + preferredJitter/2 + time.Duration(node.random.Int64N(int64(electionJitter))))
+}
+
+func (local *replica) withholdVote() {
+	local.voteTime = local.node.now.Add(voteDelay)
+	local.electionTime = local.drawElectionTime(voteDelay)
+}
+
+// scheduleFirstElection lets the first member of a new group win. This run of the node has founded the
+// group, so the replica cannot have supported a lease.
+func (local *replica) scheduleFirstElection() {
+	local.voteTime = local.node.now
+	local.electionTime = local.drawElectionTime(foundingDelay)
+	if getSerial(local.id) == firstSerial {
+		local.electionTime = local.node.now
+	}
+}
+
+func (local *replica) runElectionTimer() {
+	if local.node.now < local.electionTime {
+		return
+	}
+	local.electionTime = local.drawElectionTime(heartbeatInterval)
+	local.stepMessage(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	local.commitChangeOfPair()
+	if !local.node.isLogStalled() {
+		_ = local.raft.Campaign() // It has no effect on a learner, and cannot fail.
+	}
+}
+
+// admitVoteRequest reports whether answering request is compatible with all leases.
+func (local *replica) admitVoteRequest(request *raftpb.Message) bool {
+	isTransfer := string(request.GetContext()) == transferContext
+	if !isTransfer && (local.leader != nil || local.node.now < local.voteTime) {
+		return false
+	}
+	if request.GetType() == raftpb.MsgVote && request.GetTerm() > local.term {
+		local.electionTime = max(local.electionTime, local.drawElectionTime(voteDelay))
+	}
+	return true
+}
+
+func (node *Node) receiveHeartbeat(remote *peer, heartbeat *pb.RaftHeartbeat) {
+	reply := &pb.RaftHeartbeatReply{
+		Group: heartbeat.Group, From: heartbeat.To, To: heartbeat.From, Term: heartbeat.Term, SendTime: heartbeat.SendTime,
+	}
+	local := node.findReplica(heartbeat.Group, heartbeat.To)
+	switch {
+	case node.identity.phase != phaseVerified:
+		return
+	case local == nil:
+		reply.IsAbsent = true
+	case heartbeat.Term < local.term:
+		reply.Term = local.term
+	case heartbeat.CommitIndex > local.lastIndex:
+		node.config.Logger.Warn("the log is shorter than this node once acknowledged",
+			"group", heartbeat.Group, "last_index", local.lastIndex, "acknowledged_index", heartbeat.CommitIndex)
+		node.renewIdentity(node.identity.incarnation)
+		return
+	default:
+		local.followLeader(heartbeat)
+		reply.IsReady = local.isReady()
+	}
+	envelope := node.getEnvelope(remote, LaneControl)
+	envelope.HeartbeatReplies = append(envelope.HeartbeatReplies, reply)
+}
+
+func (local *replica) followLeader(heartbeat *pb.RaftHeartbeat) {
+	isUnchanged := local.role == raft.StateFollower && local.leaderID == heartbeat.From && local.term == heartbeat.Term &&
+		local.commitIndex >= heartbeat.CommitIndex
+	if !isUnchanged {
+		local.stepMessage(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: &heartbeat.From, To: &heartbeat.To, Term: &heartbeat.Term, Commit: &heartbeat.CommitIndex,
+		})
+		local.processOutput()
+	}
+	local.withholdVote()
+	local.replicatedIndex = heartbeat.ReplicatedIndex
+}
+
+// deferCommit removes the news of committed entries from a MsgApp while they are few. The next heartbeat brings
+// it, so a follower applies a serial writer's entries in batches. See journal/commit-latency.md.
+// A membership change keeps it: a replica must know that the previous change is committed.
+func (local *replica) deferCommit(message *raftpb.Message) {
+	entries := message.GetEntries()
+	if len(entries) > 0 && message.GetCommit() < local.commitIndex+maxDeferredCount && local.log.cachedSize < maxMessageSize &&
+		!slices.ContainsFunc(entries, isMembershipChange) {
+		message.Commit = new(min(message.GetCommit(), local.commitIndex))
+	}
+}
+
+// isReady reports whether the replica is fit to be promoted or, as a voter, to lead.
+func (local *replica) isReady() bool {
+	if local.node.isLogStalled() || local.log.cachedSize > proposalWindowSize {
+		return false
+	}
+	isReadyToVote := local.node.config.IsReadyToVote
+	return isReadyToVote == nil || !local.isLearner() || isReadyToVote(local.group.number)
+}
+
+func (local *replica) isLearner() bool {
+	return findMember(local.group.state.Membership, local.id).GetIsLearner()
+}

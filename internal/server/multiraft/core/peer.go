@@ -1,0 +1,162 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// peer is another node of the site. It is kept after the node has left, because a record of its
+// disk must outlive its membership.
+type peer struct {
+	node     uint32
+	isListed bool // is one of the configured peers
+
+	// The newest disk state that the peer has reported. (incarnation, generation) never decreases.
+	incarnation, runID, generation uint64
+	isRecordChanged                bool // the log has an older copy
+
+	hasConfirmed bool // found the disk of this node's current run up to date
+	lastSend     clock.Instant
+	needsEcho    bool // applies to the next health report
+
+	envelopes    [laneCount]*pb.RaftEnvelope // being filled
+	envelopeSize int                         // entry bytes in envelopes[LaneLog]
+	isPending    bool                        // is in Node.pendingPeers
+}
+
+// SetPeers replaces the nodes of the site.
+func (node *Node) SetPeers(nodes []uint32) {
+	node.runStep(func() { node.setPeers(nodes) })
+}
+
+func (node *Node) setPeers(nodes []uint32) {
+	for _, remote := range node.peers {
+		remote.isListed = false
+	}
+	for _, number := range nodes {
+		if number != node.config.Node {
+			node.getPeer(number).isListed = true
+		}
+	}
+}
+
+// getPeer returns the peer with number, which it creates if necessary.
+func (node *Node) getPeer(number uint32) *peer {
+	index, found := slices.BinarySearchFunc(node.peers, number, func(remote *peer, number uint32) int {
+		return cmp.Compare(remote.node, number)
+	})
+	if !found {
+		node.peers = slices.Insert(node.peers, index, &peer{node: number})
+	}
+	return node.peers[index]
+}
+
+// getEnvelope returns the envelope that goes to remote at the end of the current step.
+func (node *Node) getEnvelope(remote *peer, lane Lane) *pb.RaftEnvelope {
+	if !remote.isPending {
+		remote.isPending = true
+		node.pendingPeers = append(node.pendingPeers, remote)
+	}
+	if remote.envelopes[lane] == nil {
+		remote.envelopes[lane] = &pb.RaftEnvelope{Version: wireVersion}
+	}
+	return remote.envelopes[lane]
+}
+
+func (node *Node) sendEnvelopes() {
+	for _, remote := range node.pendingPeers {
+		remote.isPending = false
+		for lane := range laneCount {
+			node.sendEnvelope(remote, lane)
+		}
+	}
+	node.pendingPeers = node.pendingPeers[:0]
+}
+
+func (node *Node) sendEnvelope(remote *peer, lane Lane) {
+	envelope := remote.envelopes[lane]
+	if envelope == nil {
+		return
+	}
+	remote.envelopes[lane] = nil
+	if lane == LaneLog {
+		remote.envelopeSize = 0
+	} else {
+		node.addHealthReport(remote, envelope)
+	}
+	remote.lastSend = node.now
+	node.identity.stampEnvelope(envelope)
+	node.environment.Network.Send(remote.node, lane, envelope)
+}
+
+// iterateGroupPeers yields the nodes that share a group with this one, once for each such group.
+func (node *Node) iterateGroupPeers(yield func(*peer) bool) {
+	for local := range node.iterateReplicas {
+		for _, member := range local.group.state.Membership.Members {
+			if member.ReplicaId != local.id && !yield(node.getPeer(getNode(member.ReplicaId))) {
+				return
+			}
+		}
+	}
+}
+
+// sendStatus reports the disk generation to the nodes that share a group with this one, which are
+// the witnesses that matter. Other peers are contacted only if there is something to ask.
+func (node *Node) sendStatus() {
+	for remote := range node.iterateGroupPeers {
+		if node.now.Sub(remote.lastSend) >= statusInterval/2 {
+			node.getEnvelope(remote, LaneControl)
+		}
+	}
+	queries := node.buildMembershipQueries()
+	for _, remote := range node.peers {
+		// A learner can be added only on a node whose incarnation is known. The verdict carries it.
+		if isUnknown := remote.incarnation == emptyIncarnation; remote.isListed && (isUnknown || len(queries) > 0) {
+			envelope := node.getEnvelope(remote, LaneControl)
+			envelope.MembershipQueries, envelope.NeedsVerdict = queries, isUnknown
+		}
+	}
+}
+
+// Receive handles an envelope from the authenticated node sender. It keeps the entries' data.
+func (node *Node) Receive(sender uint32, envelope *pb.RaftEnvelope) error {
+	if err := node.validateEnvelope(sender, envelope); err != nil {
+		return fmt.Errorf("invalid Raft envelope from node %d: %w", sender, err)
+	}
+	node.runStep(func() {
+		remote := node.getPeer(sender)
+		if node.checkIdentities(remote, envelope) {
+			node.dispatchEnvelope(remote, envelope)
+		}
+	})
+	return nil
+}
+
+func (node *Node) dispatchEnvelope(remote *peer, envelope *pb.RaftEnvelope) {
+	if envelope.Health != nil {
+		node.receiveHealthReport(remote, envelope.Health)
+	}
+	for _, heartbeat := range envelope.Heartbeats {
+		node.receiveHeartbeat(remote, heartbeat)
+	}
+	for _, reply := range envelope.HeartbeatReplies {
+		if local := node.findReplica(reply.Group, reply.To); local != nil && local.leader != nil {
+			local.leader.receiveHeartbeatReply(reply)
+		}
+	}
+	for _, message := range envelope.Messages {
+		if local := node.findReplica(message.Group, message.To); local != nil {
+			local.receiveMessage(message)
+		}
+	}
+	for _, query := range envelope.MembershipQueries {
+		node.answerMembershipQuery(remote, query)
+	}
+	for _, notice := range envelope.MembershipNotices {
+		node.receiveMembershipNotice(notice)
+	}
+}

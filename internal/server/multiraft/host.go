@@ -1,0 +1,238 @@
+// Package multiraft runs all Raft groups of a node on one write-ahead log and one database.
+//
+// Package core holds the protocol and its invariants. This package connects it to the clock, the
+// disk (packages wal and pebblestore) and the network; package raftsim connects it to simulated ones.
+//
+// There is no Raft goroutine. Each input takes the core's lock on the goroutine where it arises (a
+// proposer, a connection's reader, the log's writer or an application), and none holds it across I/O.
+package multiraft
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/base/kv"
+	"github.com/guhl-pictures/roamfs/internal/rpc/health"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/pebblestore"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/wal"
+)
+
+// The types of package core that users of a Host need.
+type (
+	// Application is the replicated state machine of one group.
+	Application = core.Application
+	// Group is the local end of one Raft group.
+	Group = core.Group
+	// InitialGroup is a group as it exists at the first start of a site.
+	InitialGroup = core.InitialGroup
+	// Proposal is a command for Group.ProposeAll.
+	Proposal = core.Proposal
+	// Lane selects the connection that carries a message.
+	Lane = core.Lane
+	// Status describes a node.
+	Status = core.Status
+	// GroupStatus describes the local replica of a group.
+	GroupStatus = core.GroupStatus
+	// Member is one replica of a group.
+	Member = core.Member
+)
+
+// The lanes to a peer. They must be separate connections, so that heartbeats never wait for entries.
+const (
+	LaneControl = core.LaneControl
+	LaneLog     = core.LaneLog
+)
+
+// Network reaches the other nodes of the site.
+type Network interface {
+	// Send delivers payload to Host.Receive of node, or drops it. It never blocks, and owns payload.
+	Send(node uint32, lane Lane, payload []byte)
+	// Call returns the result of Host.ServeSnapshot of node. It fails if the connection is lost.
+	Call(ctx context.Context, node uint32, request []byte) ([]byte, error)
+}
+
+// Config configures a Host. core.Config describes the fields that the two share.
+type Config struct {
+	Node           uint32
+	Directory      string
+	Peers          []uint32
+	InitialGroups  []InitialGroup
+	Network        Network
+	NewApplication func(*Group) Application
+	IsReadyToVote  func(group uint32) bool
+	GetLogLimit    func() int64
+	MayRebalance   func() bool
+	GetConditions  func() health.Conditions
+	OnHealthChange func(*pb.Degradation)
+	OnWriteFailure diskio.FailureHandler
+	Logger         *slog.Logger
+}
+
+// Host runs all Raft groups of a node. It is safe for concurrent use.
+type Host struct {
+	node    *core.Node
+	network Network
+	store   *pebblestore.Store
+	log     *wal.Log
+
+	lifetime context.Context // ends when Close starts
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup // everything that uses store, except applications
+
+	receiveSlots *semaphore.Weighted
+
+	mutex        sync.Mutex // is never held during a call to node
+	applications []Application
+	transfers    map[uint64]*snapshotTransfer
+}
+
+// Open loads or creates config.Directory. It does not wait for peers.
+func Open(config Config) (*Host, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	host := &Host{
+		network: config.Network, receiveSlots: semaphore.NewWeighted(maxReceivedSnapshotCount),
+		transfers: make(map[uint64]*snapshotTransfer),
+	}
+	var err error
+	if host.store, err = pebblestore.Open(filepath.Join(config.Directory, "state"), config.Logger, config.OnWriteFailure); err != nil {
+		return nil, err
+	}
+	if err := host.recoverNode(config); err != nil {
+		return nil, errors.Join(err, host.store.Close())
+	}
+	host.lifetime, host.cancel = context.WithCancel(context.Background())
+	host.tasks.Go(host.runTimers)
+	return host, nil
+}
+
+func (host *Host) recoverNode(config Config) error {
+	states, err := host.store.LoadStates()
+	if err != nil {
+		return err
+	}
+	recovery := core.NewRecovery(states)
+	if host.log, err = wal.Open(filepath.Join(config.Directory, "log"), config.Logger, config.OnWriteFailure, recovery.AddBatch); err != nil {
+		return err
+	}
+	host.node, err = core.NewNode(core.Config{
+		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
+		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: config.GetConditions, OnHealthChange: config.OnHealthChange,
+		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
+	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
+	if err != nil {
+		return errors.Join(fmt.Errorf("recover %q: %w", config.Directory, err), host.log.Close())
+	}
+	return nil
+}
+
+func (host *Host) registerApplication(application Application) Application {
+	host.mutex.Lock()
+	defer host.mutex.Unlock()
+	host.applications = append(host.applications, application)
+	return application
+}
+
+func (host *Host) runTimers() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+			timer.Reset(host.node.RunTimers().Sub(clock.Now()))
+		case <-host.lifetime.Done():
+			return
+		}
+	}
+}
+
+// startTask makes Close wait for a matching tasks.Done. It reports false once Close has started.
+func (host *Host) startTask() bool {
+	host.mutex.Lock()
+	defer host.mutex.Unlock()
+	if host.lifetime.Err() != nil {
+		return false
+	}
+	host.tasks.Add(1)
+	return true
+}
+
+// Close ends all leaderships and closes the files. The applications must run posted functions until
+// it returns, and may use Group.Reader only in functions that were posted before it was called.
+func (host *Host) Close() error {
+	host.node.Close()
+	host.mutex.Lock()
+	host.cancel()
+	applications := host.applications
+	host.mutex.Unlock()
+	var barriers sync.WaitGroup
+	for _, application := range applications {
+		barriers.Add(1)
+		application.Post(barriers.Done)
+	}
+	barriers.Wait()
+	host.tasks.Wait()
+	return errors.Join(host.log.Close(), host.store.Close())
+}
+
+// Receive handles a payload that node passed to Network.Send. It keeps payload.
+func (host *Host) Receive(node uint32, payload []byte) error {
+	envelope := &pb.RaftEnvelope{}
+	if err := envelope.UnmarshalVTUnsafe(payload); err != nil {
+		return fmt.Errorf("decode Raft envelope from node %d: %w", node, err)
+	}
+	return host.node.Receive(node, envelope)
+}
+
+// SetPeers replaces the nodes of the site.
+func (host *Host) SetPeers(nodes []uint32) { host.node.SetPeers(nodes) }
+
+// SetPlacement sets the nodes that should hold group; see core.Node.SetPlacement.
+func (host *Host) SetPlacement(group uint32, nodes []uint32) { host.node.SetPlacement(group, nodes) }
+
+// GetStatus returns the state of the node and of its replicas.
+func (host *Host) GetStatus() Status { return host.node.GetStatus() }
+
+// GetDiskVersion returns the result of core.Node.GetDiskVersion.
+func (host *Host) GetDiskVersion() *pb.DiskVersion { return host.node.GetDiskVersion() }
+
+// ViewState calls view with a consistent snapshot of the rows of group, on the caller's goroutine.
+// The snapshot may lack the commands that are being applied. A closed host passes no rows.
+func (host *Host) ViewState(group uint32, view func(kv.Reader)) {
+	if !host.startTask() {
+		view(kv.NewMemory())
+		return
+	}
+	defer host.tasks.Done()
+	host.store.ViewGroup(group, func(_ *pb.RaftReplicaState, rows kv.Reader) { view(rows) })
+}
+
+// StartFlush starts to write the database's memory table, after which compactions can free deleted rows.
+func (host *Host) StartFlush() { host.store.StartFlush() }
+
+// coreNetwork implements core.Network.
+type coreNetwork struct{ host *Host }
+
+func (network coreNetwork) Send(node uint32, lane Lane, envelope *pb.RaftEnvelope) {
+	payload, err := envelope.MarshalVT()
+	if err != nil {
+		panic(fmt.Errorf("encode Raft envelope: %w", err))
+	}
+	network.host.network.Send(node, lane, payload)
+}
+
+func (network coreNetwork) SendSnapshot(node, group uint32, replicaID uint64, done func(uint64, error)) {
+	network.host.tasks.Go(func() { done(network.host.sendSnapshot(node, group, replicaID)) })
+}

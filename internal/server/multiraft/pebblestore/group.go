@@ -1,0 +1,163 @@
+package pebblestore
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// rowReader implements kv.Reader for one group.
+type rowReader struct {
+	group  uint32
+	source pebble.Reader
+}
+
+func getValue(source pebble.Reader, key []byte) ([]byte, bool) {
+	value, closer, err := source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	stopOnError(err)
+	value = bytes.Clone(value)
+	stopOnError(closer.Close())
+	return value, true
+}
+
+func (reader *rowReader) Get(key []byte) ([]byte, bool) {
+	return getValue(reader.source, buildKey(reader.group, kindRow, key))
+}
+
+// GetMany shares one iterator, which steps to a nearby key without searching each level again. The
+// comparer's prefix is the whole key, so SeekPrefixGE finds only that key and uses the bloom filters.
+func (reader *rowReader) GetMany(keys [][]byte, visit func(index int, value []byte)) {
+	iterator, err := reader.source.NewIter(nil)
+	stopOnError(err)
+	defer func() { stopOnError(iterator.Close()) }()
+	for index, key := range keys {
+		if !iterator.SeekPrefixGE(buildKey(reader.group, kindRow, key)) {
+			stopOnError(iterator.Error()) // The next seek would clear it.
+			continue
+		}
+		value, err := iterator.ValueAndErr()
+		stopOnError(err)
+		visit(index, value)
+	}
+}
+
+func (reader *rowReader) Scan(prefix, start []byte, visit func(key, value []byte) bool) {
+	if bytes.Compare(start, prefix) < 0 {
+		start = prefix
+	}
+	if !bytes.HasPrefix(start, prefix) {
+		return
+	}
+	iterator, err := reader.source.NewIter(&pebble.IterOptions{
+		LowerBound: buildKey(reader.group, kindRow, start),
+		UpperBound: convertToPrefixEnd(buildKey(reader.group, kindRow, prefix)),
+	})
+	stopOnError(err)
+	defer func() { stopOnError(iterator.Close()) }()
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		stopOnError(err)
+		if !visit(iterator.Key()[keyPrefixLength:], value) {
+			return
+		}
+	}
+}
+
+// convertToPrefixEnd changes a row key into the lowest key above all that start with it. The kind
+// byte ends the carry.
+func convertToPrefixEnd(key []byte) []byte {
+	for key[len(key)-1] == 0xff {
+		key = key[:len(key)-1]
+	}
+	key[len(key)-1]++
+	return key
+}
+
+// groupStore implements core.GroupStore. It reads through the open batch, if there is one.
+type groupStore struct {
+	rowReader
+	database *pebble.DB
+	batch    *pebble.Batch
+	// changes has the writes that are not in batch yet. The commands of one Commit mostly overwrite the
+	// same few rows, and their replies need not wait for the batch.
+	changes map[string]row
+	cache   rowCache
+}
+
+func (store *groupStore) Get(key []byte) ([]byte, bool) {
+	current, isKnown := store.changes[string(key)]
+	if !isKnown {
+		current, isKnown = store.cache.getRow(key)
+	}
+	if !isKnown {
+		current.value, current.isFound = store.rowReader.Get(key)
+		store.cache.setRow(string(key), current)
+	}
+	return current.value, current.isFound
+}
+
+func (store *groupStore) GetMany(keys [][]byte, visit func(index int, value []byte)) {
+	store.writeChanges()
+	store.rowReader.GetMany(keys, visit)
+}
+
+func (store *groupStore) Scan(prefix, start []byte, visit func(key, value []byte) bool) {
+	store.writeChanges()
+	store.rowReader.Scan(prefix, start, visit)
+}
+
+func (store *groupStore) openBatch() *pebble.Batch {
+	if store.batch == nil {
+		store.batch = store.database.NewIndexedBatch()
+		store.source = store.batch
+	}
+	return store.batch
+}
+
+func (store *groupStore) Set(key, value []byte) { store.changeRow(key, row{value, true}) }
+
+func (store *groupStore) Delete(key []byte) { store.changeRow(key, row{}) }
+
+func (store *groupStore) changeRow(key []byte, changed row) {
+	if store.changes == nil {
+		store.changes = map[string]row{}
+	}
+	store.changes[string(key)] = changed
+}
+
+// writeChanges moves changes to the batch in key order, in which the memory table inserts fastest.
+func (store *groupStore) writeChanges() {
+	for _, key := range slices.Sorted(maps.Keys(store.changes)) {
+		changed, storedKey := store.changes[key], buildKey(store.group, kindRow, []byte(key))
+		if changed.isFound {
+			stopOnError(store.openBatch().Set(storedKey, changed.value, nil))
+		} else {
+			stopOnError(store.openBatch().Delete(storedKey, nil))
+		}
+		store.cache.setRow(key, changed)
+	}
+	store.changes = nil
+}
+
+func (store *groupStore) Commit(state *pb.RaftReplicaState) {
+	store.writeChanges()
+	setState(store.openBatch(), state)
+	commitBatch(store.batch)
+	store.batch, store.source = nil, store.database
+}
+
+func (store *groupStore) Destroy(tombstone *pb.RaftReplicaState) {
+	stopOnError(store.openBatch().DeleteRange(buildKey(store.group, kindRow, nil), buildKey(store.group, kindEnd, nil), nil))
+	store.changes = nil
+	store.cache.dropRows()
+	store.Commit(tombstone)
+	stopOnError(store.database.Flush())
+}

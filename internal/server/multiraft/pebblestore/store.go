@@ -1,0 +1,203 @@
+// Package pebblestore keeps the rows of all Raft groups of a node in one Pebble database.
+//
+// Pebble's own write-ahead log is off: after a crash the database is at its last flush, and the Raft
+// log replays the rest.
+//
+// Invariants:
+//   - A group's pb.RaftReplicaState changes atomically with its rows.
+//   - A failed read or write stops the process, because a replica must never skip a command. Only a
+//     failed flush or compaction is repeated; commits block once the memtables are full.
+package pebblestore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/base/kv"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
+)
+
+// A key is the big-endian group number, one of these kinds, and for a row the application's key.
+const (
+	kindState = iota
+	kindRow
+	kindEnd
+	keyPrefixLength = 5
+)
+
+func buildKey(group uint32, kind byte, suffix []byte) []byte {
+	key := binary.BigEndian.AppendUint32(make([]byte, 0, keyPrefixLength+len(suffix)), group)
+	return append(append(key, kind), suffix...)
+}
+
+const (
+	// memtableSize is the period in which overwritten and deleted values cost no disk write.
+	memtableSize = 64 << 20
+	// cacheSize includes the memtables.
+	cacheSize = 320 << 20
+	// minSeparatedValueSize is the size from which a value is stored outside the LSM tree.
+	minSeparatedValueSize = 4 << 10
+)
+
+// Store implements core.Store.
+type Store struct {
+	database *pebble.DB
+	options  *pebble.Options
+	// incomingDirectory holds the tables of snapshots that are not ingested yet.
+	incomingDirectory string
+	ingestionCount    atomic.Uint64
+	// generation increases when an Ingestion has replaced rows, which bypasses the row caches.
+	generation atomic.Uint64
+	// isFlushing states that a flush of StartFlush is in progress.
+	isFlushing atomic.Bool
+	tasks      sync.WaitGroup
+}
+
+// Open opens or creates the database in directory, and locks it against other processes.
+func Open(directory string, logger *slog.Logger, onFailure diskio.FailureHandler) (*Store, error) {
+	return openDatabase(directory, buildOptions(onFailure.WrapFileSystem(vfs.Default)), logger)
+}
+
+func openDatabase(directory string, options *pebble.Options, logger *slog.Logger) (*Store, error) {
+	store := &Store{options: options, incomingDirectory: filepath.Join(directory, "incoming")}
+	var err error
+	if store.database, err = diskio.OpenDatabase(directory, store.options, "state database", logger); err != nil {
+		return nil, fmt.Errorf("open state database %q: %w", directory, err)
+	}
+	if err := errors.Join(options.FS.RemoveAll(store.incomingDirectory), options.FS.MkdirAll(store.incomingDirectory, 0o700)); err != nil {
+		return nil, errors.Join(err, store.database.Close())
+	}
+	return store, nil
+}
+
+func buildOptions(files vfs.FS) *pebble.Options {
+	options := &pebble.Options{
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		FS:                          files,
+		DisableWAL:                  true,
+		CacheSize:                   cacheSize,
+		MemTableSize:                memtableSize,
+		MemTableStopWritesThreshold: 3,
+		L0CompactionThreshold:       2, // With more, the last deletions of an idle node stay in level 0 and free nothing.
+		L0StopWritesThreshold:       24,
+		LBaseMaxBytes:               4 * memtableSize,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+	}
+	// Without the write-ahead log, an ingestion that is queued as a memtable would not be durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// Compactions move references to large values, not the values. See journal/raft-log.md.
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: minSeparatedValueSize, MaxBlobReferenceDepth: 10,
+			RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.2,
+		}
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // The other levels inherit it.
+	options.TargetFileSizes[0] = 16 << 20
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.EnsureDefaults()
+	return options
+}
+
+func stopOnError(err error) {
+	if err != nil {
+		panic(fmt.Errorf("state database: %w", err))
+	}
+}
+
+// Close flushes and closes the database. No view or GroupStore may be in use.
+func (store *Store) Close() error {
+	store.tasks.Wait()
+	return errors.Join(store.database.Flush(), store.database.Close())
+}
+
+// LoadStates returns the state of every stored replica and tombstone.
+func (store *Store) LoadStates() (states []*pb.RaftReplicaState, err error) {
+	iterator, err := store.database.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for isValid := iterator.First(); isValid; {
+		state := &pb.RaftReplicaState{}
+		if err := state.UnmarshalVT(iterator.Value()); err != nil || string(iterator.Key()) != string(buildKey(state.Group, kindState, nil)) {
+			return nil, errors.Join(fmt.Errorf("key %x of the state database is not a replica state", iterator.Key()), err)
+		}
+		states = append(states, state)
+		isValid = iterator.SeekGE(buildKey(state.Group, kindEnd, nil))
+	}
+	return states, nil
+}
+
+// Create implements core.Store.
+func (store *Store) Create(states []*pb.RaftReplicaState, done func()) {
+	store.tasks.Go(func() {
+		batch := store.database.NewBatch()
+		for _, state := range states {
+			setState(batch, state)
+		}
+		commitBatch(batch)
+		stopOnError(store.database.Flush())
+		done()
+	})
+}
+
+// Flush implements core.Store.
+func (store *Store) Flush(done func()) {
+	store.tasks.Go(func() {
+		stopOnError(store.database.Flush())
+		done()
+	})
+}
+
+// StartFlush is Flush without a callback. Calls do not accumulate goroutines while the disk fails.
+func (store *Store) StartFlush() {
+	if !store.isFlushing.Swap(true) {
+		store.Flush(func() { store.isFlushing.Store(false) })
+	}
+}
+
+// OpenGroup implements core.Store.
+func (store *Store) OpenGroup(group uint32) core.GroupStore {
+	return &groupStore{rowReader: rowReader{group, store.database}, database: store.database, cache: rowCache{storeGeneration: &store.generation}}
+}
+
+// ViewGroup calls view with a consistent snapshot of a group. state is nil if none is stored.
+func (store *Store) ViewGroup(group uint32, view func(state *pb.RaftReplicaState, rows kv.Reader)) {
+	snapshot := store.database.NewSnapshot()
+	defer func() { stopOnError(snapshot.Close()) }()
+	var state *pb.RaftReplicaState
+	if encoded, found := getValue(snapshot, buildKey(group, kindState, nil)); found {
+		state = &pb.RaftReplicaState{}
+		stopOnError(state.UnmarshalVT(encoded))
+	}
+	view(state, &rowReader{group, snapshot})
+}
+
+func encodeState(state *pb.RaftReplicaState) (key, value []byte) {
+	value, err := state.MarshalVT()
+	stopOnError(err)
+	return buildKey(state.Group, kindState, nil), value
+}
+
+func setState(batch *pebble.Batch, state *pb.RaftReplicaState) {
+	key, value := encodeState(state)
+	stopOnError(batch.Set(key, value, nil))
+}
+
+func commitBatch(batch *pebble.Batch) {
+	stopOnError(batch.Commit(pebble.NoSync))
+	stopOnError(batch.Close())
+}

@@ -1,0 +1,144 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/server/gateway"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
+)
+
+// leaderTimeout is how long an admin call waits for a group to have a leader.
+const leaderTimeout = 5 * time.Second
+
+// handleAdminCall trusts a node to have checked the role of the caller that it forwards for.
+func (node *Node) handleAdminCall(ctx context.Context, caller pki.Identity, payload []byte) (transport.Payload, error) {
+	request := &pb.AdminRequest{}
+	if err := request.UnmarshalVTUnsafe(payload); err != nil {
+		return transport.Payload{}, fmt.Errorf("decode admin request: %w", err)
+	}
+	if caller.Role == pki.RoleMount && request.GetChangeMembership() != nil {
+		return transport.Payload{}, errors.New("a membership change needs an admin certificate")
+	}
+	if caller.Role != pki.RoleNode && request.GetReportHistory() != nil {
+		return transport.Payload{}, errors.New("a history report needs a node certificate")
+	}
+	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); caller.RootSquash && !isQuery {
+		return transport.Payload{}, errors.New("a certificate with root squash may not read stored state")
+	}
+	response, err := node.routeAdminRequest(ctx, request)
+	if err != nil {
+		return transport.Payload{}, err
+	}
+	return transport.NewPayload(state.Encode(response)), nil
+}
+
+func (node *Node) routeAdminRequest(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	var encoded []byte
+	var err error
+	switch {
+	case node.getConfig().GetSite(request.Site) == nil:
+		return nil, fmt.Errorf("site number %d is not in the cluster", request.Site)
+	case request.Site != node.site:
+		encoded, err = node.callRemoteSite(ctx, request)
+	case request.Node != 0 && request.Node != node.number:
+		encoded, err = node.lan.callService(ctx, request.Node, transport.LaneBulk, transport.ServiceAdmin, state.Encode(request))
+	default:
+		return node.serveAdminRequest(ctx, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return admin.DecodeResponse(encoded)
+}
+
+// callRemoteSite repeats interrupted calls, which is safe because every admin request is idempotent.
+func (node *Node) callRemoteSite(ctx context.Context, request *pb.AdminRequest) ([]byte, error) {
+	class := pb.Class_CLASS_PREFETCH
+	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); isQuery || request.GetReportHistory() != nil || request.GetRecoverShard() != nil {
+		class = pb.Class_CLASS_DEMAND
+	}
+	for {
+		response, err := node.gateway.Call(ctx, request.Site, class, transport.ServiceAdmin, state.Encode(request))
+		if !errors.Is(err, gateway.ErrInterrupted) || clock.SleepFor(ctx, leadershipPollInterval) != nil {
+			return response, err
+		}
+	}
+}
+
+func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	switch kind := request.Kind.(type) {
+	case *pb.AdminRequest_Query:
+		return node.serveQuery(ctx, kind.Query)
+	case *pb.AdminRequest_ChangeMembership:
+		if request.Node == 0 {
+			return node.callLeader(ctx, sitemap.MapGroup, request)
+		}
+		return node.changeMembership(ctx, kind.ChangeMembership)
+	case *pb.AdminRequest_ReportHistory:
+		if request.Node == 0 {
+			return node.callLeader(ctx, sitemap.MapGroup, request)
+		}
+		return node.serveHistoryReport(ctx, kind.ReportHistory)
+	case *pb.AdminRequest_ReadShard:
+		if err := node.router.checkShard(kind.ReadShard.GetShard()); err != nil {
+			return nil, err
+		}
+		if request.Node == 0 {
+			return node.callLeader(ctx, kind.ReadShard.GetShard(), request)
+		}
+		return node.readShard(kind.ReadShard), nil
+	case *pb.AdminRequest_InspectExtents:
+		if request.Node == 0 {
+			return node.inspectAtVoters(ctx, kind.InspectExtents), nil
+		}
+		return node.inspectLocally(ctx, kind.InspectExtents)
+	case *pb.AdminRequest_RecoverShard:
+		return node.recoverShard(ctx, kind.RecoverShard)
+	case *pb.AdminRequest_DigestShard:
+		return node.digestShard(kind.DigestShard)
+	default:
+		return nil, fmt.Errorf("this node does not know the admin request %T", kind)
+	}
+}
+
+// callLeader sends request to the leader of group, and repeats it while the group changes its leader.
+func (node *Node) callLeader(ctx context.Context, group uint32, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	var deadline clock.Instant
+	for {
+		if request.Node = node.watcher.GetLeader(group); request.Node != 0 {
+			response, err := node.routeAdminRequest(ctx, request)
+			if !response.GetIsNotLeader() && !errors.Is(err, transport.ErrDisconnected) {
+				return response, err
+			}
+		}
+		if deadline == 0 {
+			deadline = clock.Now().Add(leaderTimeout)
+		} else if clock.Now() > deadline {
+			return nil, fmt.Errorf("%s has had no leader for %v", sitemap.FormatGroup(group), leaderTimeout)
+		}
+		if err := clock.SleepFor(ctx, leadershipPollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (node *Node) changeMembership(ctx context.Context, change *pb.MembershipChange) (*pb.AdminResponse, error) {
+	replica := node.mapReplica.Load()
+	if replica == nil {
+		return &pb.AdminResponse{IsNotLeader: true}, nil
+	}
+	siteMap, err := replica.changeMembership(ctx, change)
+	if errors.Is(err, errMapChanged) {
+		return &pb.AdminResponse{IsNotLeader: true}, nil
+	}
+	return &pb.AdminResponse{Map: siteMap}, err
+}

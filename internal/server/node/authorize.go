@@ -1,0 +1,69 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+)
+
+// Limits of what a mount sends to a shard.
+const (
+	// maxMountMessageBytes has room for a commit of fragment.MaxSliceCount slices.
+	maxMountMessageBytes = 32 << 20
+)
+
+// authorizeMessage checks that the holder of a mount certificate may send message, and applies
+// root squash to it.
+func authorizeMessage(identity pki.Identity, message *pb.Message) error {
+	from, to := message.From, message.To
+	if from.GetMount() == 0 || from.Site != identity.Site || from.Node != 0 {
+		return fmt.Errorf("the sender {%v} is not a mount of the certificate's site %d", from, identity.Site)
+	}
+	switch body := message.Body.(type) {
+	case nil:
+		return nil
+	case *pb.Message_Mutation:
+		if body.Mutation.GetMount() != from.Mount || body.Mutation.Site != from.Site {
+			return fmt.Errorf("mount %x sent a mutation of mount %x at site %d", from.Mount, body.Mutation.GetMount(), body.Mutation.GetSite())
+		}
+		if count := len(body.Mutation.Credentials.GetGroups()); count > permission.MaxGroupCount {
+			return fmt.Errorf("mount %x sent %d groups, the limit is %d", from.Mount, count, permission.MaxGroupCount)
+		}
+		if identity.RootSquash {
+			body.Mutation.Credentials = permission.SquashRoot(body.Mutation.Credentials)
+		}
+	case *pb.Message_TreeRequest:
+		if err := authorizeTreeRequest(identity, body.TreeRequest); err != nil {
+			return err
+		}
+	case *pb.Message_Read:
+		if mount := body.Read.GetMount(); mount != 0 && mount != from.Mount {
+			return fmt.Errorf("mount %x sent a read on behalf of mount %x", from.Mount, mount)
+		}
+	case *pb.Message_Heartbeat, *pb.Message_RecallAck, *pb.Message_Inspect, *pb.Message_Load, *pb.Message_WorkingSet, *pb.Message_Move, *pb.Message_Reply:
+	default:
+		return fmt.Errorf("a mount may not send %T", body)
+	}
+	if to.GetSite() != identity.Site || to.Mount != 0 || to.Node != 0 {
+		return fmt.Errorf("the destination {%v} is not a shard of the certificate's site %d", to, identity.Site)
+	}
+	if message.Expected != nil {
+		return fmt.Errorf("a mount may not send a pointer {%v}", message.Expected)
+	}
+	return nil
+}
+
+func authorizeTreeRequest(identity pki.Identity, request *pb.TreeRequest) error {
+	switch kind := request.GetKind().(type) {
+	case *pb.TreeRequest_CreateDraft, *pb.TreeRequest_Freeze, *pb.TreeRequest_Thaw, *pb.TreeRequest_AddReferences,
+		*pb.TreeRequest_ListWriters, *pb.TreeRequest_AdvanceCopies:
+	default:
+		return fmt.Errorf("a mount may not send %T", kind)
+	}
+	if identity.RootSquash {
+		request.Credentials = permission.SquashRoot(request.Credentials)
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package node
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/base/atomicfile"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// FormatVersion is the version of the data directory's layout, rows and log commands.
+	FormatVersion = 2
+	// minFormatVersion is the earliest version that a node upgrades when it starts.
+	minFormatVersion = 1
+)
+
+const (
+	identityFileName    = "identity.json"
+	siteMapFileName     = "site-map"
+	raftDirectoryName   = "raft"
+	extentDirectoryName = "extents"
+)
+
+// diskIdentity is what a data directory may be used for. It is written before anything else.
+type diskIdentity struct {
+	FormatVersion int    `json:"format_version"`
+	Cluster       string `json:"cluster"`
+	ShardCount    uint32 `json:"shard_count"`
+	Site          uint32 `json:"site"`
+	Node          uint32 `json:"node"`
+}
+
+func (identity diskIdentity) String() string {
+	return fmt.Sprintf("node number %d of site number %d in cluster %q with %d shards",
+		identity.Node, identity.Site, identity.Cluster, identity.ShardCount)
+}
+
+// openDataDirectory creates path if it is absent, and checks that it is empty or belongs to
+// expected. The directory stays locked until the result is closed.
+func openDataDirectory(path string, expected diskIdentity) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("open data directory: %w", err)
+	}
+	err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		err = errors.New("another node process is using it")
+	}
+	if err == nil {
+		err = checkIdentity(directory, expected)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("data directory %q: %w", path, errors.Join(err, directory.Close()))
+	}
+	return directory, nil
+}
+
+func checkIdentity(directory *os.File, expected diskIdentity) error {
+	content, err := os.ReadFile(filepath.Join(directory.Name(), identityFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return createIdentity(directory, expected)
+	}
+	if err != nil {
+		return err
+	}
+	var stored diskIdentity
+	if err := json.Unmarshal(content, &stored); err != nil {
+		return fmt.Errorf("parse %s: %w", identityFileName, err)
+	}
+	storedVersion := stored.FormatVersion
+	if storedVersion < minFormatVersion || storedVersion > expected.FormatVersion {
+		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d", storedVersion, minFormatVersion, expected.FormatVersion)
+	}
+	if stored.FormatVersion = expected.FormatVersion; stored != expected {
+		return fmt.Errorf("it belongs to %v, not to %v", stored, expected)
+	}
+	if storedVersion == expected.FormatVersion {
+		return nil
+	}
+	// The earlier program must refuse the directory before anything is written that it would misread.
+	return writeIdentity(directory, expected)
+}
+
+func createIdentity(directory *os.File, identity diskIdentity) error {
+	names, err := directory.Readdirnames(0)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		// A crash during an earlier attempt can leave a temporary file, whose name starts with a dot.
+		if name != "lost+found" && !strings.HasPrefix(name, ".") {
+			return fmt.Errorf("it has no %s but contains %q; a new node needs an empty directory", identityFileName, name)
+		}
+	}
+	return writeIdentity(directory, identity)
+}
+
+func writeIdentity(directory *os.File, identity diskIdentity) error {
+	content, err := json.Marshal(identity)
+	if err != nil {
+		return err
+	}
+	return replaceFile(directory, identityFileName, append(content, '\n'))
+}
+
+// replaceFile is atomic and durable.
+func replaceFile(directory *os.File, name string, content []byte) error {
+	if err := atomicfile.ReplaceContent(filepath.Join(directory.Name(), name), content); err != nil {
+		return err
+	}
+	return directory.Sync()
+}
+
+// storeSiteMap writes siteMap followed by its CRC-32.
+func storeSiteMap(directory *os.File, siteMap *pb.SiteMap) error {
+	content := state.Encode(siteMap)
+	return replaceFile(directory, siteMapFileName, binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content)))
+}
+
+// loadSiteMap returns nil if no map was stored.
+func loadSiteMap(directory *os.File) (*pb.SiteMap, error) {
+	path := filepath.Join(directory.Name(), siteMapFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	length := len(content) - crc32.Size
+	if length < 0 || crc32.ChecksumIEEE(content[:length]) != binary.BigEndian.Uint32(content[length:]) {
+		return nil, fmt.Errorf("file %q fails its checksum; empty the data directory to rebuild the node from its peers", path)
+	}
+	siteMap := &pb.SiteMap{}
+	return siteMap, siteMap.UnmarshalVT(content[:length])
+}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+)
+
+const (
+	// recoveryStepTimeout allows for the copies of extents that a step may make.
+	recoveryStepTimeout = 30 * time.Minute
+	// removalCheckInterval is the time between the questions to a silent site, and their timeout.
+	removalCheckInterval = time.Second
+)
+
+func (node *Node) isSiteRemoved(site uint32) bool {
+	return node.getConfig().GetRemovedSite(site) != nil
+}
+
+// recoverShard passes a step of a recovery to the shard's leader.
+func (node *Node) recoverShard(ctx context.Context, request *pb.ShardRecovery) (*pb.AdminResponse, error) {
+	if err := node.router.checkShard(request.GetShard()); err != nil {
+		return nil, err
+	}
+	// The site map that removed the sites may still be on its way to this node.
+	removedSites, deadline := request.GetRecover().GetRemovedSites(), clock.Now().Add(leaderTimeout)
+	for removedSites == 0 || removedSites&^node.getConfig().GetRemovedSiteMask() != 0 {
+		if removedSites == 0 || clock.Now() > deadline || clock.SleepFor(ctx, leadershipPollInterval) != nil {
+			return nil, fmt.Errorf("%s has not recorded the removal of the sites in the bit set %#x: repeat \"roamfs site remove\"", node.getSiteName(node.site), removedSites)
+		}
+	}
+	message := &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Recover{Recover: request.Recover}}
+	reply, err := node.auditor.callShard(ctx, request.Shard, message, recoveryStepTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if reply.Code != pb.Code_CODE_OK {
+		return nil, fmt.Errorf("%v: %s", reply.Code, describeFailure(reply))
+	}
+	return &pb.AdminResponse{Recovery: reply.Recovery}, nil
+}
+
+func describeFailure(reply *pb.Reply) string {
+	if reply.Detail == "" && reply.Errno != 0 {
+		return syscall.Errno(reply.Errno).Error()
+	}
+	return reply.Detail
+}
+
+// watchRemoval suspends the site for good once another site answers that it was removed. The gateways of that
+// site ignore this one, so it asks each silent site directly.
+func (node *Node) watchRemoval(ctx context.Context) {
+	for delay := removalCheckInterval / 2; clock.SleepFor(ctx, delay) == nil && !node.admission.isOutdated(); delay = removalCheckInterval {
+		var questions sync.WaitGroup
+		for _, site := range node.getConfig().Sites {
+			if site.Number != node.site && len(site.Nodes) > 0 && node.gateway.GetSilence(site.Number) >= delay {
+				questions.Go(func() { node.askAboutRemoval(ctx, site.Nodes[rand.IntN(len(site.Nodes))]) })
+			}
+		}
+		questions.Wait()
+	}
+}
+
+func (node *Node) askAboutRemoval(ctx context.Context, remote cluster.Node) {
+	ctx, cancel := context.WithTimeout(ctx, 2*removalCheckInterval)
+	defer cancel()
+	peer := node.endpoint.NewPeer(transport.PeerConfig{Address: node.getConfig().GetDialAddress(node.site, remote.Number), Node: remote.Number})
+	defer peer.Close()
+	if encoded, err := peer.Call(ctx, transport.ServiceAdmin, nil); err == nil {
+		if response, _ := admin.DecodeResponse(encoded); response.GetIsCallerRemoved() {
+			node.admission.recordObjection(node.site)
+		}
+	}
+}

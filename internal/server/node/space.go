@@ -1,0 +1,116 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/extent"
+)
+
+const (
+	// capacityReportDuration ends the effect of a full node that has fallen silent.
+	capacityReportDuration = 3 * broadcastInterval
+	// The database frees deleted rows only after a flush, which few writes would never cause.
+	flushInterval     = 30 * time.Second
+	fullFlushInterval = 2 * time.Second
+)
+
+// spaceMonitor keeps shards from growing while any of their replicas is on a full disk. A replica
+// cannot refuse a log entry, so only the leader can protect it. See journal/full-disks.md.
+type spaceMonitor struct {
+	// reports maps the number of another node to its last capacityReport.
+	reports sync.Map
+
+	// Only the maintenance goroutine uses these.
+	wasFull   bool
+	flushedAt clock.Instant
+	// fastFlushEnd outlasts the full state, because the deletions that ended it may still be arriving.
+	fastFlushEnd clock.Instant
+}
+
+type capacityReport struct {
+	capacity  *pb.Capacity
+	expiresAt clock.Instant
+}
+
+func (monitor *spaceMonitor) recordCapacity(node uint32, capacity *pb.Capacity) {
+	monitor.reports.Store(node, capacityReport{capacity, clock.Now().Add(capacityReportDuration)})
+}
+
+// getCapacity returns the last report of another node, or nil if it has expired.
+func (monitor *spaceMonitor) getCapacity(node uint32) *pb.Capacity {
+	if stored, isReported := monitor.reports.Load(node); isReported && clock.Now() < stored.(capacityReport).expiresAt {
+		return stored.(capacityReport).capacity
+	}
+	return nil
+}
+
+func (monitor *spaceMonitor) isFull(node uint32) bool {
+	capacity := monitor.getCapacity(node)
+	return capacity != nil && capacity.AvailableBytes < extent.MinFreeBytes
+}
+
+// getMoveCapacity implements shard.Environment.GetMoveCapacity.
+func (node *Node) getMoveCapacity() uint64 {
+	return computeMoveCapacity(node.watcher.GetMap(), func(number uint32) *pb.Capacity {
+		if number == node.number {
+			return node.getCapacity()
+		}
+		return node.space.getCapacity(number)
+	})
+}
+
+// computeMoveCapacity returns the file data that the site of siteMap takes until one node has only its
+// headroom left. Extents spread evenly over the active nodes. getCapacity returns nil for a silent node.
+func computeMoveCapacity(siteMap *pb.SiteMap, getCapacity func(node uint32) *pb.Capacity) uint64 {
+	// No node is larger than the initial value, and no product with it overflows.
+	leastBytes, nodeCount := uint64(fragment.MaxFileSize), uint64(0)
+	for _, member := range siteMap.Nodes {
+		if member.State != pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
+			continue
+		}
+		nodeCount++
+		if capacity := getCapacity(member.Number); capacity != nil {
+			headroomBytes := capacity.TotalBytes / 100 * fragment.MoveHeadroomPercent
+			leastBytes = min(leastBytes, max(capacity.AvailableBytes, headroomBytes)-headroomBytes)
+		}
+	}
+	return leastBytes * nodeCount / uint64(max(1, len(siteMap.MapGroup.GetVoters())))
+}
+
+// hasFreeSpace reports whether this node and all voters of shard have space.
+func (node *Node) hasFreeSpace(shard uint32) bool {
+	return node.extents.HasFreeSpace() && !slices.ContainsFunc(node.watcher.GetMap().Shards[shard].Voters, node.space.isFull)
+}
+
+// checkSpace tells the site when the disk fills or has space again, and flushes the database.
+func (node *Node) checkSpace() {
+	if err := node.extents.MeasureSpace(); err != nil {
+		node.logger.Error("cannot measure the free space", "error", err)
+	}
+	monitor, isFull := &node.space, !node.extents.HasFreeSpace()
+	if isFull != monitor.wasFull {
+		monitor.wasFull = isFull
+		node.announcer.updateAll()
+		if isFull {
+			node.logger.Warn("the disk is full; shards with a replica here refuse new data")
+		} else {
+			node.logger.Info("the disk has space again")
+		}
+	}
+	now := clock.Now()
+	if isFull {
+		monitor.fastFlushEnd = now.Add(flushInterval)
+	}
+	if elapsed := now.Sub(monitor.flushedAt); elapsed >= flushInterval || elapsed >= fullFlushInterval && now < monitor.fastFlushEnd {
+		monitor.flushedAt = now
+		node.host.StartFlush()
+	}
+}
+
+// getLogLimit leaves the Raft log half of the space that no extent has taken. The rest is for the databases.
+func (node *Node) getLogLimit() int64 { return node.extents.GetSpareBytes() / 2 }

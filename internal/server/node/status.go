@@ -1,0 +1,156 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
+)
+
+const nodeStatusTimeout = 2 * time.Second
+
+func (node *Node) serveQuery(ctx context.Context, query pb.AdminQuery) (*pb.AdminResponse, error) {
+	switch query {
+	case pb.AdminQuery_ADMIN_QUERY_CAPACITY:
+		return &pb.AdminResponse{Capacity: node.getSiteCapacity()}, nil
+	case pb.AdminQuery_ADMIN_QUERY_SITE_MAP:
+		return &pb.AdminResponse{Map: node.watcher.GetMap()}, nil
+	case pb.AdminQuery_ADMIN_QUERY_NODE_STATUS:
+		return &pb.AdminResponse{Nodes: []*pb.NodeStatus{node.getStatus(ctx)}}, nil
+	case pb.AdminQuery_ADMIN_QUERY_SITE_STATUS:
+		return node.getSiteStatus(ctx), nil
+	default:
+		return nil, fmt.Errorf("this node does not know the admin query %v", query)
+	}
+}
+
+func (node *Node) getCapacity() *pb.Capacity {
+	status := node.extents.GetStatus()
+	return &pb.Capacity{TotalBytes: uint64(status.CapacityBytes), AvailableBytes: uint64(max(0, status.AvailableBytes))}
+}
+
+// getSiteCapacity divides the last reported capacity of the active nodes by the number of replicas.
+func (node *Node) getSiteCapacity() *pb.Capacity {
+	siteMap, peers, total := node.watcher.GetMap(), node.announcer.getPeers(), &pb.Capacity{}
+	replicaCount := uint64(len(siteMap.MapGroup.Voters))
+	for _, member := range siteMap.Nodes {
+		if capacity := peers[member.Number].update.GetCapacity(); member.State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE {
+			total.TotalBytes += capacity.GetTotalBytes() / replicaCount
+			total.AvailableBytes += capacity.GetAvailableBytes() / replicaCount
+		}
+	}
+	return total
+}
+
+func (node *Node) getSiteStatus(ctx context.Context) *pb.AdminResponse {
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	siteMap := node.watcher.GetMap()
+	statuses := make([]*pb.NodeStatus, len(siteMap.Nodes))
+	var group sync.WaitGroup
+	for index, member := range siteMap.Nodes {
+		group.Go(func() {
+			response, err := node.routeAdminRequest(ctx, &pb.AdminRequest{
+				Site: node.site, Node: member.Number, Kind: &pb.AdminRequest_Query{Query: pb.AdminQuery_ADMIN_QUERY_NODE_STATUS},
+			})
+			if len(response.GetNodes()) == 1 {
+				statuses[index] = response.Nodes[0]
+			} else {
+				statuses[index] = &pb.NodeStatus{Node: member.Number, Error: fmt.Sprint(err), Degradation: node.watcher.GetDegradation(member.Number)}
+			}
+		})
+	}
+	group.Wait()
+	return &pb.AdminResponse{Capacity: node.getSiteCapacity(), Map: siteMap, Nodes: statuses}
+}
+
+func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
+	host, extents := node.host.GetStatus(), node.extents.GetStatus()
+	status := &pb.NodeStatus{
+		Node: node.number, IsVerified: host.IsVerified, Capacity: node.getCapacity(), MountCount: uint32(node.router.mounts.getCount()),
+		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
+		Degradation: host.Degradation,
+	}
+	status.Suspension, status.IsOutdated = node.admission.describeSuspension(), node.admission.isOutdated()
+	ledGroups := node.announcer.listLedGroups()
+	for _, group := range host.Groups {
+		status.Replicas = append(status.Replicas, &pb.ReplicaStatus{
+			Group: group.Group, Voters: listMembers(group, func(member multiraft.Member) bool { return !member.IsLearner }),
+		})
+		if !group.IsLeader || !slices.Contains(ledGroups, group.Group) {
+			continue
+		}
+		leader := &pb.LeaderStatus{
+			Group: group.Group, Term: group.Term, HealthyVoters: listHealthyVoters(group),
+			Members: listMembers(group, func(multiraft.Member) bool { return true }),
+		}
+		if group.Group != sitemap.MapGroup {
+			shardStatus := node.replicas[group.Group].Load().getLeaderStatus(ctx)
+			leader.MovesInFlight, leader.Mobility = uint64(shardStatus.MovesInFlight), encodeMobility(&shardStatus)
+		}
+		status.Leaders = append(status.Leaders, leader)
+	}
+	for _, link := range node.gateway.GetLinkStatuses() {
+		status.Links = append(status.Links, &pb.LinkStatus{
+			PeerSite: link.Site, GatewayNode: link.GatewayNode, IsUp: link.IsUp, RelaySite: link.RelaySite,
+			RoundTripNs: int64(link.RoundTripTime), SentBytes: uint64(sumCounts(link.SentBytes[:])),
+			MigrationBytes: uint64(link.SentBytes[pb.Class_CLASS_MIGRATION]),
+		})
+	}
+	return status
+}
+
+func sumCounts(counts []int64) (total int64) {
+	for _, count := range counts {
+		total += count
+	}
+	return total
+}
+
+// listHealthyVoters is meaningful only on the group's leader.
+func listHealthyVoters(group multiraft.GroupStatus) []uint32 {
+	return listMembers(group, func(member multiraft.Member) bool { return !member.IsLearner && member.IsActive && member.IsCaughtUp })
+}
+
+func listMembers(group multiraft.GroupStatus, isIncluded func(multiraft.Member) bool) (nodes []uint32) {
+	for _, member := range group.Members {
+		if isIncluded(member) {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}
+
+func encodeMobility(status *shard.Status) *pb.MobilityStatus {
+	return &pb.MobilityStatus{
+		MovesStaging: uint64(status.MovesStaging), MovesRecalling: uint64(status.MovesRecalling), MovesInTransfer: uint64(status.MovesInTransfer),
+		ReleasedCount: status.ReleasedCount, InstalledCount: status.InstalledCount, HandoffBytes: status.HandoffBytes,
+		LocationMessageCount: status.LocationMessageCount, MoveLogEnd: status.MoveLogEnd, PulledMoveCount: status.PulledMoveCount,
+		RequestsByExtraHops: status.RequestsByExtraHops[:],
+	}
+}
+
+// getLeaderStatus returns the zero value if the replica is not the leader, or if ctx ends first.
+func (replica *shardReplica) getLeaderStatus(ctx context.Context) shard.Status {
+	result := make(chan shard.Status, 1)
+	replica.Post(func() {
+		if replica.leader != nil {
+			result <- replica.leader.GetStatus()
+		}
+		close(result)
+	})
+	select {
+	case status := <-result:
+		return status
+	case <-ctx.Done():
+		return shard.Status{}
+	}
+}
+
+func (node *Node) getSiteName(site uint32) string { return node.getConfig().GetSiteName(site) }

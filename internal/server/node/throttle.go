@@ -1,0 +1,81 @@
+package node
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// Prefetching gets what other bulk messages leave of one in prefetchCoreDivisor of a node's cores, or
+	// of minPrefetchCores. Decoding, sending and collecting cost more again. See journal/pointer-repair.md.
+	prefetchCoreDivisor = 32
+	minPrefetchCores    = 0.25
+	// maxPrefetchPause keeps the prefetching of a shard from starving.
+	maxPrefetchPause = 100 * time.Millisecond
+	// throttleBurst is how far the work may be ahead of its share.
+	throttleBurst = 20 * time.Millisecond
+	// maxThrottleDebt bounds how long the throttle stays exhausted after the work has stopped.
+	maxThrottleDebt = 500 * time.Millisecond
+	// maxThrottleCharge keeps a pause of the process from counting as work.
+	maxThrottleCharge = 50 * time.Millisecond
+	// protectionDuration is how long the throttle applies after other work. See journal/prefetch.md.
+	protectionDuration = 500 * time.Millisecond
+)
+
+// throttle limits the time that the goroutines of a node together spend on prefetching, while the node
+// has other work that this could delay. It is safe for concurrent use.
+type throttle struct {
+	coreCount float64
+	// paidUntil is the clock.Instant at which the work so far is within its share.
+	paidUntil atomic.Int64
+	// protectedUntil is the clock.Instant until which the node counts as having other work.
+	protectedUntil atomic.Int64
+	// loadingMount sent the latest Load request, at the clock.Instant lastLoad.
+	loadingMount atomic.Uint64
+	lastLoad     atomic.Int64
+}
+
+func newPrefetchThrottle() *throttle {
+	return &throttle{coreCount: max(float64(runtime.GOMAXPROCS(0))/prefetchCoreDivisor, minPrefetchCores)}
+}
+
+func (limit *throttle) isExhausted(now clock.Instant) bool {
+	return clock.Instant(limit.paidUntil.Load()).Sub(now) > throttleBurst
+}
+
+// recordOtherWork rarely writes, so that the shards share the cache line.
+func (limit *throttle) recordOtherWork(now clock.Instant) {
+	if end := now.Add(protectionDuration); end.Sub(clock.Instant(limit.protectedUntil.Load())) > protectionDuration/10 {
+		limit.protectedUntil.Store(int64(end))
+	}
+}
+
+// recordMessage counts a mount's read as other work, unless the prefetching is for that mount.
+func (limit *throttle) recordMessage(message *pb.Message, now clock.Instant) {
+	switch mount := message.From.GetMount(); {
+	case message.GetLoad() != nil:
+		limit.loadingMount.Store(mount)
+		limit.lastLoad.Store(int64(now))
+	case mount == 0 || message.GetRead() == nil:
+	case mount != limit.loadingMount.Load() || now.Sub(clock.Instant(limit.lastLoad.Load())) > protectionDuration:
+		limit.recordOtherWork(now)
+	}
+}
+
+// chargeWork records prefetching that ran from start to end.
+func (limit *throttle) chargeWork(start, end clock.Instant) {
+	if int64(start) >= limit.protectedUntil.Load() {
+		return
+	}
+	cost := int64(float64(min(end.Sub(start), maxThrottleCharge)) / limit.coreCount)
+	for {
+		previous := limit.paidUntil.Load()
+		if limit.paidUntil.CompareAndSwap(previous, min(max(previous, int64(start))+cost, int64(end.Add(maxThrottleDebt)))) {
+			return
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+func TestThrottleAppliesOnlyBesideOtherWork(t *testing.T) {
+	const loadingMount, otherMount, peerShard = 1, 2, 0
+	for _, test := range []struct {
+		name                 string
+		reader               uint64
+		readDelay, workDelay time.Duration
+		expectedExhausted    bool
+	}{
+		{"read of the prefetching mount", loadingMount, 0, 0, false},
+		{"read of a peer shard", peerShard, 0, 0, false},
+		{"read of another mount", otherMount, 0, 0, true},
+		{"old read of another mount", otherMount, 0, protectionDuration, false},
+		{"read of a mount that has stopped prefetching", loadingMount, 2 * protectionDuration, 0, true},
+	} {
+		limit, now := throttle{coreCount: minPrefetchCores}, clock.Instant(time.Hour)
+		limit.recordMessage(&pb.Message{From: &pb.Address{Mount: loadingMount}, Body: &pb.Message_Load{Load: new(pb.Load)}}, now)
+		now = now.Add(test.readDelay)
+		limit.recordMessage(&pb.Message{From: &pb.Address{Mount: test.reader}, Body: &pb.Message_Read{Read: new(pb.Read)}}, now)
+		start, end := now.Add(test.workDelay), now.Add(test.workDelay+maxThrottleCharge)
+		if limit.chargeWork(start, end); limit.isExhausted(end) != test.expectedExhausted {
+			t.Errorf("%s: isExhausted is %t, expected %t", test.name, limit.isExhausted(end), test.expectedExhausted)
+		}
+	}
+}

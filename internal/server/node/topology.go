@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
+)
+
+const maintenanceInterval = 200 * time.Millisecond
+
+// topology is the cluster file merged with one version of the site map. It is immutable.
+type topology struct {
+	config *cluster.Config
+	// lanAddresses has the nodes of the own site.
+	lanAddresses map[uint32]string
+}
+
+func buildTopology(clusterFile *cluster.Config, siteMap *pb.SiteMap) *topology {
+	config := sitemap.MergeConfig(clusterFile, siteMap)
+	lanAddresses := map[uint32]string{}
+	for _, member := range config.GetSite(siteMap.Site).Nodes {
+		lanAddresses[member.Number] = config.GetDialAddress(siteMap.Site, member.Number)
+	}
+	return &topology{config: config, lanAddresses: lanAddresses}
+}
+
+func (node *Node) getConfig() *cluster.Config { return node.topology.Load().config }
+
+func (node *Node) listSiteNodes() []uint32 {
+	return slices.Sorted(maps.Keys(node.topology.Load().lanAddresses))
+}
+
+func (node *Node) listOtherSites() []uint32 {
+	return slices.DeleteFunc(node.getConfig().GetSiteNumbers(), func(site uint32) bool { return site == node.site })
+}
+
+// offerMap queues a committed site map for runMaintenance. It never blocks.
+func (node *Node) offerMap(siteMap *pb.SiteMap) {
+	if err := node.watcher.CheckMap(siteMap); err != nil {
+		node.logger.Error("ignored an invalid site map", "error", err)
+		return
+	}
+	for {
+		offered := node.offeredMap.Load()
+		if siteMap.Version <= offered.GetVersion() || node.offeredMap.CompareAndSwap(offered, siteMap) {
+			sendWakeup(node.mapOffered)
+			return
+		}
+	}
+}
+
+// runMaintenance adopts new site maps and supervises the replicas that are joining a group.
+func (node *Node) runMaintenance(ctx context.Context) {
+	for {
+		if offered := node.offeredMap.Load(); offered.GetVersion() > node.watcher.GetMap().Version {
+			if err := node.adoptMap(offered); err != nil {
+				node.logger.Error("cannot adopt the site map", "version", offered.Version, "error", err)
+			}
+		}
+		node.learners.updateCatchUps(ctx, node.watcher.GetMap(), node.host.GetStatus())
+		node.router.dropExpired()
+		node.checkSpace()
+		node.health.measureLoss(node.endpoint)
+		node.health.recordTransfers(node.extents.GetTransferredBytes())
+		select {
+		case <-node.mapOffered:
+		case <-time.After(clock.GetTickDelay(maintenanceInterval)):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// adoptMap stores siteMap before anything acts on it: the extent service refuses puts for an
+// outdated replica set, and must go on refusing them after a restart.
+func (node *Node) adoptMap(siteMap *pb.SiteMap) error {
+	if err := storeSiteMap(node.directory, siteMap); err != nil {
+		node.health.handleWriteFailure(err)
+		return err
+	}
+	previous := node.topology.Swap(buildTopology(node.clusterFile, siteMap))
+	if err := node.watcher.SetMap(siteMap); err != nil {
+		return err
+	}
+	node.logger.Info("adopted a site map", "version", siteMap.Version, "replica_count", sitemap.CountReplicas(siteMap, node.number))
+	node.announcer.updateAll()
+	if err := checkMembership(node.getConfig(), node.number); err != nil {
+		node.reportFailure(err)
+		return nil
+	}
+	node.applyTopology(previous)
+	node.applyPlacements(siteMap)
+	return nil
+}
+
+func checkMembership(config *cluster.Config, number uint32) error {
+	if member, _ := config.GetNode(number); member == nil {
+		return fmt.Errorf("node number %d was removed from cluster %q", number, config.Name)
+	}
+	return nil
+}
+
+func (node *Node) applyTopology(previous *topology) {
+	current := node.topology.Load()
+	node.gateway.SetCluster(current.config)
+	node.host.SetPeers(node.listSiteNodes())
+	node.lan.pool.RetainNodes(func(number uint32) bool { return current.lanAddresses[number] != "" })
+	sites := current.config.GetSiteNumbers()
+	if slices.Equal(sites, previous.config.GetSiteNumbers()) {
+		return
+	}
+	for shard := range node.replicas {
+		if replica := node.replicas[shard].Load(); replica != nil {
+			replica.postToLeader(func() { replica.leader.SetSites(sites) })
+		}
+	}
+}
+
+// applyPlacements ignores version 0, which may be far older than the groups' memberships.
+func (node *Node) applyPlacements(siteMap *pb.SiteMap) {
+	if siteMap.Version == 0 {
+		return
+	}
+	for _, group := range sitemap.ListGroups(siteMap) {
+		node.host.SetPlacement(group, sitemap.ListTargetVoters(sitemap.GetReplicaSet(siteMap, group)))
+	}
+}

@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
+	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+)
+
+// dialer carries calls over the process's own connections.
+type dialer struct {
+	identity  pki.Identity
+	pool      *transport.Pool
+	getConfig func() *cluster.Config
+	// nodeIndex selects the entry node of a site. It advances when that node does not answer.
+	nodeIndex atomic.Uint32
+}
+
+// callNode sends request, and repeats it at the next node of the entry site while nodes are disconnected.
+func (dialer *dialer) callNode(ctx context.Context, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	config := dialer.getConfig()
+	entrySite := config.GetSite(dialer.identity.Site)
+	if dialer.identity.Role == pki.RoleAdmin {
+		entrySite = config.GetSite(request.Site)
+	}
+	if entrySite == nil || len(entrySite.Nodes) == 0 {
+		return nil, fmt.Errorf("the cluster file has no nodes for a request of %v about site %d", dialer.identity, request.Site)
+	}
+	payload, err := request.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	for range entrySite.Nodes {
+		index := dialer.nodeIndex.Load()
+		node := entrySite.Nodes[int(index)%len(entrySite.Nodes)].Number
+		peer := dialer.pool.GetPeer(node, config.GetDialAddress(dialer.identity.Site, node), transport.LaneBulk)
+		var encoded []byte
+		if encoded, err = peer.Call(ctx, transport.ServiceAdmin, payload); err == nil {
+			return DecodeResponse(encoded)
+		}
+		var remoteError *transport.RemoteError
+		if errors.As(err, &remoteError) {
+			return nil, err
+		}
+		dialer.nodeIndex.CompareAndSwap(index, index+1)
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, fmt.Errorf("no node of site %q answers: %w", entrySite.Name, err)
+}

@@ -1,0 +1,79 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// RemoveSites records at all other sites that those in the bit set siteMask are lost. It changes nothing while one
+// of them is reachable or another site is not. Once any site has recorded a removal, it completes that in any case.
+func (client *Client) RemoveSites(ctx context.Context, siteMask uint32) error {
+	if err := client.checkRemoval(ctx, siteMask); err != nil {
+		return err
+	}
+	client.MergeMap(&pb.SiteMap{RemovedSites: siteMask})
+	return client.changeOtherSites(ctx, 0, &pb.MembershipChange{RemovedSites: client.GetConfig().GetRemovedSiteMask()})
+}
+
+// checkRemoval gives the gateways fragment.RefusalTimeout to notice a site that has just failed.
+func (client *Client) checkRemoval(ctx context.Context, siteMask uint32) error {
+	isListed := func(site uint32) bool { return siteMask&(1<<site) != 0 }
+	if !slices.ContainsFunc(client.GetConfig().GetSiteNumbers(), func(site uint32) bool { return !isListed(site) }) {
+		return fmt.Errorf("cluster %q would have no site left", client.GetConfig().Name)
+	}
+	for deadline := time.Now().Add(fragment.RefusalTimeout); ; {
+		sites := client.GetStatus(ctx).Sites
+		for _, site := range sites {
+			if isListed(site.Number) && site.IsReachable {
+				return fmt.Errorf("site %q is still reachable, and its removal would lose all that it owns: move its files away and stop its nodes first", site.Name)
+			}
+			if !isListed(site.Number) && !site.IsReachable {
+				return fmt.Errorf("site %q must take part and does not answer: repair it, or name it too if it is lost: %s", site.Name, site.Error)
+			}
+		}
+		err := findLiveLink(sites, siteMask)
+		if err == nil || time.Now().After(deadline) || clock.SleepFor(ctx, pollInterval) != nil {
+			return err
+		}
+	}
+}
+
+func findLiveLink(sites []SiteStatus, siteMask uint32) error {
+	for _, lost := range sites {
+		for _, site := range sites {
+			if siteMask&(1<<lost.Number) != 0 && slices.ContainsFunc(site.links, func(link LinkStatus) bool { return link.To == lost.Name && link.IsUp }) {
+				return fmt.Errorf("site %q is still reachable from %q, and its removal would lose all that it owns: stop its nodes first", lost.Name, site.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// listSiteStatuses asks all sites at once. An answer can reveal that the cluster file lacks a site or has a removed one.
+func (client *Client) listSiteStatuses(ctx context.Context) (statuses []SiteStatus) {
+	for {
+		var unasked []uint32
+		for _, site := range client.GetConfig().Sites {
+			if !slices.ContainsFunc(statuses, func(status SiteStatus) bool { return status.Number == site.Number }) {
+				unasked = append(unasked, site.Number)
+			}
+		}
+		if len(unasked) == 0 {
+			return slices.DeleteFunc(statuses, func(status SiteStatus) bool { return client.GetConfig().GetSite(status.Number) == nil })
+		}
+		var group sync.WaitGroup
+		answers := make([]SiteStatus, len(unasked))
+		for index, site := range unasked {
+			group.Go(func() { answers[index] = client.GetSiteStatus(ctx, site) })
+		}
+		group.Wait()
+		statuses = append(statuses, answers...)
+	}
+}

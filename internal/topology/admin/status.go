@@ -1,0 +1,255 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/health"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
+)
+
+// Status is the state of a cluster. Its totals cover the reachable sites.
+type Status struct {
+	Cluster               string       `json:"cluster"`
+	Sites                 []SiteStatus `json:"sites"`
+	Links                 []LinkStatus `json:"links"`
+	MovesInFlight         uint64       `json:"moves_in_flight"`
+	UnderReplicatedShards int          `json:"under_replicated_shards"`
+}
+
+// SiteStatus is the state of one site. If Error is set, only Name and Number are.
+type SiteStatus struct {
+	Name        string `json:"name"`
+	Number      uint32 `json:"number"`
+	IsReachable bool   `json:"reachable"`
+	Error       string `json:"error,omitempty"`
+	// Suspension, if not empty, is why the site serves nothing although its nodes run.
+	Suspension string `json:"suspension,omitempty"`
+	// IsOutdated means that the site's disks lack a state that another site has seen.
+	IsOutdated bool `json:"outdated"`
+	// CapacityBytes and AvailableBytes count file data, with replication taken into account.
+	CapacityBytes  uint64   `json:"capacity_bytes"`
+	AvailableBytes uint64   `json:"available_bytes"`
+	MovesInFlight  uint64   `json:"moves_in_flight"`
+	Mobility       Mobility `json:"mobility"`
+	// UnderReplicatedShards have a voter that is silent or behind. They include LeaderlessShards.
+	UnderReplicatedShards []uint32 `json:"under_replicated_shards"`
+	LeaderlessShards      []uint32 `json:"leaderless_shards"`
+	// RebalancingShardCount counts the shards with a replica on its way to another node.
+	RebalancingShardCount int          `json:"rebalancing_shards"`
+	Nodes                 []NodeStatus `json:"nodes"`
+
+	Map   *pb.SiteMap `json:"-"`
+	links []LinkStatus
+}
+
+// NodeStatus is the state of one node.
+type NodeStatus struct {
+	Name   string `json:"id"`
+	Number uint32 `json:"number"`
+	// State is "up", "degraded", "down", or "starting" until the node's peers have confirmed its disk.
+	State string `json:"state"`
+	Error string `json:"error,omitempty"`
+	// Degradation is set while the node is too slow for its roles or cannot write its state. For a node
+	// that is down, it is the last one that the node announced.
+	Degradation *Degradation `json:"degraded,omitempty"`
+	// Membership is "active", "draining", or "dead" once the node's replicas are being replaced.
+	Membership string `json:"membership"`
+	// ReplicaCount counts the groups that the site map assigns to the node, or that still include it.
+	ReplicaCount   int    `json:"replicas"`
+	LeaderCount    int    `json:"leaders"`
+	MountCount     uint32 `json:"mounts"`
+	CapacityBytes  uint64 `json:"capacity_bytes"`
+	AvailableBytes uint64 `json:"available_bytes"`
+	ExtentBytes    uint64 `json:"extent_bytes"`
+	CacheBytes     uint64 `json:"cache_bytes"`
+	// RequestCount counts the requests of mounts since the node started, without heartbeats.
+	RequestCount uint64 `json:"requests"`
+}
+
+// Degradation is why a node holds no role.
+type Degradation struct {
+	// Cause is "write_failure", "cpu", "disk", "apply", "network" or "loss".
+	Cause  string `json:"cause"`
+	Detail string `json:"detail"`
+}
+
+// LinkStatus is one direction of a WAN link, as its source site sees it.
+type LinkStatus struct {
+	From    string `json:"from"`
+	To      string `json:"to"`
+	Gateway string `json:"gateway"`
+	IsUp    bool   `json:"up"`
+	// Relay is the site that carries the traffic while the link is down.
+	Relay           string  `json:"relay,omitempty"`
+	RoundTripMillis float64 `json:"rtt_ms"`
+	SentBytes       uint64  `json:"sent_bytes"`
+	// MigrationBytes is the part of SentBytes that copied extents for handoffs.
+	MigrationBytes uint64 `json:"migration_bytes"`
+}
+
+// GetStatus asks all sites at once. A site that does not answer is reported as unreachable.
+func (client *Client) GetStatus(ctx context.Context) *Status {
+	status := &Status{Cluster: client.GetConfig().Name, Sites: client.listSiteStatuses(ctx), Links: []LinkStatus{}}
+	for _, site := range status.Sites {
+		status.Links = append(status.Links, site.links...)
+		status.MovesInFlight += site.MovesInFlight
+		status.UnderReplicatedShards += len(site.UnderReplicatedShards)
+	}
+	return status
+}
+
+// GetSiteStatus returns the state of one site.
+func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus {
+	status := SiteStatus{
+		Name: client.GetSiteName(site), Number: site,
+		UnderReplicatedShards: []uint32{}, LeaderlessShards: []uint32{}, Nodes: []NodeStatus{},
+	}
+	response, err := client.sendQuery(ctx, site, pb.AdminQuery_ADMIN_QUERY_SITE_STATUS)
+	if err != nil {
+		status.Error = err.Error()
+		return status
+	}
+	status.IsReachable, status.Map = true, response.Map
+	status.CapacityBytes, status.AvailableBytes = response.Capacity.GetTotalBytes(), response.Capacity.GetAvailableBytes()
+	status.Suspension = findSuspension(response.Nodes)
+	status.IsOutdated = slices.ContainsFunc(response.Nodes, (*pb.NodeStatus).GetIsOutdated)
+	leaders := findLeaders(response.Nodes)
+	status.summarizeShards(leaders, response.Nodes)
+	for _, node := range response.Nodes {
+		status.Nodes = append(status.Nodes, client.summarizeNode(node, response.Map, leaders))
+	}
+	status.links = client.summarizeLinks(status.Name, response.Nodes)
+	return status
+}
+
+// GetNode returns the status of a node, or the zero value if the site has no such node.
+func (status SiteStatus) GetNode(number uint32) NodeStatus {
+	for _, node := range status.Nodes {
+		if node.Number == number {
+			return node
+		}
+	}
+	return NodeStatus{}
+}
+
+// findSuspension returns "" if any node serves, and otherwise the most detailed cause.
+func findSuspension(nodes []*pb.NodeStatus) (cause string) {
+	for _, node := range nodes {
+		if node.Error == "" && node.Suspension == "" {
+			return ""
+		}
+		if len(node.Suspension) > len(cause) {
+			cause = node.Suspension
+		}
+	}
+	return cause
+}
+
+// findLeaders keeps the highest term of each group.
+func findLeaders(nodes []*pb.NodeStatus) map[uint32]*pb.LeaderStatus {
+	leaders := map[uint32]*pb.LeaderStatus{}
+	for _, node := range nodes {
+		for _, leader := range node.Leaders {
+			if leader.Term > leaders[leader.Group].GetTerm() {
+				leaders[leader.Group] = leader
+			}
+		}
+	}
+	return leaders
+}
+
+func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus, nodes []*pb.NodeStatus) {
+	for index, set := range status.Map.GetShards() {
+		shard := uint32(index)
+		leader := leaders[shard]
+		status.MovesInFlight += leader.GetMovesInFlight()
+		status.Mobility.addLeader(leader)
+		if leader == nil {
+			status.LeaderlessShards = append(status.LeaderlessShards, shard)
+		}
+		if countHealthyVoters(leader, nodes) < len(set.Voters) {
+			status.UnderReplicatedShards = append(status.UnderReplicatedShards, shard)
+		}
+		if set.Learner != 0 {
+			status.RebalancingShardCount++
+		}
+	}
+}
+
+// countHealthyVoters counts a voter only if it has itself applied a membership with all healthy
+// voters: until then, it cannot elect a leader together with them.
+func countHealthyVoters(leader *pb.LeaderStatus, nodes []*pb.NodeStatus) (voterCount int) {
+	isCurrent := func(replica *pb.ReplicaStatus) bool {
+		return replica.Group == leader.Group &&
+			!slices.ContainsFunc(leader.HealthyVoters, func(voter uint32) bool { return !slices.Contains(replica.Voters, voter) })
+	}
+	for _, node := range nodes {
+		if slices.Contains(leader.GetHealthyVoters(), node.Node) && slices.ContainsFunc(node.Replicas, isCurrent) {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+func (client *Client) summarizeNode(node *pb.NodeStatus, siteMap *pb.SiteMap, leaders map[uint32]*pb.LeaderStatus) NodeStatus {
+	membership := sitemap.FindNode(siteMap, node.Node).GetState().String()
+	status := NodeStatus{
+		Name: client.GetNodeName(node.Node), Number: node.Node, State: "up", Error: node.Error,
+		Membership: strings.ToLower(strings.TrimPrefix(membership, "SITE_NODE_STATE_")), LeaderCount: len(node.Leaders),
+		MountCount: node.MountCount, ExtentBytes: node.ExtentBytes, CacheBytes: node.CacheBytes, RequestCount: node.RequestCount,
+		CapacityBytes: node.Capacity.GetTotalBytes(), AvailableBytes: node.Capacity.GetAvailableBytes(),
+	}
+	if degradation := node.Degradation; degradation != nil {
+		status.Degradation = &Degradation{Cause: health.FormatCause(degradation.Cause), Detail: health.FormatDegradation(degradation)}
+	}
+	switch {
+	case node.Error != "":
+		status.State = "down"
+	case !node.IsVerified:
+		status.State = "starting"
+	case node.Degradation != nil:
+		status.State = "degraded"
+	}
+	for _, group := range sitemap.ListGroups(siteMap) {
+		if sitemap.HasReplica(sitemap.GetReplicaSet(siteMap, group), node.Node) || slices.Contains(leaders[group].GetMembers(), node.Node) {
+			status.ReplicaCount++
+		}
+	}
+	return status
+}
+
+// summarizeLinks takes each link's state from its gateway and sums the bytes of all nodes.
+func (client *Client) summarizeLinks(siteName string, nodes []*pb.NodeStatus) (links []LinkStatus) {
+	for _, peer := range client.GetConfig().Sites {
+		var view *pb.LinkStatus
+		var sentBytes, migrationBytes uint64
+		for _, node := range nodes {
+			for _, link := range node.Links {
+				if link.PeerSite != peer.Number {
+					continue
+				}
+				sentBytes += link.SentBytes
+				migrationBytes += link.MigrationBytes
+				if view == nil || link.GatewayNode == node.Node {
+					view = link
+				}
+			}
+		}
+		if view == nil {
+			continue
+		}
+		link := LinkStatus{
+			From: siteName, To: peer.Name, Gateway: client.GetNodeName(view.GatewayNode), IsUp: view.IsUp, SentBytes: sentBytes, MigrationBytes: migrationBytes,
+			RoundTripMillis: float64(time.Duration(view.RoundTripNs).Microseconds()) / 1000,
+		}
+		if view.RelaySite != 0 {
+			link.Relay = client.GetSiteName(view.RelaySite)
+		}
+		links = append(links, link)
+	}
+	return links
+}

@@ -1,0 +1,200 @@
+package sitemap
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	// MaxLearnersPerNode limits the shards that one node copies at a time.
+	MaxLearnersPerNode = 4
+	// LivenessTimeout is how long a node may be silent and still be given new replicas.
+	LivenessTimeout = 5 * time.Second
+)
+
+// NodeReport is what the leader of the map group has heard from one node.
+type NodeReport struct {
+	// IsUnknown means that the leader's process has had no update from the node.
+	IsUnknown bool
+	// SilentFor is the time since the node's last update, or since the leader's process started.
+	SilentFor     time.Duration
+	ReadyLearners []*pb.ReadyLearner
+}
+
+// Plan returns the next version of current, or nil if nothing needs to change. reports has an
+// element for each node of current. Plan marks nodes that were silent for replacementTimeout as
+// dead, promotes ready learners, replaces the voters on dead and draining nodes, and evens out
+// replicas and preferred leaders.
+func Plan(current *pb.SiteMap, reports map[uint32]NodeReport, replacementTimeout time.Duration) *pb.SiteMap {
+	plan := &planner{next: current.CloneVT(), reports: reports}
+	plan.next.Version++
+	plan.updateNodeStates(replacementTimeout)
+	plan.finishLearners()
+	plan.countReplicas()
+	plan.repairSets()
+	plan.balanceReplicas()
+	plan.balanceLeaders()
+
+	plan.next.Version = current.Version
+	if current.Version > 0 && proto.Equal(plan.next, current) {
+		return nil
+	}
+	plan.next.Version++
+	return plan.next
+}
+
+type planner struct {
+	next    *pb.SiteMap
+	reports map[uint32]NodeReport
+	// replicaCounts counts the shard replicas that each node has once all learners are promoted.
+	replicaCounts map[uint32]int
+	learnerCounts map[uint32]int
+}
+
+func (plan *planner) updateNodeStates(replacementTimeout time.Duration) {
+	for _, node := range plan.next.Nodes {
+		switch {
+		case node.State == pb.SiteNodeState_SITE_NODE_STATE_DRAINING:
+		case plan.reports[node.Number].SilentFor >= replacementTimeout:
+			node.State = pb.SiteNodeState_SITE_NODE_STATE_DEAD
+		case plan.isLive(node.Number):
+			node.State = pb.SiteNodeState_SITE_NODE_STATE_ACTIVE
+		}
+	}
+}
+
+// finishLearners promotes the learners that are ready and cancels those on inactive nodes.
+func (plan *planner) finishLearners() {
+	for _, group := range ListGroups(plan.next) {
+		set := GetReplicaSet(plan.next, group)
+		if set.Learner == 0 {
+			continue
+		}
+		if plan.isActive(set.Learner) {
+			if !plan.isLearnerReady(group, set) {
+				continue
+			}
+			set.Voters = ListTargetVoters(set)
+		}
+		set.Learner, set.ReplacedVoter, set.LearnerVersion = 0, 0, 0
+	}
+}
+
+func (plan *planner) isLearnerReady(group uint32, set *pb.ReplicaSet) bool {
+	return plan.isEligible(set.Learner) &&
+		slices.ContainsFunc(plan.reports[set.Learner].ReadyLearners, func(ready *pb.ReadyLearner) bool {
+			return ready.Group == group && ready.LearnerVersion == set.LearnerVersion
+		})
+}
+
+func (plan *planner) countReplicas() {
+	plan.replicaCounts, plan.learnerCounts = map[uint32]int{}, map[uint32]int{}
+	for _, set := range plan.next.Shards {
+		for _, voter := range set.Voters {
+			plan.replicaCounts[voter]++
+		}
+		plan.countLearner(set)
+	}
+}
+
+func (plan *planner) countLearner(set *pb.ReplicaSet) {
+	if set.Learner != 0 && set != plan.next.MapGroup {
+		plan.learnerCounts[set.Learner]++
+		plan.replicaCounts[set.Learner]++
+		plan.replicaCounts[set.ReplacedVoter]--
+	}
+}
+
+// repairSets assigns a learner to each set that has an inactive voter or too few voters. The map
+// group is first, because every other repair depends on its quorum.
+func (plan *planner) repairSets() {
+	for _, set := range append([]*pb.ReplicaSet{plan.next.MapGroup}, plan.next.Shards...) {
+		replacedVoter := plan.chooseInactiveVoter(set)
+		if set.Learner != 0 || replacedVoter == 0 && len(set.Voters) >= ReplicaCount {
+			continue
+		}
+		if learner := plan.chooseLearner(set); learner != 0 {
+			plan.assignLearner(set, learner, replacedVoter)
+		}
+	}
+}
+
+// chooseInactiveVoter prefers a silent voter to one that still answers, which keeps the quorum.
+func (plan *planner) chooseInactiveVoter(set *pb.ReplicaSet) (chosen uint32) {
+	for _, voter := range set.Voters {
+		if !plan.isActive(voter) && (chosen == 0 || plan.reports[voter].SilentFor > plan.reports[chosen].SilentFor) {
+			chosen = voter
+		}
+	}
+	return chosen
+}
+
+// chooseLearner returns the eligible node outside set with the fewest replicas, or 0.
+func (plan *planner) chooseLearner(set *pb.ReplicaSet) (chosen uint32) {
+	for _, node := range plan.next.Nodes {
+		number := node.Number
+		if !plan.isEligible(number) || HasReplica(set, number) || plan.learnerCounts[number] >= MaxLearnersPerNode {
+			continue
+		}
+		if chosen == 0 || plan.replicaCounts[number] < plan.replicaCounts[chosen] {
+			chosen = number
+		}
+	}
+	return chosen
+}
+
+func (plan *planner) assignLearner(set *pb.ReplicaSet, learner, replacedVoter uint32) {
+	set.Learner, set.ReplacedVoter, set.LearnerVersion = learner, replacedVoter, plan.next.Version
+	plan.countLearner(set)
+}
+
+// balanceReplicas moves a replica if that narrows the difference between two nodes. It leaves sets
+// with a silent voter alone.
+func (plan *planner) balanceReplicas() {
+	for _, set := range plan.next.Shards {
+		if set.Learner != 0 || slices.ContainsFunc(set.Voters, func(voter uint32) bool { return !plan.isEligible(voter) }) {
+			continue
+		}
+		fullest := slices.MaxFunc(set.Voters, func(left, right uint32) int {
+			return plan.replicaCounts[left] - plan.replicaCounts[right]
+		})
+		if learner := plan.chooseLearner(set); learner != 0 && plan.replicaCounts[fullest]-plan.replicaCounts[learner] >= 2 {
+			plan.assignLearner(set, learner, fullest)
+		}
+	}
+}
+
+// balanceLeaders moves the preference away from inactive nodes, and between voters if that narrows
+// the difference between them.
+func (plan *planner) balanceLeaders() {
+	leaderCounts := map[uint32]int{}
+	for _, set := range plan.next.Shards {
+		leaderCounts[set.Voters[0]]++
+	}
+	for _, set := range plan.next.Shards {
+		for index, voter := range set.Voters {
+			preferred := set.Voters[0]
+			if plan.isEligible(voter) && (!plan.isActive(preferred) || leaderCounts[preferred]-leaderCounts[voter] >= 2) {
+				set.Voters[0], set.Voters[index] = voter, preferred
+				leaderCounts[preferred]--
+				leaderCounts[voter]++
+			}
+		}
+	}
+}
+
+func (plan *planner) isActive(node uint32) bool {
+	return FindNode(plan.next, node).State == pb.SiteNodeState_SITE_NODE_STATE_ACTIVE
+}
+
+func (plan *planner) isEligible(node uint32) bool {
+	return plan.isActive(node) && plan.isLive(node)
+}
+
+func (plan *planner) isLive(node uint32) bool {
+	return !plan.reports[node].IsUnknown && plan.reports[node].SilentFor < LivenessTimeout
+}
