@@ -115,7 +115,7 @@ check_mutant path-lease-after-move PathLeasesEnd 'stale or wrong read' \
   protocol/lease/cache.go 'cache.deleteObject(fragment.GetPathKey(id))' ''
 
 check_mutant newest-stranded-copy StrandedCopy 'two owners|expected 3' \
-  fsck/recovery.go 'return !current.isNewestCopy(stored)' 'return current == nil'
+  server/fsck/recovery.go 'return !current.isNewestCopy(stored)' 'return current == nil'
 
 check_mutant deletion-before-repair SecondLoss 'gone before the repair|is deleted' \
   protocol/shard/recovery.go '(leader.removedSites|leader.config.RemovedSites)&^leader.repairedSites != 0' 'false'
