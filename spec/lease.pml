@@ -4,15 +4,15 @@
  * send a mutation that keeps its leases. README.md maps the steps to the code.
  *
  * A message stays available once it is sent, and its receiver may act on it at any later time, any
- * number of times, or never. One tick of time is one lease duration: it ends every horizon.
+ * number of times, or never. One tick of time is one lease duration: it ends every expiry.
  */
 
-#define MAX_GRANT_STAMP 2
+#define MAX_GRANT_SERIAL 2
 
 /* A level is a grantor and its holder. */
 #define WAN 0
 #define LAN 1
-/* The owner, and the index of a horizon. */
+/* The owner, and the index of an expiry. */
 #define SOURCE 0
 #define PEER 1
 #define IN_TRANSFER 2
@@ -24,18 +24,18 @@ typedef Grant { bit isSent; byte version; bit ownerSite }
 typedef Level {
 	/* The grantor. A fragment is frozen unless phase is idle. */
 	mtype phase = idle;
-	byte lastStamp, leaseStamp;
-	byte recallStamp; /* unacknowledged, or 0 */
+	byte lastSerial, leaseSerial;
+	byte recallSerial; /* unacknowledged, or 0 */
 	bit isSessionLive, isRecallPending;
 	/* Messages. */
-	Grant grants[MAX_GRANT_STAMP + 1];
+	Grant grants[MAX_GRANT_SERIAL + 1];
 	byte sentRecall, sentAck;
 	bit isMutationSent, isPatchSent;
-	byte keptStamp, patchVersion;
+	byte keptSerial, patchVersion;
 	/* The holder. */
-	byte heldStamp, heldVersion;
+	byte heldSerial, heldVersion;
 	bit heldOwnerSite, isMutating;
-	bit hasHorizon[2]
+	bit hasExpiry[2]
 }
 
 Level levels[2];
@@ -44,9 +44,9 @@ byte pendingAck; /* the recall that the peer acknowledges once its mount's lease
 bit isWritten, isMutationApplied, hasLeaderChanged;
 
 #define L levels[level]
-#define HAS_LEASE(level) (levels[level].heldStamp != 0 && levels[level].hasHorizon[levels[level].heldOwnerSite])
+#define HAS_LEASE(level) (levels[level].heldSerial != 0 && levels[level].hasExpiry[levels[level].heldOwnerSite])
 #define IS_USABLE(level) (HAS_LEASE(level) && !levels[level].isMutating)
-#define IS_KEPT(level) (levels[level].keptStamp != 0 && levels[level].keptStamp == levels[level].leaseStamp)
+#define IS_KEPT(level) (levels[level].keptSerial != 0 && levels[level].keptSerial == levels[level].leaseSerial)
 
 #ifdef BUG_NO_RECALL_WAIT
 #define IS_RECALLED(level) true
@@ -54,49 +54,49 @@ bit isWritten, isMutationApplied, hasLeaderChanged;
 #define IS_RECALLED(level) (!levels[level].isRecallPending)
 #endif
 
-/* A recall ends the leases with lower stamps. */
+/* A recall ends the leases with lower serials. */
 inline sendRecall(level) {
-	L.leaseStamp = 0;
-	L.recallStamp = L.lastStamp + 1;
-	L.sentRecall = L.recallStamp;
+	L.leaseSerial = 0;
+	L.recallSerial = L.lastSerial + 1;
+	L.sentRecall = L.recallSerial;
 	L.isRecallPending = L.isSessionLive
 }
 
 inline recallLease(level) {
 	if
-	:: L.leaseStamp != 0 -> sendRecall(level)
+	:: L.leaseSerial != 0 -> sendRecall(level)
 	:: else
 	fi
 }
 
 inline sendGrant(level, grantedVersion, site) {
-	L.lastStamp++;
-	L.leaseStamp = L.lastStamp;
-	L.grants[L.lastStamp].isSent = 1;
-	L.grants[L.lastStamp].version = grantedVersion;
-	L.grants[L.lastStamp].ownerSite = site
+	L.lastSerial++;
+	L.leaseSerial = L.lastSerial;
+	L.grants[L.lastSerial].isSent = 1;
+	L.grants[L.lastSerial].version = grantedVersion;
+	L.grants[L.lastSerial].ownerSite = site
 }
 
 /* A rejected grant is removed, which only merges equivalent states. */
-inline rejectGrantsBelow(level, stamp) {
-	for (index : 1 .. MAX_GRANT_STAMP) {
+inline rejectGrantsBelow(level, serial) {
+	for (index : 1 .. MAX_GRANT_SERIAL) {
 		if
-		:: index < stamp -> L.grants[index].isSent = 0; L.grants[index].version = 0; L.grants[index].ownerSite = 0
+		:: index < serial -> L.grants[index].isSent = 0; L.grants[index].version = 0; L.grants[index].ownerSite = 0
 		:: else
 		fi
 	}
 }
 
 inline endHeldLease(level) {
-	L.heldStamp = 0; L.heldVersion = 0; L.heldOwnerSite = 0
+	L.heldSerial = 0; L.heldVersion = 0; L.heldOwnerSite = 0
 }
 
-inline receiveGrant(level, stamp) {
+inline receiveGrant(level, serial) {
 	if
-	:: L.heldVersion <= L.grants[stamp].version ->
-		L.heldStamp = (L.heldStamp > stamp -> L.heldStamp : stamp);
-		L.heldVersion = L.grants[stamp].version;
-		L.heldOwnerSite = L.grants[stamp].ownerSite
+	:: L.heldVersion <= L.grants[serial].version ->
+		L.heldSerial = (L.heldSerial > serial -> L.heldSerial : serial);
+		L.heldVersion = L.grants[serial].version;
+		L.heldOwnerSite = L.grants[serial].ownerSite
 	:: else
 	fi
 }
@@ -106,7 +106,7 @@ inline receiveRecall(level, recalled) {
 	rejectGrantsBelow(level, recalled);
 #endif
 	if
-	:: L.heldStamp < recalled -> endHeldLease(level)
+	:: L.heldSerial < recalled -> endHeldLease(level)
 	:: else
 	fi;
 	if
@@ -116,27 +116,27 @@ inline receiveRecall(level, recalled) {
 }
 
 /*
- * A renewal arrives at once. A late one gives the same horizon or one that has passed, and a lost
+ * A renewal arrives at once. A late one gives the same expiry or one that has passed, and a lost
  * one only makes the grantor wait longer.
  */
 inline receiveRenewal(level) {
 	L.isSessionLive = 1;
 #ifndef BUG_RENEWAL_OMITS_RECALLS
 	if
-	:: L.recallStamp != 0 -> receiveRecall(level, L.recallStamp)
+	:: L.recallSerial != 0 -> receiveRecall(level, L.recallSerial)
 	:: else
 	fi;
 #endif
-#ifdef BUG_HORIZON_NOT_CAPPED
-	L.hasHorizon[SOURCE] = 1;
+#ifdef BUG_EXPIRY_NOT_CAPPED
+	L.hasExpiry[SOURCE] = 1;
 #else
-	L.hasHorizon[SOURCE] = L.hasHorizon[SOURCE] || level == WAN || levels[WAN].hasHorizon[SOURCE];
+	L.hasExpiry[SOURCE] = L.hasExpiry[SOURCE] || level == WAN || levels[WAN].hasExpiry[SOURCE];
 #endif
-	L.hasHorizon[PEER] = (level == LAN)
+	L.hasExpiry[PEER] = (level == LAN)
 }
 
-inline endHorizons(level) {
-	L.isSessionLive = 0; L.isRecallPending = 0; L.hasHorizon[SOURCE] = 0; L.hasHorizon[PEER] = 0
+inline endExpiries(level) {
+	L.isSessionLive = 0; L.isRecallPending = 0; L.hasExpiry[SOURCE] = 0; L.hasExpiry[PEER] = 0
 }
 
 /* A new leader knows no lease. For one fragment, its reset of the session is a recall that it always makes. */
@@ -144,7 +144,7 @@ inline changeLeader(level) {
 	hasLeaderChanged = 1;
 	L.phase = idle;
 #ifdef BUG_NO_RECOVERY_WAIT
-	L.leaseStamp = 0
+	L.leaseSerial = 0
 #else
 	L.isSessionLive = 1;
 	sendRecall(level)
@@ -154,17 +154,17 @@ inline changeLeader(level) {
 /* The peer's new leader also has an empty cache, and ignores replies to its predecessor. */
 inline changePeerLeader() {
 	changeLeader(LAN);
-	rejectGrantsBelow(WAN, MAX_GRANT_STAMP + 1);
+	rejectGrantsBelow(WAN, MAX_GRANT_SERIAL + 1);
 	endHeldLease(WAN);
-	levels[WAN].hasHorizon[SOURCE] = 0; levels[WAN].isMutating = 0; pendingAck = 0
+	levels[WAN].hasExpiry[SOURCE] = 0; levels[WAN].isMutating = 0; pendingAck = 0
 }
 
 inline beginMutation(level) {
 	L.isMutationSent = 1;
 	L.isMutating = 1;
-	L.keptStamp = (HAS_LEASE(level) -> L.heldStamp : 0);
+	L.keptSerial = (HAS_LEASE(level) -> L.heldSerial : 0);
 #ifndef BUG_GRANT_BEFORE_OWN_MUTATION_IS_STORED
-	rejectGrantsBelow(level, L.keptStamp + 1)
+	rejectGrantsBelow(level, L.keptSerial + 1)
 #endif
 }
 
@@ -172,8 +172,8 @@ inline beginMutation(level) {
 inline endMutation(level, hasPatch) {
 	L.isMutating = 0;
 	if
-	:: L.keptStamp != 0 && L.heldStamp == L.keptStamp && hasPatch -> L.heldVersion = L.patchVersion
-	:: L.keptStamp != 0 && L.heldStamp == L.keptStamp && !hasPatch -> endHeldLease(level)
+	:: L.keptSerial != 0 && L.heldSerial == L.keptSerial && hasPatch -> L.heldVersion = L.patchVersion
+	:: L.keptSerial != 0 && L.heldSerial == L.keptSerial && !hasPatch -> endHeldLease(level)
 	:: else
 	fi
 }
@@ -197,7 +197,7 @@ inline endProxyMutation(hasPatch) {
 	endMutation(WAN, hasPatch);
 	levels[LAN].phase = idle;
 	if
-	:: hasPatch && levels[WAN].heldStamp == levels[WAN].keptStamp -> sendPatch(LAN, levels[WAN].patchVersion)
+	:: hasPatch && levels[WAN].heldSerial == levels[WAN].keptSerial -> sendPatch(LAN, levels[WAN].patchVersion)
 	:: else
 	fi
 }
@@ -208,8 +208,8 @@ inline dropUselessMessages(level) {
 	:: !L.isMutating -> L.isPatchSent = 0; L.patchVersion = 0
 	:: else
 	fi;
-	L.sentAck = (L.sentAck == L.recallStamp -> L.sentAck : 0);
-	L.keptStamp = (L.isMutating || IS_KEPT(level) -> L.keptStamp : 0)
+	L.sentAck = (L.sentAck == L.recallSerial -> L.sentAck : 0);
+	L.keptSerial = (L.isMutating || IS_KEPT(level) -> L.keptSerial : 0)
 }
 
 /* A lease that can be used has the current version. */
@@ -222,18 +222,18 @@ inline checkInvariants() {
 }
 
 #define STEP(guard, action) :: d_step { guard -> action; checkInvariants() }
-#define MAY_GRANT(level) (levels[level].phase == idle && levels[level].lastStamp < MAX_GRANT_STAMP)
+#define MAY_GRANT(level) (levels[level].phase == idle && levels[level].lastSerial < MAX_GRANT_SERIAL)
 /* The peer ignores grants once it owns the fragment. */
-#define GRANT_STEP(level, stamp) \
-	STEP(levels[level].grants[stamp].isSent && (level == LAN || owner != PEER), receiveGrant(level, stamp))
+#define GRANT_STEP(level, serial) \
+	STEP(levels[level].grants[serial].isSent && (level == LAN || owner != PEER), receiveGrant(level, serial))
 
 /* The grantor of a level is the owner if owner == level. */
 #define LEVEL_STEPS(level) \
 	STEP(owner == level && MAY_GRANT(level), sendGrant(level, version, level)) \
 	GRANT_STEP(level, 1) GRANT_STEP(level, 2) \
 	STEP(levels[level].sentRecall != 0, receiveRecall(level, levels[level].sentRecall)) \
-	STEP(levels[level].recallStamp != 0 && levels[level].sentAck == levels[level].recallStamp, \
-		levels[level].recallStamp = 0; levels[level].isRecallPending = 0) \
+	STEP(levels[level].recallSerial != 0 && levels[level].sentAck == levels[level].recallSerial, \
+		levels[level].recallSerial = 0; levels[level].isRecallPending = 0) \
 	STEP(true, receiveRenewal(level)) \
 	STEP(owner == level && levels[level].phase == idle && !isWritten, levels[level].phase = recallingForWrite; recallLease(level)) \
 	STEP(levels[level].phase == recallingForWrite && IS_RECALLED(level), version++; isWritten = 1; levels[level].phase = idle) \
@@ -246,7 +246,7 @@ active proctype cluster() {
 	do
 	LEVEL_STEPS(WAN)
 	LEVEL_STEPS(LAN)
-	STEP(true, endHorizons(WAN); endHorizons(LAN))
+	STEP(true, endExpiries(WAN); endExpiries(LAN))
 
 	/* The peer as a proxy. */
 	STEP(IS_USABLE(WAN) && MAY_GRANT(LAN), sendGrant(LAN, levels[WAN].heldVersion, SOURCE))
@@ -268,7 +268,7 @@ active proctype cluster() {
 
 	/* The destination of a handoff keeps its leases, and its mount keeps them after the install. */
 	STEP(owner == SOURCE && levels[WAN].phase == idle, levels[WAN].phase = recallingForRelease)
-	STEP(levels[WAN].phase == recallingForRelease && IS_RECALLED(WAN), owner = IN_TRANSFER; levels[WAN].leaseStamp = 0; levels[WAN].phase = idle)
+	STEP(levels[WAN].phase == recallingForRelease && IS_RECALLED(WAN), owner = IN_TRANSFER; levels[WAN].leaseSerial = 0; levels[WAN].phase = idle)
 	STEP(owner == IN_TRANSFER, owner = PEER; endHeldLease(WAN))
 
 	STEP(!hasLeaderChanged, changeLeader(WAN))

@@ -114,10 +114,10 @@ func (sim *simulation) checkStoredState() {
 	}
 }
 
-// findMissingAnchor returns an error if a site cannot resolve the path of something that it owns.
-func (sim *simulation) findMissingAnchor() error {
+// findUnpinnedAncestor returns an error if a site cannot resolve the path of something that it owns.
+func (sim *simulation) findUnpinnedAncestor() error {
 	for _, site := range sim.sites {
-		for _, directory := range sim.listAnchors(site) {
+		for _, directory := range sim.listOwnedOrPinned(site) {
 			if rows := site.getGroup(directory).view; !rows.IsOwned(directory) && rows.GetPin(directory).GetInode() == nil {
 				return fmt.Errorf("site %d owns a fragment below %s and has no pin on it", site.number, fragment.Format(directory))
 			}
@@ -126,24 +126,24 @@ func (sim *simulation) findMissingAnchor() error {
 	return nil
 }
 
-// listAnchors returns the sealed roots that site has a copy of, their ancestors, and those of the fragments that it owns.
-func (sim *simulation) listAnchors(site *site) []uint64 {
-	anchors := sim.listCopies(site.number)
+// listOwnedOrPinned returns the sealed roots that site has a copy of, their ancestors, and those of the fragments that it owns.
+func (sim *simulation) listOwnedOrPinned(site *site) []uint64 {
+	pathPins := sim.listCopies(site.number)
 	var addParents func(id uint64)
 	addParents = func(id uint64) {
 		for _, link := range sim.model.getCurrent(id).links {
-			if !slices.Contains(anchors, link.id) && sim.model.isReachable(link.id) {
-				anchors = append(anchors, link.id)
+			if !slices.Contains(pathPins, link.id) && sim.model.isReachable(link.id) {
+				pathPins = append(pathPins, link.id)
 				addParents(link.id)
 			}
 		}
 	}
 	for _, id := range sim.model.ids {
-		if site.getGroup(id).view.IsOwned(id) || slices.Contains(anchors, id) {
+		if site.getGroup(id).view.IsOwned(id) || slices.Contains(pathPins, id) {
 			addParents(id)
 		}
 	}
-	return anchors
+	return pathPins
 }
 
 func (group *group) isBorrowed(id uint64) bool {
@@ -161,11 +161,11 @@ func (sim *simulation) findPendingWork() error {
 			}
 			counts := []int{
 				len(rows.ListIntentFragments(0, 1)), len(rows.ListDecisions(1)), transferCount,
-				len(rows.ListAnchorRequests(0, 1)), len(slices.DeleteFunc(rows.ListGatherRequests(0, math.MaxInt), group.isBorrowed)), group.leader.leader.GetStatus().MovesInFlight,
+				len(rows.ListPinRequests(0, 1)), len(slices.DeleteFunc(rows.ListGatherRequests(0, math.MaxInt), group.isBorrowed)), group.leader.leader.GetStatus().MovesInFlight,
 				len(rows.ListFreezingDrafts(0, 1)), len(rows.ListIncompleteCopies(0, 1)), len(rows.ListPendingHolders(0, 1)),
 			}
 			if slices.Max(counts) > 0 {
-				return fmt.Errorf("shard %d of site %d has intents, decisions, transfers, anchor requests, gather requests, moves, freezes, copies, pending references: %v", group.shard, site.number, counts)
+				return fmt.Errorf("shard %d of site %d has intents, decisions, transfers, pin requests, gather requests, moves, freezes, copies, pending references: %v", group.shard, site.number, counts)
 			}
 		}
 	}
@@ -175,12 +175,12 @@ func (sim *simulation) findPendingWork() error {
 // findGarbage returns an error for a row, an extent or a leader's table element that an idle cluster does not need.
 func (sim *simulation) findGarbage() error {
 	for _, site := range sim.sites {
-		anchors := sim.listAnchors(site)
+		pathPins := sim.listOwnedOrPinned(site)
 		for _, group := range site.groups {
 			if ids := group.view.ListGatherRequests(0, 1); len(ids) > 0 {
 				return fmt.Errorf("site %d has not returned %s", site.number, fragment.Format(ids[0]))
 			}
-			if err := errors.Join(group.findGarbageRow(anchors), findLeaderGarbage(reflect.ValueOf(group.leader.leader).Elem())); err != nil {
+			if err := errors.Join(group.findGarbageRow(pathPins), findLeaderGarbage(reflect.ValueOf(group.leader.leader).Elem())); err != nil {
 				return fmt.Errorf("shard %d of site %d: %w", group.shard, site.number, err)
 			}
 		}
@@ -200,7 +200,7 @@ func (sim *simulation) findGarbage() error {
 	return nil
 }
 
-func (group *group) findGarbageRow(anchors []uint64) (err error) {
+func (group *group) findGarbageRow(pathPins []uint64) (err error) {
 	sim := group.site.sim
 	group.view.ScanFragments(0, func(inode *pb.Inode, _ []*pb.Entry) bool {
 		if !sim.model.isLinked(inode.Id) || inode.Writer != nil || len(inode.Locks) > 0 {
@@ -209,13 +209,13 @@ func (group *group) findGarbageRow(anchors []uint64) (err error) {
 		return err == nil
 	})
 	for _, directory := range group.view.ListPins(0, math.MaxInt) {
-		if !slices.Contains(anchors, directory) {
+		if !slices.Contains(pathPins, directory) {
 			err = fmt.Errorf("unused pin on %s remains", fragment.Format(directory))
 		}
 	}
-	group.view.ScanRoster(func(site uint32, id uint64) {
+	group.view.ScanHolderRegistry(func(site uint32, id uint64) {
 		if id != 0 && !slices.ContainsFunc(sim.mounts, func(live *mount) bool { return live.id == id }) {
-			err = fmt.Errorf("crashed mount %d of site %d remains in the roster", id, site)
+			err = fmt.Errorf("crashed mount %d of site %d remains in the holderRegistry", id, site)
 		}
 	})
 	for _, id := range sim.model.ids {
@@ -231,7 +231,7 @@ func (group *group) findGarbageRow(anchors []uint64) (err error) {
 }
 
 // lastingTables are the maps of a shard.Leader that are not empty in an idle cluster.
-var lastingTables = []string{"roster", "locks", "changed"}
+var lastingTables = []string{"holderRegistry", "locks", "changed"}
 
 // findLeaderGarbage inspects every map field of a shard.Leader, so that a new table is covered too.
 func findLeaderGarbage(value reflect.Value) (err error) {
@@ -272,7 +272,7 @@ func (sim *simulation) waitForIdleMounts() {
 // waitForSettlement waits until no work is pending and all paths are pinned, and checks all rows.
 func (sim *simulation) waitForSettlement() {
 	sim.waitForIdleMounts()
-	sim.waitForNoError(30*time.Second, func() error { return errors.Join(sim.findPendingWork(), sim.findMissingAnchor()) })
+	sim.waitForNoError(30*time.Second, func() error { return errors.Join(sim.findPendingWork(), sim.findUnpinnedAncestor()) })
 	sim.checkStoredState()
 }
 
@@ -291,7 +291,7 @@ func (sim *simulation) checkRecovery() {
 		sim.mounts[0].crashProcess()
 	}
 	sim.waitForNoError(quiescenceTimeout, func() error {
-		if err := errors.Join(sim.findPendingWork(), sim.findMissingAnchor()); err != nil {
+		if err := errors.Join(sim.findPendingWork(), sim.findUnpinnedAncestor()); err != nil {
 			return err
 		}
 		return errors.Join(sim.findGarbage(), sim.findDivergentReplica())

@@ -66,7 +66,7 @@ check_mutant abandoned-mutations RefusedMutation 'after its mount' \
   protocol/state/history.go 'abandoned != nil &&' 'false &&'
 
 check_mutant pin-revocation RandomRuns 'stale pin' \
-  protocol/state/obstacle.go '(changesPermissions || operation.GetChangeLink() != nil)' 'changesPermissions'
+  protocol/state/conflict.go '(changesPermissions || operation.GetChangeLink() != nil)' 'changesPermissions'
 
 check_mutant pin-lease-recall PinLeaseEnds 'stale or wrong read' \
   protocol/shard/pins.go 'defer leader.endPinLeases(revoke.Directory)()' ''
@@ -99,8 +99,8 @@ check_mutant lease-end-hand-over DelaysNoSystemCall 'the refusal took' \
 check_mutant lease-end-after-resumption AfterShortCut 'stale or wrong read' \
   protocol/shard/lease_ends.go 'if ends[change.Site] = 0; change' 'if change'
 
-check_mutant shared-ancestor-walk LinearInDepth 'anchor requests|after the faults ended' \
-  protocol/shard/anchors.go 'found && walk.parent == parent' 'false && found && walk.parent == parent'
+check_mutant shared-ancestor-walk LinearInDepth 'pin requests|after the faults ended' \
+  protocol/shard/pin_ancestors.go 'found && walk.parent == parent' 'false && found && walk.parent == parent'
 
 check_mutant path-lease-recall RandomRuns 'stale or wrong read' \
   protocol/shard/path_leases.go 'change.changesPath = true' ''

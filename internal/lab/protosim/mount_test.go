@@ -240,7 +240,7 @@ func (shard *mountShard) receiveMessage(message *pb.Message) {
 	}
 }
 
-func (shard *mountShard) acknowledgeRecalls(session uint64, recalls []*pb.LeaseStamp) {
+func (shard *mountShard) acknowledgeRecalls(session uint64, recalls []*pb.LeaseSerial) {
 	shard.mount.scheduleEvent(shard.mount.sim.drawDuration(shard.mount.invalidationDelay), func() {
 		shard.sendMessage(&pb.Message{Body: &pb.Message_RecallAck{RecallAck: &pb.RecallAck{Session: session, Recalls: recalls}}})
 	})

@@ -14,15 +14,15 @@ import (
 // readCached answers asked from a lease, and checks the answer.
 func (mount *mount) readCached(id uint64, asked query) (result view, isCached bool) {
 	cache, now := mount.getShard(id).cache, mount.Now()
-	var horizon clock.Instant
+	var expiry clock.Instant
 	if asked.name != "" {
 		var entry *pb.Entry
-		entry, horizon = cache.GetEntry(id, asked.name, now)
+		entry, expiry = cache.GetEntry(id, asked.name, now)
 		result.child = entry.GetChild()
-	} else if result.inode, _, horizon = cache.GetInode(id, now); asked.list && horizon != 0 {
-		result.entries, horizon = cache.ListEntries(id, now)
+	} else if result.inode, _, expiry = cache.GetInode(id, now); asked.list && expiry != 0 {
+		result.entries, expiry = cache.ListEntries(id, now)
 	}
-	isCached = horizon != 0
+	isCached = expiry != 0
 	if isCached && result.inode.GetInlineLength() > 0 {
 		result.content, isCached = cache.GetContent(id, result.inode.DataVersion)
 	}
@@ -47,7 +47,7 @@ func (mount *mount) readLeasedPin(directory uint64, asked query) (result view, i
 	if result.inode, _ = cache.GetPin(directory, now); result.inode == nil || asked.name == "" {
 		return result, result.inode != nil && !asked.list
 	}
-	result.child = cache.GuessPinnedEntry(directory, asked.name, now).GetChild()
+	result.child = cache.GetLastPinnedEntry(directory, asked.name, now).GetChild()
 	return result, result.child != 0 && mount.getShard(result.child).cache.HasLink(result.child, directory, asked.name, now)
 }
 

@@ -126,11 +126,11 @@ func TestSeriesOfChangesRecallsTheFilesOfADirectoryTogether(t *testing.T) {
 }
 
 func TestOnlyAStreamKeepsAWriteLeaseThatCrossedTheWAN(t *testing.T) {
-	checkTenure(t, true)
-	checkTenure(t, false)
+	checkTimeSlice(t, true)
+	checkTimeSlice(t, false)
 }
 
-func checkTenure(t *testing.T, isStreaming bool) {
+func checkTimeSlice(t *testing.T, isStreaming bool) {
 	runPlacementScenario(t, func(fixture *placementFixture) {
 		owner, far, file := fixture.owner, fixture.far, fixture.files[1]
 		owner.runTask(func() {

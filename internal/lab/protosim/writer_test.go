@@ -86,8 +86,8 @@ func (mount *mount) forgetWriteLease(id uint64) { mount.getWriteLease(id).active
 
 // mayBuffer reports whether a read lease names this mount as the writer of id.
 func (mount *mount) mayBuffer(id, fence uint64) bool {
-	inode, _, horizon := mount.getShard(id).cache.GetKeptInode(id, mount.Now())
-	return horizon != 0 && inode.Writer.GetMount() == mount.id && inode.Writer.Fence == fence
+	inode, _, expiry := mount.getShard(id).cache.GetKeptInode(id, mount.Now())
+	return expiry != 0 && inode.Writer.GetMount() == mount.id && inode.Writer.Fence == fence
 }
 
 // waitForRecall waits for a request to release fence, or at most for timeout, and reports whether there is one.

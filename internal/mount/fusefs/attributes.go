@@ -98,7 +98,7 @@ func (fs *fileSystem) setAttributes(request request) error {
 		return err
 	}
 	// Older kernels apply this reply even if it raced with an invalidation.
-	attributes.Horizon = 0
+	attributes.Expiry = 0
 	time.Sleep(fs.cache.GetChangeDelay(&attributes))
 	if change.Size != nil {
 		if marker, isMarked := fs.cache.MarkAfterTruncation(request.id); isMarked {

@@ -113,7 +113,7 @@ func TestReplyWrittenAfterLeaseExpiryIsRevoked(t *testing.T) {
 	})
 }
 
-func TestPausedDaemonServesNothingAfterHorizon(t *testing.T) {
+func TestPausedDaemonServesNothingAfterExpiry(t *testing.T) {
 	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("file", "old")

@@ -23,7 +23,7 @@ type Contention struct {
 	DemandDelay time.Duration
 	// StoreDelay is how long the stores of a mapping wait for the write lease.
 	StoreDelay time.Duration
-	// IsMutating gives attributes no horizon although the lease is kept, as during a mutation of this mount.
+	// IsMutating gives attributes no expiry although the lease is kept, as during a mutation of this mount.
 	IsMutating bool
 }
 
@@ -54,7 +54,7 @@ func (daemon *Daemon) WaitForLookups(timeout time.Duration, _ *bool) error {
 		}
 		daemon.backend.mutex.Lock()
 		for id := range daemon.backend.files {
-			daemon.backend.getHorizonLocked(id)
+			daemon.backend.getExpiryLocked(id)
 		}
 		daemon.backend.mutex.Unlock()
 	}

@@ -95,7 +95,7 @@ func runDaemon(mountPoint string) error {
 	mount := &Mount{HasCachedReads: os.Getenv(directReadsVariable) == "", device: device, logger: slog.Default()}
 	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1)}
 	mount.cache = kernelcache.New(daemon, slog.Default())
-	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}, horizons: map[uint64]clock.Instant{}}
+	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}, expiries: map[uint64]clock.Instant{}}
 	daemon.fs = newFileSystem(mount, daemon.backend)
 	mount.cache.SetBackend(lookupCounter{cacheBackend{daemon.backend, daemon.fs}, &daemon.lookupCount})
 	if err := rpc.Register(daemon); err != nil {

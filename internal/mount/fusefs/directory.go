@@ -68,7 +68,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 		}
 		lookup := output.AddDirLookupEntry(entry)
 		if hasRoom = lookup != nil; hasRoom && output.Offset > dotEntryCount {
-			fs.fillListedInode(request, lookup, &grant, entry, listing.Horizon)
+			fs.fillListedInode(request, lookup, &grant, entry, listing.Expiry)
 		}
 	}
 	request.TruncateOutput(len(output.Bytes()))
@@ -88,13 +88,13 @@ func getListedEntry(directory uint64, listing *volume.Listing, offset uint64) fu
 }
 
 // fillListedInode saves the kernel a later LOOKUP if that takes no waiting. It leaves output zero otherwise.
-func (fs *fileSystem) fillListedInode(request request, output *fuse.EntryOut, grant *kernelcache.Grant, entry fuse.DirEntry, horizon clock.Instant) {
+func (fs *fileSystem) fillListedInode(request request, output *fuse.EntryOut, grant *kernelcache.Grant, entry fuse.DirEntry, expiry clock.Instant) {
 	name, child := request.getKernelName(entry.Name), entry.Ino
 	attributes, isCached := fs.backend.GetCachedAttributes(child)
 	if !isCached || fs.cache.IsOpen(child) || fs.cache.IsBlocked(child) || fs.cache.GetChangeDelay(&attributes) > 0 {
 		return
 	}
-	if timeout := grant.AddListedName(name, child, horizon); timeout > 0 {
+	if timeout := grant.AddListedName(name, child, expiry); timeout > 0 {
 		fs.fillInode(name, output, grant, &attributes)
 		output.SetEntryTimeout(timeout)
 	}

@@ -99,17 +99,17 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64, th
 	name, removeName := fs.internalNames.addName(func(request request) error {
 		var attributes volume.Attributes
 		grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
-			// While a mutation of this mount is pending, attributes have no horizon although the lease is kept.
-			horizon := fs.backend.GetLeaseHorizon(file)
+			// While a mutation of this mount is pending, attributes have no expiry although the lease is kept.
+			expiry := fs.backend.GetLeaseExpiry(file)
 			attributes, err = fs.backend.GetAttributes(uninterruptible, file)
-			attributes.BufferHorizon = max(attributes.BufferHorizon, horizon)
+			attributes.BufferExpiry = max(attributes.BufferExpiry, expiry)
 			return attributes, err
 		}, kernelcache.SizeToKernel, request.getRequester())
 		if err != nil {
 			fetchErr.Store(&err)
 			return syscall.EIO
 		}
-		attributes.Horizon = 0
+		attributes.Expiry = 0
 		output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 		output.NodeId, _ = grant.AddInode(request.NodeId, &attributes)
 		if output.Attr = convertAttributes(&attributes); !grant.IsIgnored() {

@@ -38,8 +38,8 @@ type memoryBackend struct {
 	recalled uint64
 	// leased holds the fragments that a change must recall.
 	leased map[uint64]bool
-	// horizons has the end of the latest lease of each fragment. Only a read renews a lease.
-	horizons map[uint64]clock.Instant
+	// expiries has the end of the latest lease of each fragment. Only a read renews a lease.
+	expiries map[uint64]clock.Instant
 	// refusalTime is zero unless the mount is cut off. Reads of files then wait until it, and fail.
 	refusalTime time.Time
 	contention  Contention
@@ -54,21 +54,21 @@ type memoryFile struct {
 	data    []byte
 }
 
-func (backend *memoryBackend) getHorizonLocked(id uint64) clock.Instant {
+func (backend *memoryBackend) getExpiryLocked(id uint64) clock.Instant {
 	if id == backend.recalled || backend.contention.DemandDelay != 0 && !backend.leased[id] && !fragment.IsDirectory(id) {
 		return 0
 	}
-	backend.leased[id], backend.horizons[id] = true, clock.Now().Add(memoryLeaseDuration)
-	return backend.horizons[id]
+	backend.leased[id], backend.expiries[id] = true, clock.Now().Add(memoryLeaseDuration)
+	return backend.expiries[id]
 }
 
-func (backend *memoryBackend) GetLeaseHorizon(file uint64) clock.Instant {
+func (backend *memoryBackend) GetLeaseExpiry(file uint64) clock.Instant {
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
-	if !backend.leased[file] || file == backend.recalled || backend.horizons[file] <= clock.Now() {
+	if !backend.leased[file] || file == backend.recalled || backend.expiries[file] <= clock.Now() {
 		return 0
 	}
-	return backend.horizons[file]
+	return backend.expiries[file]
 }
 
 func (backend *memoryBackend) AcquireReadLease(ctx context.Context, file uint64) error {
@@ -77,7 +77,7 @@ func (backend *memoryBackend) AcquireReadLease(ctx context.Context, file uint64)
 	backend.mutex.Lock()
 	delay := backend.contention.DemandDelay
 	backend.mutex.Unlock()
-	if delay != 0 && backend.GetLeaseHorizon(file) == 0 {
+	if delay != 0 && backend.GetLeaseExpiry(file) == 0 {
 		backend.demandCount.Add(1)
 		time.Sleep(delay)
 		backend.mutex.Lock()
@@ -102,11 +102,11 @@ func (backend *memoryBackend) checkConnection(id uint64) error {
 }
 
 func (backend *memoryBackend) getAttributesLocked(id uint64) volume.Attributes {
-	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, UID: uint32(syscall.Getuid()), LinkCount: 1, Horizon: backend.getHorizonLocked(id), IsSealed: fragment.IsSealed(id)}
+	attributes := volume.Attributes{ID: id, Mode: syscall.S_IFDIR | 0o777, UID: uint32(syscall.Getuid()), LinkCount: 1, Expiry: backend.getExpiryLocked(id), IsSealed: fragment.IsSealed(id)}
 	if file := backend.files[id]; file != nil {
 		attributes.Mode, attributes.Size, attributes.DataVersion = syscall.S_IFREG|file.mode, uint64(len(file.data)), file.version
 		if backend.contention.IsMutating {
-			attributes.Horizon = 0
+			attributes.Expiry = 0
 		}
 	}
 	return attributes
@@ -142,7 +142,7 @@ func (backend *memoryBackend) changeRemotely(id uint64, isExpired bool, change f
 func (backend *memoryBackend) Lookup(_ context.Context, directory uint64, name string) (volume.Entry, error) {
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
-	entry := volume.Entry{Horizon: backend.getHorizonLocked(directory)}
+	entry := volume.Entry{Expiry: backend.getExpiryLocked(directory)}
 	if id := backend.names[name]; id != 0 {
 		entry.Attributes = backend.getAttributesLocked(id)
 	}
@@ -166,7 +166,7 @@ func (backend *memoryBackend) GetCachedAttributes(id uint64) (volume.Attributes,
 func (backend *memoryBackend) ListDirectory(_ context.Context, directory uint64) (volume.Listing, error) {
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
-	listing := volume.Listing{Parent: directory, Horizon: backend.getHorizonLocked(directory)}
+	listing := volume.Listing{Parent: directory, Expiry: backend.getExpiryLocked(directory)}
 	for name, id := range backend.names {
 		if fragment.IsSealed(directory) && fragment.IsDirectory(id) {
 			continue

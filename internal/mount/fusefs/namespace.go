@@ -35,7 +35,7 @@ func (fs *fileSystem) lookUpName(request request) error {
 		fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory)
 		fs.fillInode(request.getKernelName(name.Name), output, &grant, &entry.Attributes)
 	}
-	output.SetEntryTimeout(grant.AddLookup(request.getKernelName(name.Name), entry.Attributes.ID, entry.Horizon, request.getThread()))
+	output.SetEntryTimeout(grant.AddLookup(request.getKernelName(name.Name), entry.Attributes.ID, entry.Expiry, request.getThread()))
 	request.finishGrant(&grant)
 	return nil
 }
@@ -60,7 +60,7 @@ func (fs *fileSystem) fillInode(name kernelcache.Name, output *fuse.EntryOut, gr
 // fillCreatedInode gives no timeouts: the kernel applies the reply to a creation even if it raced
 // with an invalidation.
 func (fs *fileSystem) fillCreatedInode(name kernelcache.Name, output *fuse.EntryOut, attributes volume.Attributes) {
-	attributes.Horizon = 0
+	attributes.Expiry = 0
 	time.Sleep(fs.cache.GetChangeDelay(&attributes))
 	fs.fillInode(name, output, new(fs.cache.BeginGrant()), &attributes)
 }

@@ -115,7 +115,7 @@ func (fs *fileSystem) createOrOpen(request request, name volume.Name, input *fus
 	for range maxCreateAttempts {
 		entry, handle, err := fs.backend.Create(uninterruptible, request.getCaller(), name.Directory, name.Name, input.Mode, int(input.Flags))
 		if err == nil && entry.Attributes.IsBuffered {
-			entry.Attributes.BufferHorizon = fs.backend.GetLeaseHorizon(entry.Attributes.ID)
+			entry.Attributes.BufferExpiry = fs.backend.GetLeaseExpiry(entry.Attributes.ID)
 		}
 		if input.Flags&syscall.O_EXCL != 0 || !errors.Is(err, syscall.EEXIST) {
 			return handle, entry.Attributes, err

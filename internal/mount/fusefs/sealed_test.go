@@ -45,7 +45,7 @@ func (daemon *Daemon) IsReferenced(id uint64, isReferenced *bool) error {
 	return nil
 }
 
-func TestSealedTreeIsCachedBeyondItsHorizon(t *testing.T) {
+func TestSealedTreeIsCachedBeyondItsExpiry(t *testing.T) {
 	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1")
 	mount.callDaemon("AddSealedTree", "content")

@@ -66,7 +66,7 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 	switch {
 	case grant.isIgnored: // The kernel stores it all the same if it has just evicted the inode.
 		pages.size.lowerBound = min(pages.size.lowerBound, size)
-	case grant.isAdmitted && (pages.userCount == 0 || pages.horizon != 0 || pages.waitingCount > 0):
+	case grant.isAdmitted && (pages.userCount == 0 || pages.expiry != 0 || pages.waitingCount > 0):
 		pages.size.announceSize(size)
 	default:
 		grant.cache.recordImposedSize(file, pages, size)
@@ -82,7 +82,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		cache.updateNode(file, func(node *node) {
 			pages, hasUsers, isTruncated = &node.pages, node.pages.userCount > 0, node.pages.size.isTruncatedSince(receivedAt)
-			isCovered = hasUsers && cache.extendCover(file, pages, getLeaseHorizon(attributes), grant.invalidationCount)
+			isCovered = hasUsers && cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
 			if use == SizeToKernel && pages.revocationCount == 1 && pages.waitingCount == 1 && pages.hasGrace() {
 				isCovered = true // The recall waits for the READ that needs this lookup.
 			}

@@ -10,7 +10,7 @@ import (
 // sentAttributes describes the latest attributes of an inode that the kernel was sent.
 type sentAttributes struct {
 	permissions permissions
-	content     contentStamp
+	content     contentSerial
 	// skipped, unless it is zero, was in a later reply that the kernel ignored, or stored because it had just evicted the inode.
 	skipped permissions
 	// The kernel may still be applying a change of those until these times.
@@ -22,8 +22,8 @@ type sentAttributes struct {
 // permissions are the attributes that the kernel reads from its inode, and not from a reply, to check access.
 type permissions struct{ mode, uid, gid uint32 }
 
-// contentStamp differs after any change of a file. It is zero for a directory.
-type contentStamp struct {
+// contentSerial differs after any change of a file. It is zero for a directory.
+type contentSerial struct {
 	size    uint64
 	ctimeNs int64
 }
@@ -32,16 +32,16 @@ func getPermissions(attributes *volume.Attributes) permissions {
 	return permissions{attributes.Mode, attributes.UID, attributes.GID}
 }
 
-func getContentStamp(attributes *volume.Attributes) contentStamp {
+func getContentSerial(attributes *volume.Attributes) contentSerial {
 	if fragment.IsDirectory(attributes.ID) {
-		return contentStamp{}
+		return contentSerial{}
 	}
-	return contentStamp{attributes.Size, attributes.CtimeNs}
+	return contentSerial{attributes.Size, attributes.CtimeNs}
 }
 
 func (sent *sentAttributes) differsFrom(attributes *volume.Attributes) bool {
 	isFirst := sent.permissions.mode == 0
-	return !isFirst && (sent.permissions != getPermissions(attributes) || sent.content != getContentStamp(attributes))
+	return !isFirst && (sent.permissions != getPermissions(attributes) || sent.content != getContentSerial(attributes))
 }
 
 func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
@@ -53,7 +53,7 @@ func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
 			sent.permissionsSettleAt = sent.contentSettlesAt
 		}
 	}
-	sent.permissions, sent.content = getPermissions(attributes), getContentStamp(attributes)
+	sent.permissions, sent.content = getPermissions(attributes), getContentSerial(attributes)
 }
 
 // isChanging reports whether a reply must have no timeout, because the kernel may be storing a change.

@@ -45,25 +45,25 @@ type Backend interface {
 type Leases interface {
 	GetAttributes(ctx context.Context, id uint64) (volume.Attributes, error)
 	AcquireReadLease(ctx context.Context, file uint64) error
-	GetLeaseHorizon(file uint64) clock.Instant
+	GetLeaseExpiry(file uint64) clock.Instant
 }
 
 // SetBackend must precede the first request.
 func (cache *Cache) SetBackend(backend Backend) { cache.backend = backend }
 
-func getLeaseHorizon(attributes *volume.Attributes) clock.Instant {
-	return max(attributes.Horizon, attributes.BufferHorizon)
+func getLeaseExpiry(attributes *volume.Attributes) clock.Instant {
+	return max(attributes.Expiry, attributes.BufferExpiry)
 }
 
 // extendCover reports whether a lease that was read at invalidationCount covers file now, and if so has it
-// checked before horizon. The caller holds the stripe's lock.
-func (cache *Cache) extendCover(file uint64, pages *pageState, horizon clock.Instant, invalidationCount uint64) bool {
+// checked before expiry. The caller holds the stripe's lock.
+func (cache *Cache) extendCover(file uint64, pages *pageState, expiry clock.Instant, invalidationCount uint64) bool {
 	now := clock.Now()
-	if horizon.Sub(now) <= expiryMargin || pages.revocationCount > 0 || pages.recallCount > invalidationCount {
+	if expiry.Sub(now) <= expiryMargin || pages.revocationCount > 0 || pages.recallCount > invalidationCount {
 		return false
 	}
-	pages.horizon = max(pages.horizon, horizon)
-	if checkAt := pages.horizon.Add(-expiryMargin); pages.checkAt == 0 || checkAt < pages.checkAt {
+	pages.expiry = max(pages.expiry, expiry)
+	if checkAt := pages.expiry.Add(-expiryMargin); pages.checkAt == 0 || checkAt < pages.checkAt {
 		pages.checkAt = checkAt
 		time.AfterFunc(clock.GetTimerDuration(checkAt.Sub(now)), func() { cache.checkLease(file, checkAt) })
 	}
@@ -75,18 +75,18 @@ func (cache *Cache) checkLease(file uint64, checkAt clock.Instant) {
 	var isDue, mustRevoke bool
 	cache.updateNode(file, func(node *node) {
 		if pages := &node.pages; pages.checkAt == checkAt {
-			pages.checkAt, isDue = 0, pages.userCount > 0 && pages.horizon != 0
+			pages.checkAt, isDue = 0, pages.userCount > 0 && pages.expiry != 0
 		}
 	})
 	if !isDue {
 		return
 	}
 	invalidationCount := cache.invalidationCount.Load()
-	horizon := cache.backend.GetLeaseHorizon(file)
+	expiry := cache.backend.GetLeaseExpiry(file)
 	cache.updateNode(file, func(node *node) {
-		if pages := &node.pages; pages.horizon != 0 {
+		if pages := &node.pages; pages.expiry != 0 {
 			// After a pause of this process, the present lease may be a later one.
-			mustRevoke = pages.horizon <= clock.Now() || !cache.extendCover(file, pages, max(horizon, pages.horizon), invalidationCount)
+			mustRevoke = pages.expiry <= clock.Now() || !cache.extendCover(file, pages, max(expiry, pages.expiry), invalidationCount)
 		}
 	})
 	if mustRevoke {
@@ -99,7 +99,7 @@ func (cache *Cache) checkLease(file uint64, checkAt clock.Instant) {
 func (cache *Cache) revokeFile(file uint64) {
 	pages := cache.updatePages(file, func(node *node) {
 		if pages := &node.pages; node.openCount > 0 {
-			pages.recalledHorizon, pages.horizon = max(pages.recalledHorizon, pages.horizon), 0
+			pages.recalledExpiry, pages.expiry = max(pages.recalledExpiry, pages.expiry), 0
 			pages.revocationCount++
 			pages.waitingCount++
 			pages.recallCount = cache.invalidationCount.Add(1)
@@ -112,7 +112,7 @@ func (cache *Cache) revokeFile(file uint64) {
 	}
 	defer cache.updateNode(file, func(node *node) {
 		pages.revocationCount--
-		pages.recalledHorizon = 0
+		pages.recalledExpiry = 0
 		pages.recallCount = cache.invalidationCount.Add(1)
 		node.openCount--
 	})
@@ -129,12 +129,12 @@ func (cache *Cache) revokeFile(file uint64) {
 }
 
 // hasGrace reports whether the revoked lease lasts long enough for a revocation to wait.
-func (pages *pageState) hasGrace() bool { return pages.recalledHorizon.Sub(clock.Now()) > expiryMargin }
+func (pages *pageState) hasGrace() bool { return pages.recalledExpiry.Sub(clock.Now()) > expiryMargin }
 
 // revokeIfUncovered revokes a file that has users and no lease.
 func (cache *Cache) revokeIfUncovered(file uint64) {
 	var isUncovered bool
-	if cache.updateNode(file, func(node *node) { isUncovered = node.pages.userCount > 0 && node.pages.horizon == 0 }); isUncovered {
+	if cache.updateNode(file, func(node *node) { isUncovered = node.pages.userCount > 0 && node.pages.expiry == 0 }); isUncovered {
 		cache.revokeFile(file)
 	}
 }
@@ -183,10 +183,10 @@ func (wait *leaseWait) requestLease(ctx context.Context) error {
 		time.Sleep(min(time.Duration(wait.attemptCount)*retryInterval, settleDuration))
 	}
 	cache.waitWhile(wait.file, leaseTimeout, func(pages *pageState) bool { return pages.revocationCount > 0 })
-	switch horizon := cache.backend.GetLeaseHorizon(wait.file); {
-	case horizon.Sub(clock.Now()) > expiryMargin:
+	switch expiry := cache.backend.GetLeaseExpiry(wait.file); {
+	case expiry.Sub(clock.Now()) > expiryMargin:
 		return nil
-	case horizon == 0 && wait.attemptCount == 1 && !wait.isWithheld: // An ordinary read is shared with other mounts, and delays no writer.
+	case expiry == 0 && wait.attemptCount == 1 && !wait.isWithheld: // An ordinary read is shared with other mounts, and delays no writer.
 		_, err := cache.backend.GetAttributes(ctx, wait.file)
 		return err
 	default:

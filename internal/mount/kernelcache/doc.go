@@ -3,7 +3,7 @@
 // volume.Invalidator. journal/kernel-cache.md and journal/kernel-pages.md have the measurements behind it.
 //
 // Invariants, except for sealed trees, which the kernel caches without a timeout (sealed.go):
-//   - A timeout ends ReplyMargin before the lease horizon, so a paused process serves nothing stale.
+//   - A timeout ends ReplyMargin before the lease expiry, so a paused process serves nothing stale.
 //     The kernel counts a timeout from when it processes the reply; one that was written too late
 //     for the margin is revoked at once.
 //   - A result gets no timeout if an invalidation began after its Grant did.

@@ -112,7 +112,7 @@ func (cache *Cache) AdmitWalk(attributes *volume.Attributes, listDirectory func(
 			cancel()
 			// The notification makes the kernel ignore this reply, so that the next walk is checked too.
 			if err == nil && cache.isCurrent(nodeID, attributes, listing.Entries) && cache.checkNotification(cache.kernel.InvalidateAttributes(nodeID)) {
-				attributes.Horizon = 0
+				attributes.Expiry = 0
 				break
 			}
 			<-running.done

@@ -49,19 +49,19 @@ func TestBlockedDirectoryAdmitsWalkOnlyIfItsNamesAreCurrent(t *testing.T) {
 			kernel := lockedDirectoryKernel{unlocked: make(chan struct{})}
 			defer close(kernel.unlocked)
 			cache := New(kernel, slog.Default())
-			attributes := volume.Attributes{ID: fragment.RootID, Mode: syscall.S_IFDIR | 0o755, Horizon: clock.Now().Add(lease.Duration)}
+			attributes := volume.Attributes{ID: fragment.RootID, Mode: syscall.S_IFDIR | 0o755, Expiry: clock.Now().Add(lease.Duration)}
 			grant := cache.BeginGrant()
 			grant.AddAttributes(fuse.FUSE_ROOT_ID, &attributes)
-			grant.AddLookup(Name{fuse.FUSE_ROOT_ID, "cached"}, file, attributes.Horizon, Caller{})
-			grant.AddLookup(Name{fuse.FUSE_ROOT_ID, "missing"}, 0, attributes.Horizon, Caller{})
+			grant.AddLookup(Name{fuse.FUSE_ROOT_ID, "cached"}, file, attributes.Expiry, Caller{})
+			grant.AddLookup(Name{fuse.FUSE_ROOT_ID, "missing"}, 0, attributes.Expiry, Caller{})
 
 			cache.InvalidateFragments([]uint64{fragment.RootID})
 			attributes.Mode = syscall.S_IFDIR | scenario.mode
 			cache.AdmitWalk(&attributes, func(context.Context, uint64) (volume.Listing, error) {
 				return volume.Listing{Entries: scenario.entries}, nil
 			})
-			if isEarly := cache.IsBlocked(fragment.RootID); isEarly != scenario.isAdmitted || isEarly && attributes.Horizon != 0 {
-				t.Errorf("admission before the timeouts ended is %t with horizon %d, expected %t with no horizon", isEarly, attributes.Horizon, scenario.isAdmitted)
+			if isEarly := cache.IsBlocked(fragment.RootID); isEarly != scenario.isAdmitted || isEarly && attributes.Expiry != 0 {
+				t.Errorf("admission before the timeouts ended is %t with expiry %d, expected %t with no expiry", isEarly, attributes.Expiry, scenario.isAdmitted)
 			}
 		})
 	}
@@ -70,9 +70,9 @@ func TestBlockedDirectoryAdmitsWalkOnlyIfItsNamesAreCurrent(t *testing.T) {
 func TestWalkDoesNotWaitForAListingAfterTheExpiration(t *testing.T) {
 	kernel := lockedDirectoryKernel{unlocked: make(chan struct{})}
 	cache := New(kernel, slog.Default())
-	attributes := volume.Attributes{ID: fragment.RootID, Mode: syscall.S_IFDIR | 0o755, Horizon: clock.Now().Add(lease.Duration)}
+	attributes := volume.Attributes{ID: fragment.RootID, Mode: syscall.S_IFDIR | 0o755, Expiry: clock.Now().Add(lease.Duration)}
 	grant := cache.BeginGrant()
-	grant.AddLookup(Name{fuse.FUSE_ROOT_ID, "missing"}, 0, attributes.Horizon, Caller{})
+	grant.AddLookup(Name{fuse.FUSE_ROOT_ID, "missing"}, 0, attributes.Expiry, Caller{})
 	cache.InvalidateFragments([]uint64{fragment.RootID})
 	cache.AdmitWalk(&attributes, func(ctx context.Context, _ uint64) (volume.Listing, error) {
 		close(kernel.unlocked)

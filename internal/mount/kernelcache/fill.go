@@ -79,13 +79,13 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		cache.waitWhile(file, fillTimeout, func(pages *pageState) bool { return pages.preparedCount > 0 && !pages.size.isDraining })
 	}
 	invalidationCount := cache.invalidationCount.Load()
-	horizon := cache.backend.GetLeaseHorizon(file)
+	expiry := cache.backend.GetLeaseExpiry(file)
 	cache.updateNode(file, func(node *node) {
 		if isDrained = node.pages.size.isDraining && current.start >= node.pages.size.announced; isDrained {
 			node.pages.commitFill(current, node.pages.size.announced, thread)
 			return
 		}
-		isCovered = node.pages.isFinishingLookups || cache.extendCover(file, &node.pages, horizon, invalidationCount)
+		isCovered = node.pages.isFinishingLookups || cache.extendCover(file, &node.pages, expiry, invalidationCount)
 		current.isCovered, current.isOutdated, writeNumber = isCovered, false, node.pages.writeNumber
 	})
 	if isDrained {

@@ -66,7 +66,7 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 		if node.sent.recordReply(attributes); isContended || delaysRestoration || node.sent.isChanging() {
 			return
 		}
-		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Horizon, maxAttributeValidity); timeout > 0 {
+		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Expiry, maxAttributeValidity); timeout > 0 {
 			grant.nodeIDs, node.sent.expiry = append(grant.nodeIDs, nodeID), max(node.sent.expiry, node.attributes.expiry)
 		}
 	})
@@ -90,16 +90,16 @@ func (grant *Grant) Revoke() {
 	cache.revokeNames(grant.names)
 }
 
-// extendValidity returns the timeout for horizon, and adds it to current. The caller holds the lock of stripe.
-func (grant *Grant) extendValidity(stripe *stripe, current *validity, horizon clock.Instant, maxValidity time.Duration) time.Duration {
-	if horizon == 0 || stripe.lastInvalidation > grant.invalidationCount || grant.cache.isDisabled.Load() {
+// extendValidity returns the timeout for leaseExpiry, and adds it to current. The caller holds the lock of stripe.
+func (grant *Grant) extendValidity(stripe *stripe, current *validity, leaseExpiry clock.Instant, maxValidity time.Duration) time.Duration {
+	if leaseExpiry == 0 || stripe.lastInvalidation > grant.invalidationCount || grant.cache.isDisabled.Load() {
 		return 0
 	}
 	if grant.leaseNow == 0 {
 		grant.now = getNow()
 		grant.leaseNow = clock.Now()
 	}
-	remaining := min(clock.GetTimerDuration(horizon.Sub(grant.leaseNow)), maxValidity)
+	remaining := min(clock.GetTimerDuration(leaseExpiry.Sub(grant.leaseNow)), maxValidity)
 	if remaining <= ReplyMargin {
 		return 0
 	}

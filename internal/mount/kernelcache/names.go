@@ -39,7 +39,7 @@ type nameRecord struct {
 
 // AddLookup records that the reply to caller's LOOKUP resolves name to child, which is 0 for a
 // missing name. It follows AddInode, and returns the name's timeout.
-func (grant *Grant) AddLookup(name Name, child uint64, horizon clock.Instant, caller Caller) (timeout time.Duration) {
+func (grant *Grant) AddLookup(name Name, child uint64, leaseExpiry clock.Instant, caller Caller) (timeout time.Duration) {
 	if grant.cache.isSealedName(name) {
 		if child == 0 {
 			grant.cache.recordMissingName(name)
@@ -48,7 +48,7 @@ func (grant *Grant) AddLookup(name Name, child uint64, horizon clock.Instant, ca
 	}
 	var detachedRoot uint64
 	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
-		timeout, detachedRoot = grant.addNameLocked(directory, name, child, horizon), directory.detachedRoot
+		timeout, detachedRoot = grant.addNameLocked(directory, name, child, leaseExpiry), directory.detachedRoot
 		if record, isRecorded := directory.names[name.Name]; timeout == 0 && isRecorded {
 			record.isSuperseded = true
 			directory.names[name.Name] = record
@@ -61,19 +61,19 @@ func (grant *Grant) AddLookup(name Name, child uint64, horizon clock.Instant, ca
 }
 
 // AddListedName records that the reply to a READDIRPLUS has name, and returns the name's timeout.
-func (grant *Grant) AddListedName(name Name, child uint64, horizon clock.Instant) (timeout time.Duration) {
+func (grant *Grant) AddListedName(name Name, child uint64, leaseExpiry clock.Instant) (timeout time.Duration) {
 	if grant.cache.isSealedName(name) {
 		return UnlimitedTimeout
 	}
 	var detachedRoot uint64
 	grant.cache.updateNode(name.DirectoryNodeID, func(directory *node) {
-		timeout, detachedRoot = grant.addNameLocked(directory, name, child, horizon), directory.detachedRoot
+		timeout, detachedRoot = grant.addNameLocked(directory, name, child, leaseExpiry), directory.detachedRoot
 	})
 	grant.cache.recordDetachedName(detachedRoot, name, child)
 	return timeout
 }
 
-func (grant *Grant) addNameLocked(directory *node, name Name, child uint64, horizon clock.Instant) time.Duration {
+func (grant *Grant) addNameLocked(directory *node, name Name, child uint64, leaseExpiry clock.Instant) time.Duration {
 	record, isRecorded := directory.names[name.Name]
 	if getNow() < directory.contendedUntil || directory.expiration != nil || !isRecorded && !directory.reserveName() {
 		return 0
@@ -82,7 +82,7 @@ func (grant *Grant) addNameLocked(directory *node, name Name, child uint64, hori
 	if child != 0 && !grant.cache.kernel.CanExpireNames() {
 		maxValidity = maxAttributeValidity // A recall waits for this timeout.
 	}
-	timeout := grant.extendValidity(grant.cache.getStripe(name.DirectoryNodeID), &record.validity, horizon, maxValidity)
+	timeout := grant.extendValidity(grant.cache.getStripe(name.DirectoryNodeID), &record.validity, leaseExpiry, maxValidity)
 	if timeout > 0 {
 		record.isSuperseded, record.isReplaced, record.child = false, false, child
 		directory.names[name.Name], grant.names = record, append(grant.names, name)

@@ -34,15 +34,15 @@ type pageState struct {
 	// demandedAt is when a request last had to demand a lease.
 	demandedAt instant
 
-	// horizon is the end of the lease that covers the pages and the size while userCount is not 0. It is 0
+	// expiry is the end of the lease that covers the pages and the size while userCount is not 0. It is 0
 	// once they are revoked. checkAt is when checkLease next runs, or 0.
-	horizon, checkAt clock.Instant
+	expiry, checkAt clock.Instant
 	// recallCount is the Cache.invalidationCount of the latest recall or revocation.
 	recallCount uint64
 	// revocationCount counts the revocations in progress.
 	revocationCount int
-	// recalledHorizon is the horizon that they have revoked. With isFinishingLookups, it still covers READ requests.
-	recalledHorizon    clock.Instant
+	// recalledExpiry is the expiry that they have revoked. With isFinishingLookups, it still covers READ requests.
+	recalledExpiry     clock.Instant
 	isFinishingLookups bool
 	// waitingCount counts those that still wait for READ requests, and have sent no notification.
 	waitingCount int
@@ -82,21 +82,21 @@ type HandleKind struct {
 func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isContended bool) {
 	cache, file := grant.cache, attributes.ID
 	if kind.IsAppending {
-		defer cache.addAppender(file, !kind.IsTruncated && !kind.IsCreated && getLeaseHorizon(attributes) != 0)
+		defer cache.addAppender(file, !kind.IsTruncated && !kind.IsCreated && getLeaseExpiry(attributes) != 0)
 	}
 	var isFinished, isCovered, mustRevoke bool
 	pages := cache.updatePages(file, func(node *node) {
 		node.openCount++
-		isContended = attributes.Horizon == 0 || node.contendedUntil != 0 && getNow() < node.contendedUntil
+		isContended = attributes.Expiry == 0 || node.contendedUntil != 0 && getNow() < node.contendedUntil
 		if isFinished = kind.NeedsNoLease; isFinished {
 			return
 		}
 		pages := &node.pages
 		if pages.userCount++; pages.userCount == 1 {
-			pages.horizon = 0
+			pages.expiry = 0
 		}
-		isCovered = cache.extendCover(file, pages, getLeaseHorizon(attributes), grant.invalidationCount)
-		mustRevoke = pages.horizon == 0 || pages.userCount == 1 && pages.size.announced > attributes.Size
+		isCovered = cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
+		mustRevoke = pages.expiry == 0 || pages.userCount == 1 && pages.size.announced > attributes.Size
 		// Nearly every open finds the pages and the size current and unchanging, and needs only this step.
 		if !mustRevoke && pages.size.lowerBound >= attributes.Size && !pages.isOutdated(attributes) && pages.changeMutex.TryLock() {
 			defer pages.changeMutex.Unlock()

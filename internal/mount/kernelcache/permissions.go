@@ -43,7 +43,7 @@ func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, 
 		sent := &node.sent
 		// A larger size would have to be raised (size.go).
 		maySkip = sent.permissions.uid == current.uid && getNow() >= sent.permissionsSettleAt &&
-			getContentStamp(attributes).size <= sent.content.size && (sent.skipped == permissions{} || sent.skipped == current)
+			getContentSerial(attributes).size <= sent.content.size && (sent.skipped == permissions{} || sent.skipped == current)
 		if isEquivalent = sent.permissions.isEquivalent(current, requester); maySkip {
 			sent.skipped = current
 		}

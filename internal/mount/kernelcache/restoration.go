@@ -57,7 +57,7 @@ func (cache *Cache) restoreSize(file uint64) {
 			return
 		}
 		attributes, err := cache.backend.GetAttributes(context.Background(), file)
-		if err != nil || hasUsers && getLeaseHorizon(&attributes) == 0 {
+		if err != nil || hasUsers && getLeaseExpiry(&attributes) == 0 {
 			return
 		}
 		if err := cache.lowerSize(context.Background(), &attributes, 0, func() {}); !errors.Is(err, errNotCovered) {

@@ -168,7 +168,7 @@ func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bo
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
-		isMarked = pages.userCount > 0 && (pages.horizon == 0 || isInUse && getNow() < node.contendedUntil)
+		isMarked = pages.userCount > 0 && (pages.expiry == 0 || isInUse && getNow() < node.contendedUntil)
 	})
 	if isMarked {
 		cache.revokeFile(file)
@@ -188,7 +188,7 @@ func (cache *Cache) recordImposedSize(file uint64, pages *pageState, size uint64
 		return
 	}
 	pages.size.imposedUntil = getNow().addDuration(ReplyMargin)
-	if pages.size.announceSize(size); pages.userCount > 0 && pages.horizon == 0 {
+	if pages.size.announceSize(size); pages.userCount > 0 && pages.expiry == 0 {
 		cache.scheduleMark(file, &pages.size, threadPollInterval)
 	}
 }

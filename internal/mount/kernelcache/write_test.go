@@ -36,10 +36,10 @@ func openLeasedFile(size uint64) *leasedFile {
 }
 
 func (file *leasedFile) buildAttributes() volume.Attributes {
-	return volume.Attributes{ID: file.id, Mode: syscall.S_IFREG, Size: file.size.Load(), Horizon: file.GetLeaseHorizon(file.id)}
+	return volume.Attributes{ID: file.id, Mode: syscall.S_IFREG, Size: file.size.Load(), Expiry: file.GetLeaseExpiry(file.id)}
 }
 
-func (*leasedFile) GetLeaseHorizon(uint64) clock.Instant { return clock.Now().Add(time.Hour) }
+func (*leasedFile) GetLeaseExpiry(uint64) clock.Instant { return clock.Now().Add(time.Hour) }
 
 func (file *leasedFile) InvalidatePages(uint64, int64, int64) error {
 	file.dropCount.Add(1)

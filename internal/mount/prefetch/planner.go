@@ -86,7 +86,7 @@ type planner struct {
 	recorder
 	replays []*replay
 
-	// These belong to one call of planGuesses.
+	// These belong to one call of planSpeculation.
 	candidates     candidateHeap
 	minProbability float64
 }
@@ -213,7 +213,7 @@ func (plan *planner) planRequests(now clock.Instant) []*request {
 	plan.planReplays()
 	if plan.now.Sub(plan.lastUse) < activeTimeout {
 		plan.planSequences()
-		plan.planGuesses()
+		plan.planSpeculation()
 	}
 	return plan.takeRequests()
 }

@@ -127,15 +127,15 @@ func (site *fakeSite) sendReply(request receivedMessage, reply *pb.Reply) {
 	site.sendMessage(request.node, &pb.Message{RequestId: request.RequestId, Body: &pb.Message_Reply{Reply: reply}})
 }
 
-// sendGrant answers request with version of its fragment. A stamp makes it a lease that outlasts the test.
-func (site *fakeSite) sendGrant(request receivedMessage, version, stamp uint64) {
+// sendGrant answers request with version of its fragment. A serial makes it a lease that outlasts the test.
+func (site *fakeSite) sendGrant(request receivedMessage, version, serial uint64) {
 	site.sendReply(request, &pb.Reply{
-		Session: testSession, Renewal: &pb.Renewal{SentAtNs: request.SentAtNs, Horizons: []*pb.Horizon{{OwnerSite: testSite, DurationNs: int64(time.Hour)}}},
-		Grants: []*pb.Grant{{Inode: &pb.Inode{Id: request.Fragment, Version: version, Mode: syscall.S_IFREG}, Stamp: stamp, OwnerSite: testSite}},
+		Session: testSession, Renewal: &pb.Renewal{SentAtNs: request.SentAtNs, Expiries: []*pb.Expiry{{OwnerSite: testSite, DurationNs: int64(time.Hour)}}},
+		Grants: []*pb.Grant{{Inode: &pb.Inode{Id: request.Fragment, Version: version, Mode: syscall.S_IFREG}, Serial: serial, OwnerSite: testSite}},
 	})
 }
 
-func (site *fakeSite) sendRecalls(session uint64, recalls ...*pb.LeaseStamp) {
+func (site *fakeSite) sendRecalls(session uint64, recalls ...*pb.LeaseSerial) {
 	site.sendMessage(1, &pb.Message{Body: &pb.Message_Recalls{Recalls: &pb.Recalls{Session: session, Recalls: recalls}}})
 }
 

@@ -37,12 +37,12 @@ func FuzzReceiveMessage(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	recalls := []*pb.LeaseStamp{{Fragment: testFile, Stamp: 2}}
+	recalls := []*pb.LeaseSerial{{Fragment: testFile, Serial: 2}}
 	f.Add(encodeMessage(&pb.Message{Body: &pb.Message_Recalls{Recalls: &pb.Recalls{Session: testSession, Recalls: recalls}}}))
 	f.Add(encodeMessage(&pb.Message{Body: &pb.Message_Reply{Reply: &pb.Reply{
-		Session: testSession, Renewal: &pb.Renewal{Recalls: recalls, Horizons: []*pb.Horizon{{OwnerSite: testSite, DurationNs: 1 << 62}}},
+		Session: testSession, Renewal: &pb.Renewal{Recalls: recalls, Expiries: []*pb.Expiry{{OwnerSite: testSite, DurationNs: 1 << 62}}},
 		Grants: []*pb.Grant{{
-			Inode: &pb.Inode{Id: fragment.RootID}, Stamp: 3, OwnerSite: testSite, HasAllEntries: true, Entries: []*pb.Entry{{Name: []byte("name"), Child: testFile}},
+			Inode: &pb.Inode{Id: fragment.RootID}, Serial: 3, OwnerSite: testSite, HasAllEntries: true, Entries: []*pb.Entry{{Name: []byte("name"), Child: testFile}},
 		}},
 	}}}))
 	f.Fuzz(func(_ *testing.T, payload []byte) {

@@ -7,7 +7,7 @@ import (
 
 // peekPinned answers query from the lease on a path pin, which a shard grants while the directory's
 // owner is cut off. Every path walk of the site would otherwise ask the shards of the top directories.
-// The view has no horizon, because a recall of the pin or of the child does not name the directory.
+// The view has no expiry, because a recall of the pin or of the child does not name the directory.
 func (shard *shard) peekPinned(directory uint64, query Query, now clock.Instant) (view View, isCached bool) {
 	if !fragment.IsDirectory(directory) || query.List {
 		return View{}, false
@@ -15,7 +15,7 @@ func (shard *shard) peekPinned(directory uint64, query Query, now clock.Instant)
 	view.IsPinned = true
 	shard.mutex.Lock()
 	view.Inode, view.OwnerSite = shard.cache.GetPin(directory, now)
-	view.Entry = shard.cache.GuessPinnedEntry(directory, query.Name, now)
+	view.Entry = shard.cache.GetLastPinnedEntry(directory, query.Name, now)
 	shard.mutex.Unlock()
 	if view.Inode == nil || shard.session.isClosed.Load() {
 		return View{}, false

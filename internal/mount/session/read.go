@@ -89,7 +89,7 @@ func (session *Session) peekAfterMutations(ctx context.Context, id uint64, query
 	}
 	// The mutations that are still unresolved began during this call, so it may precede them.
 	view, isKept := session.PeekKept(id, false)
-	view.Horizon = 0
+	view.Expiry = 0
 	return view, isKept
 }
 
@@ -106,7 +106,7 @@ func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View
 		shard.mutex.Unlock()
 		var err error
 		switch {
-		case current == nil && view.Horizon != 0:
+		case current == nil && view.Expiry != 0:
 			return view, nil
 		case current == nil:
 			if view, isCached := shard.session.peekAfterMutations(ctx, id, query); isCached {
@@ -212,9 +212,9 @@ func (shard *shard) buildReadLocked(id uint64, query Query) *pb.Read {
 }
 
 func (shard *shard) isKeptLocked(id uint64, now clock.Instant) bool {
-	_, _, keptHorizon := shard.cache.GetKeptInode(id, now)
-	_, _, settledHorizon := shard.cache.GetInode(id, now)
-	return keptHorizon != settledHorizon
+	_, _, keptExpiry := shard.cache.GetKeptInode(id, now)
+	_, _, settledExpiry := shard.cache.GetInode(id, now)
+	return keptExpiry != settledExpiry
 }
 
 func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, current *fetch) error {

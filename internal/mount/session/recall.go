@@ -19,7 +19,7 @@ type invalidationTable struct {
 }
 
 type runningRecall struct {
-	stamp        uint64
+	serial       uint64
 	invalidation *invalidation
 }
 
@@ -37,7 +37,7 @@ type invalidation struct {
 // receiveRecalls applies each recall when the Handler permits it.
 func (shard *shard) receiveRecalls(node uint32, message *pb.Recalls) {
 	isReset := len(message.Recalls) == 0
-	message.Recalls = slices.DeleteFunc(message.Recalls, func(recall *pb.LeaseStamp) bool {
+	message.Recalls = slices.DeleteFunc(message.Recalls, func(recall *pb.LeaseSerial) bool {
 		wait := shard.session.handler.GetRecallWait(recall.Fragment)
 		if wait != nil {
 			shard.mutex.Lock()
@@ -45,10 +45,10 @@ func (shard *shard) receiveRecalls(node uint32, message *pb.Recalls) {
 			shard.delayedRecalls = append(shard.delayedRecalls, recall)
 			go func() {
 				wait()
-				shard.applyRecalls(node, &pb.Recalls{Session: message.Session, Recalls: []*pb.LeaseStamp{recall}})
+				shard.applyRecalls(node, &pb.Recalls{Session: message.Session, Recalls: []*pb.LeaseSerial{recall}})
 				shard.mutex.Lock()
 				defer shard.mutex.Unlock()
-				shard.delayedRecalls = slices.DeleteFunc(shard.delayedRecalls, func(other *pb.LeaseStamp) bool { return other == recall })
+				shard.delayedRecalls = slices.DeleteFunc(shard.delayedRecalls, func(other *pb.LeaseSerial) bool { return other == recall })
 			}()
 		}
 		return wait != nil
@@ -63,8 +63,8 @@ func (shard *shard) skipRenewalLocked(reply *pb.Reply) {
 	if reply.Renewal == nil {
 		return
 	}
-	isRepeated := slices.ContainsFunc(shard.delayedRecalls, func(delayed *pb.LeaseStamp) bool {
-		return slices.ContainsFunc(reply.Renewal.Recalls, func(recall *pb.LeaseStamp) bool { return recall.Fragment == delayed.Fragment })
+	isRepeated := slices.ContainsFunc(shard.delayedRecalls, func(delayed *pb.LeaseSerial) bool {
+		return slices.ContainsFunc(reply.Renewal.Recalls, func(recall *pb.LeaseSerial) bool { return recall.Fragment == delayed.Fragment })
 	})
 	if now := clock.Now(); isRepeated && now.Sub(shard.lastRenewal) < 3*lease.RenewalInterval/2 {
 		reply.Renewal = nil
@@ -109,20 +109,20 @@ func (task *invalidation) isAcknowledging(sessionNumber uint64) bool {
 }
 
 // addRecalls assigns recalls to task, except repeated ones that a running task will acknowledge.
-func (table *invalidationTable) addRecalls(task *invalidation, recalls []*pb.LeaseStamp) {
+func (table *invalidationTable) addRecalls(task *invalidation, recalls []*pb.LeaseSerial) {
 	if table.byFragment == nil {
 		table.byFragment = map[uint64]runningRecall{}
 	}
 	for _, recall := range recalls {
 		if running, isRunning := table.byFragment[recall.Fragment]; isRunning {
-			if running.stamp == recall.Stamp && running.invalidation.ack.Session == task.ack.Session {
+			if running.serial == recall.Serial && running.invalidation.ack.Session == task.ack.Session {
 				continue
 			}
 			if running.invalidation != task {
 				task.predecessors[running.invalidation] = struct{}{}
 			}
 		}
-		table.byFragment[recall.Fragment] = runningRecall{recall.Stamp, task}
+		table.byFragment[recall.Fragment] = runningRecall{recall.Serial, task}
 		task.ack.Recalls = append(task.ack.Recalls, recall)
 	}
 }

@@ -70,18 +70,18 @@ func TestSilentShardRefusesUntilItAnswers(t *testing.T) {
 func TestJoinedReadUsesOnlyALeasedGrant(t *testing.T) {
 	site := startFakeSite(t)
 	var previous receivedMessage
-	for _, stamp := range []uint64{0, 1} {
+	for _, serial := range []uint64{0, 1} {
 		first := site.startRead(testFile)
 		previous = site.receiveAfter(previous)
 		_, missCount := site.session.GetCacheCounts()
 		second, third := site.startRead(testFile), site.startRead(testFile)
 		site.waitUntil("both reads have missed", func() bool { _, count := site.session.GetCacheCounts(); return count == missCount+2 })
-		version := 10 * (stamp + 1)
-		site.sendGrant(previous, version, stamp)
-		if view := site.requireVersion(first, version); (view.Horizon != 0) != (stamp != 0) {
-			t.Errorf("got horizon %d for stamp %d", view.Horizon, stamp)
+		version := 10 * (serial + 1)
+		site.sendGrant(previous, version, serial)
+		if view := site.requireVersion(first, version); (view.Expiry != 0) != (serial != 0) {
+			t.Errorf("got expiry %d for serial %d", view.Expiry, serial)
 		}
-		if stamp == 0 {
+		if serial == 0 {
 			previous, version = site.receiveAfter(previous), version+1
 			site.waitUntil("one read waits for the request of the other", hasBlockedJoiner)
 			site.sendGrant(previous, version, 0) // One request serves both, because it was sent after they began.
@@ -106,7 +106,7 @@ func TestRecallIsAcknowledgedAfterItsInvalidation(t *testing.T) {
 	site.sendGrant(site.receiveAfter(receivedMessage{}), 1, 1)
 	site.requireVersion(outcome, 1)
 
-	recall := &pb.LeaseStamp{Fragment: testFile, Stamp: 2}
+	recall := &pb.LeaseSerial{Fragment: testFile, Serial: 2}
 	site.sendRecalls(testSession, recall)
 	blocked := receiveValue(t, site.invalidations)
 	if _, isCached := site.session.Peek(testFile, Query{}); isCached || !slices.Equal(blocked.fragments, []uint64{testFile}) {
@@ -115,7 +115,7 @@ func TestRecallIsAcknowledgedAfterItsInvalidation(t *testing.T) {
 
 	// A renewal repeats the blocked recall and adds an unrelated one, which must not wait.
 	site.sendReply(receivedMessage{new(pb.Message), 1}, &pb.Reply{
-		Session: testSession, Renewal: &pb.Renewal{Recalls: []*pb.LeaseStamp{recall, {Fragment: otherFile, Stamp: 3}}},
+		Session: testSession, Renewal: &pb.Renewal{Recalls: []*pb.LeaseSerial{recall, {Fragment: otherFile, Serial: 3}}},
 	})
 	close(receiveValue(t, site.invalidations).finish)
 	if ack := site.receiveAck(); len(ack.Recalls) != 1 || ack.Recalls[0].Fragment != otherFile {
@@ -123,7 +123,7 @@ func TestRecallIsAcknowledgedAfterItsInvalidation(t *testing.T) {
 	}
 
 	// A later recall of the same file and a new leader's reset must both wait for the first.
-	site.sendRecalls(testSession, &pb.LeaseStamp{Fragment: testFile, Stamp: 4})
+	site.sendRecalls(testSession, &pb.LeaseSerial{Fragment: testFile, Serial: 4})
 	close(receiveValue(t, site.invalidations).finish)
 	site.sendRecalls(2 * testSession)
 	site.sendRecalls(2 * testSession)
@@ -161,7 +161,7 @@ func TestMutationKeepsLeaseAndCarriesFloor(t *testing.T) {
 	abandoned, abandon := context.WithCancel(t.Context())
 	first, second := sendMutation(abandoned, testFile), sendMutation(abandoned, testFile)
 	unrelated := sendMutation(t.Context(), otherFile)
-	if len(first.Kept) != 1 || first.Kept[0].Stamp != 7 || second.Floor != first.Sequence || unrelated.Floor != unrelated.Sequence {
+	if len(first.Kept) != 1 || first.Kept[0].Serial != 7 || second.Floor != first.Sequence || unrelated.Floor != unrelated.Sequence {
 		t.Errorf("got the mutations {%v}, {%v} and {%v}", first, second, unrelated)
 	}
 	abandon()
@@ -178,7 +178,7 @@ func TestMutationKeepsLeaseAndCarriesFloor(t *testing.T) {
 func TestProbeIsAnsweredAndMalformedMessagesAreIgnored(t *testing.T) {
 	site := startFakeSite(t)
 	site.conns[2].Load().Send(transport.ServiceShard, []byte{0xff})
-	site.sendReply(receivedMessage{new(pb.Message), 2}, &pb.Reply{Session: testSession, Grants: []*pb.Grant{{Stamp: 1}}})
+	site.sendReply(receivedMessage{new(pb.Message), 2}, &pb.Reply{Session: testSession, Grants: []*pb.Grant{{Serial: 1}}})
 	site.sendMessage(2, &pb.Message{RequestId: 99, Body: &pb.Message_Probe{Probe: &pb.Probe{Fragment: testFile, ReleaseFence: 5}}})
 	if reply := site.receiveAfter(receivedMessage{}); reply.RequestId != 99 || reply.node != 2 || reply.GetReply() == nil {
 		t.Errorf("got {%v} at node %d", reply, reply.node)
@@ -216,7 +216,7 @@ func TestDirectoryReadWaitsForOwnMutationInsteadOfReplacingItsLease(t *testing.T
 	outcome = site.startRead(fragment.RootID)
 	time.Sleep(quietPeriod)
 	site.sendReply(request, &pb.Reply{Session: testSession, Grants: []*pb.Grant{
-		{Inode: &pb.Inode{Id: fragment.RootID, Version: 2}, Stamp: 7, IsPatch: true, OwnerSite: testSite},
+		{Inode: &pb.Inode{Id: fragment.RootID, Version: 2}, Serial: 7, IsPatch: true, OwnerSite: testSite},
 	}})
 	site.requireVersion(outcome, 2) // A request would never be answered.
 }
@@ -230,20 +230,20 @@ func TestLeasedPinAnswersAnEntryOnlyWhileItsChildIsLeased(t *testing.T) {
 	outcome := site.startRead(parent)
 	request := site.receiveAfter(receivedMessage{Message: new(pb.Message)})
 	site.sendReply(request, &pb.Reply{
-		Session: testSession, Renewal: &pb.Renewal{SentAtNs: request.SentAtNs, Horizons: []*pb.Horizon{{OwnerSite: testSite, DurationNs: int64(time.Hour)}}},
+		Session: testSession, Renewal: &pb.Renewal{SentAtNs: request.SentAtNs, Expiries: []*pb.Expiry{{OwnerSite: testSite, DurationNs: int64(time.Hour)}}},
 		Grants: []*pb.Grant{
-			{Inode: &pb.Inode{Id: parent, Version: 1}, OwnerSite: 2, IsPinned: true, PinStamp: 1, Entries: []*pb.Entry{{Name: []byte("shot"), Child: child}}},
-			{Inode: &pb.Inode{Id: child, Links: []*pb.ParentLink{{Directory: parent, Name: []byte("shot")}}}, OwnerSite: testSite, Stamp: 2},
+			{Inode: &pb.Inode{Id: parent, Version: 1}, OwnerSite: 2, IsPinned: true, PinSerial: 1, Entries: []*pb.Entry{{Name: []byte("shot"), Child: child}}},
+			{Inode: &pb.Inode{Id: child, Links: []*pb.ParentLink{{Directory: parent, Name: []byte("shot")}}}, OwnerSite: testSite, Serial: 2},
 		},
 	})
 	site.requireVersion(outcome, 1)
-	if view := site.requireVersion(site.startRead(parent), 1); view.MissedAt != 0 || view.Horizon != 0 {
-		t.Errorf("the second read gave %+v, expected a hit without a horizon", view)
+	if view := site.requireVersion(site.startRead(parent), 1); view.MissedAt != 0 || view.Expiry != 0 {
+		t.Errorf("the second read gave %+v, expected a hit without an expiry", view)
 	}
 	if view, isCached := lookUpChild(); !isCached || view.Entry.Child != child {
 		t.Errorf("the lookup gave %+v, expected the child", view)
 	}
-	site.sendRecalls(testSession, &pb.LeaseStamp{Fragment: child, Stamp: 3})
+	site.sendRecalls(testSession, &pb.LeaseSerial{Fragment: child, Serial: 3})
 	close(receiveValue(t, site.invalidations).finish)
 	if view, isCached := lookUpChild(); isCached {
 		t.Errorf("the lookup gave %+v after the recall of the child, expected a miss", view)
@@ -258,9 +258,9 @@ func TestLeaseIsServedUntilTheHandlerPermitsItsRecall(t *testing.T) {
 
 	permitted := make(chan struct{})
 	site.recallWait.Store(new(func() { <-permitted }))
-	recall := &pb.LeaseStamp{Fragment: testFile, Stamp: 2}
+	recall := &pb.LeaseSerial{Fragment: testFile, Serial: 2}
 	site.sendRecalls(testSession, recall)
-	for _, repeated := range [][]*pb.LeaseStamp{nil, {recall}} {
+	for _, repeated := range [][]*pb.LeaseSerial{nil, {recall}} {
 		site.sendReply(receivedMessage{new(pb.Message), 1}, &pb.Reply{Session: testSession, Renewal: &pb.Renewal{Recalls: repeated}})
 	}
 	site.requireNoAck()

@@ -48,7 +48,7 @@ type shard struct {
 	usage []*pb.Usage
 
 	// delayedRecalls are those for which the Handler still waits. lastRenewal is when a renewal was last accepted.
-	delayedRecalls []*pb.LeaseStamp
+	delayedRecalls []*pb.LeaseSerial
 	lastRenewal    clock.Instant
 
 	invalidations invalidationTable

@@ -19,12 +19,12 @@ func TestFullCacheKeepsTheOnlyFragmentOfAShardWhileItIsUsed(t *testing.T) {
 	// useFragment caches id, and reports whether it already was.
 	useFragment := func(id uint64) bool {
 		cache := session.getShard(id).cache
-		_, _, horizon := cache.GetInode(id, now)
+		_, _, expiry := cache.GetInode(id, now)
 		cache.Accept(testSite, &pb.Reply{
-			Session: testSession, Renewal: &pb.Renewal{Horizons: []*pb.Horizon{{OwnerSite: testSite, DurationNs: 1 << 62}}},
-			Grants: []*pb.Grant{{Inode: &pb.Inode{Id: id}, Stamp: 1, OwnerSite: testSite}},
+			Session: testSession, Renewal: &pb.Renewal{Expiries: []*pb.Expiry{{OwnerSite: testSite, DurationNs: 1 << 62}}},
+			Grants: []*pb.Grant{{Inode: &pb.Inode{Id: id}, Serial: 1, OwnerSite: testSite}},
 		})
-		return horizon != 0
+		return expiry != 0
 	}
 	useFragment(fragment.RootID)
 	for sequence := range uint64(1000) {

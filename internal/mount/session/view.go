@@ -45,8 +45,8 @@ type View struct {
 	IsPinned bool
 	// IsPathOnly is Grant.is_path_only: the times and counts of Inode may be outdated, and Entry, unless it is nil.
 	IsPathOnly bool
-	// Horizon is the end of the lease, or 0 if the view must not be cached.
-	Horizon clock.Instant
+	// Expiry is the end of the lease, or 0 if the view must not be cached.
+	Expiry clock.Instant
 	// MissedAt is when the call began to wait for a request, or 0.
 	MissedAt clock.Instant
 }
@@ -62,19 +62,19 @@ func (session *Session) Peek(id uint64, query Query) (view View, isCached bool) 
 func (shard *shard) peekLocked(id uint64, query Query, now clock.Instant) (view View, isCached bool) {
 	shard.lastUse = now
 	if query.Name != "" {
-		view.Entry, view.Horizon = shard.cache.GetEntry(id, query.Name, now)
+		view.Entry, view.Expiry = shard.cache.GetEntry(id, query.Name, now)
 	} else {
-		view.Inode, view.OwnerSite, view.Horizon = shard.cache.GetInode(id, now)
+		view.Inode, view.OwnerSite, view.Expiry = shard.cache.GetInode(id, now)
 	}
-	if query.List && view.Horizon != 0 {
-		view.Entries, view.Horizon = shard.cache.ListEntries(id, now)
+	if query.List && view.Expiry != 0 {
+		view.Entries, view.Expiry = shard.cache.ListEntries(id, now)
 	}
 	return view, shard.completeViewLocked(&view, query.Content)
 }
 
 // completeViewLocked adds the content to view if needsContent is set, and reports whether view is usable.
 func (shard *shard) completeViewLocked(view *View, needsContent bool) (isUsable bool) {
-	isUsable = view.Horizon != 0 && !shard.session.isClosed.Load()
+	isUsable = view.Expiry != 0 && !shard.session.isClosed.Load()
 	if isUsable && needsContent && view.Inode.InlineLength > 0 {
 		view.Content, isUsable = shard.cache.GetContent(view.Inode.Id, view.Inode.DataVersion)
 	}
@@ -88,7 +88,7 @@ func (session *Session) PeekKept(id uint64, needsContent bool) (view View, isCac
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	shard.lastUse = now
-	view.Inode, view.OwnerSite, view.Horizon = shard.cache.GetKeptInode(id, now)
+	view.Inode, view.OwnerSite, view.Expiry = shard.cache.GetKeptInode(id, now)
 	return view, shard.completeViewLocked(&view, needsContent)
 }
 

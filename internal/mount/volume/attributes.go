@@ -23,7 +23,7 @@ func buildAttributes(view session.View, buffer *filebuffer.Buffer) Attributes {
 	attributes := Attributes{
 		ID: inode.Id, Mode: inode.Mode, UID: inode.Uid, GID: inode.Gid, Rdev: inode.Rdev, LinkCount: uint32(len(inode.Links)),
 		Size: buffer.GetSize(inode), AtimeNs: inode.AtimeNs, MtimeNs: inode.MtimeNs, CtimeNs: inode.CtimeNs,
-		DataVersion: inode.DataVersion, Horizon: view.Horizon, IsPathOnly: view.IsPathOnly, IsSealed: fragment.IsSealed(inode.Id),
+		DataVersion: inode.DataVersion, Expiry: view.Expiry, IsPathOnly: view.IsPathOnly, IsSealed: fragment.IsSealed(inode.Id),
 	}
 	attributes.AllocatedBytes = buffer.GetAllocatedBytes(inode)
 	switch {
@@ -37,7 +37,7 @@ func buildAttributes(view session.View, buffer *filebuffer.Buffer) Attributes {
 		attributes.CtimeNs = max(attributes.CtimeNs, attributes.MtimeNs)
 	}
 	if buffer != &emptyBuffer {
-		attributes.IsBuffered, attributes.Horizon, attributes.BufferHorizon = true, 0, view.Horizon
+		attributes.IsBuffered, attributes.Expiry, attributes.BufferExpiry = true, 0, view.Expiry
 	}
 	return attributes
 }

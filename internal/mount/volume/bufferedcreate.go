@@ -24,10 +24,10 @@ const (
 	// that the lookups of new names need no request.
 	maxListedEntries = 64 << 10
 
-	// The write lease is acquired for the minCreateStreak-th create in a row, each within
+	// The write lease is acquired for the minCreateRun-th create in a row, each within
 	// directoryIdleTimeout of the one before, and for the first in a new directory. After a recall
 	// it is not acquired for a time that doubles with each further recall.
-	minCreateStreak  = 3
+	minCreateRun     = 3
 	minRecallBackoff = 2 * time.Second
 	maxRecallBackoff = 2 * time.Minute
 	// maxCreateRecords bounds the directories whose creates are remembered.
@@ -41,7 +41,7 @@ type createHistory struct {
 }
 
 type createRecord struct {
-	streakLength           int
+	runLength              int
 	lastCreate, backoffEnd clock.Instant
 	backoff                time.Duration
 }
@@ -64,10 +64,10 @@ func (history *createHistory) recordCreate(directory uint64, now clock.Instant) 
 	defer history.mutex.Unlock()
 	record := history.getRecordLocked(directory)
 	if now.Sub(record.lastCreate) > directoryIdleTimeout {
-		record.streakLength = 0
+		record.runLength = 0
 	}
-	record.streakLength, record.lastCreate = record.streakLength+1, now
-	return record.streakLength >= minCreateStreak && now >= record.backoffEnd
+	record.runLength, record.lastCreate = record.runLength+1, now
+	return record.runLength >= minCreateRun && now >= record.backoffEnd
 }
 
 // recordNewDirectory makes the next create in directory acquire its write lease. No other mount uses a
@@ -76,7 +76,7 @@ func (history *createHistory) recordNewDirectory(directory uint64, now clock.Ins
 	history.mutex.Lock()
 	defer history.mutex.Unlock()
 	record := history.getRecordLocked(directory)
-	record.streakLength, record.lastCreate = minCreateStreak-1, now
+	record.runLength, record.lastCreate = minCreateRun-1, now
 }
 
 func (history *createHistory) isInBackoff(directory uint64) bool {
@@ -152,13 +152,13 @@ func (volume *Volume) createBuffered(ctx context.Context, caller *pb.Credentials
 		writer.acquireIfUncontended(ctx, caller)
 	}
 	pending := &pendingCreate{directory: writer, caller: caller.CloneVT(), create: create.CloneVT()}
-	handle, horizon := writer.addPending(pending, flags)
+	handle, expiry := writer.addPending(pending, flags)
 	if handle == nil {
 		return Entry{}, nil
 	}
 	volume.config.Invalidator.PrepareMutation([]uint64{create.Directory}, []Name{{create.Directory, string(create.Name)}})
 	volume.countDirectoryWrite(create.Directory)
-	return Entry{Attributes: buildAttributes(session.View{Inode: pending.inode}, new(filebuffer.Buffer)), Horizon: horizon}, handle
+	return Entry{Attributes: buildAttributes(session.View{Inode: pending.inode}, new(filebuffer.Buffer)), Expiry: expiry}, handle
 }
 
 // acquireIfUncontended acquires the lease if this mount has a read lease on the directory, which the
@@ -215,7 +215,7 @@ func (writer *directoryWriter) addPending(pending *pendingCreate, flags int) (*H
 	file.adoptLocked(firstFence)
 	file.setTimer(createDelay)
 	writer.pending[name] = file
-	return handle, directory.Horizon
+	return handle, directory.Expiry
 }
 
 func (writer *directoryWriter) takeFileIDLocked() uint64 {

@@ -64,7 +64,7 @@ func (volume *Volume) sendCreate(ctx context.Context, caller *pb.Credentials, cr
 func (volume *Volume) finishAddition(name Name, child uint64) Entry {
 	volume.countEntryChange(name.Directory, child)
 	if view, isCached := volume.session.Peek(name.Directory, session.Query{Name: name.Name}); isCached && view.Entry.GetChild() == child {
-		return Entry{Horizon: view.Horizon}
+		return Entry{Expiry: view.Expiry}
 	}
 	return Entry{}
 }

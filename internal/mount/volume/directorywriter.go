@@ -67,7 +67,7 @@ func (writer *directoryWriter) peekDirectory() (view session.View, isBuffered bo
 		return session.View{}, false
 	}
 	if view, isBuffered = writer.peekLeasedLocked(); isBuffered {
-		view.Inode, view.Horizon = view.Inode.CloneVT(), 0
+		view.Inode, view.Expiry = view.Inode.CloneVT(), 0
 		view.Inode.MtimeNs = max(view.Inode.MtimeNs, writer.lastCreateNs)
 		view.Inode.CtimeNs = max(view.Inode.CtimeNs, writer.lastCreateNs)
 	}

@@ -229,7 +229,7 @@ func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Ino
 	case !writer.volume.isWriterOf(view.Inode, writer.fence):
 		writer.discardBuffer(session.ErrFenced)
 		writer.endLease()
-	case view.Horizon == 0:
+	case view.Expiry == 0:
 		return view.Inode, nil
 	}
 	return nil, nil

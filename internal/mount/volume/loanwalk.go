@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// lookaheadPollInterval is how often a walk that is far enough ahead checks its streak.
+	// lookaheadPollInterval is how often a walk that is far enough ahead checks its run.
 	lookaheadPollInterval = 10 * time.Millisecond
 	// busyRetryDelay is the pause after an owner has declined to lend a directory yet.
 	busyRetryDelay = 250 * time.Millisecond
@@ -90,11 +90,11 @@ func (volume *Volume) observeMutation(mutation *pb.Mutation, reply *pb.Reply) {
 	}
 }
 
-// loanWalk borrows fragments ahead of a changeStreak. It only affects placement, so it ignores failures.
+// loanWalk borrows fragments ahead of a changeRun. It only affects placement, so it ignores failures.
 type loanWalk struct {
 	volume *Volume
 	loanPlan
-	// isBackward states that the streak takes subdirectories in descending order of their names.
+	// isBackward states that the run takes subdirectories in descending order of their names.
 	isBackward bool
 	requests   errgroup.Group
 }
@@ -106,7 +106,7 @@ func (walk *loanWalk) borrowFrom(directory, changed uint64) {
 	walk.borrowFragments(append([]uint64{directory}, files[:min(len(files), maxLoanLength)]...))
 }
 
-// runWalk walks the scope, in which the streak has reached the directory with path.
+// runWalk walks the scope, in which the run has reached the directory with path.
 func (walk *loanWalk) runWalk(path []uint64) {
 	listing := walk.listDirectories([]uint64{walk.scope.top})[0]
 	if _, subdirectories := splitEntries(listing); len(subdirectories) > 1 {
@@ -139,7 +139,7 @@ func (walk *loanWalk) listDirectories(directories []uint64) []session.View {
 	return listings
 }
 
-// visitDirectory returns false once the streak has ended, or another walk has replaced this one.
+// visitDirectory returns false once the run has ended, or another walk has replaced this one.
 func (walk *loanWalk) visitDirectory(listing session.View) (isCurrent bool) {
 	if listing.Inode == nil || fragment.IsSealed(listing.Inode.Id) {
 		return true
@@ -182,10 +182,10 @@ func (walk *loanWalk) waitForLookahead(entryCount int) (isCurrent bool) {
 	}
 }
 
-// borrowFragments asks the owner of the first of ids, and then those of the rest, while the streak lasts.
+// borrowFragments asks the owner of the first of ids, and then those of the rest, while the run lasts.
 func (walk *loanWalk) borrowFragments(ids []uint64) {
 	volume := walk.volume
-	for len(ids) > 0 && volume.changes.isActive(walk.streakStart, clock.Now()) {
+	for len(ids) > 0 && volume.changes.isActive(walk.runStart, clock.Now()) {
 		first := ids[0]
 		reply, err := volume.session.Call(volume.background, &pb.Message{
 			Fragment: first, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: volume.GetSite(), IsLoan: true}},

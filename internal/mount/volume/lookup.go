@@ -16,14 +16,14 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 		return Entry{}, err
 	}
 	var goneChild uint64
-	for mayGuess := true; ; mayGuess = false {
-		found, err := volume.findEntry(ctx, directory, session.Query{Name: name, Uncached: goneChild != 0, IsWalk: mayGuess})
+	for maySpeculate := true; ; maySpeculate = false {
+		found, err := volume.findEntry(ctx, directory, session.Query{Name: name, Uncached: goneChild != 0, IsWalk: maySpeculate})
 		child := found.Entry.GetChild()
 		if err == nil && child == 0 {
 			volume.observeLookup(ctx, directory, found, session.View{})
 		}
 		if err != nil || child == 0 {
-			return Entry{Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
+			return Entry{Expiry: found.Expiry, IsSealed: fragment.IsSealed(directory)}, err
 		}
 		view, attributes, err := volume.readAttributes(ctx, child, session.Query{
 			IsWalk: isWalk && fragment.IsDirectory(child), IsLocalOnly: found.IsPathOnly,
@@ -39,7 +39,7 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 			volume.observeLookup(ctx, directory, found, view)
 			volume.refreshListedFiles(view)
 		}
-		return Entry{Attributes: attributes, Horizon: found.Horizon, IsSealed: fragment.IsSealed(directory)}, err
+		return Entry{Attributes: attributes, Expiry: found.Expiry, IsSealed: fragment.IsSealed(directory)}, err
 	}
 }
 
@@ -69,7 +69,7 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 	}
 	volume.observeAccess(ctx, prefetch.KindListing, directory, view)
 	volume.recordRecentListing(directory, view.Entries)
-	listing := Listing{Entries: view.Entries, Parent: directory, Horizon: view.Horizon, IsSealed: fragment.IsSealed(directory)}
+	listing := Listing{Entries: view.Entries, Parent: directory, Expiry: view.Expiry, IsSealed: fragment.IsSealed(directory)}
 	if links := view.Inode.Links; len(links) > 0 {
 		listing.Parent = links[0].Directory
 	}

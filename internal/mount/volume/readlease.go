@@ -19,11 +19,11 @@ func (volume *Volume) AcquireReadLease(ctx context.Context, file uint64) error {
 	return err
 }
 
-// GetLeaseHorizon returns the time until which another mount's change of file is preceded by a call of
+// GetLeaseExpiry returns the time until which another mount's change of file is preceded by a call of
 // the Invalidator, or 0. It never waits for a request, and it keeps the lease renewed.
-func (volume *Volume) GetLeaseHorizon(file uint64) clock.Instant {
+func (volume *Volume) GetLeaseExpiry(file uint64) clock.Instant {
 	if fragment.IsSealed(file) {
-		return getSealedHorizon()
+		return getSealedExpiry()
 	}
 	authority := file
 	if writer := volume.states.findState(file).fileWriter.Load(); writer != nil {
@@ -32,5 +32,5 @@ func (volume *Volume) GetLeaseHorizon(file uint64) clock.Instant {
 		authority, _ = writer.getAuthority()
 	}
 	view, _ := volume.session.PeekKept(authority, false)
-	return view.Horizon
+	return view.Expiry
 }

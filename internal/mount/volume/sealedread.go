@@ -97,8 +97,8 @@ func (volume *Volume) readExtents(id uint64, extents []*pb.Extent) ([]byte, erro
 	return slices.Concat(parts...), err
 }
 
-// getSealedHorizon stands in for the end of a lease. No recall ever precedes it.
-func getSealedHorizon() clock.Instant { return clock.Now().Add(lease.Duration) }
+// getSealedExpiry stands in for the end of a lease. No recall ever precedes it.
+func getSealedExpiry() clock.Instant { return clock.Now().Add(lease.Duration) }
 
 // viewSealedNode answers query about id from tree. The view names this site as the owner, because
 // neither placement nor the prefetching of fragments applies.
@@ -107,7 +107,7 @@ func (volume *Volume) viewSealedNode(tree *sealedtree.Tree, id uint64, query ses
 	if err != nil {
 		return session.View{}, err
 	}
-	view := session.View{Inode: node.Inode, OwnerSite: volume.GetSite(), Entries: node.Entries, Content: node.Content, Horizon: getSealedHorizon()}
+	view := session.View{Inode: node.Inode, OwnerSite: volume.GetSite(), Entries: node.Entries, Content: node.Content, Expiry: getSealedExpiry()}
 	if query.Name != "" {
 		view.Entry = node.FindEntry(query.Name)
 	}

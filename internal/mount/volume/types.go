@@ -18,17 +18,17 @@ type Attributes struct {
 	// DataVersion increases with each committed change of the bytes, the size or the entries.
 	DataVersion uint64
 	// IsBuffered reports that this mount holds the write lease, so the bytes may differ from
-	// those of DataVersion. Horizon is then 0.
+	// those of DataVersion. Expiry is then 0.
 	IsBuffered bool
-	// Horizon is the end of the lease on the attributes and on the bytes of DataVersion. If it
+	// Expiry is the end of the lease on the attributes and on the bytes of DataVersion. If it
 	// is 0, they must not be cached.
-	Horizon clock.Instant
-	// BufferHorizon is, with IsBuffered, the end of the lease until which only this mount can change the file, or 0.
-	BufferHorizon clock.Instant
-	// IsPathOnly reports that the times and the link count of a directory may be outdated. Horizon is then 0.
+	Expiry clock.Instant
+	// BufferExpiry is, with IsBuffered, the end of the lease until which only this mount can change the file, or 0.
+	BufferExpiry clock.Instant
+	// IsPathOnly reports that the times and the link count of a directory may be outdated. Expiry is then 0.
 	IsPathOnly bool
 	// IsSealed reports that the inode is in a sealed tree. Its attributes and bytes never change, so they
-	// may be cached beyond Horizon.
+	// may be cached beyond Expiry.
 	IsSealed bool
 }
 
@@ -36,9 +36,9 @@ type Attributes struct {
 type Entry struct {
 	// Attributes is zero if the name does not exist.
 	Attributes Attributes
-	// Horizon is the end of the lease on the name, whether or not it exists. If it is 0, the
+	// Expiry is the end of the lease on the name, whether or not it exists. If it is 0, the
 	// result must not be cached.
-	Horizon clock.Instant
+	Expiry clock.Instant
 	// IsSealed reports that the directory is sealed, so the name never changes. The name of a sealed root can.
 	IsSealed bool
 }
@@ -49,8 +49,8 @@ type Listing struct {
 	Entries []*pb.Entry
 	// Parent is the directory's parent, or the directory itself for the root and for a removed one.
 	Parent uint64
-	// Horizon is the end of the lease on Entries. If it is 0, they must not be cached.
-	Horizon clock.Instant
+	// Expiry is the end of the lease on Entries. If it is 0, they must not be cached.
+	Expiry clock.Instant
 	// IsSealed reports that Entries never changes. The Parent of a sealed root can.
 	IsSealed bool
 }
@@ -70,7 +70,7 @@ type Name struct {
 // returns once those caches can no longer serve that state. The methods are called concurrently,
 // and with no lock that a read needs.
 //
-// A Volume stops serving the state before it calls a method. A result with a horizon can therefore
+// A Volume stops serving the state before it calls a method. A result with an expiry can therefore
 // be outdated only if its call began before the method's call did. The Invalidator must order
 // itself against such calls: it waits until their results are in its caches, or it keeps them out.
 type Invalidator interface {

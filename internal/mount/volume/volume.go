@@ -72,7 +72,7 @@ type Volume struct {
 	names       nameLocks
 	usage       usageCounter
 	creates     createHistory
-	changes     changeStreak
+	changes     changeRun
 	lostCreates lostCreates
 	// releases has the key of each write lease that is being released on request.
 	releases      sync.Map

@@ -56,7 +56,7 @@ func TestInvalidatorSeesRecallsAndOwnNames(t *testing.T) {
 	directory := other.makeDirectory("directory")
 	cluster.WaitUntil("a missing name is leased", func() bool {
 		entry, err := own.Lookup(t.Context(), directory, "name")
-		return err == nil && entry.Horizon != 0
+		return err == nil && entry.Expiry != 0
 	})
 	requireErrno(t, other.createFile(directory, "name", nil).Release(t.Context()), 0)
 	if recalled, _ := recorder.takeCalls(); !slices.Contains(recalled, directory) {
@@ -90,7 +90,7 @@ func TestRenameBetweenShardsKeepsOwnLeasesRegistered(t *testing.T) {
 	for _, directory := range directories {
 		cluster.WaitUntil("the directory is leased", func() bool {
 			entry, err := own.Lookup(t.Context(), directory, "name")
-			return err == nil && entry.Horizon != 0
+			return err == nil && entry.Expiry != 0
 		})
 	}
 	recorder.takeCalls()
@@ -125,7 +125,7 @@ func TestBufferedCreate(t *testing.T) {
 		own.requireContent(predicted.ID, content)
 		_, _, err = own.Create(ctx, nil, directory, name, 0o644, syscall.O_RDWR)
 		requireErrno(t, err, syscall.EEXIST)
-		ignored := cmpopts.IgnoreFields(Attributes{}, "CtimeNs", "DataVersion", "IsBuffered", "Horizon", "BufferHorizon")
+		ignored := cmpopts.IgnoreFields(Attributes{}, "CtimeNs", "DataVersion", "IsBuffered", "Expiry", "BufferExpiry")
 		if difference := cmp.Diff(predicted, other.lookUpName(directory, name), ignored); difference != "" || predicted.GID != 9 {
 			t.Errorf("got group %d and the difference %s", predicted.GID, difference)
 		}
@@ -168,7 +168,7 @@ func TestBufferedCreate(t *testing.T) {
 					t.Error("a write kept the modification time")
 				}
 			}
-			ignored := cmpopts.IgnoreFields(Attributes{}, "DataVersion", "IsBuffered", "Horizon", "BufferHorizon")
+			ignored := cmpopts.IgnoreFields(Attributes{}, "DataVersion", "IsBuffered", "Expiry", "BufferExpiry")
 			if difference := cmp.Diff(predicted, other.lookUpName(directory, name), ignored); difference != "" {
 				t.Errorf("%s: %s", ending, difference)
 			}

@@ -23,7 +23,7 @@ const (
 // Cache is what one holder knows about the fragments of one shard number. A grantor is identified
 // by its site: a mount has one grantor, a peer shard has one per other site.
 //
-// Methods that return a horizon return 0 unless the result is covered by a lease at now.
+// Methods that return an expiry return 0 unless the result is covered by a lease at now.
 type Cache struct {
 	objects  map[uint64]*object
 	sessions map[uint32]*heldSession
@@ -41,9 +41,9 @@ type Cache struct {
 type object struct {
 	inode     *pb.Inode
 	ownerSite uint32
-	// session and stamp are the lease. stamp is 0 without one.
+	// session and serial are the lease. serial is 0 without one.
 	session *heldSession
-	stamp   uint64
+	serial  uint64
 	lastUse clock.Instant
 	// pin is nil unless the object is a path pin.
 	pin *pb.Grant
@@ -80,35 +80,35 @@ func (cache *Cache) getLeased(id uint64, now clock.Instant) (*object, clock.Inst
 	if cached == nil || !cached.isLeased() {
 		return nil, 0
 	}
-	horizon := cached.session.horizons[cached.ownerSite]
-	if horizon <= now {
+	expiry := cached.session.expiries[cached.ownerSite]
+	if expiry <= now {
 		return nil, 0
 	}
 	cache.markUsed(cached)
-	return cached, horizon
+	return cached, expiry
 }
 
-func (cached *object) isLeased() bool { return cached.stamp != 0 && !cached.session.hasEnded }
+func (cached *object) isLeased() bool { return cached.serial != 0 && !cached.session.hasEnded }
 
 func (cache *Cache) getSettled(id uint64, now clock.Instant) (*object, clock.Instant) {
-	if cached, horizon := cache.getLeased(id, now); cached != nil && cached.mutationCount == 0 {
-		return cached, horizon
+	if cached, expiry := cache.getLeased(id, now); cached != nil && cached.mutationCount == 0 {
+		return cached, expiry
 	}
 	return nil, 0
 }
 
 // GetInode returns the inode of id and its owner site.
-func (cache *Cache) GetInode(id uint64, now clock.Instant) (inode *pb.Inode, ownerSite uint32, horizon clock.Instant) {
-	cached, horizon := cache.getSettled(id, now)
+func (cache *Cache) GetInode(id uint64, now clock.Instant) (inode *pb.Inode, ownerSite uint32, expiry clock.Instant) {
+	cached, expiry := cache.getSettled(id, now)
 	if cached == nil {
 		return nil, 0, 0
 	}
-	return cached.inode, cached.ownerSite, horizon
+	return cached.inode, cached.ownerSite, expiry
 }
 
 // GetEntry returns the entry of name in directory, or nil if the name does not exist.
 func (cache *Cache) GetEntry(directory uint64, name string, now clock.Instant) (*pb.Entry, clock.Instant) {
-	cached, horizon := cache.getLeased(directory, now)
+	cached, expiry := cache.getLeased(directory, now)
 	if cached == nil || cached.changingNames[name] > 0 {
 		return nil, 0
 	}
@@ -117,18 +117,18 @@ func (cache *Cache) GetEntry(directory uint64, name string, now clock.Instant) (
 	case !isKnown && !cached.hasAllEntries:
 		return nil, 0
 	case entry.GetChild() == 0:
-		return nil, horizon
+		return nil, expiry
 	}
-	return entry, horizon
+	return entry, expiry
 }
 
 // ListEntries returns all entries of directory, sorted by name. The slice is immutable.
 func (cache *Cache) ListEntries(directory uint64, now clock.Instant) ([]*pb.Entry, clock.Instant) {
-	cached, horizon := cache.getSettled(directory, now)
+	cached, expiry := cache.getSettled(directory, now)
 	if cached == nil || !cached.hasAllEntries {
 		return nil, 0
 	}
-	return cached.getListing(), horizon
+	return cached.getListing(), expiry
 }
 
 func (cached *object) getListing() []*pb.Entry {
@@ -192,9 +192,9 @@ func (cache *Cache) Complete(grant *pb.Grant, read *pb.Read) bool {
 	return true
 }
 
-// Accept processes a reply of the grantor at grantorSite: its session, its renewal and its stamped
-// grants. It clears the stamp of each grant that it rejects. The holder must invalidate the caches
-// below it as the result says before it relies on a new horizon.
+// Accept processes a reply of the grantor at grantorSite: its session, its renewal and its leased
+// grants. It clears the serial of each grant that it rejects. The holder must invalidate the caches
+// below it as the result says before it relies on a new expiry.
 func (cache *Cache) Accept(grantorSite uint32, reply *pb.Reply) Invalidation {
 	session, invalidation := cache.enterSession(grantorSite, reply.Session)
 	if session != nil && reply.Renewal != nil {
@@ -204,13 +204,13 @@ func (cache *Cache) Accept(grantorSite uint32, reply *pb.Reply) Invalidation {
 	}
 	for _, grant := range reply.Grants {
 		cache.recordPinnedTimes(grant)
-		if grant.Stamp != 0 && !grant.IsPatch && (session == nil || !cache.storeGrant(session, grant)) {
-			grant.Stamp = 0
+		if grant.Serial != 0 && !grant.IsPatch && (session == nil || !cache.storeGrant(session, grant)) {
+			grant.Serial = 0
 		}
-		if grant.PathStamp != 0 && session != nil {
+		if grant.PathSerial != 0 && session != nil {
 			cache.storeParts(session, grant)
 		}
-		if grant.PinStamp != 0 && session != nil {
+		if grant.PinSerial != 0 && session != nil {
 			cache.storePin(session, grantorSite, grant)
 		}
 	}
@@ -219,7 +219,7 @@ func (cache *Cache) Accept(grantorSite uint32, reply *pb.Reply) Invalidation {
 
 func (cache *Cache) storeGrant(session *heldSession, grant *pb.Grant) bool {
 	id := grant.Inode.Id
-	if session.isOvertaken(id, grant.Stamp) || grant.Inode.OmittedSliceCount > 0 {
+	if session.isOvertaken(id, grant.Serial) || grant.Inode.OmittedSliceCount > 0 {
 		return false
 	}
 	cached := cache.objects[id]
@@ -233,8 +233,8 @@ func (cache *Cache) storeGrant(session *heldSession, grant *pb.Grant) bool {
 	case cached.inode.DataVersion != grant.Inode.DataVersion || cached.mutationCount > 0:
 		cached.discardData()
 	}
-	if cached.session != session || cached.stamp < grant.Stamp {
-		cached.session, cached.stamp = session, grant.Stamp
+	if cached.session != session || cached.serial < grant.Serial {
+		cached.session, cached.serial = session, grant.Serial
 	}
 	cached.inode, cached.ownerSite = grant.Inode, grant.OwnerSite
 	cached.mergeData(grant)
@@ -307,7 +307,7 @@ func (cache *Cache) deleteObject(id uint64) {
 	if cached == nil {
 		return
 	}
-	cached.stamp = 0
+	cached.serial = 0
 	if cached.mutationCount == 0 {
 		cache.usedBytes -= cached.usedBytes
 		cache.recency.Remove(cached.element)

@@ -12,8 +12,8 @@ import (
 // fragments. Until EndMutation it withholds what the mutation changes, so the grantor need not
 // recall them. The holder must first invalidate the same in the caches below it, and must not have
 // two unresolved mutations of one name.
-func (cache *Cache) BeginMutation(mutation *pb.Mutation, now clock.Instant) []*pb.LeaseStamp {
-	var kept []*pb.LeaseStamp
+func (cache *Cache) BeginMutation(mutation *pb.Mutation, now clock.Instant) []*pb.LeaseSerial {
+	var kept []*pb.LeaseSerial
 	for _, id := range fragment.ListAffected(mutation) {
 		cached, _ := cache.getLeased(id, now)
 		if cached == nil {
@@ -31,14 +31,14 @@ func (cache *Cache) BeginMutation(mutation *pb.Mutation, now clock.Instant) []*p
 		}
 		cached.mutationCount++
 		// No recall will end a delayed grant that predates the mutation.
-		cached.session.rejectGrantsBelow(id, cached.stamp+1)
-		kept = append(kept, &pb.LeaseStamp{Fragment: id, Stamp: cached.stamp, Session: cached.session.number})
+		cached.session.rejectGrantsBelow(id, cached.serial+1)
+		kept = append(kept, &pb.LeaseSerial{Fragment: id, Serial: cached.serial, Session: cached.session.number})
 	}
 	return kept
 }
 
 // EndMutation resolves a mutation whose kept field came from BeginMutation. reply is nil if the
-// outcome is unknown. Call it before Accept. It applies the patches, clears the stamp of each patch
+// outcome is unknown. Call it before Accept. It applies the patches, clears the serial of each patch
 // that it rejects, and ends the kept leases that have none.
 func (cache *Cache) EndMutation(mutation *pb.Mutation, reply *pb.Reply) {
 	var patched []uint64
@@ -49,17 +49,17 @@ func (cache *Cache) EndMutation(mutation *pb.Mutation, reply *pb.Reply) {
 	}
 	for _, grant := range reply.GetGrants() {
 		if grant.IsPatch && !slices.Contains(patched, grant.Inode.Id) {
-			grant.Stamp = 0
+			grant.Serial = 0
 		}
 	}
 }
 
 // DropKeptLease resolves mutation for a lease that BeginMutation returned and that gets no patch.
-func (cache *Cache) DropKeptLease(mutation *pb.Mutation, kept *pb.LeaseStamp) {
+func (cache *Cache) DropKeptLease(mutation *pb.Mutation, kept *pb.LeaseSerial) {
 	cache.endKeptLease(mutation, kept, nil)
 }
 
-func (cache *Cache) endKeptLease(mutation *pb.Mutation, kept *pb.LeaseStamp, reply *pb.Reply) (isPatched bool) {
+func (cache *Cache) endKeptLease(mutation *pb.Mutation, kept *pb.LeaseSerial, reply *pb.Reply) (isPatched bool) {
 	cached := cache.objects[kept.Fragment]
 	cached.mutationCount--
 	for _, name := range fragment.ListChangedNames(mutation, kept.Fragment) {
@@ -67,14 +67,14 @@ func (cache *Cache) endKeptLease(mutation *pb.Mutation, kept *pb.LeaseStamp, rep
 			delete(cached.changingNames, name)
 		}
 	}
-	isIntact := cached.isLeased() && cached.session.number == kept.Session && cached.stamp == kept.Stamp
+	isIntact := cached.isLeased() && cached.session.number == kept.Session && cached.serial == kept.Serial
 	index := slices.IndexFunc(reply.GetGrants(), func(grant *pb.Grant) bool {
-		return grant.IsPatch && grant.Inode.Id == kept.Fragment && grant.Stamp == kept.Stamp
+		return grant.IsPatch && grant.Inode.Id == kept.Fragment && grant.Serial == kept.Serial
 	})
 	isPatched = isIntact && index >= 0 && reply.Session == kept.Session && cached.applyPatch(reply.Grants[index])
 	if !isPatched && (isIntact || !cached.isLeased()) {
 		// Patches of other mutations may have advanced data_version past this one's change.
-		cached.stamp = 0
+		cached.serial = 0
 		cached.discardData()
 	}
 	cache.updateUsage(cached)

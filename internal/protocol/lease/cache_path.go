@@ -8,8 +8,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// maxGuessedListing is the longest listing without a lease whose entries are kept as guesses.
-const maxGuessedListing = 8192
+// maxHintedListing is the longest listing without a lease whose entries are kept as guesses.
+const maxHintedListing = 8192
 
 // pathState belongs to the object of a directory's path key, whose entries are guesses. The objects of
 // the directory's missing names point to it too, and are unusable once that object is deleted.
@@ -22,8 +22,8 @@ type pathState struct {
 func (cache *Cache) storeParts(session *heldSession, grant *pb.Grant) {
 	directory := grant.Inode.Id
 	key := fragment.GetPathKey(directory)
-	guesses := &pb.Grant{Inode: &pb.Inode{Id: key, DataVersion: grant.Inode.DataVersion}, OwnerSite: grant.OwnerSite, Stamp: grant.PathStamp}
-	if grant.Stamp == 0 && len(grant.Entries) <= maxGuessedListing {
+	guesses := &pb.Grant{Inode: &pb.Inode{Id: key, DataVersion: grant.Inode.DataVersion}, OwnerSite: grant.OwnerSite, Serial: grant.PathSerial}
+	if grant.Serial == 0 && len(grant.Entries) <= maxHintedListing {
 		guesses.Entries = grant.Entries
 	}
 	// A change of data_version discards the guesses. That is right only if grant replaces them.
@@ -37,11 +37,11 @@ func (cache *Cache) storeParts(session *heldSession, grant *pb.Grant) {
 	if stored.path == nil {
 		stored.path = new(pathState)
 	}
-	if stored.path.inode = grant.Inode; grant.NameStamp == 0 {
+	if stored.path.inode = grant.Inode; grant.NameSerial == 0 {
 		return
 	}
 	key = fragment.GetNameKey(directory, grant.MissingName)
-	if cache.storeGrant(session, &pb.Grant{Inode: &pb.Inode{Id: key}, OwnerSite: grant.OwnerSite, Stamp: grant.NameStamp}) {
+	if cache.storeGrant(session, &pb.Grant{Inode: &pb.Inode{Id: key}, OwnerSite: grant.OwnerSite, Serial: grant.NameSerial}) {
 		cache.objects[key].path, cache.objects[key].missingName = stored.path, string(grant.MissingName)
 	}
 }
@@ -61,8 +61,8 @@ func (cache *Cache) IsMissing(directory uint64, name []byte, now clock.Instant) 
 	return cached != nil && parent != nil && cached.path == parent.path && cached.missingName == string(name)
 }
 
-// GuessEntry returns an entry with a child that directory has had for name, or nil. It may be outdated.
-func (cache *Cache) GuessEntry(directory uint64, name []byte) *pb.Entry {
+// GetLastKnownEntry returns an entry with a child that directory has had for name, or nil. It may be outdated.
+func (cache *Cache) GetLastKnownEntry(directory uint64, name []byte) *pb.Entry {
 	for _, id := range []uint64{fragment.GetPathKey(directory), directory} {
 		if cached := cache.objects[id]; cached != nil {
 			if entry, isKnown := cached.entries[string(name)]; entry.GetChild() != 0 {
@@ -86,12 +86,12 @@ func (cache *Cache) TakeRefresh(directory uint64, now clock.Instant, interval ti
 }
 
 // ReleaseLeases discards the leases on keys, and returns the value for Mutation.released.
-func (cache *Cache) ReleaseLeases(keys []uint64) (released []*pb.LeaseStamp) {
+func (cache *Cache) ReleaseLeases(keys []uint64) (released []*pb.LeaseSerial) {
 	for _, key := range keys {
 		if cached := cache.objects[key]; cached != nil && cached.isLeased() {
-			released = append(released, &pb.LeaseStamp{Fragment: key, Stamp: cached.stamp, Session: cached.session.number})
-			cached.session.rejectGrantsBelow(key, cached.stamp+1) // No recall will end a delayed grant.
-			cached.stamp = 0
+			released = append(released, &pb.LeaseSerial{Fragment: key, Serial: cached.serial, Session: cached.session.number})
+			cached.session.rejectGrantsBelow(key, cached.serial+1) // No recall will end a delayed grant.
+			cached.serial = 0
 		}
 	}
 	return released

@@ -6,7 +6,7 @@ import "github.com/guhl-pictures/roamfs/internal/rpc/pb"
 // or nil if it has none that is worth keeping. The result shares only immutable parts with grant.
 func ExtractData(grant *pb.Grant) *pb.Grant {
 	hasData := grant.HasAllEntries && len(grant.Entries) > 0 || len(grant.InlineContent) > 0
-	if inode := grant.Inode; hasData && grant.Stamp != 0 && !grant.IsPatch && inode.Writer == nil {
+	if inode := grant.Inode; hasData && grant.Serial != 0 && !grant.IsPatch && inode.Writer == nil {
 		return &pb.Grant{
 			Inode:   &pb.Inode{Id: inode.Id, DataVersion: inode.DataVersion, Size: inode.Size, MtimeNs: inode.MtimeNs},
 			Entries: grant.Entries, HasAllEntries: grant.HasAllEntries, InlineContent: grant.InlineContent,

@@ -6,26 +6,26 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// maxRecallStamps bounds the recalls that a session remembers individually.
-const maxRecallStamps = 4096
+// maxRecallSerials bounds the recalls that a session remembers individually.
+const maxRecallSerials = 4096
 
 // Invalidation is what a holder must remove from the caches below it.
 type Invalidation struct {
 	// IsTotal means that a session ended, and with it every lease of that grantor.
 	IsTotal bool
 	// Recalls must be acknowledged afterwards. They may name fragments that are not cached.
-	Recalls []*pb.LeaseStamp
+	Recalls []*pb.LeaseSerial
 }
 
 // heldSession is the holder's side of a session.
 type heldSession struct {
 	number   uint64
 	hasEnded bool
-	horizons [fragment.MaxSite + 1]clock.Instant
-	// recallStamps and olderRecallStamps are two generations of recent recalls by fragment. Every
-	// recall that is in neither has a stamp of at most forgottenStamp.
-	recallStamps, olderRecallStamps map[uint64]uint64
-	forgottenStamp                  uint64
+	expiries [fragment.MaxSite + 1]clock.Instant
+	// recallSerials and olderRecallSerials are two generations of recent recalls by fragment. Every
+	// recall that is in neither has a serial of at most forgottenSerial.
+	recallSerials, olderRecallSerials map[uint64]uint64
+	forgottenSerial                   uint64
 }
 
 // enterSession returns the session with number, or nil if a later one has replaced it.
@@ -39,39 +39,39 @@ func (cache *Cache) enterSession(grantorSite uint32, number uint64) (*heldSessio
 	case current != nil:
 		current.hasEnded = true
 	}
-	session := &heldSession{number: number, recallStamps: map[uint64]uint64{}}
+	session := &heldSession{number: number, recallSerials: map[uint64]uint64{}}
 	cache.sessions[grantorSite] = session
 	return session, Invalidation{IsTotal: current != nil}
 }
 
 func (session *heldSession) applyRenewal(renewal *pb.Renewal) {
-	for _, horizon := range renewal.Horizons {
-		if horizon.OwnerSite <= fragment.MaxSite {
-			end := clock.Instant(renewal.SentAtNs + horizon.DurationNs)
-			session.horizons[horizon.OwnerSite] = max(session.horizons[horizon.OwnerSite], end)
+	for _, expiry := range renewal.Expiries {
+		if expiry.OwnerSite <= fragment.MaxSite {
+			end := clock.Instant(renewal.SentAtNs + expiry.DurationNs)
+			session.expiries[expiry.OwnerSite] = max(session.expiries[expiry.OwnerSite], end)
 		}
 	}
 }
 
-func (session *heldSession) isOvertaken(id, stamp uint64) bool {
-	return stamp < max(session.recallStamps[id], session.olderRecallStamps[id], session.forgottenStamp)
+func (session *heldSession) isOvertaken(id, serial uint64) bool {
+	return serial < max(session.recallSerials[id], session.olderRecallSerials[id], session.forgottenSerial)
 }
 
-func (session *heldSession) rejectGrantsBelow(id, stamp uint64) {
-	if len(session.recallStamps) == maxRecallStamps {
-		for _, older := range session.olderRecallStamps {
-			session.forgottenStamp = max(session.forgottenStamp, older)
+func (session *heldSession) rejectGrantsBelow(id, serial uint64) {
+	if len(session.recallSerials) == maxRecallSerials {
+		for _, older := range session.olderRecallSerials {
+			session.forgottenSerial = max(session.forgottenSerial, older)
 		}
-		session.olderRecallStamps, session.recallStamps = session.recallStamps, map[uint64]uint64{}
+		session.olderRecallSerials, session.recallSerials = session.recallSerials, map[uint64]uint64{}
 	}
-	session.recallStamps[id] = max(session.recallStamps[id], stamp)
+	session.recallSerials[id] = max(session.recallSerials[id], serial)
 }
 
-func (cache *Cache) recallLeases(session *heldSession, recalls []*pb.LeaseStamp) {
+func (cache *Cache) recallLeases(session *heldSession, recalls []*pb.LeaseSerial) {
 	for _, recall := range recalls {
-		session.rejectGrantsBelow(recall.Fragment, recall.Stamp)
-		if cached := cache.objects[recall.Fragment]; cached != nil && cached.session == session && cached.stamp < recall.Stamp {
-			cached.stamp = 0
+		session.rejectGrantsBelow(recall.Fragment, recall.Serial)
+		if cached := cache.objects[recall.Fragment]; cached != nil && cached.session == session && cached.serial < recall.Serial {
+			cached.serial = 0
 		}
 	}
 }
@@ -86,10 +86,10 @@ func (cache *Cache) Recall(grantorSite uint32, message *pb.Recalls) Invalidation
 	return invalidation
 }
 
-// GetHorizon returns the end of the leases that the grantor at grantorSite gave on fragments of ownerSite.
-func (cache *Cache) GetHorizon(grantorSite, ownerSite uint32) clock.Instant {
+// GetExpiry returns the end of the leases that the grantor at grantorSite gave on fragments of ownerSite.
+func (cache *Cache) GetExpiry(grantorSite, ownerSite uint32) clock.Instant {
 	if session := cache.sessions[grantorSite]; session != nil {
-		return session.horizons[ownerSite]
+		return session.expiries[ownerSite]
 	}
 	return 0
 }

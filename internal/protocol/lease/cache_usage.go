@@ -7,12 +7,12 @@ import (
 
 // GetKeptInode is GetInode that also answers while the holder's own mutations of id are unresolved.
 // The inode then lacks their effect.
-func (cache *Cache) GetKeptInode(id uint64, now clock.Instant) (inode *pb.Inode, ownerSite uint32, horizon clock.Instant) {
-	cached, horizon := cache.getLeased(id, now)
+func (cache *Cache) GetKeptInode(id uint64, now clock.Instant) (inode *pb.Inode, ownerSite uint32, expiry clock.Instant) {
+	cached, expiry := cache.getLeased(id, now)
 	if cached == nil {
 		return nil, 0, 0
 	}
-	return cached.inode, cached.ownerSite, horizon
+	return cached.inode, cached.ownerSite, expiry
 }
 
 // GetUsedBytes returns the estimated heap usage of the cached fragments.
@@ -21,11 +21,11 @@ func (cache *Cache) GetUsedBytes() int { return cache.usedBytes }
 // Trim evicts the least recently used fragments down to maxBytes, so that several caches can share a budget.
 func (cache *Cache) Trim(maxBytes int) { cache.evictObjects(maxBytes, nil) }
 
-func (cache *Cache) evictObjects(maxBytes int, spared *object) {
+func (cache *Cache) evictObjects(maxBytes int, excluded *object) {
 	for element := cache.recency.Back(); element != nil && cache.usedBytes > maxBytes; {
 		victim := element.Value.(*object)
 		element = element.Prev()
-		if victim != spared {
+		if victim != excluded {
 			cache.deleteObject(victim.inode.Id)
 		}
 	}

@@ -3,13 +3,13 @@
 // The package does no I/O, takes time as a parameter and is not safe for concurrent use.
 //
 // Invariants:
-//   - A lease has no timer. It is usable until the horizon that its session has for the fragment's
-//     owner site. A holder counts a horizon from the time it sent the request; a grantor counts it
+//   - A lease has no timer. It is usable until the expiry that its session has for the fragment's
+//     owner site. A holder counts an expiry from the time it sent the request; a grantor counts it
 //     from the time it answered, plus DriftMargin.
 //   - Every renewal lists the unacknowledged recalls, and the holder processes them first. A recall
-//     is therefore effective at the horizon that the session had when the recall was made, even if
+//     is therefore effective at the expiry that the session had when the recall was made, even if
 //     the session is renewed afterwards.
-//   - Grants and recalls have increasing stamps. A holder ignores a grant that a recall overtook.
+//   - Grants and recalls have increasing serials. A holder ignores a grant that a recall overtook.
 //   - Sessions have increasing numbers. A higher number ends all leases of lower ones.
 //   - A holder that is recalled keeps its bytes and revalidates them by data_version.
 package lease
@@ -17,7 +17,7 @@ package lease
 import "time"
 
 const (
-	// Duration is the longest horizon of a session.
+	// Duration is the longest expiry of a session.
 	Duration = 3 * time.Second
 	// RenewalInterval is the time between the heartbeats of a session.
 	RenewalInterval = 500 * time.Millisecond

@@ -22,8 +22,8 @@ func makeReply(table *Table, inode *pb.Inode, now clock.Instant) *pb.Reply {
 	session := table.OpenSession(testHolder, now)
 	return &pb.Reply{
 		Session: session.Number,
-		Grants:  []*pb.Grant{{Inode: inode, OwnerSite: ownerSite, Stamp: table.Grant(session, inode.Id, ownerSite), HasAllEntries: true}},
-		Renewal: session.Renew(now, int64(now), []*pb.Horizon{{OwnerSite: ownerSite, DurationNs: int64(Duration)}}),
+		Grants:  []*pb.Grant{{Inode: inode, OwnerSite: ownerSite, Serial: table.Grant(session, inode.Id, ownerSite), HasAllEntries: true}},
+		Renewal: session.Renew(now, int64(now), []*pb.Expiry{{OwnerSite: ownerSite, DurationNs: int64(Duration)}}),
 	}
 }
 
@@ -70,7 +70,7 @@ func TestHolderNeverServesAnOldVersion(t *testing.T) {
 						versions[index]++
 						isFrozen[index] = false
 					}
-					if inode, _, horizon := cache.GetInode(uint64(index), now); horizon != 0 && inode.Version != versions[index] {
+					if inode, _, expiry := cache.GetInode(uint64(index), now); expiry != 0 && inode.Version != versions[index] {
 						t.Fatalf("fragment %d is leased at version %d, current is %d", index, inode.Version, versions[index])
 					}
 				}
@@ -83,13 +83,13 @@ func TestForgottenRecallStillOvertakesItsGrant(t *testing.T) {
 	table, cache := NewTable(1, 1<<20), NewCache(1<<20)
 	delayed := makeReply(table, &pb.Inode{Id: testDirectory}, 1)
 	table.Recall(testDirectory, nil)
-	for id := range uint64(3 * maxRecallStamps) {
+	for id := range uint64(3 * maxRecallSerials) {
 		table.Grant(table.GetSession(testHolder), id, ownerSite)
 		table.Recall(id, nil)
 	}
 	table.TakeUnsent(func(_ Holder, recalls *pb.Recalls) { cache.Recall(ownerSite, recalls) })
 	cache.Accept(ownerSite, delayed)
-	if _, _, horizon := cache.GetInode(testDirectory, 2); horizon != 0 {
+	if _, _, expiry := cache.GetInode(testDirectory, 2); expiry != 0 {
 		t.Fatal("the recalled grant is usable")
 	}
 }
@@ -102,7 +102,7 @@ func beginCreate(cache *Cache, name string) *pb.Mutation {
 
 func makePatch(mutation *pb.Mutation, version uint64) *pb.Reply {
 	return &pb.Reply{Session: mutation.Kept[0].Session, Grants: []*pb.Grant{{
-		Inode: &pb.Inode{Id: testDirectory, Version: version, DataVersion: version}, Stamp: mutation.Kept[0].Stamp, IsPatch: true,
+		Inode: &pb.Inode{Id: testDirectory, Version: version, DataVersion: version}, Serial: mutation.Kept[0].Serial, IsPatch: true,
 		Entries: []*pb.Entry{{Name: mutation.GetCreate().Name, Child: 2 * version}},
 	}}}
 }
@@ -113,11 +113,11 @@ func TestPatchesApplyInAnyOrderAndHideWhatTheyChange(t *testing.T) {
 	first, second := beginCreate(cache, "a"), beginCreate(cache, "b")
 	cache.EndMutation(second, makePatch(second, 3))
 	for name, expected := range map[string]bool{"a": false, "b": true, "other": true} {
-		if _, horizon := cache.GetEntry(testDirectory, name, 2); (horizon != 0) != expected {
-			t.Errorf("entry %q is leased: %t, expected %t", name, horizon != 0, expected)
+		if _, expiry := cache.GetEntry(testDirectory, name, 2); (expiry != 0) != expected {
+			t.Errorf("entry %q is leased: %t, expected %t", name, expiry != 0, expected)
 		}
 	}
-	if _, horizon := cache.ListEntries(testDirectory, 2); horizon != 0 {
+	if _, expiry := cache.ListEntries(testDirectory, 2); expiry != 0 {
 		t.Error("the listing is leased during a mutation")
 	}
 	cache.EndMutation(first, makePatch(first, 2))
@@ -132,7 +132,7 @@ func TestUnknownOutcomeDiscardsAPartlyPatchedListing(t *testing.T) {
 	first, second := beginCreate(cache, "a"), beginCreate(cache, "b")
 	cache.EndMutation(second, makePatch(second, 3))
 	cache.EndMutation(first, nil)
-	if _, horizon := cache.GetEntry(testDirectory, "a", 2); horizon != 0 || cache.GetKnownDataVersion(testDirectory) != 0 {
+	if _, expiry := cache.GetEntry(testDirectory, "a", 2); expiry != 0 || cache.GetKnownDataVersion(testDirectory) != 0 {
 		t.Fatal("the listing without entry a is still usable")
 	}
 }
@@ -158,7 +158,7 @@ func TestFullTableEvictsOldFilesBeforeDirectories(t *testing.T) {
 		table.Grant(session, id, 1)
 	}
 	for id, expected := range map[uint64]bool{directory: true, oldFile: false, newFile: false, addedFile: true} {
-		if isLeased := session.GetStamp(id) != 0; isLeased != expected {
+		if isLeased := session.GetSerial(id) != 0; isLeased != expected {
 			t.Errorf("fragment %d is leased: %t, expected %t", id, isLeased, expected)
 		}
 	}

@@ -9,10 +9,10 @@ import (
 )
 
 // storePin keeps the lease on a path pin apart from that on its directory. The pin belongs to the
-// grantor's site, so its lease has that site's horizon.
+// grantor's site, so its lease has that site's expiry.
 func (cache *Cache) storePin(session *heldSession, grantorSite uint32, grant *pb.Grant) {
 	key := fragment.GetPinKey(grant.Inode.Id)
-	if cache.storeGrant(session, &pb.Grant{Inode: &pb.Inode{Id: key}, OwnerSite: grantorSite, Stamp: grant.PinStamp, Entries: grant.Entries}) {
+	if cache.storeGrant(session, &pb.Grant{Inode: &pb.Inode{Id: key}, OwnerSite: grantorSite, Serial: grant.PinSerial, Entries: grant.Entries}) {
 		cache.objects[key].pin = grant
 	}
 }
@@ -26,9 +26,9 @@ func (cache *Cache) GetPin(directory uint64, now clock.Instant) (inode *pb.Inode
 	return nil, 0
 }
 
-// GuessPinnedEntry returns the entry that the leased path pin of directory last gave for name, or nil.
+// GetLastPinnedEntry returns the entry that the leased path pin of directory last gave for name, or nil.
 // No lease on the pin covers it: it is current only if the child's cache confirms it with HasLink.
-func (cache *Cache) GuessPinnedEntry(directory uint64, name string, now clock.Instant) *pb.Entry {
+func (cache *Cache) GetLastPinnedEntry(directory uint64, name string, now clock.Instant) *pb.Entry {
 	entry, _ := cache.GetEntry(fragment.GetPinKey(directory), name, now)
 	return entry
 }

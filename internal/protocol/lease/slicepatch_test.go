@@ -26,7 +26,7 @@ func TestSlicePatchAppliesOnlyToItsBase(t *testing.T) {
 		mutation.Kept = cache.BeginMutation(mutation, 2)
 		version := test.baseVersion + 1
 		cache.EndMutation(mutation, &pb.Reply{Session: mutation.Kept[0].Session, Grants: []*pb.Grant{{
-			Inode: &pb.Inode{Id: file, Epoch: test.epoch, Version: version, OmittedSliceCount: 2}, Stamp: mutation.Kept[0].Stamp, IsPatch: true,
+			Inode: &pb.Inode{Id: file, Epoch: test.epoch, Version: version, OmittedSliceCount: 2}, Serial: mutation.Kept[0].Serial, IsPatch: true,
 			SlicePatch: &pb.SlicePatch{BaseVersion: test.baseVersion, Version: version, RetainedSize: 30, Slices: []*pb.Slice{written}},
 		}}})
 		if inode, _, _ := cache.GetInode(file, 2); (inode == nil) != (test.expected == nil) || !slices.Equal(inode.GetSlices(), test.expected) || inode.GetOmittedSliceCount() > 0 {

@@ -29,22 +29,22 @@ func (holder Holder) Compare(other Holder) int {
 type Session struct {
 	Holder Holder
 	Number uint64
-	// horizon is not before any horizon that the holder computes.
-	horizon clock.Instant
-	leases  map[uint64]grantedLease
+	// expiry is not before any expiry that the holder computes.
+	expiry clock.Instant
+	leases map[uint64]grantedLease
 	// recalls are unacknowledged. unsent is the part that TakeUnsent has not returned yet.
 	recalls map[uint64]pendingRecall
-	unsent  []*pb.LeaseStamp
+	unsent  []*pb.LeaseSerial
 }
 
 type grantedLease struct {
-	stamp     uint64
+	serial    uint64
 	ownerSite uint32
 }
 
 type pendingRecall struct {
 	grantedLease
-	// deadline is the horizon that the session had when the recall was made.
+	// deadline is the expiry that the session had when the recall was made.
 	deadline clock.Instant
 }
 
@@ -56,7 +56,7 @@ type Table struct {
 	parts      partIndex
 	withUnsent []*Session
 	lastNumber uint64
-	lastStamp  uint64
+	lastSerial uint64
 	leaseCount int
 	maxLeases  int
 }
@@ -75,10 +75,10 @@ func NewTable(term uint64, maxLeases int) *Table {
 // GetSession returns the session of holder, or nil.
 func (table *Table) GetSession(holder Holder) *Session { return table.sessions[holder] }
 
-// GetHorizon returns when the leases of holder end unless they are renewed, or 0 if it has no session.
-func (table *Table) GetHorizon(holder Holder) clock.Instant {
+// GetExpiry returns when the leases of holder end unless they are renewed, or 0 if it has no session.
+func (table *Table) GetExpiry(holder Holder) clock.Instant {
 	if session := table.sessions[holder]; session != nil {
-		return session.horizon
+		return session.expiry
 	}
 	return 0
 }
@@ -89,7 +89,7 @@ func (table *Table) OpenSession(holder Holder, now clock.Instant) *Session {
 	if session == nil {
 		table.lastNumber++
 		session = &Session{
-			Holder: holder, Number: table.lastNumber, horizon: now,
+			Holder: holder, Number: table.lastNumber, expiry: now,
 			leases: map[uint64]grantedLease{}, recalls: map[uint64]pendingRecall{},
 		}
 		table.sessions[holder] = session
@@ -117,7 +117,7 @@ func (table *Table) CloseSession(session *Session) []uint64 {
 func (table *Table) ListExpired(now clock.Instant) []*Session {
 	var expired []*Session
 	for _, session := range table.sessions {
-		if now > session.horizon.Add(sessionRetention) {
+		if now > session.expiry.Add(sessionRetention) {
 			expired = append(expired, session)
 		}
 	}
@@ -142,22 +142,22 @@ func (table *Table) unlinkHolder(id uint64, session *Session) {
 func (session *Session) HasRecalls() bool { return len(session.recalls) > 0 }
 
 // IsRecalled reports whether the session has an unacknowledged recall of id.
-func (session *Session) IsRecalled(id uint64) bool { return session.recalls[id].stamp != 0 }
+func (session *Session) IsRecalled(id uint64) bool { return session.recalls[id].serial != 0 }
 
-// GetStamp returns the stamp of the session's lease on id, or 0.
-func (session *Session) GetStamp(id uint64) uint64 { return session.leases[id].stamp }
+// GetSerial returns the serial of the session's lease on id, or 0.
+func (session *Session) GetSerial(id uint64) uint64 { return session.leases[id].serial }
 
-// Renew extends the session by Duration. No element of horizons may be longer.
-func (session *Session) Renew(now clock.Instant, sentAtNs int64, horizons []*pb.Horizon) *pb.Renewal {
-	session.horizon = now.Add(Duration + DriftMargin)
-	renewal := &pb.Renewal{SentAtNs: sentAtNs, Horizons: horizons}
+// Renew extends the session by Duration. No element of expiries may be longer.
+func (session *Session) Renew(now clock.Instant, sentAtNs int64, expiries []*pb.Expiry) *pb.Renewal {
+	session.expiry = now.Add(Duration + DriftMargin)
+	renewal := &pb.Renewal{SentAtNs: sentAtNs, Expiries: expiries}
 	for _, id := range slices.Sorted(maps.Keys(session.recalls)) {
-		renewal.Recalls = append(renewal.Recalls, &pb.LeaseStamp{Fragment: id, Stamp: session.recalls[id].stamp})
+		renewal.Recalls = append(renewal.Recalls, &pb.LeaseSerial{Fragment: id, Serial: session.recalls[id].serial})
 	}
 	return renewal
 }
 
-// Grant gives session a lease on id, which ownerSite owns, and returns its stamp.
+// Grant gives session a lease on id, which ownerSite owns, and returns its serial.
 func (table *Table) Grant(session *Session, id uint64, ownerSite uint32) uint64 {
 	if table.leaseCount >= table.maxLeases {
 		table.evictLeases()
@@ -169,9 +169,9 @@ func (table *Table) Grant(session *Session, id uint64, ownerSite uint32) uint64 
 		table.holders[id] = map[*Session]struct{}{}
 	}
 	table.holders[id][session] = struct{}{}
-	table.lastStamp++
-	session.leases[id] = grantedLease{table.lastStamp, ownerSite}
-	return table.lastStamp
+	table.lastSerial++
+	session.leases[id] = grantedLease{table.lastSerial, ownerSite}
+	return table.lastSerial
 }
 
 // evictLeases recalls half of the leases of the session that has the most, the oldest first. Those on
@@ -183,9 +183,9 @@ func (table *Table) evictLeases() {
 	type candidate struct{ id, rank uint64 }
 	candidates := make([]candidate, 0, len(session.leases))
 	for id, granted := range session.leases {
-		rank := granted.stamp
+		rank := granted.serial
 		if fragment.IsDirectory(id) {
-			rank += table.lastStamp
+			rank += table.lastSerial
 		}
 		candidates = append(candidates, candidate{id, rank})
 	}
@@ -201,8 +201,8 @@ func (table *Table) GetCounts() (sessionCount, leaseCount int) {
 }
 
 // HasKeptLease reports whether kept names the lease that session, which may be nil, has on id.
-func (session *Session) HasKeptLease(id uint64, kept []*pb.LeaseStamp) bool {
-	return session != nil && slices.ContainsFunc(kept, func(named *pb.LeaseStamp) bool {
-		return named.Fragment == id && named.Session == session.Number && named.Stamp != 0 && named.Stamp == session.GetStamp(id)
+func (session *Session) HasKeptLease(id uint64, kept []*pb.LeaseSerial) bool {
+	return session != nil && slices.ContainsFunc(kept, func(named *pb.LeaseSerial) bool {
+		return named.Fragment == id && named.Session == session.Number && named.Serial != 0 && named.Serial == session.GetSerial(id)
 	})
 }

@@ -15,14 +15,14 @@ type partIndex struct {
 	directories map[uint64]uint64
 }
 
-// GrantPart gives session a lease on the part key of directory, which ownerSite owns. It returns the stamp, or 0.
+// GrantPart gives session a lease on the part key of directory, which ownerSite owns. It returns the serial, or 0.
 // Recall of directory does not end that lease.
 func (table *Table) GrantPart(session *Session, directory, key uint64, ownerSite uint32) uint64 {
 	parts := &table.parts
 	if known, isKnown := parts.directories[key]; isKnown && known != directory || !isKnown && len(parts.keys[directory]) >= maxPartCount {
 		return 0
 	}
-	stamp := table.Grant(session, key, ownerSite)
+	serial := table.Grant(session, key, ownerSite)
 	if parts.keys == nil {
 		*parts = partIndex{map[uint64]map[uint64]struct{}{}, map[uint64]uint64{}}
 	}
@@ -30,7 +30,7 @@ func (table *Table) GrantPart(session *Session, directory, key uint64, ownerSite
 		parts.keys[directory] = map[uint64]struct{}{}
 	}
 	parts.keys[directory][key], parts.directories[key] = struct{}{}, directory
-	return stamp
+	return serial
 }
 
 // ListParts returns the sorted keys of the parts of directory that have a lease or an unacknowledged recall.

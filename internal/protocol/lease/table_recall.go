@@ -9,21 +9,21 @@ import (
 )
 
 func (table *Table) recallLease(session *Session, id uint64) {
-	table.lastStamp++
-	session.recalls[id] = pendingRecall{grantedLease{table.lastStamp, session.leases[id].ownerSite}, session.horizon}
+	table.lastSerial++
+	session.recalls[id] = pendingRecall{grantedLease{table.lastSerial, session.leases[id].ownerSite}, session.expiry}
 	delete(session.leases, id)
 	table.leaseCount--
 	if len(session.unsent) == 0 {
 		table.withUnsent = append(table.withUnsent, session)
 	}
-	session.unsent = append(session.unsent, &pb.LeaseStamp{Fragment: id, Stamp: table.lastStamp})
+	session.unsent = append(session.unsent, &pb.LeaseSerial{Fragment: id, Serial: table.lastSerial})
 }
 
 // Recall recalls the leases on id, except that of exempt, which may be nil. It returns their number.
 func (table *Table) Recall(id uint64, exempt *Session) int {
 	var sessions []*Session
 	for session := range table.holders[id] {
-		if session != exempt && session.GetStamp(id) != 0 {
+		if session != exempt && session.GetSerial(id) != 0 {
 			sessions = append(sessions, session)
 		}
 	}
@@ -36,7 +36,7 @@ func (table *Table) Recall(id uint64, exempt *Session) int {
 
 // RecallHolder recalls the lease of session on id, and reports whether it had one.
 func (table *Table) RecallHolder(session *Session, id uint64) bool {
-	isLeased := session.GetStamp(id) != 0
+	isLeased := session.GetSerial(id) != 0
 	if isLeased {
 		table.recallLease(session, id)
 	}
@@ -67,7 +67,7 @@ func (table *Table) Drop(session *Session, id uint64) {
 	for _, key := range table.ListParts(id) {
 		table.Drop(session, key)
 	}
-	if session.GetStamp(id) != 0 {
+	if session.GetSerial(id) != 0 {
 		delete(session.leases, id)
 		table.leaseCount--
 		table.unlinkHolder(id, session)
@@ -93,7 +93,7 @@ func (table *Table) Acknowledge(holder Holder, ack *pb.RecallAck) []uint64 {
 	var completed []uint64
 	for _, acknowledged := range ack.Recalls {
 		id := acknowledged.Fragment
-		if recall, isPending := session.recalls[id]; isPending && recall.stamp == acknowledged.Stamp {
+		if recall, isPending := session.recalls[id]; isPending && recall.serial == acknowledged.Serial {
 			delete(session.recalls, id)
 			table.unlinkHolder(id, session)
 			completed = append(completed, id)

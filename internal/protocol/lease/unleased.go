@@ -24,7 +24,7 @@ type UnleasedSet struct {
 // RecordGrant adds or removes the fragment of grant, which answered a read.
 func (set *UnleasedSet) RecordGrant(grant *pb.Grant, now clock.Instant) {
 	id := grant.Inode.Id
-	if grant.Stamp != 0 || grant.IsPinned || !fragment.IsDirectory(id) {
+	if grant.Serial != 0 || grant.IsPinned || !fragment.IsDirectory(id) {
 		delete(set.expiryTimes, id)
 		return
 	}

@@ -137,7 +137,7 @@ func (leader *Leader) serveDeliver(source uint32, deliver *pb.Deliver) *pb.Reply
 			leader.hints.Remove(id)
 		}
 		leader.status.InstalledCount += uint64(len(result.Fragments))
-		leader.startOnce(lockRequestedAnchors, leader.ensureRequestedAnchors)
+		leader.startOnce(lockRequestedPins, leader.ensureRequestedPins)
 		leader.startPinningArrivals(peer, result)
 		if int(deliver.MoveCount) > len(result.Fragments) {
 			leader.scheduler.Wait(&peer.pinned, leader.env.Now().Add(pinCheckTimeout))

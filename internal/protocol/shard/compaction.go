@@ -50,8 +50,8 @@ func (leader *Leader) queueCompaction(file uint64) *compactionRequest {
 	return request
 }
 
-// noticeContentChange queues the file in which the operations of a mutation may have left dead bytes.
-func (leader *Leader) noticeContentChange(operations []*pb.Operation, result *state.Result) {
+// recordContentChange queues the file in which the operations of a mutation may have left dead bytes.
+func (leader *Leader) recordContentChange(operations []*pb.Operation, result *state.Result) {
 	for _, operation := range operations {
 		attributes := operation.GetSetAttributes()
 		if len(operation.GetCommitWrite().GetChange().GetSlices()) > 0 || attributes.GetSize() > 0 {
@@ -61,8 +61,8 @@ func (leader *Leader) noticeContentChange(operations []*pb.Operation, result *st
 	}
 }
 
-// noticeAudit queues the file with the header inode, which may be nil, if it may need compaction.
-func (leader *Leader) noticeAudit(inode *pb.Inode) {
+// recordAudit queues the file with the header inode, which may be nil, if it may need compaction.
+func (leader *Leader) recordAudit(inode *pb.Inode) {
 	if inode != nil && !leader.compactionQueue.Contains(inode.Id) && (inode.OmittedSliceCount > 0 || len(leader.selectSlices(inode, compactionForSpace)) > 0) {
 		leader.queueCompaction(inode.Id)
 	}

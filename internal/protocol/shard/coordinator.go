@@ -22,8 +22,8 @@ type transactions struct {
 	lastTransaction uint64
 	// active has the transactions that a task of this leader is deciding or completing.
 	active map[transactionKey]bool
-	// doubts has the intents that are waited for or old, by stamp.
-	doubts map[uint64]*doubt
+	// inDoubtTransactions has the intents that are waited for or old, by serial.
+	inDoubtTransactions map[uint64]*inDoubtTransaction
 	// draining has the directories with a listing that new intents would starve.
 	draining counterMap
 }
@@ -35,7 +35,7 @@ func getTransactionKey(id *pb.TransactionID) transactionKey {
 }
 
 func newTransactions() transactions {
-	return transactions{active: map[transactionKey]bool{}, doubts: map[uint64]*doubt{}, draining: counterMap{}}
+	return transactions{active: map[transactionKey]bool{}, inDoubtTransactions: map[uint64]*inDoubtTransaction{}, draining: counterMap{}}
 }
 
 // participant is the part of a transaction that is on one fragment of another shard or site.
@@ -104,7 +104,7 @@ func (leader *Leader) coordinateTransaction(run *execution, command *pb.Execute,
 		if reply := part.reply; reply.Code == pb.Code_CODE_OK {
 			command.Created = cmp.Or(command.Created, reply.Created)
 			decision.Participants = append(decision.Participants,
-				&pb.Participant{Fragment: reply.Pointer.Fragment, Site: reply.Pointer.Site, Stamp: reply.Sequence})
+				&pb.Participant{Fragment: reply.Pointer.Fragment, Site: reply.Pointer.Site, Serial: reply.Sequence})
 		} else if failure == nil || failure.Code == pb.Code_CODE_BUSY {
 			failure = reply
 		}
@@ -153,7 +153,7 @@ func (leader *Leader) resolveParticipants(decision *pb.Decision, isCommitted boo
 		part := decision.Participants[index]
 		resolve := &pb.Resolve{Transaction: decision.Transaction, Fragment: part.Fragment}
 		if isCommitted {
-			resolve.Stamp = part.Stamp
+			resolve.Serial = part.Serial
 		}
 		address := &pb.Address{Site: part.Site, Shard: fragment.GetShard(part.Fragment)}
 		if leader.callShard(address, &pb.Message{Body: &pb.Message_Resolve{Resolve: resolve}}).Code != pb.Code_CODE_OK && !leader.isRemoved(part.Site) {
@@ -185,7 +185,7 @@ func (leader *Leader) recoverTransactions() {
 	scanBatches(leader.view.ListIntentFragments, func(ids []uint64) {
 		for _, id := range ids {
 			for _, intent := range leader.view.GetIntents(id) {
-				leader.getDoubt(id, intent)
+				leader.getInDoubtTransaction(id, intent)
 			}
 		}
 	})
@@ -209,8 +209,8 @@ func (leader *Leader) serveQueryDecision(site uint32, query *pb.QueryDecision) *
 		return makeCode(pb.Code_CODE_BUSY)
 	}
 	for _, part := range decision.GetParticipants() {
-		if part.Fragment == query.Fragment && part.Site == site { // Stamps of different sites can be equal.
-			return &pb.Reply{Sequence: part.Stamp}
+		if part.Fragment == query.Fragment && part.Site == site { // Serials of different sites can be equal.
+			return &pb.Reply{Sequence: part.Serial}
 		}
 	}
 	return new(pb.Reply)

@@ -66,14 +66,14 @@ func (leader *Leader) serveCountPending(holder uint64) *pb.Reply {
 
 // isPinOfCopy reports whether directory is a sealed root whose pin is valid or being renewed. That succeeds while it has a name.
 func (leader *Leader) isPinOfCopy(directory uint64) bool {
-	return fragment.IsSealed(directory) && (leader.view.GetPin(directory).GetInode() != nil || leader.view.GetAnchorRequestIndex(directory) != 0)
+	return fragment.IsSealed(directory) && (leader.view.GetPin(directory).GetInode() != nil || leader.view.GetPinRequestIndex(directory) != 0)
 }
 
 func (leader *Leader) serveEnsureCopy(root uint64) *pb.Reply {
 	if !leader.isValidID(root) {
 		return makeErrno(syscall.EINVAL)
 	}
-	failure, sum := leader.ensureAnchor(root), new(pb.TreeReply)
+	failure, sum := leader.ensurePathPinned(root), new(pb.TreeReply)
 	count := makeTreeMessage(0, &pb.TreeRequest{Kind: &pb.TreeRequest_CountPending{CountPending: root}})
 	leader.scheduler.RunAll(int(leader.config.ShardCount), func(shard int) {
 		reply := leader.callShard(&pb.Address{Site: leader.config.Site, Shard: uint32(shard)}, count)

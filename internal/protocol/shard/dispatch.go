@@ -110,8 +110,8 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 		return leader.servePullMoves(body.PullMoves)
 	case *pb.Message_RevokePin:
 		return leader.serveRevokePin(body.RevokePin)
-	case *pb.Message_EnsureAnchor:
-		return leader.serveEnsureAnchor(body.EnsureAnchor)
+	case *pb.Message_EnsurePathPinned:
+		return leader.serveEnsurePathPinned(body.EnsurePathPinned)
 	case *pb.Message_FindChildren:
 		return leader.serveFindChildren(body.FindChildren)
 	case *pb.Message_FindReferences:

@@ -11,7 +11,7 @@
 //     granted, and its leases are recalled. It stays frozen until the command is applied.
 //   - Until the holders of earlier terms have discarded their leases or expired, the leader changes
 //     nothing that a lease covers and acknowledges no recall.
-//   - A peer's session is renewed only after a ChangeRoster of this term that no suspension has followed.
+//   - A peer's session is renewed only after a ChangeHolderRegistry of this term that no suspension has followed.
 //   - Reads never wait for a mutation: on a frozen fragment they are answered without a lease.
 //   - Every wait depends on a named peer, and ends with CODE_UNREACHABLE when that peer has not
 //     completed a round trip for fragment.RefusalTimeout, or its site for fragment.CutTimeout.

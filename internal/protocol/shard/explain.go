@@ -41,9 +41,9 @@ func (leader *Leader) explainPlacement(inode *pb.Inode) string {
 	case state.IsOrphan(inode):
 		return "staying: it has no name"
 	case getLender(inode) != 0:
-		return "on loan: it returns to " + leader.formatSites(getLender(inode)) + " after the changes here" + leader.explainObstacles(inode)
+		return "on loan: it returns to " + leader.formatSites(getLender(inode)) + " after the changes here" + leader.explainConflicts(inode)
 	}
-	return "staying: " + leader.explainDemand(inode) + leader.explainObstacles(inode) + leader.explainMoveFailure(inode.Id)
+	return "staying: " + leader.explainDemand(inode) + leader.explainConflicts(inode) + leader.explainMoveFailure(inode.Id)
 }
 
 func (leader *Leader) explainDemand(inode *pb.Inode) string {
@@ -67,8 +67,8 @@ func (leader *Leader) explainDemand(inode *pb.Inode) string {
 	return explanation
 }
 
-// explainObstacles names what state.IsMovable checks.
-func (leader *Leader) explainObstacles(inode *pb.Inode) (explanation string) {
+// explainConflicts names what state.IsMovable checks.
+func (leader *Leader) explainConflicts(inode *pb.Inode) (explanation string) {
 	if writer := inode.Writer; writer != nil {
 		explanation += "; open for writing at " + leader.formatSites(writer.Site)
 	}

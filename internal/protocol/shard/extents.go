@@ -166,7 +166,7 @@ func (leader *Leader) serveAudit(request *pb.Message) *pb.Reply {
 	for index, claim := range audit.Claims {
 		if inodes[claim.File] == nil {
 			inodes[claim.File] = leader.view.GetHeader(claim.File)
-			leader.noticeAudit(inodes[claim.File])
+			leader.recordAudit(inodes[claim.File])
 		}
 		reply.Verdicts[index] = leader.decideVerdict(inodes[claim.File], claim, audit.Site)
 	}

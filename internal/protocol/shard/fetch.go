@@ -115,7 +115,7 @@ func (leader *Leader) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Re
 		leader.acceptReply(site, reply)
 		leader.unleased.RecordGrant(reply.Grants[0], leader.env.Now())
 		if grant := reply.Grants[0]; leader.cache.Complete(grant, read) {
-			grant.Stamp, grant.PathStamp, grant.NameStamp = 0, 0, 0
+			grant.Serial, grant.PathSerial, grant.NameSerial = 0, 0, 0
 			return &pb.Reply{Grants: []*pb.Grant{grant}}
 		}
 		read = read.CloneVT()

@@ -223,7 +223,7 @@ func (leader *Leader) proposeFreeze(caller *pb.Credentials, freeze *pb.FreezeTre
 			defer leader.draining.markFragment(target.Fragment)()
 		}
 		leader.scheduler.RunAll(len(freeze.Targets), func(index int) {
-			if refusal := leader.clearFreezeObstacles(freeze.Targets[index].Fragment, freeze.Draft); refusal != nil {
+			if refusal := leader.waitForFreezeConflicts(freeze.Targets[index].Fragment, freeze.Draft); refusal != nil {
 				reply = refusal
 			}
 		})
@@ -235,8 +235,8 @@ func (leader *Leader) proposeFreeze(caller *pb.Credentials, freeze *pb.FreezeTre
 	return reply
 }
 
-// clearFreezeObstacles does not wait for another draft, which may be waiting for this one.
-func (leader *Leader) clearFreezeObstacles(id, draft uint64) (reply *pb.Reply) {
+// waitForFreezeConflicts does not wait for another draft, which may be waiting for this one.
+func (leader *Leader) waitForFreezeConflicts(id, draft uint64) (reply *pb.Reply) {
 	for _, intent := range leader.view.GetIntents(id) {
 		if failure := leader.waitForIntent(id, intent); failure != nil {
 			return failure

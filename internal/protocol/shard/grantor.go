@@ -31,14 +31,14 @@ const (
 // grantor is the state of the leases that this leader grants, as owner or as proxy.
 type grantor struct {
 	table *lease.Table
-	// roster mirrors the replicated roster. A holder is added before its first lease.
-	roster map[lease.Holder]bool
+	// holder registry mirrors the replicated holder registry. A holder is added before its first lease.
+	holderRegistry map[lease.Holder]bool
 	// renewalStates is indexed by the site of a peer.
 	renewalStates [fragment.MaxSite + 1]renewalState
-	// unreset has the holders that may still use leases of an earlier term, with the end of those leases.
-	unreset   map[lease.Holder]clock.Instant
-	recovered task.Signal
-	// mountsRecovered is notified when the last mount leaves unreset.
+	// unrecoveredHolders has the holders that may still use leases of an earlier term, with the end of those leases.
+	unrecoveredHolders map[lease.Holder]clock.Instant
+	recovered          task.Signal
+	// mountsRecovered is notified when the last mount leaves unrecoveredHolders.
 	mountsRecovered task.Signal
 	// frozen has the fragments on which no lease is granted.
 	frozen     counterMap
@@ -56,7 +56,7 @@ type contention struct {
 
 func newGrantor(term uint64) grantor {
 	return grantor{
-		table: lease.NewTable(term, maxLeaseCount), roster: map[lease.Holder]bool{}, unreset: map[lease.Holder]clock.Instant{},
+		table: lease.NewTable(term, maxLeaseCount), holderRegistry: map[lease.Holder]bool{}, unrecoveredHolders: map[lease.Holder]clock.Instant{},
 		frozen: counterMap{}, leaseDemands: counterMap{}, contention: newLRU[uint64, *contention](maxRecentCount),
 	}
 }
@@ -71,11 +71,11 @@ func (leader *Leader) getHolderAddress(holder lease.Holder) *pb.Address {
 
 // recoverLeases ends the leases of earlier terms, by a reset or by their expiry.
 func (leader *Leader) recoverLeases() {
-	for len(leader.unreset) > 0 {
+	for len(leader.unrecoveredHolders) > 0 {
 		now := leader.env.Now()
-		deadline := now.Add(max(resetInterval, time.Duration(len(leader.unreset))*resetSpacing))
-		for _, holder := range slices.SortedFunc(maps.Keys(leader.unreset), lease.Holder.Compare) {
-			if end := leader.unreset[holder]; end <= now {
+		deadline := now.Add(max(resetInterval, time.Duration(len(leader.unrecoveredHolders))*resetSpacing))
+		for _, holder := range slices.SortedFunc(maps.Keys(leader.unrecoveredHolders), lease.Holder.Compare) {
+			if end := leader.unrecoveredHolders[holder]; end <= now {
 				leader.markReset(holder)
 			} else {
 				deadline = min(deadline, end)
@@ -83,32 +83,32 @@ func (leader *Leader) recoverLeases() {
 				leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: reset}})
 			}
 		}
-		if len(leader.unreset) > 0 {
+		if len(leader.unrecoveredHolders) > 0 {
 			leader.scheduler.Wait(&leader.recovered, deadline)
 		}
 	}
 
-	leader.scheduler.Sleep(lease.Duration) // Most holders return, and then need no roster change.
-	for _, holder := range slices.SortedFunc(maps.Keys(leader.roster), lease.Holder.Compare) {
-		leader.startRosterRemoval(holder)
+	leader.scheduler.Sleep(lease.Duration) // Most holders return, and then need no holder registry change.
+	for _, holder := range slices.SortedFunc(maps.Keys(leader.holderRegistry), lease.Holder.Compare) {
+		leader.startHolderRegistryRemoval(holder)
 	}
 }
 
 func (leader *Leader) waitForRecovery() {
-	for len(leader.unreset) > 0 {
+	for len(leader.unrecoveredHolders) > 0 {
 		leader.scheduler.Wait(&leader.recovered, task.Never)
 	}
 }
 
 // waitForMountRecovery returns when the mounts' leases of earlier terms have ended.
 func (leader *Leader) waitForMountRecovery() {
-	for leader.hasUnresetMount() {
+	for leader.hasUnrecoveredMount() {
 		leader.scheduler.Wait(&leader.mountsRecovered, task.Never)
 	}
 }
 
-func (leader *Leader) hasUnresetMount() bool {
-	for holder := range leader.unreset {
+func (leader *Leader) hasUnrecoveredMount() bool {
+	for holder := range leader.unrecoveredHolders {
 		if holder.Mount != 0 {
 			return true
 		}
@@ -117,37 +117,37 @@ func (leader *Leader) hasUnresetMount() bool {
 }
 
 func (leader *Leader) markReset(holder lease.Holder) {
-	if leader.unreset[holder] == 0 {
+	if leader.unrecoveredHolders[holder] == 0 {
 		return
 	}
-	if delete(leader.unreset, holder); len(leader.unreset) == 0 {
+	if delete(leader.unrecoveredHolders, holder); len(leader.unrecoveredHolders) == 0 {
 		leader.recovered.Notify()
 	}
-	if !leader.hasUnresetMount() {
+	if !leader.hasUnrecoveredMount() {
 		leader.mountsRecovered.Notify()
 	}
 }
 
-func (leader *Leader) changeRoster(holder lease.Holder, remove bool) {
-	change := &pb.ChangeRoster{Site: holder.Site, Mount: holder.Mount, Remove: remove, ChangesRegistration: holder.Mount != 0 && !remove}
-	leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeRoster{ChangeRoster: change}})
+func (leader *Leader) changeHolderRegistry(holder lease.Holder, remove bool) {
+	change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: remove, ChangesRegistration: holder.Mount != 0 && !remove}
+	leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
 }
 
-func getRosterLock(holder lease.Holder) lockKey {
-	return lockKey{lockRoster, uint64(holder.Site), holder.Mount}
+func getHolderRegistryLock(holder lease.Holder) lockKey {
+	return lockKey{lockHolderRegistry, uint64(holder.Site), holder.Mount}
 }
 
-// enrollHolder adds holder to the roster, so that getSession succeeds, and resumes the renewals of a peer.
+// enrollHolder adds holder to the holder registry, so that getSession succeeds, and resumes the renewals of a peer.
 func (leader *Leader) enrollHolder(holder lease.Holder) {
 	if leader.isEnrolled(holder) {
 		return
 	}
-	defer leader.acquireLock(getRosterLock(holder))()
+	defer leader.acquireLock(getHolderRegistryLock(holder))()
 	if !leader.isEnrolled(holder) {
-		if leader.changeRoster(holder, false); holder.Mount == 0 {
+		if leader.changeHolderRegistry(holder, false); holder.Mount == 0 {
 			leader.renewalStates[holder.Site] = renewalActive
 		}
-		leader.roster[holder] = true
+		leader.holderRegistry[holder] = true
 		leader.getSession(holder)
 		leader.waitForLeaderLease()
 	}
@@ -162,11 +162,11 @@ func (leader *Leader) enrollReader(holder lease.Holder) {
 	}
 }
 
-func (leader *Leader) startRosterRemoval(holder lease.Holder) {
-	leader.startExclusive(getRosterLock(holder), func() {
-		if leader.roster[holder] && leader.table.GetSession(holder) == nil && leader.unreset[holder] == 0 {
-			delete(leader.roster, holder)
-			leader.changeRoster(holder, true)
+func (leader *Leader) startHolderRegistryRemoval(holder lease.Holder) {
+	leader.startExclusive(getHolderRegistryLock(holder), func() {
+		if leader.holderRegistry[holder] && leader.table.GetSession(holder) == nil && leader.unrecoveredHolders[holder] == 0 {
+			delete(leader.holderRegistry, holder)
+			leader.changeHolderRegistry(holder, true)
 			if holder.Mount != 0 {
 				leader.watchExpiredMount(holder)
 			}
@@ -174,9 +174,9 @@ func (leader *Leader) startRosterRemoval(holder lease.Holder) {
 	})
 }
 
-// getSession returns the session of holder, or nil if holder is not in the roster.
+// getSession returns the session of holder, or nil if holder is not in the holder registry.
 func (leader *Leader) getSession(holder lease.Holder) *lease.Session {
-	if !leader.roster[holder] {
+	if !leader.holderRegistry[holder] {
 		return nil
 	}
 	return leader.table.OpenSession(holder, leader.env.Now())
@@ -186,7 +186,7 @@ func (leader *Leader) closeSession(session *lease.Session) {
 	for _, id := range leader.table.CloseSession(session) {
 		leader.changed.Notify(id)
 	}
-	leader.startRosterRemoval(session.Holder)
+	leader.startHolderRegistryRemoval(session.Holder)
 }
 
 func (leader *Leader) expireSessions() {
@@ -202,9 +202,9 @@ func (leader *Leader) serveHeartbeat(request *pb.Message, heartbeat *pb.Heartbea
 	holder := getHolder(request.From)
 	leader.receiveUsage(holder, heartbeat.GetUsage())
 	if peer := leader.getPeer(holder.Site); peer != nil {
-		leader.noticePeer(peer)
-		// A pushed lease is usable only if the peer's session already has a horizon.
-		if !leader.isEnrolled(holder) && !leader.isLocked(getRosterLock(holder)) {
+		leader.recordPeer(peer)
+		// A pushed lease is usable only if the peer's session already has an expiry.
+		if !leader.isEnrolled(holder) && !leader.isLocked(getHolderRegistryLock(holder)) {
 			leader.scheduler.Go(func() {
 				leader.enrollHolder(holder)
 				leader.waitForLeaderLease()
@@ -221,7 +221,7 @@ func (leader *Leader) serveHeartbeat(request *pb.Message, heartbeat *pb.Heartbea
 		}
 	}
 	if heartbeat.GetClose() && holder.Mount != 0 {
-		leader.startRosterRemoval(holder)
+		leader.startHolderRegistryRemoval(holder)
 		leader.scheduler.Go(func() { leader.unregisterMount(holder) })
 	}
 	leader.answerHeartbeat(request)
@@ -249,16 +249,16 @@ func (leader *Leader) renewSession(session *lease.Session, request *pb.Message) 
 		return nil
 	}
 	now := leader.env.Now()
-	horizons := []*pb.Horizon{{OwnerSite: leader.config.Site, DurationNs: int64(lease.Duration)}}
+	expiries := []*pb.Expiry{{OwnerSite: leader.config.Site, DurationNs: int64(lease.Duration)}}
 	for _, peer := range leader.peers {
-		if remaining := leader.cache.GetHorizon(peer.site, peer.site).Sub(now) - lease.DriftMargin; remaining > 0 && session.Holder.Mount != 0 {
-			horizons = append(horizons, &pb.Horizon{OwnerSite: peer.site, DurationNs: int64(min(remaining, lease.Duration))})
+		if remaining := leader.cache.GetExpiry(peer.site, peer.site).Sub(now) - lease.DriftMargin; remaining > 0 && session.Holder.Mount != 0 {
+			expiries = append(expiries, &pb.Expiry{OwnerSite: peer.site, DurationNs: int64(min(remaining, lease.Duration))})
 		}
 	}
-	return session.Renew(now, request.SentAtNs, horizons)
+	return session.Renew(now, request.SentAtNs, expiries)
 }
 
-// attachSession completes a reply whose grants have stamps of session, which may be nil. The renewal
+// attachSession completes a reply whose grants have serials of session, which may be nil. The renewal
 // is left to the next heartbeat if it would have to repeat recalls.
 func (leader *Leader) attachSession(reply *pb.Reply, session *lease.Session, request *pb.Message) *pb.Reply {
 	if session != nil {
@@ -376,7 +376,7 @@ func (leader *Leader) getKeptSession(request *pb.Message, id uint64) *lease.Sess
 }
 
 // findKeepingSession returns the session of holder if kept names its lease on id.
-func (leader *Leader) findKeepingSession(holder lease.Holder, id uint64, kept []*pb.LeaseStamp) *lease.Session {
+func (leader *Leader) findKeepingSession(holder lease.Holder, id uint64, kept []*pb.LeaseSerial) *lease.Session {
 	if session := leader.table.GetSession(holder); session.HasKeptLease(id, kept) {
 		return session
 	}

@@ -46,7 +46,7 @@ func (leader *Leader) addListedFiles(reply *pb.Reply, session *lease.Session, en
 		}
 		load := &pb.Load{MaxContent: maxContent}
 		for _, entry := range batch {
-			if entry.Child != 0 && !fragment.IsDirectory(entry.Child) && session.GetStamp(entry.Child) == 0 {
+			if entry.Child != 0 && !fragment.IsDirectory(entry.Child) && session.GetSerial(entry.Child) == 0 {
 				load.Fragments = append(load.Fragments, entry.Child)
 			}
 		}
@@ -65,10 +65,10 @@ func (leader *Leader) buildGrants(load *pb.Load, session *lease.Session, budget 
 			continue
 		}
 		inode := grant.Inode
-		if leader.stampGrant(grant, session, session.Holder.Mount); grant.Stamp == 0 {
+		if leader.leaseGrant(grant, session, session.Holder.Mount); grant.Serial == 0 {
 			continue
 		}
-		leader.noticeRead(inode, session.Holder.Mount)
+		leader.recordRead(inode, session.Holder.Mount)
 		grants = append(grants, grant)
 		*budget -= grant.SizeVT()
 		isKnown := len(load.KnownDataVersions) > 0 && load.KnownDataVersions[index] == inode.DataVersion
@@ -80,8 +80,8 @@ func (leader *Leader) buildGrants(load *pb.Load, session *lease.Session, budget 
 		case fragment.IsDirectory(inode.Id) && isOwned:
 			grant.Entries, grant.HasAllEntries = leader.view.ListEntries(inode.Id), true
 		case fragment.IsDirectory(inode.Id):
-			entries, horizon := leader.cache.ListEntries(inode.Id, leader.env.Now())
-			grant.Entries, grant.HasAllEntries = entries, horizon != 0
+			entries, expiry := leader.cache.ListEntries(inode.Id, leader.env.Now())
+			grant.Entries, grant.HasAllEntries = entries, expiry != 0
 		case inode.InlineLength == 0:
 			grant.InlineContent = []byte{}
 		case isOwned:
@@ -103,7 +103,7 @@ func (leader *Leader) loadInodes(ids []uint64, holder lease.Holder) []*pb.Grant 
 	var uncachedIndices []int
 	var uncached []uint64
 	for index, id := range ids {
-		if inode, ownerSite, horizon := leader.cache.GetInode(id, now); horizon != 0 && holder.Mount != 0 {
+		if inode, ownerSite, expiry := leader.cache.GetInode(id, now); expiry != 0 && holder.Mount != 0 {
 			grants[index] = &pb.Grant{Inode: inode, OwnerSite: ownerSite}
 		} else if leader.isValidID(id) {
 			uncachedIndices, uncached = append(uncachedIndices, index), append(uncached, id)

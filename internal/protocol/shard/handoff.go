@@ -231,7 +231,7 @@ func (leader *Leader) serveMove(request *pb.Message) *pb.Reply {
 	}
 	var failure *pb.Reply
 	if peer == nil {
-		failure = leader.settleArrivals(command, candidates, parents)
+		failure = leader.waitForInstalledFragments(command, candidates, parents)
 	} else if failure = leader.checkSpace(peer.site, byteCount); failure != nil {
 		return failure
 	} else if moves := leader.startMoves(peer, candidates); command.Wait {
@@ -246,9 +246,9 @@ func (leader *Leader) serveMove(request *pb.Message) *pb.Reply {
 	return reply
 }
 
-// settleArrivals completes a move at its destination: it ends the loans and, with wait, returns when all
+// waitForInstalledFragments completes a move at its destination: it ends the loans and, with wait, returns when all
 // extents are here and all paths pinned.
-func (leader *Leader) settleArrivals(command *pb.Move, owned []*pb.ReleaseCandidate, parents []uint64) (failure *pb.Reply) {
+func (leader *Leader) waitForInstalledFragments(command *pb.Move, owned []*pb.ReleaseCandidate, parents []uint64) (failure *pb.Reply) {
 	if !command.Wait {
 		leader.scheduler.Go(func() { leader.keepLoans(owned) })
 		return nil
@@ -262,6 +262,6 @@ func (leader *Leader) settleArrivals(command *pb.Move, owned []*pb.ReleaseCandid
 		}
 	}
 	slices.Sort(parents)
-	_, failure = leader.ensureAnchors(slices.Compact(parents))
+	_, failure = leader.ensurePathsPinned(slices.Compact(parents))
 	return failure
 }

@@ -142,7 +142,7 @@ type Leader struct {
 	grantor
 	proxy
 	transactions
-	anchors
+	pathPins
 	removals
 	sealing
 	demand  *placement.Tracker
@@ -177,15 +177,15 @@ func NewLeader(config Config, env Environment) *Leader {
 		changed: task.SignalMap[uint64]{}, locks: lockSet{},
 		requests: map[requestKey]*pb.Message{}, calls: map[uint64]*call{}, lastCallID: getPushID(config.Term),
 		hints:   newLRU[uint64, *hint](maxHintCount),
-		grantor: newGrantor(config.Term), proxy: newProxy(config.CacheBudget.MaxBytes), transactions: newTransactions(), anchors: newAnchors(),
+		grantor: newGrantor(config.Term), proxy: newProxy(config.CacheBudget.MaxBytes), transactions: newTransactions(), pathPins: newPathPins(),
 		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(), sealing: newSealing(),
 		moves: map[uint64]*move{}, stagingCounts: extentCounts{}, watches: map[watchKey]bool{},
 		moveFailures: newLRU[uint64, moveFailure](maxRecentCount), compactionQueue: newLRU[uint64, *compactionRequest](maxHintCount),
 		mutators: newLRU[uint64, mutatorRecord](maxRecentCount), lockTickets: newLRU[uint64, []*lockTicket](maxRecentCount),
 	}
-	leader.view.ScanRoster(func(site uint32, mount uint64) {
+	leader.view.ScanHolderRegistry(func(site uint32, mount uint64) {
 		holder := lease.Holder{Site: site, Mount: mount}
-		leader.roster[holder], leader.unreset[holder] = true, leader.getEarlierLeaseEnd(holder)
+		leader.holderRegistry[holder], leader.unrecoveredHolders[holder] = true, leader.getEarlierLeaseEnd(holder)
 	})
 	leader.loadRemovals()
 	leader.SetSites(config.Sites)
@@ -213,7 +213,7 @@ func (leader *Leader) runMaintenance() {
 		leader.expireSessions()
 		leader.enforceCacheBudget()
 		leader.startOnce(lockRecoverTransactions, leader.recoverTransactions)
-		leader.startOnce(lockRequestedAnchors, leader.ensureRequestedAnchors)
+		leader.startOnce(lockRequestedPins, leader.ensureRequestedPins)
 		leader.startOnce(lockCollectPins, leader.collectPins)
 		leader.startOnce(lockCollectOrphans, leader.collectOrphans)
 		leader.startOnce(lockGatherExtents, leader.gatherExtents)

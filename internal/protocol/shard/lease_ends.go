@@ -21,7 +21,7 @@ type LeaseEnds [fragment.MaxSite + 1]clock.Instant
 
 // RecordResult must get the result of each applied command, with the time after its commit.
 func (ends *LeaseEnds) RecordResult(result *state.Result, now clock.Instant) {
-	if change := result.RosterChange; change != nil && change.Mount == 0 {
+	if change := result.HolderRegistryChange; change != nil && change.Mount == 0 {
 		if ends[change.Site] = 0; change.RemainingLeaseNs != nil {
 			ends[change.Site] = now.Add(time.Duration(change.GetRemainingLeaseNs()))
 		}
@@ -48,9 +48,9 @@ func (leader *Leader) isRenewable(holder lease.Holder) bool {
 	return holder.Mount != 0 || holder.Site == leader.config.Site || leader.renewalStates[holder.Site] == renewalActive
 }
 
-// isEnrolled is false if holder is not in the roster, or is a peer whose renewals should resume.
+// isEnrolled is false if holder is not in the holder registry, or is a peer whose renewals should resume.
 func (leader *Leader) isEnrolled(holder lease.Holder) bool {
-	return leader.roster[holder] && (leader.isRenewable(holder) || leader.getCutSilence(holder.Site) >= suspensionTimeout)
+	return leader.holderRegistry[holder] && (leader.isRenewable(holder) || leader.getCutSilence(holder.Site) >= suspensionTimeout)
 }
 
 // watchSilentPeers suspends the renewals of each peer that reaches suspensionTimeout.
@@ -70,15 +70,15 @@ func (leader *Leader) watchSilentPeers() {
 
 // startSuspension stops the renewals of the peer holder, and logs when its leases end.
 func (leader *Leader) startSuspension(holder lease.Holder) {
-	if !leader.roster[holder] || leader.renewalStates[holder.Site] == renewalSuspended {
+	if !leader.holderRegistry[holder] || leader.renewalStates[holder.Site] == renewalSuspended {
 		return
 	}
-	leader.startExclusive(getRosterLock(holder), func() {
+	leader.startExclusive(getHolderRegistryLock(holder), func() {
 		leader.renewalStates[holder.Site] = renewalSuspended
 		now := leader.env.Now()
-		remaining := max(leader.table.GetHorizon(holder), leader.unreset[holder], now).Sub(now)
-		change := &pb.ChangeRoster{Site: holder.Site, RemainingLeaseNs: new(int64(remaining))}
-		leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeRoster{ChangeRoster: change}})
+		remaining := max(leader.table.GetExpiry(holder), leader.unrecoveredHolders[holder], now).Sub(now)
+		change := &pb.ChangeHolderRegistry{Site: holder.Site, RemainingLeaseNs: new(int64(remaining))}
+		leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
 	})
 }
 

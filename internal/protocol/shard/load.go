@@ -125,8 +125,8 @@ func (leader *Leader) runRemoteLoad(running *remoteLoad, site uint32, class pb.C
 
 // isLoaded reports whether the site has a lease on id, with the entries or the content that load asks for.
 func (leader *Leader) isLoaded(id uint64, load *pb.Load) bool {
-	inode, _, horizon := leader.cache.GetInode(id, leader.env.Now())
-	return horizon != 0 && (!includesData(load, inode) || getDataLength(inode) == 0 || leader.cache.GetKnownDataVersion(id) == inode.DataVersion)
+	inode, _, expiry := leader.cache.GetInode(id, leader.env.Now())
+	return expiry != 0 && (!includesData(load, inode) || getDataLength(inode) == 0 || leader.cache.GetKnownDataVersion(id) == inode.DataVersion)
 }
 
 // getDataLength returns about the size of the entries or the inline content of inode.

@@ -272,7 +272,7 @@ func (leader *Leader) serveInspect(request *pb.Message) *pb.Reply {
 		}
 	}
 	if operation := request.GetInspect().GetTestedOperation(); operation != nil {
-		return replyOrSuccess(leader.checkObstacleSites(request.Fragment, operation))
+		return replyOrSuccess(leader.checkConflictSites(request.Fragment, operation))
 	}
 	reply := new(pb.Reply)
 	if request.GetInspect().GetExplainPlacement() {

@@ -7,7 +7,7 @@ type lockKind uint8
 const (
 	// Background activities, of which one instance runs at a time.
 	lockRecoverTransactions lockKind = iota
-	lockRequestedAnchors
+	lockRequestedPins
 	lockCollectPins
 	lockDropRevocations
 	lockProbeSuspects
@@ -20,24 +20,24 @@ const (
 	lockCopyPending
 	lockCompleteCopies
 	// Locks on one subject.
-	lockMutation     // mount, sequence
-	lockRefusalCheck // mount, request
-	lockAcquire      // fragment
-	lockLeaseDemand  // file
-	lockTargetName   // directory, hash of the name
-	lockCompactFile  // file
-	lockGatherFile   // file
-	lockThaw         // draft
-	lockWatchDraft   // draft
-	lockPin          // directory
-	lockPinLeases    // directory
-	lockDelayedPush  // directory, site
-	lockRoster       // site, mount
-	lockWatchMount   // mount
-	lockPurgeOrphans // their creator, or 0
-	lockPullMoves    // site
-	lockWorkingSet   // directory, hash of the name
-	lockChannel      // site
+	lockMutation       // mount, sequence
+	lockRefusalCheck   // mount, request
+	lockAcquire        // fragment
+	lockLeaseDemand    // file
+	lockTargetName     // directory, hash of the name
+	lockCompactFile    // file
+	lockGatherFile     // file
+	lockThaw           // draft
+	lockWatchDraft     // draft
+	lockPin            // directory
+	lockPinLeases      // directory
+	lockDelayedPush    // directory, site
+	lockHolderRegistry // site, mount
+	lockWatchMount     // mount
+	lockPurgeOrphans   // their creator, or 0
+	lockPullMoves      // site
+	lockWorkingSet     // directory, hash of the name
+	lockChannel        // site
 )
 
 type lockKey struct {

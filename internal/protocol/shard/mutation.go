@@ -27,8 +27,8 @@ type execution struct {
 	getExempt  func(id uint64) *lease.Session
 	receivedAt clock.Instant
 	// keptElsewhere is Mutation.kept_elsewhere.
-	keptElsewhere []*pb.LeaseStamp
-	// changedPathSites is the bit set of the sites that must anchor their paths again after the operations.
+	keptElsewhere []*pb.LeaseSerial
+	// changedPathSites is the bit set of the sites that must pin their paths again after the operations.
 	changedPathSites uint32
 	// isAtomic makes operations without an origin one transaction.
 	isAtomic bool
@@ -91,7 +91,7 @@ func (leader *Leader) serveOwnedMutation(request *pb.Message) *pb.Reply {
 	} else if lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
 		leader.removeLockTickets(request.Fragment, lock)
 	}
-	leader.noticeContentChange(run.operations, result)
+	leader.recordContentChange(run.operations, result)
 	leader.followWrite(request.Fragment, mutation, result)
 	leader.waitForPinRenewals(run, result)
 	leader.waitForLeaderLease()
@@ -113,7 +113,7 @@ func (leader *Leader) planCurrentOperations(id uint64, mutation *pb.Mutation) ([
 	rename.Target = current
 	operations, errno := planRename(rename)
 	for _, operation := range operations {
-		operation.IsUnforeseen = operation.Fragment == current.Child
+		operation.IsImplicit = operation.Fragment == current.Child
 	}
 	return operations, errno
 }
@@ -130,8 +130,8 @@ func (leader *Leader) executeMutation(run *execution, mutation *pb.Mutation) (*s
 		return leader.recordFailure(run, makeErrno(syscall.EAGAIN))
 	}
 	if mutation.GetUpdate().GetAcquireWrite() != nil {
-		finishCrossing := leader.waitForTenure(run)
-		failure := leader.waitForTurnToWrite(run)
+		finishCrossing := leader.waitForTimeSlice(run)
+		failure := leader.waitForWriteLease(run)
 		if finishCrossing(); failure != nil {
 			return nil, failure
 		}
@@ -176,13 +176,13 @@ func (leader *Leader) executeOwn(operations ...*pb.Operation) (*state.Result, *p
 
 func (leader *Leader) attemptExecution(run *execution) (*state.Result, *pb.Reply) {
 	local, participants := leader.partitionOperations(run)
-	if failure := leader.clearObstacles(local, run.origin, true); failure.GetCode() == pb.Code_CODE_ERRNO {
+	if failure := leader.waitForConflicts(local, run.origin, true); failure.GetCode() == pb.Code_CODE_ERRNO {
 		return leader.recordFailure(run, failure)
 	} else if failure != nil {
 		return nil, failure
 	}
 	leased := listLeasedFragments(local)
-	leader.recallGuesses(leased, run.origin)
+	leader.recallSpeculativeLeases(leased, run.origin)
 	frozen := leader.freezeOperations(local, run.getExempt)
 	defer frozen.thawFragments()
 	unmark, failure := leader.revokePins(local)
@@ -209,22 +209,22 @@ func listLeasedFragments(operations []*pb.Operation) []uint64 {
 	return ids
 }
 
-// clearObstacles waits until no intent and no other mount's write lease blocks operations. Without
+// waitForConflicts waits until no intent and no other mount's write lease blocks operations. Without
 // mayWaitForIntents an intent gives CODE_BUSY, which keeps transactions free of deadlocks.
-func (leader *Leader) clearObstacles(operations []*pb.Operation, origin *pb.Origin, mayWaitForIntents bool) (failure *pb.Reply) {
+func (leader *Leader) waitForConflicts(operations []*pb.Operation, origin *pb.Origin, mayWaitForIntents bool) (failure *pb.Reply) {
 	for index := 0; index < len(operations); index++ {
 		operation := operations[index]
 		inode, intents := leader.view.GetHeader(operation.Fragment), leader.view.GetIntents(operation.Fragment)
-		switch intent := state.FindConflict(intents, operation); {
+		switch intent := state.FindConflictingIntent(intents, operation); {
 		case intent != nil && mayWaitForIntents:
 			failure = leader.waitForIntent(operation.Fragment, intent)
 		case intent != nil:
 			if failure = leader.checkCoordinator(operation.Fragment, intent); failure == nil {
 				failure = makeCode(pb.Code_CODE_BUSY)
 			}
-		case inode != nil && state.FindObstacle(inode, nil, operation, origin) == state.FreezeObstacle:
+		case inode != nil && state.FindConflict(inode, nil, operation, origin) == state.FreezeConflict:
 			failure = leader.waitForThaw(inode, operation, mayWaitForIntents)
-		case inode != nil && state.FindObstacle(inode, nil, operation, origin) == state.WriterObstacle:
+		case inode != nil && state.FindConflict(inode, nil, operation, origin) == state.WriterConflict:
 			leader.recallWriter(inode.Id, inode.Writer)
 		default:
 			continue
@@ -269,13 +269,13 @@ func (leader *Leader) makeMutationReply(request *pb.Message, run *execution, res
 		case grant.Inode == nil:
 			continue
 		case kept != nil:
-			grant.Stamp, grant.IsPatch = kept.GetStamp(id), true
+			grant.Serial, grant.IsPatch = kept.GetSerial(id), true
 			for _, name := range fragment.ListChangedNames(mutation, id) {
 				grant.Entries = append(grant.Entries, leader.view.GetEntry(id, []byte(name)))
 			}
 		case (!fragment.IsDirectory(id) || mutation.GetUpdate() != nil) && len(leader.view.GetIntents(id)) == 0:
-			leader.noticeRead(grant.Inode, mutation.Mount)
-			leader.stampGrant(grant, session, mutation.Mount)
+			leader.recordRead(grant.Inode, mutation.Mount)
+			leader.leaseGrant(grant, session, mutation.Mount)
 		}
 		leader.addSlices(grant, result)
 		reply.Grants = append(reply.Grants, grant)

@@ -43,8 +43,8 @@ func (tracker *orphanTracker) forgetFragment(id uint64) {
 	tracker.private.Remove(id)
 }
 
-// noticeRead records that mount, or its site, may open the owned fragment inode.
-func (leader *Leader) noticeRead(inode *pb.Inode, mount uint64) {
+// recordRead records that mount, or its site, may open the owned fragment inode.
+func (leader *Leader) recordRead(inode *pb.Inode, mount uint64) {
 	if creator, found := leader.orphans.private.Peek(inode.Id); found && creator != mount {
 		leader.orphans.private.Remove(inode.Id)
 	}
@@ -103,7 +103,7 @@ func (leader *Leader) purgeUnreferenced(orphans []uint64, creator uint64) {
 			unreferenced = leader.removeReferenced(queried)
 		}
 		for batch := range slices.Chunk(unreferenced, scanBatchSize) {
-			leader.purgeOrphans(leader.dismantleOrphans(batch), creator)
+			leader.purgeOrphans(leader.unlinkOrphanedTrees(batch), creator)
 		}
 	}
 	if creator == 0 {

@@ -14,8 +14,8 @@ import (
 // queryInterval is how long an intent waits for its Resolve before the participant asks for it.
 const queryInterval = 400 * time.Millisecond
 
-// doubt is an intent whose coordinator a task keeps asking.
-type doubt struct {
+// inDoubtTransaction is an intent whose coordinator a task keeps asking.
+type inDoubtTransaction struct {
 	// isUnanswered means that the last query found the coordinator unreachable.
 	isUnanswered bool
 }
@@ -25,12 +25,12 @@ func (leader *Leader) servePrepare(request *pb.Message) *pb.Reply {
 	kept, mount := prepare.Kept, lease.Holder{Site: prepare.Origin.GetSite(), Mount: prepare.Origin.GetMount()}
 	prepare.Kept = nil
 	if index := state.IndexIntent(leader.view.GetIntents(id), prepare.Transaction); index >= 0 {
-		return leader.makePrepareReply(request, &state.Result{Stamp: leader.view.GetIntents(id)[index].Stamp})
+		return leader.makePrepareReply(request, &state.Result{Serial: leader.view.GetIntents(id)[index].Serial})
 	}
 	if leader.isSuspect(prepare.Transaction.Site) || leader.draining[id] > 0 {
 		return makeCode(pb.Code_CODE_BUSY)
 	}
-	if failure := leader.clearObstacles(prepare.Operations, prepare.Origin, false); failure != nil {
+	if failure := leader.waitForConflicts(prepare.Operations, prepare.Origin, false); failure != nil {
 		return failure
 	}
 	frozen := leader.freezeOperations(prepare.Operations, func(id uint64) *lease.Session { return leader.findKeepingSession(mount, id, kept) })
@@ -46,7 +46,7 @@ func (leader *Leader) servePrepare(request *pb.Message) *pb.Reply {
 
 func (leader *Leader) makePrepareReply(request *pb.Message, result *state.Result) *pb.Reply {
 	return &pb.Reply{
-		Code: result.Code, Errno: uint32(result.Errno), Created: result.Created, Sequence: result.Stamp,
+		Code: result.Code, Errno: uint32(result.Errno), Created: result.Created, Sequence: result.Serial,
 		Pointer:         &pb.Pointer{Fragment: cmp.Or(request.Fragment, result.Created), Site: leader.config.Site},
 		RevokedPinSites: leader.getPinSites(request.GetPrepare().Operations),
 	}
@@ -61,25 +61,25 @@ func (leader *Leader) serveResolve(resolve *pb.Resolve) *pb.Reply {
 }
 
 func (leader *Leader) hasIntent(id uint64, intent *pb.Intent) bool {
-	return slices.ContainsFunc(leader.view.GetIntents(id), func(stored *pb.Intent) bool { return stored.Stamp == intent.Stamp })
+	return slices.ContainsFunc(leader.view.GetIntents(id), func(stored *pb.Intent) bool { return stored.Serial == intent.Serial })
 }
 
-// getDoubt makes sure that a task resolves intent even if the coordinator has forgotten it.
-func (leader *Leader) getDoubt(id uint64, intent *pb.Intent) *doubt {
-	if existing := leader.doubts[intent.Stamp]; existing != nil {
+// getInDoubtTransaction makes sure that a task resolves intent even if the coordinator has forgotten it.
+func (leader *Leader) getInDoubtTransaction(id uint64, intent *pb.Intent) *inDoubtTransaction {
+	if existing := leader.inDoubtTransactions[intent.Serial]; existing != nil {
 		return existing
 	}
-	started, transaction := new(doubt), intent.Prepare.Transaction
-	leader.doubts[intent.Stamp] = started
+	started, transaction := new(inDoubtTransaction), intent.Prepare.Transaction
+	leader.inDoubtTransactions[intent.Serial] = started
 	leader.scheduler.Go(func() {
-		defer delete(leader.doubts, intent.Stamp)
+		defer delete(leader.inDoubtTransactions, intent.Serial)
 		for leader.scheduler.Sleep(queryInterval); leader.hasIntent(id, intent); leader.scheduler.Sleep(queryInterval) {
 			reply := leader.callShard(&pb.Address{Site: transaction.Site, Shard: transaction.Shard}, &pb.Message{
 				Body: &pb.Message_QueryDecision{QueryDecision: &pb.QueryDecision{Transaction: transaction, Fragment: id}},
 			})
 			started.isUnanswered = reply.Code == pb.Code_CODE_UNREACHABLE && !leader.isUnreachable(transaction.Site)
 			if reply.Code == pb.Code_CODE_OK || leader.isRemoved(transaction.Site) {
-				leader.serveResolve(&pb.Resolve{Transaction: transaction, Fragment: id, Stamp: reply.Sequence})
+				leader.serveResolve(&pb.Resolve{Transaction: transaction, Fragment: id, Serial: reply.Sequence})
 			}
 		}
 	})
@@ -88,7 +88,7 @@ func (leader *Leader) getDoubt(id uint64, intent *pb.Intent) *doubt {
 
 // checkCoordinator fails if the decision on intent cannot be had.
 func (leader *Leader) checkCoordinator(id uint64, intent *pb.Intent) (failure *pb.Reply) {
-	if transaction := intent.Prepare.Transaction; leader.getDoubt(id, intent).isUnanswered || leader.isUnreachable(transaction.Site) {
+	if transaction := intent.Prepare.Transaction; leader.getInDoubtTransaction(id, intent).isUnanswered || leader.isUnreachable(transaction.Site) {
 		return makeRefusal("%s awaits a decision of shard %d of %s, which does not answer", fragment.Format(id), transaction.Shard, leader.formatSites(transaction.Site))
 	}
 	return nil

@@ -126,19 +126,19 @@ func (leader *Leader) pushPathLeases(directory uint64) {
 			continue
 		}
 		grant := &pb.Grant{Inode: leader.view.GetHeader(directory), OwnerSite: leader.config.Site}
-		if leader.stampParts(grant, session, nil, leader.view.GetIntents(directory)); grant.PathStamp != 0 {
+		if leader.serialParts(grant, session, nil, leader.view.GetIntents(directory)); grant.PathSerial != 0 {
 			reply := &pb.Reply{Session: session.Number, Grants: []*pb.Grant{grant}}
 			leader.sendOneWay(leader.getPeerAddress(peer.site), &pb.Message{RequestId: getPushID(peer.term), Body: &pb.Message_Reply{Reply: reply}})
 		}
 	}
 }
 
-// stampParts adds to grant the leases on the path of an owned directory and on name, if that
+// serialParts adds to grant the leases on the path of an owned directory and on name, if that
 // is missing. A peer gets them where it has lost, or cannot have, the lease on the whole directory.
-func (leader *Leader) stampParts(grant *pb.Grant, session *lease.Session, name []byte, intents []*pb.Intent) {
+func (leader *Leader) serialParts(grant *pb.Grant, session *lease.Session, name []byte, intents []*pb.Intent) {
 	id := grant.Inode.GetId()
 	pathKey := fragment.GetPathKey(id)
-	if session == nil || session.Holder.Mount != 0 || !fragment.HasParts(id) || grant.Stamp != 0 && session.GetStamp(pathKey) == 0 {
+	if session == nil || session.Holder.Mount != 0 || !fragment.HasParts(id) || grant.Serial != 0 && session.GetSerial(pathKey) == 0 {
 		return
 	}
 	var prepared []*pb.Operation
@@ -149,20 +149,20 @@ func (leader *Leader) stampParts(grant *pb.Grant, session *lease.Session, name [
 	if change.changesPath || leader.frozen[pathKey] > 0 {
 		return
 	}
-	grant.PathStamp = leader.table.GrantPart(session, id, pathKey, leader.config.Site)
+	grant.PathSerial = leader.table.GrantPart(session, id, pathKey, leader.config.Site)
 	if len(name) == 0 || grant.Inode.Writer != nil || leader.view.GetEntry(id, name).Child != 0 {
 		return
 	}
 	// A read has waited for the intents on its name.
 	if nameKey := fragment.GetNameKey(id, name); leader.frozen[nameKey]+leader.frozen[getAllNamesKey(id)] == 0 {
-		grant.NameStamp, grant.MissingName = leader.table.GrantPart(session, id, nameKey, leader.config.Site), name
+		grant.NameSerial, grant.MissingName = leader.table.GrantPart(session, id, nameKey, leader.config.Site), name
 	}
 }
 
 // isEarlyRefresh reports whether request is a peer's path walk, which should not get back the lease on a directory that still changes.
 func (leader *Leader) isEarlyRefresh(request *pb.Message) bool {
 	session := leader.table.GetSession(getHolder(request.From))
-	if !request.GetRead().IsWalk || session == nil || session.GetStamp(fragment.GetPathKey(request.Fragment)) == 0 {
+	if !request.GetRead().IsWalk || session == nil || session.GetSerial(fragment.GetPathKey(request.Fragment)) == 0 {
 		return false
 	}
 	minPause := burstGap
@@ -192,9 +192,9 @@ func listChangedParts(mutation *pb.Mutation) (keys []uint64) {
 // dropReleasedLeases spares a peer's mutation the recall of the leases that it has discarded.
 func (leader *Leader) dropReleasedLeases(request *pb.Message) {
 	released := request.GetMutation().Released
-	for _, stamp := range released {
-		if session := leader.findKeepingSession(getHolder(request.From), stamp.Fragment, released); session != nil && session.Holder.Mount == 0 {
-			leader.table.Drop(session, stamp.Fragment)
+	for _, serial := range released {
+		if session := leader.findKeepingSession(getHolder(request.From), serial.Fragment, released); session != nil && session.Holder.Mount == 0 {
+			leader.table.Drop(session, serial.Fragment)
 		}
 	}
 }
@@ -209,11 +209,11 @@ func (leader *Leader) readByPathLease(request *pb.Message) *pb.Reply {
 	now := leader.env.Now()
 	grant := &pb.Grant{IsPathOnly: true}
 	grant.Inode, grant.OwnerSite = leader.cache.GetPath(id, now)
-	if _, _, horizon := leader.cache.GetInode(id, now); grant.Inode == nil || horizon != 0 {
+	if _, _, expiry := leader.cache.GetInode(id, now); grant.Inode == nil || expiry != 0 {
 		return nil
 	}
 	if len(read.Name) > 0 {
-		entry := leader.cache.GuessEntry(id, read.Name)
+		entry := leader.cache.GetLastKnownEntry(id, read.Name)
 		if leader.cache.IsMissing(id, read.Name, now) {
 			entry = &pb.Entry{Name: read.Name}
 		} else if entry == nil {

@@ -153,9 +153,9 @@ func (leader *Leader) probeSuspects() {
 	}
 }
 
-// noticePeer is called for each heartbeat of a peer. One that was silent is asked at once, so that
+// recordPeer is called for each heartbeat of a peer. One that was silent is asked at once, so that
 // both directions recover within one round trip.
-func (leader *Leader) noticePeer(peer *peer) {
+func (leader *Leader) recordPeer(peer *peer) {
 	if leader.isSuspect(peer.site) && leader.env.Now().Sub(peer.lastExtraHeartbeat) > lease.RenewalInterval {
 		peer.lastExtraHeartbeat = leader.env.Now()
 		leader.sendHeartbeat(peer, nil)

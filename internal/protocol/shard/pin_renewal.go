@@ -28,7 +28,7 @@ func (leader *Leader) getChangedPathSites(part *participant) (siteMask uint32) {
 	return siteMask | part.reply.RevokedPinSites
 }
 
-// waitForPinRenewals returns when the sites whose paths run interrupted have anchored them again, or are
+// waitForPinRenewals returns when the sites whose paths run interrupted have pinned them again, or are
 // unreachable. A cut that begins after the mutation has returned therefore takes no path from its owner.
 func (leader *Leader) waitForPinRenewals(run *execution, result *state.Result) {
 	var directories []uint64
@@ -52,12 +52,12 @@ func (leader *Leader) waitForPinRenewals(run *execution, result *state.Result) {
 		directory := directories[index/len(sites)]
 		address := leader.getLocalAddress(directory)
 		address.Site = sites[index%len(sites)]
-		leader.callShard(address, &pb.Message{Body: &pb.Message_EnsureAnchor{EnsureAnchor: &pb.EnsureAnchor{Directory: directory, IsRenewal: true}}})
+		leader.callShard(address, &pb.Message{Body: &pb.Message_EnsurePathPinned{EnsurePathPinned: &pb.EnsurePathPinned{Directory: directory, IsRenewal: true}}})
 	})
 }
 
-// renewAnchor is ensureAnchor for a changed directory, unless this site needs no anchor on it.
-func (leader *Leader) renewAnchor(directory uint64) (failure *pb.Reply) {
+// renewPin is ensurePathPinned for a changed directory, unless this site needs no pin on it.
+func (leader *Leader) renewPin(directory uint64) (failure *pb.Reply) {
 	if intent := state.FindReadConflict(leader.view.GetIntents(directory), new(pb.Read)); intent != nil {
 		if failure := leader.waitForIntent(directory, intent); failure != nil {
 			return failure
@@ -67,12 +67,12 @@ func (leader *Leader) renewAnchor(directory uint64) (failure *pb.Reply) {
 	if !leader.view.IsOwned(directory) && leader.view.GetPin(directory) == nil {
 		return nil
 	}
-	return leader.ensureAnchor(directory)
+	return leader.ensurePathPinned(directory)
 }
 
-func (leader *Leader) serveEnsureAnchor(request *pb.EnsureAnchor) *pb.Reply {
+func (leader *Leader) serveEnsurePathPinned(request *pb.EnsurePathPinned) *pb.Reply {
 	if request.IsRenewal {
-		return replyOrSuccess(leader.renewAnchor(request.Directory))
+		return replyOrSuccess(leader.renewPin(request.Directory))
 	}
-	return replyOrSuccess(leader.ensureAnchor(request.Directory))
+	return replyOrSuccess(leader.ensurePathPinned(request.Directory))
 }

@@ -37,7 +37,7 @@ func (leader *Leader) readPinned(request *pb.Message) *pb.Reply {
 	grant.Inode = leader.cache.AdvancePinnedTimes(grant.Inode)
 	session, key := leader.getSession(getHolder(request.From)), fragment.GetPinKey(directory)
 	if session != nil && leader.frozen[key] == 0 && leader.isPinLeasable(directory) {
-		grant.PinStamp = leader.table.Grant(session, key, leader.config.Site)
+		grant.PinSerial = leader.table.Grant(session, key, leader.config.Site)
 		leader.startExclusive(lockKey{lockPinLeases, directory, 0}, func() { leader.watchPinLeases(directory) })
 	}
 	return leader.attachSession(&pb.Reply{Grants: []*pb.Grant{grant}}, session, request)
@@ -47,8 +47,8 @@ func (leader *Leader) readPinned(request *pb.Message) *pb.Reply {
 // lease or the recovery ends.
 func (leader *Leader) isPinLeasable(directory uint64) bool {
 	site := leader.locateFragment(directory).Site
-	_, _, horizon := leader.cache.GetInode(directory, leader.env.Now())
-	return !leader.view.IsOwned(directory) && (leader.isCutOff(site) || leader.isRecovering(site) && horizon == 0)
+	_, _, expiry := leader.cache.GetInode(directory, leader.env.Now())
+	return !leader.view.IsOwned(directory) && (leader.isCutOff(site) || leader.isRecovering(site) && expiry == 0)
 }
 
 // watchPinLeases recalls the leases on the pin of directory once mounts can get the current times.

@@ -18,12 +18,12 @@ const (
 	maxPinCollectionInterval = time.Minute
 )
 
-// anchors is the state of path pins. A directory is anchored at a site that owns or pins it. A site
-// anchors the parents of everything that it owns or pins, so it can resolve those paths on its own.
-type anchors struct {
+// pathPins is the state of path pins. A directory is resolvable at a site that owns or pins it. A site
+// pathPins the parents of everything that it owns or pins, so it can resolve those paths on its own.
+type pathPins struct {
 	// revoking has the owned directories on which no pin is granted.
 	revoking counterMap
-	// lastEnsured has the time of the last request for each anchor.
+	// lastEnsured has the time of the last request for each pin.
 	lastEnsured   *simplelru.LRU[uint64, clock.Instant]
 	ancestorWalks *simplelru.LRU[uint64, *ancestorWalk]
 	// childShards remembers which local shard answered a lookup from a pin.
@@ -40,8 +40,8 @@ type linkKey struct {
 	name      string
 }
 
-func newAnchors() anchors {
-	return anchors{
+func newPathPins() pathPins {
+	return pathPins{
 		revoking: counterMap{}, lastEnsured: newLRU[uint64, clock.Instant](maxRecentCount), childShards: newLRU[linkKey, uint32](maxRecentCount),
 		ancestorWalks: newLRU[uint64, *ancestorWalk](maxRecentCount),
 	}
@@ -101,7 +101,7 @@ func (leader *Leader) revokeSitePins(directory *pb.Inode, siteMask uint32) (fail
 func (leader *Leader) serveRevokePin(revoke *pb.RevokePin) *pb.Reply {
 	defer leader.endPinLeases(revoke.Directory)()
 	leader.proposeCommand(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: revoke}})
-	leader.startOnce(lockRequestedAnchors, leader.ensureRequestedAnchors) // The owner holds the request until its change is made.
+	leader.startOnce(lockRequestedPins, leader.ensureRequestedPins) // The owner holds the request until its change is made.
 	return new(pb.Reply)
 }
 
@@ -156,7 +156,7 @@ func (leader *Leader) collectPins() {
 func (leader *Leader) dropUnusedPins(directories []uint64) bool {
 	startedAt := leader.env.Now()
 	unused := slices.DeleteFunc(leader.listUnusedPins(directories), func(directory uint64) bool {
-		// A child that arrived during the search has asked for its anchor since, or will ask.
+		// A child that arrived during the search has asked for its pin since, or will ask.
 		ensuredAt, _ := leader.lastEnsured.Peek(directory)
 		return startedAt.Sub(ensuredAt) < fragment.RefusalTimeout
 	})

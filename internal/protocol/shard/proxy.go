@@ -59,8 +59,8 @@ func (leader *Leader) acceptReply(site uint32, reply *pb.Reply) {
 	// The sender releases a fragment to this site without a recall, so a transfer can overtake its grant.
 	mayBeOvertaken := len(reply.Grants) > 0 && leader.view.GetReceived(site) > reply.OutboxEnd
 	for _, grant := range reply.Grants {
-		if grant.Stamp|grant.PathStamp != 0 && mayBeOvertaken && leader.hasMovedSince(grant.Inode) {
-			grant.Stamp, grant.PathStamp = 0, 0
+		if grant.Serial|grant.PathSerial != 0 && mayBeOvertaken && leader.hasMovedSince(grant.Inode) {
+			grant.Serial, grant.PathSerial = 0, 0
 		}
 		leader.changed.Notify(grant.Inode.Id)
 	}
@@ -196,23 +196,23 @@ func (leader *Leader) waitForProgress(id uint64, awaited *fetch) {
 // readCached returns nil unless the site's lease covers the read.
 func (leader *Leader) readCached(request *pb.Message) *pb.Reply {
 	id, read, mount, now := request.Fragment, request.GetRead(), getReader(request), leader.env.Now()
-	inode, ownerSite, horizon := leader.cache.GetInode(id, now)
-	if horizon == 0 || inode.Writer != nil && inode.Writer.Mount != mount {
+	inode, ownerSite, expiry := leader.cache.GetInode(id, now)
+	if expiry == 0 || inode.Writer != nil && inode.Writer.Mount != mount {
 		return nil
 	}
 	grant := &pb.Grant{Inode: inode, OwnerSite: ownerSite}
 	isKnown := read.KnownDataVersion == inode.DataVersion
 	if fragment.IsDirectory(id) {
 		if !isKnown && (read.List || inode.EntryCount <= getMaxListing(request)) {
-			entries, horizon := leader.cache.ListEntries(id, now)
-			grant.Entries, grant.HasAllEntries = entries, horizon != 0
+			entries, expiry := leader.cache.ListEntries(id, now)
+			grant.Entries, grant.HasAllEntries = entries, expiry != 0
 		}
 		if read.List && !isKnown && !grant.HasAllEntries {
 			return nil
 		}
 		if len(read.Name) > 0 && !grant.HasAllEntries {
-			entry, horizon := leader.cache.GetEntry(id, string(read.Name), now)
-			if horizon == 0 {
+			entry, expiry := leader.cache.GetEntry(id, string(read.Name), now)
+			if expiry == 0 {
 				return nil
 			}
 			grant.Entries = []*pb.Entry{{Name: read.Name, Child: entry.GetChild(), FileType: entry.GetFileType()}}
@@ -226,7 +226,7 @@ func (leader *Leader) readCached(request *pb.Message) *pb.Reply {
 		}
 	}
 	session := leader.getSession(getHolder(request.From))
-	leader.stampGrant(grant, session, mount)
+	leader.leaseGrant(grant, session, mount)
 	return leader.attachSession(leader.addLinkEstimate(&pb.Reply{Grants: []*pb.Grant{grant}}, ownerSite), session, request)
 }
 
@@ -257,15 +257,15 @@ func (leader *Leader) serveProxyMutation(request *pb.Message) *pb.Reply {
 
 	session := leader.getSession(getHolder(request.From))
 	for _, grant := range reply.Grants {
-		id, isLeased := grant.Inode.Id, grant.Stamp != 0
+		id, isLeased := grant.Inode.Id, grant.Serial != 0
 		switch kept := leader.getKeptSession(request, id); {
 		case isLeased && grant.IsPatch && kept != nil:
-			grant.Stamp = kept.GetStamp(id)
+			grant.Serial = kept.GetSerial(id)
 		case isLeased && !fragment.IsDirectory(id) && leader.isCached(grant.Inode):
 			grant.IsPatch = false
-			leader.stampGrant(grant, session, original.Mount)
+			leader.leaseGrant(grant, session, original.Mount)
 		default:
-			grant.IsPatch, grant.Stamp = false, 0
+			grant.IsPatch, grant.Serial = false, 0
 		}
 	}
 	reply.Session, reply.Renewal, reply.Pointer = 0, nil, nil
@@ -284,6 +284,6 @@ func (leader *Leader) listRemoteAffected(mutation *pb.Mutation) []uint64 {
 
 // isCached reports whether the site has a lease on exactly this version of inode.
 func (leader *Leader) isCached(inode *pb.Inode) bool {
-	cached, _, horizon := leader.cache.GetInode(inode.Id, leader.env.Now())
-	return horizon != 0 && cached.Version == inode.Version
+	cached, _, expiry := leader.cache.GetInode(inode.Id, leader.env.Now())
+	return expiry != 0 && cached.Version == inode.Version
 }

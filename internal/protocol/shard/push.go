@@ -77,7 +77,7 @@ func (leader *Leader) servePush(push *pb.Push) {
 // that may overtake it, and drops it.
 func (leader *Leader) pushDirectory(id uint64, peer *peer, fileBytes, budget int) (entries []*pb.Entry, byteCount int) {
 	session := leader.table.GetSession(lease.Holder{Site: peer.site})
-	if session == nil || session.GetStamp(id) != 0 || !leader.env.HasLeaderLease() {
+	if session == nil || session.GetSerial(id) != 0 || !leader.env.HasLeaderLease() {
 		return nil, 0
 	}
 	inode := leader.view.GetInode(id)
@@ -85,7 +85,7 @@ func (leader *Leader) pushDirectory(id uint64, peer *peer, fileBytes, budget int
 		return nil, 0
 	}
 	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site, Entries: leader.view.ListEntries(id), HasAllEntries: true}
-	if leader.stampGrant(grant, session, 0); grant.Stamp == 0 {
+	if leader.leaseGrant(grant, session, 0); grant.Serial == 0 {
 		return grant.Entries, 0
 	}
 	reply := &pb.Reply{Session: session.Number, Grants: []*pb.Grant{grant}}

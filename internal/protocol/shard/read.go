@@ -35,21 +35,21 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	if failure != nil {
 		return failure
 	}
-	leader.noticeRead(inode, mount)
+	leader.recordRead(inode, mount)
 	session := leader.getSession(holder)
 	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site}
 	isEarly := leader.isEarlyRefresh(request)
 	if state.FindLeaseConflict(intents) == nil && !isEarly {
-		leader.stampGrant(grant, session, mount)
+		leader.leaseGrant(grant, session, mount)
 	}
-	leader.stampParts(grant, session, read.Name, intents)
+	leader.serialParts(grant, session, read.Name, intents)
 	isKnown := read.KnownDataVersion == inode.DataVersion
 	switch {
 	case !fragment.IsDirectory(id):
 		if read.Content && !isKnown {
 			grant.InlineContent = leader.getOwnedContent(inode)
 		}
-	case !isKnown && (read.List || grant.Stamp != 0 && inode.EntryCount <= getMaxListing(request)):
+	case !isKnown && (read.List || grant.Serial != 0 && inode.EntryCount <= getMaxListing(request)):
 		grant.Entries, grant.HasAllEntries = leader.view.ListEntries(id), true
 	case len(read.Name) > 0:
 		grant.Entries = []*pb.Entry{leader.view.GetEntry(id, read.Name)}
@@ -61,7 +61,7 @@ func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
 	if holder.Mount == 0 {
 		leader.addNeighbors(reply, read, session, holder.Site)
 	}
-	if peer := leader.getPeer(holder.Site); peer != nil && grant.Stamp == 0 && !isEarly && fragment.IsDirectory(id) && request.Class < pb.Class_CLASS_PREFETCH {
+	if peer := leader.getPeer(holder.Site); peer != nil && grant.Serial == 0 && !isEarly && fragment.IsDirectory(id) && request.Class < pb.Class_CLASS_PREFETCH {
 		leader.startExclusive(lockKey{lockDelayedPush, id, uint64(holder.Site)}, func() { leader.pushAfterMutations(id, peer) })
 	}
 	return leader.attachSession(reply, session, request)
@@ -84,10 +84,10 @@ func (leader *Leader) getOwnedContent(inode *pb.Inode) []byte {
 	return leader.view.GetContent(inode.Id)
 }
 
-// stampGrant makes grant a lease of session if that is possible now.
-func (leader *Leader) stampGrant(grant *pb.Grant, session *lease.Session, mount uint64) {
-	if grant.Stamp = 0; session != nil && leader.isGrantable(grant.Inode, mount) {
-		grant.Stamp = leader.table.Grant(session, grant.Inode.Id, grant.OwnerSite)
+// leaseGrant makes grant a lease of session if that is possible now.
+func (leader *Leader) leaseGrant(grant *pb.Grant, session *lease.Session, mount uint64) {
+	if grant.Serial = 0; session != nil && leader.isGrantable(grant.Inode, mount) {
+		grant.Serial = leader.table.Grant(session, grant.Inode.Id, grant.OwnerSite)
 	}
 }
 

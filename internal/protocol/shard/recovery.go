@@ -129,7 +129,7 @@ func (leader *Leader) finishFence() {
 	})
 	leader.waitForMountRecovery()
 	for _, site := range fragment.ListSites(leader.removedSites) {
-		if remaining := leader.cache.GetHorizon(site, site).Sub(leader.env.Now()); remaining > 0 {
+		if remaining := leader.cache.GetExpiry(site, site).Sub(leader.env.Now()); remaining > 0 {
 			leader.scheduler.Sleep(remaining + lease.DriftMargin)
 		}
 	}

@@ -103,17 +103,19 @@ func (leader *Leader) watchExpiredMount(holder lease.Holder) {
 
 // watchInheritedMounts is watchExpiredMount for the mounts that an earlier leader may have been watching.
 func (leader *Leader) watchInheritedMounts() {
-	isInRoster := func(mount uint64) bool { return leader.roster[lease.Holder{Site: leader.config.Site, Mount: mount}] }
-	mounts := slices.DeleteFunc(leader.view.ListMounts(), isInRoster)
+	isRegistered := func(mount uint64) bool {
+		return leader.holderRegistry[lease.Holder{Site: leader.config.Site, Mount: mount}]
+	}
+	mounts := slices.DeleteFunc(leader.view.ListMounts(), isRegistered)
 	leader.askMounts(mounts, nil)
 }
 
 // unregisterMount fails if holder may have leases.
 func (leader *Leader) unregisterMount(holder lease.Holder) (isUnregistered bool) {
-	defer leader.acquireLock(getRosterLock(holder))()
-	if !leader.roster[holder] && leader.view.IsRegistered(holder.Mount) {
-		change := &pb.ChangeRoster{Site: holder.Site, Mount: holder.Mount, Remove: true, ChangesRegistration: true}
-		leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeRoster{ChangeRoster: change}})
+	defer leader.acquireLock(getHolderRegistryLock(holder))()
+	if !leader.holderRegistry[holder] && leader.view.IsRegistered(holder.Mount) {
+		change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: true, ChangesRegistration: true}
+		leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
 	}
-	return !leader.roster[holder]
+	return !leader.holderRegistry[holder]
 }

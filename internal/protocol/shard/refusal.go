@@ -58,11 +58,11 @@ func (leader *Leader) checkNeededSites(request *pb.Message) {
 	})
 }
 
-// checkObstacleSites fails if operation on the owned fragment id needs the decision or the pin of an unreachable
+// checkConflictSites fails if operation on the owned fragment id needs the decision or the pin of an unreachable
 // site, or creates a directory there.
-func (leader *Leader) checkObstacleSites(id uint64, operation *pb.Operation) (failure *pb.Reply) {
+func (leader *Leader) checkConflictSites(id uint64, operation *pb.Operation) (failure *pb.Reply) {
 	for _, intent := range leader.view.GetIntents(id) {
-		if state.FindConflict([]*pb.Intent{intent}, operation) == nil {
+		if state.FindConflictingIntent([]*pb.Intent{intent}, operation) == nil {
 			continue
 		}
 		if failure := leader.checkCoordinator(id, intent); failure != nil {

@@ -71,12 +71,12 @@ func (leader *Leader) getReleaseWindow(destination *peer) int {
 }
 
 // startPinningArrivals counts the fragments that were installed from source until their paths are pinned.
-// After a failure, their anchor requests remain.
+// After a failure, their pin requests remain.
 func (leader *Leader) startPinningArrivals(source *peer, installed *state.Result) {
 	source.unpinnedCount += len(installed.Fragments)
 	leader.scheduler.Go(func() {
 		slices.Sort(installed.Parents)
-		leader.ensureAnchors(slices.Compact(installed.Parents))
+		leader.ensurePathsPinned(slices.Compact(installed.Parents))
 		source.unpinnedCount -= len(installed.Fragments)
 		source.pinned.Notify()
 	})

@@ -78,11 +78,11 @@ func (leader *Leader) waitForClosedLocks(file uint64, requested *pb.Lock, mount 
 	leader.waitForLeaderLease()
 }
 
-// waitForTurnToWrite ends the current write lease for the AcquireWrite of run. After a long wait it
+// waitForWriteLease ends the current write lease for the AcquireWrite of run. After a long wait it
 // fails with CODE_BUSY unless the requester still answers: a queue of dead mounts would otherwise get
 // the lease, and be fenced, one after the other.
-func (leader *Leader) waitForTurnToWrite(run *execution) (failure *pb.Reply) {
-	if failure := leader.clearObstacles(run.operations, run.origin, true); failure != nil {
+func (leader *Leader) waitForWriteLease(run *execution) (failure *pb.Reply) {
+	if failure := leader.waitForConflicts(run.operations, run.origin, true); failure != nil {
 		return failure
 	}
 	probe := &pb.Probe{Mount: run.origin.Mount, Fragment: run.operations[0].Fragment}

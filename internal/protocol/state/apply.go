@@ -17,8 +17,8 @@ type Result struct {
 	// IsDuplicate means that Code, Errno and Created are those of an earlier copy of the mutation.
 	IsDuplicate bool
 	Created     uint64
-	// Stamp identifies the intent that a Prepare stored.
-	Stamp uint64
+	// Serial identifies the intent that a Prepare stored.
+	Serial uint64
 	// Fragments lists the fragments that were changed, released or installed.
 	Fragments []uint64
 	// Parents has the directory of each link of the installed fragments.
@@ -27,8 +27,8 @@ type Result struct {
 	Unreferenced []*pb.ExtentClaim
 	// SlicePatches has the change of each file whose slices were in pages, if one patch describes it.
 	SlicePatches map[uint64]*pb.SlicePatch
-	// RosterChange is the command, if it was one.
-	RosterChange *pb.ChangeRoster
+	// HolderRegistryChange is the command, if it was one.
+	HolderRegistryChange *pb.ChangeHolderRegistry
 }
 
 // machine applies one command.
@@ -67,10 +67,10 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 		state.trimOutbox(kind.TrimOutbox)
 	case *pb.Command_UpdatePointers:
 		state.updatePointers(kind.UpdatePointers)
-	case *pb.Command_ChangeRoster:
-		change := kind.ChangeRoster
-		state.setFlag(makeKey(tableRoster, uint64(change.Site), change.Mount), !change.Remove)
-		result.RosterChange = change
+	case *pb.Command_ChangeHolderRegistry:
+		change := kind.ChangeHolderRegistry
+		state.setFlag(makeKey(tableHolderRegistry, uint64(change.Site), change.Mount), !change.Remove)
+		result.HolderRegistryChange = change
 		if change.ChangesRegistration {
 			state.setFlag(makeKey(tableMount, change.Mount), !change.Remove)
 		}
@@ -84,9 +84,9 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 		for _, directory := range kind.DropPins.Fragments {
 			state.dropUnusedPin(directory)
 		}
-	case *pb.Command_ClearAnchorRequests:
-		for _, directory := range kind.ClearAnchorRequests.Directories {
-			state.clearAnchorRequest(directory, kind.ClearAnchorRequests.ThroughIndex)
+	case *pb.Command_ClearPinRequests:
+		for _, directory := range kind.ClearPinRequests.Directories {
+			state.clearPinRequest(directory, kind.ClearPinRequests.ThroughIndex)
 		}
 	case *pb.Command_CreateDraft:
 		result = state.createDraft(kind.CreateDraft)

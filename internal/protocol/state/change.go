@@ -94,7 +94,7 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 		if inode == nil {
 			return errNotOwner
 		}
-		if !edit.isPrepared && FindObstacle(inode.Inode, edit.state.GetIntents(inode.Id), operation, edit.origin) != NoObstacle {
+		if !edit.isPrepared && FindConflict(inode.Inode, edit.state.GetIntents(inode.Id), operation, edit.origin) != NoConflict {
 			return errBusy
 		}
 		if err := cmp.Or(edit.checkMutable(inode.Inode, operation), edit.checkPermission(inode.Inode, operation)); err != nil {
@@ -111,7 +111,7 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 	if (operation.RequireLock || operation.GetAcquireWrite().GetRequireLock()) && !HasLock(inode.Inode, edit.origin.GetMount()) {
 		return errFenced
 	}
-	inode.isAffected = inode.isAffected || operation.GetCheckParent() == nil && !operation.IsUnforeseen
+	inode.isAffected = inode.isAffected || operation.GetCheckParent() == nil && !operation.IsImplicit
 	if IsLeased(operation) {
 		inode.Version++
 	}

@@ -136,7 +136,7 @@ func (state *machine) installFragment(inode *pb.Inode, source uint32) {
 		state.dropPin(inode.Id)
 	}
 	state.indexLinks(inode, inode.Links, true)
-	state.requestAnchors(inode.Links)
+	state.requestPins(inode.Links)
 	if IsOrphan(inode) {
 		state.setFlag(makeKey(tableOrphan, inode.Id), true)
 	} else if inode.LastMove.GetIsLoan() || len(ListForeignExtents(state.AddSlices(inode).Slices, state.site)) > 0 {

@@ -8,21 +8,21 @@ import (
 
 // The first byte of a key is its table. These values are part of the disk format.
 const (
-	tableAnchorRequest = 'a' // directory: the log index at which the site last may have lacked a pin on it
-	tableFragment      = 'f' // fragment, row kind, suffix: the rows that a handoff carries
-	tableGatherRequest = 'g' // fragment: it arrived on loan, or without some of its extents
-	tableChildLink     = 'l' // directory, name, 0, child -> file type: links of owned and pinned fragments
-	tableCounter       = 'm' // counter, site -> value
-	tableIntent        = 'n' // fragment -> IntentList
-	tableOutbox        = 'o' // destination site, sequence -> Transfer
-	tablePointer       = 'p' // fragment -> Pointer
-	tableRoster        = 'r' // site, mount
-	tablePin           = 's' // directory -> Pin
-	tableMount         = 'u' // mount: it may refer to fragments of this shard
-	tableMoveLog       = 'v' // sequence -> Pointer
-	tableReservation   = 'w' // last reserved sequence -> first reserved sequence
-	tableDecision      = 'x' // transaction -> Decision
-	tableOrphan        = 'z' // fragment
+	tablePinRequest     = 'a' // directory: the log index at which the site last may have lacked a pin on it
+	tableFragment       = 'f' // fragment, row kind, suffix: the rows that a handoff carries
+	tableGatherRequest  = 'g' // fragment: it arrived on loan, or without some of its extents
+	tableChildLink      = 'l' // directory, name, 0, child -> file type: links of owned and pinned fragments
+	tableCounter        = 'm' // counter, site -> value
+	tableIntent         = 'n' // fragment -> IntentList
+	tableOutbox         = 'o' // destination site, sequence -> Transfer
+	tablePointer        = 'p' // fragment -> Pointer
+	tableHolderRegistry = 'r' // site, mount
+	tablePin            = 's' // directory -> Pin
+	tableMount          = 'u' // mount: it may refer to fragments of this shard
+	tableMoveLog        = 'v' // sequence -> Pointer
+	tableReservation    = 'w' // last reserved sequence -> first reserved sequence
+	tableDecision       = 'x' // transaction -> Decision
+	tableOrphan         = 'z' // fragment
 )
 
 // The tables of sealed trees.

@@ -46,13 +46,13 @@ func (edit *change) createInode(id uint64, create *pb.CreateInode) error {
 	return nil
 }
 
-// addLinks indexes new links of inode and requests the anchors that they need.
+// addLinks indexes new links of inode and requests the pathPins that they need.
 func (edit *change) addLinks(inode *pb.Inode, links ...*pb.ParentLink) {
 	edit.addWrite(func() {
 		edit.state.indexLinks(inode, links, true)
 		for _, link := range links {
 			if !edit.state.IsOwned(link.Directory) {
-				edit.state.requestAnchors([]*pb.ParentLink{link})
+				edit.state.requestPins([]*pb.ParentLink{link})
 			}
 		}
 	})

@@ -26,17 +26,17 @@ func setPin(directory *pb.Inode, operation *pb.SetPin) error {
 	return nil
 }
 
-// requestAnchors records that this site must own or pin the directories of links.
-func (state *machine) requestAnchors(links []*pb.ParentLink) {
+// requestPins records that this site must own or pin the directories of links.
+func (state *machine) requestPins(links []*pb.ParentLink) {
 	for _, link := range links {
-		state.store.Set(makeKey(tableAnchorRequest, link.Directory), binary.AppendUvarint(nil, state.index))
+		state.store.Set(makeKey(tablePinRequest, link.Directory), binary.AppendUvarint(nil, state.index))
 	}
 }
 
-// clearAnchorRequest keeps the request if it was repeated, or its pin revoked, since it was satisfied.
-func (state *machine) clearAnchorRequest(directory, throughIndex uint64) {
-	if pin := state.GetPin(directory); state.GetAnchorRequestIndex(directory) <= throughIndex && (pin == nil || pin.Inode != nil) {
-		state.store.Delete(makeKey(tableAnchorRequest, directory))
+// clearPinRequest keeps the request if it was repeated, or its pin revoked, since it was satisfied.
+func (state *machine) clearPinRequest(directory, throughIndex uint64) {
+	if pin := state.GetPin(directory); state.GetPinRequestIndex(directory) <= throughIndex && (pin == nil || pin.Inode != nil) {
+		state.store.Delete(makeKey(tablePinRequest, directory))
 	}
 }
 
@@ -58,7 +58,7 @@ func (state *machine) revokePin(command *pb.RevokePin) {
 	state.dropPin(command.Directory)
 	state.store.Set(makeKey(tablePin, command.Directory), Encode(&pb.Pin{RevokedPinClock: command.PinClock}))
 	if previous.GetInode() != nil {
-		state.requestAnchors([]*pb.ParentLink{{Directory: command.Directory}})
+		state.requestPins([]*pb.ParentLink{{Directory: command.Directory}})
 	}
 }
 
@@ -78,6 +78,6 @@ func (state *machine) dropUnusedPin(directory uint64) {
 		return false
 	})
 	if !hasChild {
-		state.store.Delete(makeKey(tableAnchorRequest, directory))
+		state.store.Delete(makeKey(tablePinRequest, directory))
 	}
 }

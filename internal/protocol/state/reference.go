@@ -19,7 +19,7 @@ func (view View) getReference(key *pb.Reference) *pb.Reference {
 func (state *machine) changeReferences(command *pb.ChangeReferences) *Result {
 	result := new(Result)
 	for _, added := range command.Added {
-		added.Stamp = state.index
+		added.Serial = state.index
 		encoded := Encode(added)
 		if command.IsPending && state.getReference(added) == nil {
 			state.store.Set(makeReferenceKey(tablePendingReference, added), encoded)
@@ -31,7 +31,7 @@ func (state *machine) changeReferences(command *pb.ChangeReferences) *Result {
 		state.store.Delete(makeReferenceKey(tablePendingReference, settled))
 	}
 	for _, removed := range command.Removed {
-		if stored := state.getReference(removed); stored != nil && stored.Stamp == removed.Stamp {
+		if stored := state.getReference(removed); stored != nil && stored.Serial == removed.Serial {
 			state.store.Delete(makeReferenceKey(tableReference, stored))
 			state.store.Delete(makeReferenceKey(tablePendingReference, stored))
 			state.store.Delete(makeHolderKey(stored))

@@ -131,13 +131,13 @@ func TestIntentBlocksOnlyItsName(t *testing.T) {
 	prepare := &pb.Command{Kind: &pb.Command_Prepare{Prepare: &pb.Prepare{Transaction: transaction, Operations: []*pb.Operation{
 		{Fragment: fragment.RootID, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{Entry: &pb.Entry{Name: []byte("a"), Child: 2}}}},
 	}}}}
-	stamp := owner.applyCommand(prepare).Stamp
+	serial := owner.applyCommand(prepare).Serial
 	expectCode(t, owner.executeOperations(nil, makeCreate("a")...), pb.Code_CODE_BUSY)
 	expectCode(t, owner.executeOperations(nil, makeCreate("b")...), pb.Code_CODE_OK)
 	if released := owner.releaseFragment(2, &pb.ReleaseCandidate{Fragment: fragment.RootID, Epoch: 1}); len(released) > 0 {
 		t.Fatal("a fragment with an intent moved")
 	}
-	owner.applyCommand(&pb.Command{Kind: &pb.Command_Resolve{Resolve: &pb.Resolve{Transaction: transaction, Fragment: fragment.RootID, Stamp: stamp}}})
+	owner.applyCommand(&pb.Command{Kind: &pb.Command_Resolve{Resolve: &pb.Resolve{Transaction: transaction, Fragment: fragment.RootID, Serial: serial}}})
 	if count := owner.GetInode(fragment.RootID).EntryCount; count != 2 || owner.GetEntry(fragment.RootID, []byte("a")).Child != 2 {
 		t.Fatalf("entries = %v, count = %d", owner.ListEntries(fragment.RootID), count)
 	}
@@ -188,21 +188,21 @@ func TestLocksMatchAByteModel(t *testing.T) {
 	})
 }
 
-func TestRepeatedAnchorRequestOutlastsAnEarlierClear(t *testing.T) {
+func TestRepeatedPinRequestOutlastsAnEarlierClear(t *testing.T) {
 	const directory = 1<<40 | 1
 	site := newReplica(2)
-	requestAnchor := func(pinClock uint64) uint64 {
+	requestPin := func(pinClock uint64) uint64 {
 		site.applyCommand(&pb.Command{Kind: &pb.Command_StorePin{StorePin: &pb.Inode{Id: directory, PinClock: pinClock}}})
 		site.applyCommand(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: &pb.RevokePin{Directory: directory, PinClock: pinClock}}})
 		site.applyCommand(&pb.Command{Kind: &pb.Command_StorePin{StorePin: &pb.Inode{Id: directory, PinClock: pinClock + 1}}})
-		return site.GetAnchorRequestIndex(directory)
+		return site.GetPinRequestIndex(directory)
 	}
-	first, second := requestAnchor(1), requestAnchor(3)
+	first, second := requestPin(1), requestPin(3)
 	for _, step := range []struct{ throughIndex, expectedIndex uint64 }{{first, second}, {second, 0}} {
-		site.applyCommand(&pb.Command{Kind: &pb.Command_ClearAnchorRequests{ClearAnchorRequests: &pb.ClearAnchorRequests{
+		site.applyCommand(&pb.Command{Kind: &pb.Command_ClearPinRequests{ClearPinRequests: &pb.ClearPinRequests{
 			Directories: []uint64{directory}, ThroughIndex: step.throughIndex,
 		}}})
-		if index := site.GetAnchorRequestIndex(directory); index != step.expectedIndex || second == 0 {
+		if index := site.GetPinRequestIndex(directory); index != step.expectedIndex || second == 0 {
 			t.Errorf("after a clear through %d the request has index %d, expected %d", step.throughIndex, index, step.expectedIndex)
 		}
 	}

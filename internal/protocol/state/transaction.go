@@ -61,7 +61,7 @@ func (state *machine) applyPrepare(command *pb.Prepare) *Result {
 	first := command.Operations[0]
 	intents := state.GetIntents(first.Fragment)
 	if index := IndexIntent(intents, command.Transaction); index >= 0 {
-		return &Result{Stamp: intents[index].Stamp}
+		return &Result{Serial: intents[index].Serial}
 	}
 	edit := &change{state: state, origin: command.Origin, timeNs: command.TimeNs}
 	if err := edit.validateOperations(command.Operations); err != nil {
@@ -70,8 +70,8 @@ func (state *machine) applyPrepare(command *pb.Prepare) *Result {
 	if first.Fragment == 0 {
 		first.Fragment = edit.created
 	}
-	state.storeIntents(first.Fragment, append(intents, &pb.Intent{Prepare: command, Stamp: state.index}))
-	return &Result{Stamp: state.index, Created: edit.created}
+	state.storeIntents(first.Fragment, append(intents, &pb.Intent{Prepare: command, Serial: state.index}))
+	return &Result{Serial: state.index, Created: edit.created}
 }
 
 func (state *machine) storeIntents(id uint64, intents []*pb.Intent) {
@@ -90,7 +90,7 @@ func (state *machine) applyResolve(command *pb.Resolve) *Result {
 	}
 	intent := intents[index]
 	state.storeIntents(command.Fragment, slices.Delete(intents, index, index+1))
-	if intent.Stamp != command.Stamp {
+	if intent.Serial != command.Serial {
 		return &Result{Fragments: []uint64{command.Fragment}}
 	}
 	prepared := intent.Prepare

@@ -159,14 +159,14 @@ func (view View) ListPins(after uint64, limit int) []uint64 {
 	return view.listIDs(tablePin, after, limit)
 }
 
-// ListAnchorRequests returns up to limit directories above after that this site may need to pin.
-func (view View) ListAnchorRequests(after uint64, limit int) []uint64 {
-	return view.listIDs(tableAnchorRequest, after, limit)
+// ListPinRequests returns up to limit directories above after that this site may need to pin.
+func (view View) ListPinRequests(after uint64, limit int) []uint64 {
+	return view.listIDs(tablePinRequest, after, limit)
 }
 
-// GetAnchorRequestIndex returns the log index of the latest request to anchor directory, or 0.
-func (view View) GetAnchorRequestIndex(directory uint64) uint64 {
-	value, _ := view.rows.Get(makeKey(tableAnchorRequest, directory))
+// GetPinRequestIndex returns the log index of the latest request to pin directory, or 0.
+func (view View) GetPinRequestIndex(directory uint64) uint64 {
+	value, _ := view.rows.Get(makeKey(tablePinRequest, directory))
 	index, _ := binary.Uvarint(value)
 	return index
 }
@@ -181,9 +181,9 @@ func (view View) ListOrphans(after uint64, limit int) []uint64 {
 	return view.listIDs(tableOrphan, after, limit)
 }
 
-// ScanRoster calls visit for each holder that may have read leases.
-func (view View) ScanRoster(visit func(site uint32, mount uint64)) {
-	view.rows.Scan(makeKey(tableRoster), nil, func(key, _ []byte) bool {
+// ScanHolderRegistry calls visit for each holder that may have read leases.
+func (view View) ScanHolderRegistry(visit func(site uint32, mount uint64)) {
+	view.rows.Scan(makeKey(tableHolderRegistry), nil, func(key, _ []byte) bool {
 		visit(uint32(getKeyNumber(key, 0)), getKeyNumber(key, 1))
 		return true
 	})

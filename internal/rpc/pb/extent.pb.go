@@ -97,7 +97,7 @@ const (
 	// The chunk has been evicted. Its row only remembers read_blocks.
 	CacheQueue_CACHE_QUEUE_GHOST CacheQueue = 0
 	// The chunk was fetched on a guess, and no block has been read.
-	CacheQueue_CACHE_QUEUE_GUESS CacheQueue = 1
+	CacheQueue_CACHE_QUEUE_SPECULATIVE CacheQueue = 1
 	// The chunk has blocks that were fetched ahead of a reader.
 	CacheQueue_CACHE_QUEUE_AHEAD     CacheQueue = 2
 	CacheQueue_CACHE_QUEUE_READ_ONCE CacheQueue = 3
@@ -110,19 +110,19 @@ const (
 var (
 	CacheQueue_name = map[int32]string{
 		0: "CACHE_QUEUE_GHOST",
-		1: "CACHE_QUEUE_GUESS",
+		1: "CACHE_QUEUE_SPECULATIVE",
 		2: "CACHE_QUEUE_AHEAD",
 		3: "CACHE_QUEUE_READ_ONCE",
 		4: "CACHE_QUEUE_REUSED",
 		5: "CACHE_QUEUE_RECORD",
 	}
 	CacheQueue_value = map[string]int32{
-		"CACHE_QUEUE_GHOST":     0,
-		"CACHE_QUEUE_GUESS":     1,
-		"CACHE_QUEUE_AHEAD":     2,
-		"CACHE_QUEUE_READ_ONCE": 3,
-		"CACHE_QUEUE_REUSED":    4,
-		"CACHE_QUEUE_RECORD":    5,
+		"CACHE_QUEUE_GHOST":       0,
+		"CACHE_QUEUE_SPECULATIVE": 1,
+		"CACHE_QUEUE_AHEAD":       2,
+		"CACHE_QUEUE_READ_ONCE":   3,
+		"CACHE_QUEUE_REUSED":      4,
+		"CACHE_QUEUE_RECORD":      5,
 	}
 )
 
@@ -1762,11 +1762,11 @@ const file_extent_proto_rawDesc = "" +
 	"\x13EXTENT_CODE_CORRUPT\x10\x04\x12\x17\n" +
 	"\x13EXTENT_CODE_INVALID\x10\x05\x12\x19\n" +
 	"\x15EXTENT_CODE_STALE_MAP\x10\x06\x12\x1b\n" +
-	"\x17EXTENT_CODE_UNAVAILABLE\x10\a*\x9c\x01\n" +
+	"\x17EXTENT_CODE_UNAVAILABLE\x10\a*\xa2\x01\n" +
 	"\n" +
 	"CacheQueue\x12\x15\n" +
-	"\x11CACHE_QUEUE_GHOST\x10\x00\x12\x15\n" +
-	"\x11CACHE_QUEUE_GUESS\x10\x01\x12\x15\n" +
+	"\x11CACHE_QUEUE_GHOST\x10\x00\x12\x1b\n" +
+	"\x17CACHE_QUEUE_SPECULATIVE\x10\x01\x12\x15\n" +
 	"\x11CACHE_QUEUE_AHEAD\x10\x02\x12\x19\n" +
 	"\x15CACHE_QUEUE_READ_ONCE\x10\x03\x12\x16\n" +
 	"\x12CACHE_QUEUE_REUSED\x10\x04\x12\x16\n" +

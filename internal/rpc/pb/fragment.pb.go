@@ -1405,8 +1405,8 @@ type Operation struct {
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// revoked_pin_clock states that every path pin up to this pin_clock has been revoked.
 	RevokedPinClock uint64 `protobuf:"varint,32,opt,name=revoked_pin_clock,json=revokedPinClock,proto3" json:"revoked_pin_clock,omitempty"`
-	// is_unforeseen states that the mount's mutation does not name fragment.
-	IsUnforeseen bool `protobuf:"varint,33,opt,name=is_unforeseen,json=isUnforeseen,proto3" json:"is_unforeseen,omitempty"`
+	// is_implicit states that the mount's mutation does not name fragment.
+	IsImplicit bool `protobuf:"varint,33,opt,name=is_implicit,json=isImplicit,proto3" json:"is_implicit,omitempty"`
 	// require_lock fails the operation with CODE_FENCED unless the mount still holds a lock on the file.
 	RequireLock bool `protobuf:"varint,40,opt,name=require_lock,json=requireLock,proto3" json:"require_lock,omitempty"`
 	// is_blocking fails a set_lock with EAGAIN if an earlier waiter could take a conflicting lock now.
@@ -1630,9 +1630,9 @@ func (x *Operation) GetRevokedPinClock() uint64 {
 	return 0
 }
 
-func (x *Operation) GetIsUnforeseen() bool {
+func (x *Operation) GetIsImplicit() bool {
 	if x != nil {
-		return x.IsUnforeseen
+		return x.IsImplicit
 	}
 	return false
 }
@@ -3008,7 +3008,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\x93\t\n" +
+	"sourceSite\"\x8f\t\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -3032,8 +3032,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0ereplace_slices\x18\x1e \x01(\v2\x15.roamfs.ReplaceSlicesH\x00R\rreplaceSlices\x12;\n" +
 	"\rpublish_draft\x183 \x01(\v2\x14.roamfs.PublishDraftH\x00R\fpublishDraft\x12#\n" +
 	"\fdetach_sites\x18F \x01(\aH\x00R\vdetachSites\x12*\n" +
-	"\x11revoked_pin_clock\x18  \x01(\x04R\x0frevokedPinClock\x12#\n" +
-	"\ris_unforeseen\x18! \x01(\bR\fisUnforeseen\x12!\n" +
+	"\x11revoked_pin_clock\x18  \x01(\x04R\x0frevokedPinClock\x12\x1f\n" +
+	"\vis_implicit\x18! \x01(\bR\n" +
+	"isImplicit\x12!\n" +
 	"\frequire_lock\x18( \x01(\bR\vrequireLock\x12\x1f\n" +
 	"\vis_blocking\x18) \x01(\bR\n" +
 	"isBlocking\x12\x14\n" +

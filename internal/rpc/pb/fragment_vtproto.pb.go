@@ -407,7 +407,7 @@ func (m *Operation) CloneVT() *Operation {
 	r := new(Operation)
 	r.Fragment = m.Fragment
 	r.RevokedPinClock = m.RevokedPinClock
-	r.IsUnforeseen = m.IsUnforeseen
+	r.IsImplicit = m.IsImplicit
 	r.RequireLock = m.RequireLock
 	r.IsBlocking = m.IsBlocking
 	r.Draft = m.Draft
@@ -2163,9 +2163,9 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.IsUnforeseen {
+	if m.IsImplicit {
 		i--
-		if m.IsUnforeseen {
+		if m.IsImplicit {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -4109,7 +4109,7 @@ func (m *Operation) SizeVT() (n int) {
 	if m.RevokedPinClock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevokedPinClock))
 	}
-	if m.IsUnforeseen {
+	if m.IsImplicit {
 		n += 3
 	}
 	if m.RequireLock {
@@ -8056,7 +8056,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 			}
 		case 33:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnforeseen", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsImplicit", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8073,7 +8073,7 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsUnforeseen = bool(v != 0)
+			m.IsImplicit = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequireLock", wireType)
@@ -13699,7 +13699,7 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 33:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnforeseen", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsImplicit", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -13716,7 +13716,7 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsUnforeseen = bool(v != 0)
+			m.IsImplicit = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequireLock", wireType)

@@ -32,7 +32,7 @@ type FsckRead struct {
 	// after_fragment that the site owns or has in an outbox, in ID order.
 	Keys          []*FsckKey `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	AfterFragment uint64     `protobuf:"fixed64,3,opt,name=after_fragment,json=afterFragment,proto3" json:"after_fragment,omitempty"`
-	// after_reference, if present, asks instead for the next references, by holder and extent. A pending one has the stamp 0.
+	// after_reference, if present, asks instead for the next references, by holder and extent. A pending one has the serial 0.
 	AfterReference *Reference `protobuf:"bytes,10,opt,name=after_reference,json=afterReference,proto3" json:"after_reference,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

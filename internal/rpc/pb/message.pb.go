@@ -328,7 +328,7 @@ type Message struct {
 	//	*Message_Deliver
 	//	*Message_PullMoves
 	//	*Message_RevokePin
-	//	*Message_EnsureAnchor
+	//	*Message_EnsurePathPinned
 	//	*Message_FindChildren
 	//	*Message_SetPin
 	//	*Message_Push
@@ -611,10 +611,10 @@ func (x *Message) GetRevokePin() *RevokePin {
 	return nil
 }
 
-func (x *Message) GetEnsureAnchor() *EnsureAnchor {
+func (x *Message) GetEnsurePathPinned() *EnsurePathPinned {
 	if x != nil {
-		if x, ok := x.Body.(*Message_EnsureAnchor); ok {
-			return x.EnsureAnchor
+		if x, ok := x.Body.(*Message_EnsurePathPinned); ok {
+			return x.EnsurePathPinned
 		}
 	}
 	return nil
@@ -758,8 +758,8 @@ type Message_RevokePin struct {
 	RevokePin *RevokePin `protobuf:"bytes,38,opt,name=revoke_pin,json=revokePin,proto3,oneof"`
 }
 
-type Message_EnsureAnchor struct {
-	EnsureAnchor *EnsureAnchor `protobuf:"bytes,39,opt,name=ensure_anchor,json=ensureAnchor,proto3,oneof"`
+type Message_EnsurePathPinned struct {
+	EnsurePathPinned *EnsurePathPinned `protobuf:"bytes,39,opt,name=ensure_path_pinned,json=ensurePathPinned,proto3,oneof"`
 }
 
 type Message_FindChildren struct {
@@ -825,7 +825,7 @@ func (*Message_PullMoves) isMessage_Body() {}
 
 func (*Message_RevokePin) isMessage_Body() {}
 
-func (*Message_EnsureAnchor) isMessage_Body() {}
+func (*Message_EnsurePathPinned) isMessage_Body() {}
 
 func (*Message_FindChildren) isMessage_Body() {}
 
@@ -850,7 +850,7 @@ type Reply struct {
 	Pointer *Pointer `protobuf:"bytes,5,opt,name=pointer,proto3" json:"pointer,omitempty"`
 	// grants answers Read, Mutation and Inspect.
 	Grants []*Grant `protobuf:"bytes,6,rep,name=grants,proto3" json:"grants,omitempty"`
-	// session is the lease session that the stamps of grants belong to. Sessions between one
+	// session is the lease session that the serials of grants belong to. Sessions between one
 	// holder and one shard have increasing numbers.
 	Session uint64   `protobuf:"varint,7,opt,name=session,proto3" json:"session,omitempty"`
 	Renewal *Renewal `protobuf:"bytes,8,opt,name=renewal,proto3" json:"renewal,omitempty"`
@@ -860,7 +860,7 @@ type Reply struct {
 	// them or, with Move.wait, because they are not at the destination yet.
 	Fragments []uint64        `protobuf:"fixed64,10,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
 	Verdicts  []ExtentVerdict `protobuf:"varint,11,rep,packed,name=verdicts,proto3,enum=roamfs.ExtentVerdict" json:"verdicts,omitempty"`
-	// sequence answers Prepare (the intent's stamp), Deliver (the receive cursor), and Heartbeat and
+	// sequence answers Prepare (the intent's serial), Deliver (the receive cursor), and Heartbeat and
 	// PullMoves (the end of the move log).
 	Sequence uint64 `protobuf:"varint,12,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// moves answers PullMoves.
@@ -1393,32 +1393,32 @@ func (x *Read) GetBringsAttributes() bool {
 }
 
 // Grant is the state of a fragment at one instant between a request and its reply. Without a
-// stamp it may answer that request only.
+// serial it may answer that request only.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Inode *Inode                 `protobuf:"bytes,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	// stamp, if not 0, is a read lease. Stamps of grants and recalls increase within a session.
-	Stamp         uint64   `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// serial, if not 0, is a read lease. Serials of grants and recalls increase within a session.
+	Serial        uint64   `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	OwnerSite     uint32   `protobuf:"varint,3,opt,name=owner_site,json=ownerSite,proto3" json:"owner_site,omitempty"`
 	InlineContent []byte   `protobuf:"bytes,4,opt,name=inline_content,json=inlineContent,proto3,oneof" json:"inline_content,omitempty"`
 	Entries       []*Entry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
 	// has_all_entries states that entries is the whole directory, sorted by name.
 	HasAllEntries bool `protobuf:"varint,6,opt,name=has_all_entries,json=hasAllEntries,proto3" json:"has_all_entries,omitempty"`
-	// is_patch states that the holder's lease with this stamp survived its own mutation, and that
+	// is_patch states that the holder's lease with this serial survived its own mutation, and that
 	// entries lists the names which the mutation changed.
 	IsPatch bool `protobuf:"varint,7,opt,name=is_patch,json=isPatch,proto3" json:"is_patch,omitempty"`
 	// is_pinned states that the owner is or just was unreachable, and a path pin answered: the
 	// permissions and the entry are current, the times and counts may not be.
 	IsPinned bool `protobuf:"varint,8,opt,name=is_pinned,json=isPinned,proto3" json:"is_pinned,omitempty"`
-	// pin_stamp, if not 0, is a lease on that pin, which recalls name by fragment.GetPinKey. It does
+	// pin_serial, if not 0, is a lease on that pin, which recalls name by fragment.GetPinKey. It does
 	// not cover the entry.
-	PinStamp uint64 `protobuf:"varint,15,opt,name=pin_stamp,json=pinStamp,proto3" json:"pin_stamp,omitempty"`
-	// path_stamp, if not 0, is a peer shard's lease on a directory's permissions, extended attributes and
+	PinSerial uint64 `protobuf:"varint,15,opt,name=pin_serial,json=pinSerial,proto3" json:"pin_serial,omitempty"`
+	// path_serial, if not 0, is a peer shard's lease on a directory's permissions, extended attributes and
 	// parent link, which survives changes of its entries. Recalls name it by fragment.GetPathKey.
-	PathStamp uint64 `protobuf:"varint,70,opt,name=path_stamp,json=pathStamp,proto3" json:"path_stamp,omitempty"`
-	// name_stamp, if not 0, is such a lease on the absence of missing_name. Recalls name
+	PathSerial uint64 `protobuf:"varint,70,opt,name=path_serial,json=pathSerial,proto3" json:"path_serial,omitempty"`
+	// name_serial, if not 0, is such a lease on the absence of missing_name. Recalls name
 	// it by fragment.GetNameKey.
-	NameStamp   uint64 `protobuf:"varint,71,opt,name=name_stamp,json=nameStamp,proto3" json:"name_stamp,omitempty"`
+	NameSerial  uint64 `protobuf:"varint,71,opt,name=name_serial,json=nameSerial,proto3" json:"name_serial,omitempty"`
 	MissingName []byte `protobuf:"bytes,73,opt,name=missing_name,json=missingName,proto3" json:"missing_name,omitempty"`
 	// is_path_only states that those leases answered. The permissions, the parent link and a missing name
 	// are current. The times and counts may not be, and an entry with a child is current only if that
@@ -1467,9 +1467,9 @@ func (x *Grant) GetInode() *Inode {
 	return nil
 }
 
-func (x *Grant) GetStamp() uint64 {
+func (x *Grant) GetSerial() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.Serial
 	}
 	return 0
 }
@@ -1516,23 +1516,23 @@ func (x *Grant) GetIsPinned() bool {
 	return false
 }
 
-func (x *Grant) GetPinStamp() uint64 {
+func (x *Grant) GetPinSerial() uint64 {
 	if x != nil {
-		return x.PinStamp
+		return x.PinSerial
 	}
 	return 0
 }
 
-func (x *Grant) GetPathStamp() uint64 {
+func (x *Grant) GetPathSerial() uint64 {
 	if x != nil {
-		return x.PathStamp
+		return x.PathSerial
 	}
 	return 0
 }
 
-func (x *Grant) GetNameStamp() uint64 {
+func (x *Grant) GetNameSerial() uint64 {
 	if x != nil {
-		return x.NameStamp
+		return x.NameSerial
 	}
 	return 0
 }
@@ -1572,14 +1572,14 @@ type Mutation struct {
 	Credentials *Credentials `protobuf:"bytes,5,opt,name=credentials,proto3" json:"credentials,omitempty"`
 	// kept lists read leases that need no recall, because the sender does not use them for what the
 	// mutation changes until it has the reply.
-	Kept []*LeaseStamp `protobuf:"bytes,6,rep,name=kept,proto3" json:"kept,omitempty"`
+	Kept []*LeaseSerial `protobuf:"bytes,6,rep,name=kept,proto3" json:"kept,omitempty"`
 	// abandoned is present if the mount gave up on a mutation above floor.
 	Abandoned *Abandoned `protobuf:"bytes,7,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// kept_elsewhere is like kept, for the mount's leases from the other shards of its site. They get
 	// no patch: the mount stops using them, and they stay registered for the sake of its kernel.
-	KeptElsewhere []*LeaseStamp `protobuf:"bytes,13,rep,name=kept_elsewhere,json=keptElsewhere,proto3" json:"kept_elsewhere,omitempty"`
-	// released lists leases of Grant.path_stamp and Grant.name_stamp that the sender has discarded.
-	Released []*LeaseStamp `protobuf:"bytes,70,rep,name=released,proto3" json:"released,omitempty"`
+	KeptElsewhere []*LeaseSerial `protobuf:"bytes,13,rep,name=kept_elsewhere,json=keptElsewhere,proto3" json:"kept_elsewhere,omitempty"`
+	// released lists leases of Grant.path_serial and Grant.name_serial that the sender has discarded.
+	Released []*LeaseSerial `protobuf:"bytes,70,rep,name=released,proto3" json:"released,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Mutation_Create
@@ -1658,7 +1658,7 @@ func (x *Mutation) GetCredentials() *Credentials {
 	return nil
 }
 
-func (x *Mutation) GetKept() []*LeaseStamp {
+func (x *Mutation) GetKept() []*LeaseSerial {
 	if x != nil {
 		return x.Kept
 	}
@@ -1672,14 +1672,14 @@ func (x *Mutation) GetAbandoned() *Abandoned {
 	return nil
 }
 
-func (x *Mutation) GetKeptElsewhere() []*LeaseStamp {
+func (x *Mutation) GetKeptElsewhere() []*LeaseSerial {
 	if x != nil {
 		return x.KeptElsewhere
 	}
 	return nil
 }
 
-func (x *Mutation) GetReleased() []*LeaseStamp {
+func (x *Mutation) GetReleased() []*LeaseSerial {
 	if x != nil {
 		return x.Released
 	}
@@ -2617,30 +2617,30 @@ func (x *Rename) GetReplacesAnyFile() bool {
 	return false
 }
 
-type LeaseStamp struct {
+type LeaseSerial struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	Stamp    uint64                 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Serial   uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// session is set only for a lease that a mutation keeps.
 	Session       uint64 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LeaseStamp) Reset() {
-	*x = LeaseStamp{}
+func (x *LeaseSerial) Reset() {
+	*x = LeaseSerial{}
 	mi := &file_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LeaseStamp) String() string {
+func (x *LeaseSerial) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LeaseStamp) ProtoMessage() {}
+func (*LeaseSerial) ProtoMessage() {}
 
-func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
+func (x *LeaseSerial) ProtoReflect() protoreflect.Message {
 	mi := &file_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2652,26 +2652,26 @@ func (x *LeaseStamp) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LeaseStamp.ProtoReflect.Descriptor instead.
-func (*LeaseStamp) Descriptor() ([]byte, []int) {
+// Deprecated: Use LeaseSerial.ProtoReflect.Descriptor instead.
+func (*LeaseSerial) Descriptor() ([]byte, []int) {
 	return file_message_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *LeaseStamp) GetFragment() uint64 {
+func (x *LeaseSerial) GetFragment() uint64 {
 	if x != nil {
 		return x.Fragment
 	}
 	return 0
 }
 
-func (x *LeaseStamp) GetStamp() uint64 {
+func (x *LeaseSerial) GetSerial() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.Serial
 	}
 	return 0
 }
 
-func (x *LeaseStamp) GetSession() uint64 {
+func (x *LeaseSerial) GetSession() uint64 {
 	if x != nil {
 		return x.Session
 	}
@@ -2827,11 +2827,11 @@ func (x *Usage) GetDescendantUses() uint32 {
 type Renewal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	SentAtNs int64                  `protobuf:"varint,1,opt,name=sent_at_ns,json=sentAtNs,proto3" json:"sent_at_ns,omitempty"`
-	// horizons has one element per owner site. Leases on that site's fragments hold until
+	// expiries has one element per owner site. Leases on that site's fragments hold until
 	// sent_at_ns + duration_ns on the holder's clock.
-	Horizons []*Horizon `protobuf:"bytes,2,rep,name=horizons,proto3" json:"horizons,omitempty"`
+	Expiries []*Expiry `protobuf:"bytes,2,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	// recalls lists all unacknowledged recalls.
-	Recalls       []*LeaseStamp `protobuf:"bytes,3,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	Recalls       []*LeaseSerial `protobuf:"bytes,3,rep,name=recalls,proto3" json:"recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2873,21 +2873,21 @@ func (x *Renewal) GetSentAtNs() int64 {
 	return 0
 }
 
-func (x *Renewal) GetHorizons() []*Horizon {
+func (x *Renewal) GetExpiries() []*Expiry {
 	if x != nil {
-		return x.Horizons
+		return x.Expiries
 	}
 	return nil
 }
 
-func (x *Renewal) GetRecalls() []*LeaseStamp {
+func (x *Renewal) GetRecalls() []*LeaseSerial {
 	if x != nil {
 		return x.Recalls
 	}
 	return nil
 }
 
-type Horizon struct {
+type Expiry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OwnerSite     uint32                 `protobuf:"varint,1,opt,name=owner_site,json=ownerSite,proto3" json:"owner_site,omitempty"`
 	DurationNs    int64                  `protobuf:"varint,2,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
@@ -2895,20 +2895,20 @@ type Horizon struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Horizon) Reset() {
-	*x = Horizon{}
+func (x *Expiry) Reset() {
+	*x = Expiry{}
 	mi := &file_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Horizon) String() string {
+func (x *Expiry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Horizon) ProtoMessage() {}
+func (*Expiry) ProtoMessage() {}
 
-func (x *Horizon) ProtoReflect() protoreflect.Message {
+func (x *Expiry) ProtoReflect() protoreflect.Message {
 	mi := &file_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2920,31 +2920,31 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
-func (*Horizon) Descriptor() ([]byte, []int) {
+// Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
+func (*Expiry) Descriptor() ([]byte, []int) {
 	return file_message_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *Horizon) GetOwnerSite() uint32 {
+func (x *Expiry) GetOwnerSite() uint32 {
 	if x != nil {
 		return x.OwnerSite
 	}
 	return 0
 }
 
-func (x *Horizon) GetDurationNs() int64 {
+func (x *Expiry) GetDurationNs() int64 {
 	if x != nil {
 		return x.DurationNs
 	}
 	return 0
 }
 
-// Recalls ends leases with lower stamps, and all sessions below session. It has no Reply: the
+// Recalls ends leases with lower serials, and all sessions below session. It has no Reply: the
 // holder sends a RecallAck with the same fields once the caches below it are invalid.
 type Recalls struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Recalls       []*LeaseStamp          `protobuf:"bytes,2,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	Recalls       []*LeaseSerial         `protobuf:"bytes,2,rep,name=recalls,proto3" json:"recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2986,7 +2986,7 @@ func (x *Recalls) GetSession() uint64 {
 	return 0
 }
 
-func (x *Recalls) GetRecalls() []*LeaseStamp {
+func (x *Recalls) GetRecalls() []*LeaseSerial {
 	if x != nil {
 		return x.Recalls
 	}
@@ -2996,7 +2996,7 @@ func (x *Recalls) GetRecalls() []*LeaseStamp {
 type RecallAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Recalls       []*LeaseStamp          `protobuf:"bytes,2,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	Recalls       []*LeaseSerial         `protobuf:"bytes,2,rep,name=recalls,proto3" json:"recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3038,7 +3038,7 @@ func (x *RecallAck) GetSession() uint64 {
 	return 0
 }
 
-func (x *RecallAck) GetRecalls() []*LeaseStamp {
+func (x *RecallAck) GetRecalls() []*LeaseSerial {
 	if x != nil {
 		return x.Recalls
 	}
@@ -3624,7 +3624,7 @@ type Prepare struct {
 	TimeNs      int64                  `protobuf:"fixed64,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	Operations  []*Operation           `protobuf:"bytes,4,rep,name=operations,proto3" json:"operations,omitempty"`
 	// kept is Mutation.kept_elsewhere. It is not stored.
-	Kept          []*LeaseStamp `protobuf:"bytes,5,rep,name=kept,proto3" json:"kept,omitempty"`
+	Kept          []*LeaseSerial `protobuf:"bytes,5,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3687,7 +3687,7 @@ func (x *Prepare) GetOperations() []*Operation {
 	return nil
 }
 
-func (x *Prepare) GetKept() []*LeaseStamp {
+func (x *Prepare) GetKept() []*LeaseSerial {
 	if x != nil {
 		return x.Kept
 	}
@@ -3699,9 +3699,9 @@ type Resolve struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction *TransactionID         `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	Fragment    uint64                 `protobuf:"fixed64,2,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	// stamp is that of the intent to commit, or 0 to abort. An intent with another stamp comes from
+	// serial is that of the intent to commit, or 0 to abort. An intent with another serial comes from
 	// a duplicate Prepare and is aborted.
-	Stamp         uint64 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Serial        uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3750,14 +3750,14 @@ func (x *Resolve) GetFragment() uint64 {
 	return 0
 }
 
-func (x *Resolve) GetStamp() uint64 {
+func (x *Resolve) GetSerial() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.Serial
 	}
 	return 0
 }
 
-// QueryDecision is answered with the stamp for Resolve in Reply.sequence, or with CODE_BUSY.
+// QueryDecision is answered with the serial for Resolve in Reply.sequence, or with CODE_BUSY.
 type QueryDecision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transaction   *TransactionID         `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -4113,8 +4113,8 @@ func (x *RevokePin) GetPinClock() uint64 {
 	return 0
 }
 
-// EnsureAnchor is answered once the receiver's site owns or pins directory and all its ancestors.
-type EnsureAnchor struct {
+// EnsurePathPinned is answered once the receiver's site owns or pins directory and all its ancestors.
+type EnsurePathPinned struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// is_renewal follows a change of directory. It asks for nothing unless the site owns directory or still needs its pin.
@@ -4123,20 +4123,20 @@ type EnsureAnchor struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *EnsureAnchor) Reset() {
-	*x = EnsureAnchor{}
+func (x *EnsurePathPinned) Reset() {
+	*x = EnsurePathPinned{}
 	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *EnsureAnchor) String() string {
+func (x *EnsurePathPinned) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*EnsureAnchor) ProtoMessage() {}
+func (*EnsurePathPinned) ProtoMessage() {}
 
-func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
+func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
 	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -4148,19 +4148,19 @@ func (x *EnsureAnchor) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use EnsureAnchor.ProtoReflect.Descriptor instead.
-func (*EnsureAnchor) Descriptor() ([]byte, []int) {
+// Deprecated: Use EnsurePathPinned.ProtoReflect.Descriptor instead.
+func (*EnsurePathPinned) Descriptor() ([]byte, []int) {
 	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
-func (x *EnsureAnchor) GetDirectory() uint64 {
+func (x *EnsurePathPinned) GetDirectory() uint64 {
 	if x != nil {
 		return x.Directory
 	}
 	return 0
 }
 
-func (x *EnsureAnchor) GetIsRenewal() bool {
+func (x *EnsurePathPinned) GetIsRenewal() bool {
 	if x != nil {
 		return x.IsRenewal
 	}
@@ -4284,7 +4284,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xbe\f\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xcb\f\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -4321,8 +4321,8 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"pull_moves\x18% \x01(\v2\x11.roamfs.PullMovesH\x00R\tpullMoves\x122\n" +
 	"\n" +
-	"revoke_pin\x18& \x01(\v2\x11.roamfs.RevokePinH\x00R\trevokePin\x12;\n" +
-	"\rensure_anchor\x18' \x01(\v2\x14.roamfs.EnsureAnchorH\x00R\fensureAnchor\x12;\n" +
+	"revoke_pin\x18& \x01(\v2\x11.roamfs.RevokePinH\x00R\trevokePin\x12H\n" +
+	"\x12ensure_path_pinned\x18' \x01(\v2\x18.roamfs.EnsurePathPinnedH\x00R\x10ensurePathPinned\x12;\n" +
 	"\rfind_children\x18( \x01(\v2\x14.roamfs.FindChildrenH\x00R\ffindChildren\x12)\n" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04push\x12A\n" +
@@ -4385,38 +4385,39 @@ const file_message_proto_rawDesc = "" +
 	"\ris_local_only\x18G \x01(\bR\visLocalOnly\x12+\n" +
 	"\x11brings_attributes\x18H \x01(\bR\x10bringsAttributesJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xfe\x03\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\x86\x04\n" +
 	"\x05Grant\x12#\n" +
-	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x1d\n" +
+	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
 	"owner_site\x18\x03 \x01(\rR\townerSite\x12*\n" +
 	"\x0einline_content\x18\x04 \x01(\fH\x00R\rinlineContent\x88\x01\x01\x12'\n" +
 	"\aentries\x18\x05 \x03(\v2\r.roamfs.EntryR\aentries\x12&\n" +
 	"\x0fhas_all_entries\x18\x06 \x01(\bR\rhasAllEntries\x12\x19\n" +
 	"\bis_patch\x18\a \x01(\bR\aisPatch\x12\x1b\n" +
-	"\tis_pinned\x18\b \x01(\bR\bisPinned\x12\x1b\n" +
-	"\tpin_stamp\x18\x0f \x01(\x04R\bpinStamp\x12\x1d\n" +
+	"\tis_pinned\x18\b \x01(\bR\bisPinned\x12\x1d\n" +
 	"\n" +
-	"path_stamp\x18F \x01(\x04R\tpathStamp\x12\x1d\n" +
-	"\n" +
-	"name_stamp\x18G \x01(\x04R\tnameStamp\x12!\n" +
+	"pin_serial\x18\x0f \x01(\x04R\tpinSerial\x12\x1f\n" +
+	"\vpath_serial\x18F \x01(\x04R\n" +
+	"pathSerial\x12\x1f\n" +
+	"\vname_serial\x18G \x01(\x04R\n" +
+	"nameSerial\x12!\n" +
 	"\fmissing_name\x18I \x01(\fR\vmissingName\x12 \n" +
 	"\fis_path_only\x18H \x01(\bR\n" +
 	"isPathOnly\x123\n" +
 	"\vslice_patch\x18P \x01(\v2\x12.roamfs.SlicePatchR\n" +
 	"slicePatchB\x11\n" +
-	"\x0f_inline_content\"\xe5\x04\n" +
+	"\x0f_inline_content\"\xe8\x04\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x125\n" +
-	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12&\n" +
-	"\x04kept\x18\x06 \x03(\v2\x12.roamfs.LeaseStampR\x04kept\x12/\n" +
-	"\tabandoned\x18\a \x01(\v2\x11.roamfs.AbandonedR\tabandoned\x129\n" +
-	"\x0ekept_elsewhere\x18\r \x03(\v2\x12.roamfs.LeaseStampR\rkeptElsewhere\x12.\n" +
-	"\breleased\x18F \x03(\v2\x12.roamfs.LeaseStampR\breleased\x12(\n" +
+	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12'\n" +
+	"\x04kept\x18\x06 \x03(\v2\x13.roamfs.LeaseSerialR\x04kept\x12/\n" +
+	"\tabandoned\x18\a \x01(\v2\x11.roamfs.AbandonedR\tabandoned\x12:\n" +
+	"\x0ekept_elsewhere\x18\r \x03(\v2\x13.roamfs.LeaseSerialR\rkeptElsewhere\x12/\n" +
+	"\breleased\x18F \x03(\v2\x13.roamfs.LeaseSerialR\breleased\x12(\n" +
 	"\x06create\x18\b \x01(\v2\x0e.roamfs.CreateH\x00R\x06create\x12\"\n" +
 	"\x04link\x18\t \x01(\v2\f.roamfs.LinkH\x00R\x04link\x12(\n" +
 	"\x06remove\x18\n" +
@@ -4491,11 +4492,10 @@ const file_message_proto_rawDesc = "" +
 	"\bexchange\x18\x05 \x01(\bR\bexchange\x12)\n" +
 	"\x10source_ancestors\x18\x06 \x03(\x06R\x0fsourceAncestors\x12)\n" +
 	"\x10target_ancestors\x18\a \x03(\x06R\x0ftargetAncestors\x12*\n" +
-	"\x11replaces_any_file\x18\t \x01(\bR\x0freplacesAnyFileJ\x04\b\b\x10\t\"X\n" +
-	"\n" +
-	"LeaseStamp\x12\x1a\n" +
-	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\x12\x18\n" +
+	"\x11replaces_any_file\x18\t \x01(\bR\x0freplacesAnyFileJ\x04\b\b\x10\t\"[\n" +
+	"\vLeaseSerial\x12\x1a\n" +
+	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\"F\n" +
 	"\tHeartbeat\x12#\n" +
 	"\x05usage\x18\x01 \x03(\v2\r.roamfs.UsageR\x05usage\x12\x14\n" +
@@ -4511,20 +4511,20 @@ const file_message_proto_rawDesc = "" +
 	"\x0fdescendant_uses\x18\x06 \x01(\rR\x0edescendantUses\"\x82\x01\n" +
 	"\aRenewal\x12\x1c\n" +
 	"\n" +
-	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12+\n" +
-	"\bhorizons\x18\x02 \x03(\v2\x0f.roamfs.HorizonR\bhorizons\x12,\n" +
-	"\arecalls\x18\x03 \x03(\v2\x12.roamfs.LeaseStampR\arecalls\"I\n" +
-	"\aHorizon\x12\x1d\n" +
+	"sent_at_ns\x18\x01 \x01(\x03R\bsentAtNs\x12*\n" +
+	"\bexpiries\x18\x02 \x03(\v2\x0e.roamfs.ExpiryR\bexpiries\x12-\n" +
+	"\arecalls\x18\x03 \x03(\v2\x13.roamfs.LeaseSerialR\arecalls\"H\n" +
+	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"owner_site\x18\x01 \x01(\rR\townerSite\x12\x1f\n" +
 	"\vduration_ns\x18\x02 \x01(\x03R\n" +
-	"durationNs\"Q\n" +
+	"durationNs\"R\n" +
 	"\aRecalls\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\x12,\n" +
-	"\arecalls\x18\x02 \x03(\v2\x12.roamfs.LeaseStampR\arecalls\"S\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12-\n" +
+	"\arecalls\x18\x02 \x03(\v2\x13.roamfs.LeaseSerialR\arecalls\"T\n" +
 	"\tRecallAck\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\x12,\n" +
-	"\arecalls\x18\x02 \x03(\v2\x12.roamfs.LeaseStampR\arecalls\"\x83\x01\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12-\n" +
+	"\arecalls\x18\x02 \x03(\v2\x13.roamfs.LeaseSerialR\arecalls\"\x83\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12#\n" +
@@ -4566,19 +4566,19 @@ const file_message_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x125\n" +
 	"\vcredentials\x18\x05 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12/\n" +
-	"\tabandoned\x18\x06 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\"\xde\x01\n" +
+	"\tabandoned\x18\x06 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\"\xdf\x01\n" +
 	"\aPrepare\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12&\n" +
 	"\x06origin\x18\x02 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x121\n" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x11.roamfs.OperationR\n" +
-	"operations\x12&\n" +
-	"\x04kept\x18\x05 \x03(\v2\x12.roamfs.LeaseStampR\x04kept\"t\n" +
+	"operations\x12'\n" +
+	"\x04kept\x18\x05 \x03(\v2\x13.roamfs.LeaseSerialR\x04kept\"v\n" +
 	"\aResolve\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12\x1a\n" +
-	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\"d\n" +
+	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\"d\n" +
 	"\rQueryDecision\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\"4\n" +
@@ -4598,8 +4598,8 @@ const file_message_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"F\n" +
 	"\tRevokePin\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1b\n" +
-	"\tpin_clock\x18\x02 \x01(\x04R\bpinClock\"K\n" +
-	"\fEnsureAnchor\x12\x1c\n" +
+	"\tpin_clock\x18\x02 \x01(\x04R\bpinClock\"O\n" +
+	"\x10EnsurePathPinned\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
 	"is_renewal\x18\x02 \x01(\bR\tisRenewal\"a\n" +
@@ -4667,11 +4667,11 @@ var file_message_proto_goTypes = []any{
 	(*Link)(nil),             // 16: roamfs.Link
 	(*Remove)(nil),           // 17: roamfs.Remove
 	(*Rename)(nil),           // 18: roamfs.Rename
-	(*LeaseStamp)(nil),       // 19: roamfs.LeaseStamp
+	(*LeaseSerial)(nil),      // 19: roamfs.LeaseSerial
 	(*Heartbeat)(nil),        // 20: roamfs.Heartbeat
 	(*Usage)(nil),            // 21: roamfs.Usage
 	(*Renewal)(nil),          // 22: roamfs.Renewal
-	(*Horizon)(nil),          // 23: roamfs.Horizon
+	(*Expiry)(nil),           // 23: roamfs.Expiry
 	(*Recalls)(nil),          // 24: roamfs.Recalls
 	(*RecallAck)(nil),        // 25: roamfs.RecallAck
 	(*Probe)(nil),            // 26: roamfs.Probe
@@ -4691,7 +4691,7 @@ var file_message_proto_goTypes = []any{
 	(*Row)(nil),              // 40: roamfs.Row
 	(*PullMoves)(nil),        // 41: roamfs.PullMoves
 	(*RevokePin)(nil),        // 42: roamfs.RevokePin
-	(*EnsureAnchor)(nil),     // 43: roamfs.EnsureAnchor
+	(*EnsurePathPinned)(nil), // 43: roamfs.EnsurePathPinned
 	(*FindChildren)(nil),     // 44: roamfs.FindChildren
 	(*ChildLink)(nil),        // 45: roamfs.ChildLink
 	(*Pointer)(nil),          // 46: roamfs.Pointer
@@ -4741,7 +4741,7 @@ var file_message_proto_depIdxs = []int32{
 	38, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
 	41, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
 	42, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	43, // 23: roamfs.Message.ensure_anchor:type_name -> roamfs.EnsureAnchor
+	43, // 23: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
 	44, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
 	49, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
 	50, // 26: roamfs.Message.push:type_name -> roamfs.Push
@@ -4765,10 +4765,10 @@ var file_message_proto_depIdxs = []int32{
 	56, // 44: roamfs.Grant.entries:type_name -> roamfs.Entry
 	57, // 45: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
 	12, // 46: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	19, // 47: roamfs.Mutation.kept:type_name -> roamfs.LeaseStamp
+	19, // 47: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
 	11, // 48: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	19, // 49: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseStamp
-	19, // 50: roamfs.Mutation.released:type_name -> roamfs.LeaseStamp
+	19, // 49: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	19, // 50: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
 	13, // 51: roamfs.Mutation.create:type_name -> roamfs.Create
 	16, // 52: roamfs.Mutation.link:type_name -> roamfs.Link
 	17, // 53: roamfs.Mutation.remove:type_name -> roamfs.Remove
@@ -4789,10 +4789,10 @@ var file_message_proto_depIdxs = []int32{
 	56, // 68: roamfs.Rename.source:type_name -> roamfs.Entry
 	56, // 69: roamfs.Rename.target:type_name -> roamfs.Entry
 	21, // 70: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	23, // 71: roamfs.Renewal.horizons:type_name -> roamfs.Horizon
-	19, // 72: roamfs.Renewal.recalls:type_name -> roamfs.LeaseStamp
-	19, // 73: roamfs.Recalls.recalls:type_name -> roamfs.LeaseStamp
-	19, // 74: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseStamp
+	23, // 71: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	19, // 72: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	19, // 73: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	19, // 74: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
 	65, // 75: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
 	58, // 76: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
 	65, // 77: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
@@ -4803,7 +4803,7 @@ var file_message_proto_depIdxs = []int32{
 	32, // 82: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
 	33, // 83: roamfs.Prepare.origin:type_name -> roamfs.Origin
 	58, // 84: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	19, // 85: roamfs.Prepare.kept:type_name -> roamfs.LeaseStamp
+	19, // 85: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
 	32, // 86: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
 	32, // 87: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
 	31, // 88: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
@@ -4846,7 +4846,7 @@ func file_message_proto_init() {
 		(*Message_Deliver)(nil),
 		(*Message_PullMoves)(nil),
 		(*Message_RevokePin)(nil),
-		(*Message_EnsureAnchor)(nil),
+		(*Message_EnsurePathPinned)(nil),
 		(*Message_FindChildren)(nil),
 		(*Message_SetPin)(nil),
 		(*Message_Push)(nil),

@@ -240,12 +240,12 @@ func (m *Message_RevokePin) CloneVT() isMessage_Body {
 	return r
 }
 
-func (m *Message_EnsureAnchor) CloneVT() isMessage_Body {
+func (m *Message_EnsurePathPinned) CloneVT() isMessage_Body {
 	if m == nil {
-		return (*Message_EnsureAnchor)(nil)
+		return (*Message_EnsurePathPinned)(nil)
 	}
-	r := new(Message_EnsureAnchor)
-	r.EnsureAnchor = m.EnsureAnchor.CloneVT()
+	r := new(Message_EnsurePathPinned)
+	r.EnsurePathPinned = m.EnsurePathPinned.CloneVT()
 	return r
 }
 
@@ -454,14 +454,14 @@ func (m *Grant) CloneVT() *Grant {
 	}
 	r := new(Grant)
 	r.Inode = m.Inode.CloneVT()
-	r.Stamp = m.Stamp
+	r.Serial = m.Serial
 	r.OwnerSite = m.OwnerSite
 	r.HasAllEntries = m.HasAllEntries
 	r.IsPatch = m.IsPatch
 	r.IsPinned = m.IsPinned
-	r.PinStamp = m.PinStamp
-	r.PathStamp = m.PathStamp
-	r.NameStamp = m.NameStamp
+	r.PinSerial = m.PinSerial
+	r.PathSerial = m.PathSerial
+	r.NameSerial = m.NameSerial
 	r.IsPathOnly = m.IsPathOnly
 	r.SlicePatch = m.SlicePatch.CloneVT()
 	if rhs := m.InlineContent; rhs != nil {
@@ -504,21 +504,21 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.Credentials = m.Credentials.CloneVT()
 	r.Abandoned = m.Abandoned.CloneVT()
 	if rhs := m.Kept; rhs != nil {
-		tmpContainer := make([]*LeaseStamp, len(rhs))
+		tmpContainer := make([]*LeaseSerial, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Kept = tmpContainer
 	}
 	if rhs := m.KeptElsewhere; rhs != nil {
-		tmpContainer := make([]*LeaseStamp, len(rhs))
+		tmpContainer := make([]*LeaseSerial, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.KeptElsewhere = tmpContainer
 	}
 	if rhs := m.Released; rhs != nil {
-		tmpContainer := make([]*LeaseStamp, len(rhs))
+		tmpContainer := make([]*LeaseSerial, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -901,13 +901,13 @@ func (m *Rename) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *LeaseStamp) CloneVT() *LeaseStamp {
+func (m *LeaseSerial) CloneVT() *LeaseSerial {
 	if m == nil {
-		return (*LeaseStamp)(nil)
+		return (*LeaseSerial)(nil)
 	}
-	r := new(LeaseStamp)
+	r := new(LeaseSerial)
 	r.Fragment = m.Fragment
-	r.Stamp = m.Stamp
+	r.Serial = m.Serial
 	r.Session = m.Session
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -916,7 +916,7 @@ func (m *LeaseStamp) CloneVT() *LeaseStamp {
 	return r
 }
 
-func (m *LeaseStamp) CloneMessageVT() proto.Message {
+func (m *LeaseSerial) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -972,15 +972,15 @@ func (m *Renewal) CloneVT() *Renewal {
 	}
 	r := new(Renewal)
 	r.SentAtNs = m.SentAtNs
-	if rhs := m.Horizons; rhs != nil {
-		tmpContainer := make([]*Horizon, len(rhs))
+	if rhs := m.Expiries; rhs != nil {
+		tmpContainer := make([]*Expiry, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Horizons = tmpContainer
+		r.Expiries = tmpContainer
 	}
 	if rhs := m.Recalls; rhs != nil {
-		tmpContainer := make([]*LeaseStamp, len(rhs))
+		tmpContainer := make([]*LeaseSerial, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -997,11 +997,11 @@ func (m *Renewal) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Horizon) CloneVT() *Horizon {
+func (m *Expiry) CloneVT() *Expiry {
 	if m == nil {
-		return (*Horizon)(nil)
+		return (*Expiry)(nil)
 	}
-	r := new(Horizon)
+	r := new(Expiry)
 	r.OwnerSite = m.OwnerSite
 	r.DurationNs = m.DurationNs
 	if len(m.unknownFields) > 0 {
@@ -1011,7 +1011,7 @@ func (m *Horizon) CloneVT() *Horizon {
 	return r
 }
 
-func (m *Horizon) CloneMessageVT() proto.Message {
+func (m *Expiry) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1022,7 +1022,7 @@ func (m *Recalls) CloneVT() *Recalls {
 	r := new(Recalls)
 	r.Session = m.Session
 	if rhs := m.Recalls; rhs != nil {
-		tmpContainer := make([]*LeaseStamp, len(rhs))
+		tmpContainer := make([]*LeaseSerial, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -1046,7 +1046,7 @@ func (m *RecallAck) CloneVT() *RecallAck {
 	r := new(RecallAck)
 	r.Session = m.Session
 	if rhs := m.Recalls; rhs != nil {
-		tmpContainer := make([]*LeaseStamp, len(rhs))
+		tmpContainer := make([]*LeaseSerial, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -1257,7 +1257,7 @@ func (m *Prepare) CloneVT() *Prepare {
 		r.Operations = tmpContainer
 	}
 	if rhs := m.Kept; rhs != nil {
-		tmpContainer := make([]*LeaseStamp, len(rhs))
+		tmpContainer := make([]*LeaseSerial, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -1281,7 +1281,7 @@ func (m *Resolve) CloneVT() *Resolve {
 	r := new(Resolve)
 	r.Transaction = m.Transaction.CloneVT()
 	r.Fragment = m.Fragment
-	r.Stamp = m.Stamp
+	r.Serial = m.Serial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1445,11 +1445,11 @@ func (m *RevokePin) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *EnsureAnchor) CloneVT() *EnsureAnchor {
+func (m *EnsurePathPinned) CloneVT() *EnsurePathPinned {
 	if m == nil {
-		return (*EnsureAnchor)(nil)
+		return (*EnsurePathPinned)(nil)
 	}
-	r := new(EnsureAnchor)
+	r := new(EnsurePathPinned)
 	r.Directory = m.Directory
 	r.IsRenewal = m.IsRenewal
 	if len(m.unknownFields) > 0 {
@@ -1459,7 +1459,7 @@ func (m *EnsureAnchor) CloneVT() *EnsureAnchor {
 	return r
 }
 
-func (m *EnsureAnchor) CloneMessageVT() proto.Message {
+func (m *EnsurePathPinned) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2131,15 +2131,15 @@ func (m *Message_RevokePin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Message_EnsureAnchor) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Message_EnsurePathPinned) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Message_EnsureAnchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Message_EnsurePathPinned) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.EnsureAnchor != nil {
-		size, err := m.EnsureAnchor.MarshalToSizedBufferVT(dAtA[:i])
+	if m.EnsurePathPinned != nil {
+		size, err := m.EnsurePathPinned.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2977,22 +2977,22 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.NameStamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameStamp))
+	if m.NameSerial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameSerial))
 		i--
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb8
 	}
-	if m.PathStamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PathStamp))
+	if m.PathSerial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PathSerial))
 		i--
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.PinStamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinStamp))
+	if m.PinSerial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinSerial))
 		i--
 		dAtA[i] = 0x78
 	}
@@ -3050,8 +3050,8 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Stamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
+	if m.Serial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Serial))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -4150,7 +4150,7 @@ func (m *Rename) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *LeaseStamp) MarshalVT() (dAtA []byte, err error) {
+func (m *LeaseSerial) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -4163,12 +4163,12 @@ func (m *LeaseStamp) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *LeaseStamp) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LeaseSerial) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *LeaseStamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LeaseSerial) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -4185,8 +4185,8 @@ func (m *LeaseStamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Stamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
+	if m.Serial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Serial))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -4360,9 +4360,9 @@ func (m *Renewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if len(m.Horizons) > 0 {
-		for iNdEx := len(m.Horizons) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Horizons[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Expiries) > 0 {
+		for iNdEx := len(m.Expiries) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Expiries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -4380,7 +4380,7 @@ func (m *Renewal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Horizon) MarshalVT() (dAtA []byte, err error) {
+func (m *Expiry) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -4393,12 +4393,12 @@ func (m *Horizon) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Horizon) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Expiry) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Horizon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Expiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -5139,8 +5139,8 @@ func (m *Resolve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Stamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
+	if m.Serial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Serial))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -5483,7 +5483,7 @@ func (m *RevokePin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *EnsureAnchor) MarshalVT() (dAtA []byte, err error) {
+func (m *EnsurePathPinned) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -5496,12 +5496,12 @@ func (m *EnsureAnchor) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *EnsureAnchor) MarshalToVT(dAtA []byte) (int, error) {
+func (m *EnsurePathPinned) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *EnsureAnchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *EnsurePathPinned) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -5939,14 +5939,14 @@ func (m *Message_RevokePin) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Message_EnsureAnchor) SizeVT() (n int) {
+func (m *Message_EnsurePathPinned) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.EnsureAnchor != nil {
-		l = m.EnsureAnchor.SizeVT()
+	if m.EnsurePathPinned != nil {
+		l = m.EnsurePathPinned.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -6276,8 +6276,8 @@ func (m *Grant) SizeVT() (n int) {
 		l = m.Inode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Stamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	if m.Serial != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Serial))
 	}
 	if m.OwnerSite != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwnerSite))
@@ -6301,14 +6301,14 @@ func (m *Grant) SizeVT() (n int) {
 	if m.IsPinned {
 		n += 2
 	}
-	if m.PinStamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PinStamp))
+	if m.PinSerial != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PinSerial))
 	}
-	if m.PathStamp != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PathStamp))
+	if m.PathSerial != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PathSerial))
 	}
-	if m.NameStamp != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NameStamp))
+	if m.NameSerial != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NameSerial))
 	}
 	if m.IsPathOnly {
 		n += 3
@@ -6804,7 +6804,7 @@ func (m *Rename) SizeVT() (n int) {
 	return n
 }
 
-func (m *LeaseStamp) SizeVT() (n int) {
+func (m *LeaseSerial) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6813,8 +6813,8 @@ func (m *LeaseStamp) SizeVT() (n int) {
 	if m.Fragment != 0 {
 		n += 9
 	}
-	if m.Stamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	if m.Serial != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Serial))
 	}
 	if m.Session != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Session))
@@ -6879,8 +6879,8 @@ func (m *Renewal) SizeVT() (n int) {
 	if m.SentAtNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAtNs))
 	}
-	if len(m.Horizons) > 0 {
-		for _, e := range m.Horizons {
+	if len(m.Expiries) > 0 {
+		for _, e := range m.Expiries {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -6895,7 +6895,7 @@ func (m *Renewal) SizeVT() (n int) {
 	return n
 }
 
-func (m *Horizon) SizeVT() (n int) {
+func (m *Expiry) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -7180,8 +7180,8 @@ func (m *Resolve) SizeVT() (n int) {
 	if m.Fragment != 0 {
 		n += 9
 	}
-	if m.Stamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	if m.Serial != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Serial))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7305,7 +7305,7 @@ func (m *RevokePin) SizeVT() (n int) {
 	return n
 }
 
-func (m *EnsureAnchor) SizeVT() (n int) {
+func (m *EnsurePathPinned) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -8418,7 +8418,7 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 39:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnsureAnchor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EnsurePathPinned", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8445,16 +8445,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Message_EnsureAnchor); ok {
-				if err := oneof.EnsureAnchor.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Message_EnsurePathPinned); ok {
+				if err := oneof.EnsurePathPinned.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &EnsureAnchor{}
+				v := &EnsurePathPinned{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Message_EnsureAnchor{EnsureAnchor: v}
+				m.Body = &Message_EnsurePathPinned{EnsurePathPinned: v}
 			}
 			iNdEx = postIndex
 		case 40:
@@ -10220,9 +10220,9 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
 			}
-			m.Stamp = 0
+			m.Serial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10232,7 +10232,7 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= uint64(b&0x7F) << shift
+				m.Serial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10386,9 +10386,9 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			m.IsPinned = bool(v != 0)
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PinStamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PinSerial", wireType)
 			}
-			m.PinStamp = 0
+			m.PinSerial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10398,16 +10398,16 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PinStamp |= uint64(b&0x7F) << shift
+				m.PinSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PathStamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PathSerial", wireType)
 			}
-			m.PathStamp = 0
+			m.PathSerial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10417,16 +10417,16 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PathStamp |= uint64(b&0x7F) << shift
+				m.PathSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 71:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NameStamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NameSerial", wireType)
 			}
-			m.NameStamp = 0
+			m.NameSerial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10436,7 +10436,7 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NameStamp |= uint64(b&0x7F) << shift
+				m.NameSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10714,7 +10714,7 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Kept = append(m.Kept, &LeaseStamp{})
+			m.Kept = append(m.Kept, &LeaseSerial{})
 			if err := m.Kept[len(m.Kept)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10989,7 +10989,7 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.KeptElsewhere = append(m.KeptElsewhere, &LeaseStamp{})
+			m.KeptElsewhere = append(m.KeptElsewhere, &LeaseSerial{})
 			if err := m.KeptElsewhere[len(m.KeptElsewhere)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -11064,7 +11064,7 @@ func (m *Mutation) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Released = append(m.Released, &LeaseStamp{})
+			m.Released = append(m.Released, &LeaseSerial{})
 			if err := m.Released[len(m.Released)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -12908,7 +12908,7 @@ func (m *Rename) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LeaseStamp) UnmarshalVT(dAtA []byte) error {
+func (m *LeaseSerial) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -12931,10 +12931,10 @@ func (m *LeaseStamp) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LeaseStamp: wiretype end group for non-group")
+			return fmt.Errorf("proto: LeaseSerial: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LeaseStamp: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LeaseSerial: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -12949,9 +12949,9 @@ func (m *LeaseStamp) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
 			}
-			m.Stamp = 0
+			m.Serial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12961,7 +12961,7 @@ func (m *LeaseStamp) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= uint64(b&0x7F) << shift
+				m.Serial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13318,7 +13318,7 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Horizons", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Expiries", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -13345,8 +13345,8 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Horizons = append(m.Horizons, &Horizon{})
-			if err := m.Horizons[len(m.Horizons)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Expiries = append(m.Expiries, &Expiry{})
+			if err := m.Expiries[len(m.Expiries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -13379,7 +13379,7 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Recalls = append(m.Recalls, &LeaseStamp{})
+			m.Recalls = append(m.Recalls, &LeaseSerial{})
 			if err := m.Recalls[len(m.Recalls)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -13406,7 +13406,7 @@ func (m *Renewal) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Horizon) UnmarshalVT(dAtA []byte) error {
+func (m *Expiry) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -13429,10 +13429,10 @@ func (m *Horizon) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Horizon: wiretype end group for non-group")
+			return fmt.Errorf("proto: Expiry: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Horizon: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Expiry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -13572,7 +13572,7 @@ func (m *Recalls) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Recalls = append(m.Recalls, &LeaseStamp{})
+			m.Recalls = append(m.Recalls, &LeaseSerial{})
 			if err := m.Recalls[len(m.Recalls)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -13676,7 +13676,7 @@ func (m *RecallAck) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Recalls = append(m.Recalls, &LeaseStamp{})
+			m.Recalls = append(m.Recalls, &LeaseSerial{})
 			if err := m.Recalls[len(m.Recalls)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -15069,7 +15069,7 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Kept = append(m.Kept, &LeaseStamp{})
+			m.Kept = append(m.Kept, &LeaseSerial{})
 			if err := m.Kept[len(m.Kept)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -15173,9 +15173,9 @@ func (m *Resolve) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
 			}
-			m.Stamp = 0
+			m.Serial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15185,7 +15185,7 @@ func (m *Resolve) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= uint64(b&0x7F) << shift
+				m.Serial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15869,7 +15869,7 @@ func (m *RevokePin) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *EnsureAnchor) UnmarshalVT(dAtA []byte) error {
+func (m *EnsurePathPinned) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -15892,10 +15892,10 @@ func (m *EnsureAnchor) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: EnsureAnchor: wiretype end group for non-group")
+			return fmt.Errorf("proto: EnsurePathPinned: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: EnsureAnchor: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: EnsurePathPinned: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -17213,7 +17213,7 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 39:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnsureAnchor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EnsurePathPinned", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -17240,16 +17240,16 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Message_EnsureAnchor); ok {
-				if err := oneof.EnsureAnchor.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Message_EnsurePathPinned); ok {
+				if err := oneof.EnsurePathPinned.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &EnsureAnchor{}
+				v := &EnsurePathPinned{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Message_EnsureAnchor{EnsureAnchor: v}
+				m.Body = &Message_EnsurePathPinned{EnsurePathPinned: v}
 			}
 			iNdEx = postIndex
 		case 40:
@@ -19020,9 +19020,9 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
 			}
-			m.Stamp = 0
+			m.Serial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -19032,7 +19032,7 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= uint64(b&0x7F) << shift
+				m.Serial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19183,9 +19183,9 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsPinned = bool(v != 0)
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PinStamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PinSerial", wireType)
 			}
-			m.PinStamp = 0
+			m.PinSerial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -19195,16 +19195,16 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PinStamp |= uint64(b&0x7F) << shift
+				m.PinSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PathStamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PathSerial", wireType)
 			}
-			m.PathStamp = 0
+			m.PathSerial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -19214,16 +19214,16 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PathStamp |= uint64(b&0x7F) << shift
+				m.PathSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 71:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NameStamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NameSerial", wireType)
 			}
-			m.NameStamp = 0
+			m.NameSerial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -19233,7 +19233,7 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NameStamp |= uint64(b&0x7F) << shift
+				m.NameSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19508,7 +19508,7 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Kept = append(m.Kept, &LeaseStamp{})
+			m.Kept = append(m.Kept, &LeaseSerial{})
 			if err := m.Kept[len(m.Kept)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -19783,7 +19783,7 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.KeptElsewhere = append(m.KeptElsewhere, &LeaseStamp{})
+			m.KeptElsewhere = append(m.KeptElsewhere, &LeaseSerial{})
 			if err := m.KeptElsewhere[len(m.KeptElsewhere)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -19858,7 +19858,7 @@ func (m *Mutation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Released = append(m.Released, &LeaseStamp{})
+			m.Released = append(m.Released, &LeaseSerial{})
 			if err := m.Released[len(m.Released)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -21690,7 +21690,7 @@ func (m *Rename) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LeaseStamp) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *LeaseSerial) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -21713,10 +21713,10 @@ func (m *LeaseStamp) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LeaseStamp: wiretype end group for non-group")
+			return fmt.Errorf("proto: LeaseSerial: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LeaseStamp: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LeaseSerial: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -21731,9 +21731,9 @@ func (m *LeaseStamp) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
 			}
-			m.Stamp = 0
+			m.Serial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -21743,7 +21743,7 @@ func (m *LeaseStamp) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= uint64(b&0x7F) << shift
+				m.Serial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22100,7 +22100,7 @@ func (m *Renewal) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Horizons", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Expiries", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -22127,8 +22127,8 @@ func (m *Renewal) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Horizons = append(m.Horizons, &Horizon{})
-			if err := m.Horizons[len(m.Horizons)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.Expiries = append(m.Expiries, &Expiry{})
+			if err := m.Expiries[len(m.Expiries)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -22161,7 +22161,7 @@ func (m *Renewal) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Recalls = append(m.Recalls, &LeaseStamp{})
+			m.Recalls = append(m.Recalls, &LeaseSerial{})
 			if err := m.Recalls[len(m.Recalls)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -22188,7 +22188,7 @@ func (m *Renewal) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Horizon) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Expiry) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -22211,10 +22211,10 @@ func (m *Horizon) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Horizon: wiretype end group for non-group")
+			return fmt.Errorf("proto: Expiry: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Horizon: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Expiry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -22354,7 +22354,7 @@ func (m *Recalls) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Recalls = append(m.Recalls, &LeaseStamp{})
+			m.Recalls = append(m.Recalls, &LeaseSerial{})
 			if err := m.Recalls[len(m.Recalls)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -22458,7 +22458,7 @@ func (m *RecallAck) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Recalls = append(m.Recalls, &LeaseStamp{})
+			m.Recalls = append(m.Recalls, &LeaseSerial{})
 			if err := m.Recalls[len(m.Recalls)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -23851,7 +23851,7 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Kept = append(m.Kept, &LeaseStamp{})
+			m.Kept = append(m.Kept, &LeaseSerial{})
 			if err := m.Kept[len(m.Kept)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -23955,9 +23955,9 @@ func (m *Resolve) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
 			}
-			m.Stamp = 0
+			m.Serial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -23967,7 +23967,7 @@ func (m *Resolve) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= uint64(b&0x7F) << shift
+				m.Serial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -24644,7 +24644,7 @@ func (m *RevokePin) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *EnsureAnchor) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *EnsurePathPinned) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -24667,10 +24667,10 @@ func (m *EnsureAnchor) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: EnsureAnchor: wiretype end group for non-group")
+			return fmt.Errorf("proto: EnsurePathPinned: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: EnsureAnchor: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: EnsurePathPinned: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

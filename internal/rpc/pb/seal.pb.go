@@ -148,8 +148,8 @@ type Reference struct {
 	// extent.site is where the bytes were when the reference was added.
 	Extent *Extent `protobuf:"bytes,1,opt,name=extent,proto3" json:"extent,omitempty"`
 	Holder uint64  `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	// stamp is the log index that last added the reference.
-	Stamp         uint64 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// serial is the log index that last added the reference.
+	Serial        uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,9 +198,9 @@ func (x *Reference) GetHolder() uint64 {
 	return 0
 }
 
-func (x *Reference) GetStamp() uint64 {
+func (x *Reference) GetSerial() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.Serial
 	}
 	return 0
 }
@@ -512,11 +512,11 @@ const file_seal_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12'\n" +
 	"\aentries\x18\x02 \x03(\v2\r.roamfs.EntryR\aentries\x12\x18\n" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x124\n" +
-	"\x0epacked_content\x18\x04 \x01(\v2\r.roamfs.SliceR\rpackedContent\"a\n" +
+	"\x0epacked_content\x18\x04 \x01(\v2\r.roamfs.SliceR\rpackedContent\"c\n" +
 	"\tReference\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\"R\n" +
+	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\"R\n" +
 	"\n" +
 	"FreezeTree\x12\x14\n" +
 	"\x05draft\x18\x01 \x01(\x06R\x05draft\x12.\n" +

@@ -36,11 +36,11 @@ type Command struct {
 	//	*Command_Install
 	//	*Command_TrimOutbox
 	//	*Command_UpdatePointers
-	//	*Command_ChangeRoster
+	//	*Command_ChangeHolderRegistry
 	//	*Command_StorePin
 	//	*Command_RevokePin
 	//	*Command_DropPins
-	//	*Command_ClearAnchorRequests
+	//	*Command_ClearPinRequests
 	//	*Command_StoreWorkingSet
 	//	*Command_CreateDraft
 	//	*Command_FreezeFragments
@@ -170,10 +170,10 @@ func (x *Command) GetUpdatePointers() *UpdatePointers {
 	return nil
 }
 
-func (x *Command) GetChangeRoster() *ChangeRoster {
+func (x *Command) GetChangeHolderRegistry() *ChangeHolderRegistry {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_ChangeRoster); ok {
-			return x.ChangeRoster
+		if x, ok := x.Kind.(*Command_ChangeHolderRegistry); ok {
+			return x.ChangeHolderRegistry
 		}
 	}
 	return nil
@@ -206,10 +206,10 @@ func (x *Command) GetDropPins() *FragmentList {
 	return nil
 }
 
-func (x *Command) GetClearAnchorRequests() *ClearAnchorRequests {
+func (x *Command) GetClearPinRequests() *ClearPinRequests {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_ClearAnchorRequests); ok {
-			return x.ClearAnchorRequests
+		if x, ok := x.Kind.(*Command_ClearPinRequests); ok {
+			return x.ClearPinRequests
 		}
 	}
 	return nil
@@ -309,8 +309,8 @@ type Command_UpdatePointers struct {
 	UpdatePointers *UpdatePointers `protobuf:"bytes,9,opt,name=update_pointers,json=updatePointers,proto3,oneof"`
 }
 
-type Command_ChangeRoster struct {
-	ChangeRoster *ChangeRoster `protobuf:"bytes,10,opt,name=change_roster,json=changeRoster,proto3,oneof"`
+type Command_ChangeHolderRegistry struct {
+	ChangeHolderRegistry *ChangeHolderRegistry `protobuf:"bytes,10,opt,name=change_holder_registry,json=changeHolderRegistry,proto3,oneof"`
 }
 
 type Command_StorePin struct {
@@ -326,8 +326,8 @@ type Command_DropPins struct {
 	DropPins *FragmentList `protobuf:"bytes,13,opt,name=drop_pins,json=dropPins,proto3,oneof"`
 }
 
-type Command_ClearAnchorRequests struct {
-	ClearAnchorRequests *ClearAnchorRequests `protobuf:"bytes,14,opt,name=clear_anchor_requests,json=clearAnchorRequests,proto3,oneof"`
+type Command_ClearPinRequests struct {
+	ClearPinRequests *ClearPinRequests `protobuf:"bytes,14,opt,name=clear_pin_requests,json=clearPinRequests,proto3,oneof"`
 }
 
 type Command_StoreWorkingSet struct {
@@ -372,7 +372,7 @@ func (*Command_TrimOutbox) isCommand_Kind() {}
 
 func (*Command_UpdatePointers) isCommand_Kind() {}
 
-func (*Command_ChangeRoster) isCommand_Kind() {}
+func (*Command_ChangeHolderRegistry) isCommand_Kind() {}
 
 func (*Command_StorePin) isCommand_Kind() {}
 
@@ -380,7 +380,7 @@ func (*Command_RevokePin) isCommand_Kind() {}
 
 func (*Command_DropPins) isCommand_Kind() {}
 
-func (*Command_ClearAnchorRequests) isCommand_Kind() {}
+func (*Command_ClearPinRequests) isCommand_Kind() {}
 
 func (*Command_StoreWorkingSet) isCommand_Kind() {}
 
@@ -576,7 +576,7 @@ type ChangeReferences struct {
 	IsPending bool         `protobuf:"varint,2,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	// settled references are no longer pending: their extents are durable at this site.
 	Settled []*Reference `protobuf:"bytes,3,rep,name=settled,proto3" json:"settled,omitempty"`
-	// A removal is ignored if the reference has another stamp by now.
+	// A removal is ignored if the reference has another serial by now.
 	Removed       []*Reference `protobuf:"bytes,4,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -684,8 +684,8 @@ func (x *FragmentList) GetFragments() []uint64 {
 	return nil
 }
 
-// ClearAnchorRequests ends the requests for directories, except those made after through_index.
-type ClearAnchorRequests struct {
+// ClearPinRequests ends the requests for directories, except those made after through_index.
+type ClearPinRequests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directories   []uint64               `protobuf:"fixed64,1,rep,packed,name=directories,proto3" json:"directories,omitempty"`
 	ThroughIndex  uint64                 `protobuf:"varint,2,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
@@ -693,20 +693,20 @@ type ClearAnchorRequests struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ClearAnchorRequests) Reset() {
-	*x = ClearAnchorRequests{}
+func (x *ClearPinRequests) Reset() {
+	*x = ClearPinRequests{}
 	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ClearAnchorRequests) String() string {
+func (x *ClearPinRequests) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ClearAnchorRequests) ProtoMessage() {}
+func (*ClearPinRequests) ProtoMessage() {}
 
-func (x *ClearAnchorRequests) ProtoReflect() protoreflect.Message {
+func (x *ClearPinRequests) ProtoReflect() protoreflect.Message {
 	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -718,19 +718,19 @@ func (x *ClearAnchorRequests) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ClearAnchorRequests.ProtoReflect.Descriptor instead.
-func (*ClearAnchorRequests) Descriptor() ([]byte, []int) {
+// Deprecated: Use ClearPinRequests.ProtoReflect.Descriptor instead.
+func (*ClearPinRequests) Descriptor() ([]byte, []int) {
 	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ClearAnchorRequests) GetDirectories() []uint64 {
+func (x *ClearPinRequests) GetDirectories() []uint64 {
 	if x != nil {
 		return x.Directories
 	}
 	return nil
 }
 
-func (x *ClearAnchorRequests) GetThroughIndex() uint64 {
+func (x *ClearPinRequests) GetThroughIndex() uint64 {
 	if x != nil {
 		return x.ThroughIndex
 	}
@@ -982,7 +982,7 @@ type Participant struct {
 	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	// site cannot change, because a fragment with an intent does not move.
 	Site          uint32 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
-	Stamp         uint64 `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Serial        uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,9 +1031,9 @@ func (x *Participant) GetSite() uint32 {
 	return 0
 }
 
-func (x *Participant) GetStamp() uint64 {
+func (x *Participant) GetSerial() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.Serial
 	}
 	return 0
 }
@@ -1041,8 +1041,8 @@ func (x *Participant) GetStamp() uint64 {
 type Intent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Prepare *Prepare               `protobuf:"bytes,1,opt,name=prepare,proto3" json:"prepare,omitempty"`
-	// stamp is the log index that stored the intent.
-	Stamp         uint64 `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// serial is the log index that stored the intent.
+	Serial        uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,9 +1084,9 @@ func (x *Intent) GetPrepare() *Prepare {
 	return nil
 }
 
-func (x *Intent) GetStamp() uint64 {
+func (x *Intent) GetSerial() uint64 {
 	if x != nil {
-		return x.Stamp
+		return x.Serial
 	}
 	return 0
 }
@@ -1612,14 +1612,14 @@ func (x *UpdatePointers) GetMoves() []*Pointer {
 	return nil
 }
 
-// ChangeRoster adds or removes a holder that may have read leases.
-type ChangeRoster struct {
+// ChangeHolderRegistry adds or removes a holder that may have read leases.
+type ChangeHolderRegistry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Site   uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
 	Mount  uint64                 `protobuf:"fixed64,2,opt,name=mount,proto3" json:"mount,omitempty"`
 	Remove bool                   `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
 	// remaining_lease_ns, if present, states that the leases of the peer at site end within this time,
-	// and that no leader renews them before the next ChangeRoster of that peer.
+	// and that no leader renews them before the next ChangeHolderRegistry of that peer.
 	RemainingLeaseNs *int64 `protobuf:"varint,4,opt,name=remaining_lease_ns,json=remainingLeaseNs,proto3,oneof" json:"remaining_lease_ns,omitempty"`
 	// changes_registration also adds mount to, or removes it from, those that FindReferences asks.
 	ChangesRegistration bool `protobuf:"varint,8,opt,name=changes_registration,json=changesRegistration,proto3" json:"changes_registration,omitempty"`
@@ -1627,20 +1627,20 @@ type ChangeRoster struct {
 	sizeCache           protoimpl.SizeCache
 }
 
-func (x *ChangeRoster) Reset() {
-	*x = ChangeRoster{}
+func (x *ChangeHolderRegistry) Reset() {
+	*x = ChangeHolderRegistry{}
 	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ChangeRoster) String() string {
+func (x *ChangeHolderRegistry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ChangeRoster) ProtoMessage() {}
+func (*ChangeHolderRegistry) ProtoMessage() {}
 
-func (x *ChangeRoster) ProtoReflect() protoreflect.Message {
+func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
 	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1652,40 +1652,40 @@ func (x *ChangeRoster) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ChangeRoster.ProtoReflect.Descriptor instead.
-func (*ChangeRoster) Descriptor() ([]byte, []int) {
+// Deprecated: Use ChangeHolderRegistry.ProtoReflect.Descriptor instead.
+func (*ChangeHolderRegistry) Descriptor() ([]byte, []int) {
 	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *ChangeRoster) GetSite() uint32 {
+func (x *ChangeHolderRegistry) GetSite() uint32 {
 	if x != nil {
 		return x.Site
 	}
 	return 0
 }
 
-func (x *ChangeRoster) GetMount() uint64 {
+func (x *ChangeHolderRegistry) GetMount() uint64 {
 	if x != nil {
 		return x.Mount
 	}
 	return 0
 }
 
-func (x *ChangeRoster) GetRemove() bool {
+func (x *ChangeHolderRegistry) GetRemove() bool {
 	if x != nil {
 		return x.Remove
 	}
 	return false
 }
 
-func (x *ChangeRoster) GetRemainingLeaseNs() int64 {
+func (x *ChangeHolderRegistry) GetRemainingLeaseNs() int64 {
 	if x != nil && x.RemainingLeaseNs != nil {
 		return *x.RemainingLeaseNs
 	}
 	return 0
 }
 
-func (x *ChangeRoster) GetChangesRegistration() bool {
+func (x *ChangeHolderRegistry) GetChangesRegistration() bool {
 	if x != nil {
 		return x.ChangesRegistration
 	}
@@ -1753,7 +1753,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\"\x8a\t\n" +
+	"seal.proto\"\x9a\t\n" +
 	"\aCommand\x125\n" +
 	"\vcreate_root\x18\x01 \x01(\v2\x12.roamfs.CreateRootH\x00R\n" +
 	"createRoot\x12+\n" +
@@ -1765,14 +1765,14 @@ const file_state_proto_rawDesc = "" +
 	"\ainstall\x18\a \x01(\v2\x0f.roamfs.InstallH\x00R\ainstall\x125\n" +
 	"\vtrim_outbox\x18\b \x01(\v2\x12.roamfs.TrimOutboxH\x00R\n" +
 	"trimOutbox\x12A\n" +
-	"\x0fupdate_pointers\x18\t \x01(\v2\x16.roamfs.UpdatePointersH\x00R\x0eupdatePointers\x12;\n" +
-	"\rchange_roster\x18\n" +
-	" \x01(\v2\x14.roamfs.ChangeRosterH\x00R\fchangeRoster\x12,\n" +
+	"\x0fupdate_pointers\x18\t \x01(\v2\x16.roamfs.UpdatePointersH\x00R\x0eupdatePointers\x12T\n" +
+	"\x16change_holder_registry\x18\n" +
+	" \x01(\v2\x1c.roamfs.ChangeHolderRegistryH\x00R\x14changeHolderRegistry\x12,\n" +
 	"\tstore_pin\x18\v \x01(\v2\r.roamfs.InodeH\x00R\bstorePin\x122\n" +
 	"\n" +
 	"revoke_pin\x18\f \x01(\v2\x11.roamfs.RevokePinH\x00R\trevokePin\x123\n" +
-	"\tdrop_pins\x18\r \x01(\v2\x14.roamfs.FragmentListH\x00R\bdropPins\x12Q\n" +
-	"\x15clear_anchor_requests\x18\x0e \x01(\v2\x1b.roamfs.ClearAnchorRequestsH\x00R\x13clearAnchorRequests\x12F\n" +
+	"\tdrop_pins\x18\r \x01(\v2\x14.roamfs.FragmentListH\x00R\bdropPins\x12H\n" +
+	"\x12clear_pin_requests\x18\x0e \x01(\v2\x18.roamfs.ClearPinRequestsH\x00R\x10clearPinRequests\x12F\n" +
 	"\x11store_working_set\x18Z \x01(\v2\x18.roamfs.StoredWorkingSetH\x00R\x0fstoreWorkingSet\x128\n" +
 	"\fcreate_draft\x18\x1e \x01(\v2\x13.roamfs.CreateDraftH\x00R\vcreateDraft\x12D\n" +
 	"\x10freeze_fragments\x18\x1f \x01(\v2\x17.roamfs.FreezeFragmentsH\x00R\x0ffreezeFragments\x12>\n" +
@@ -1798,8 +1798,8 @@ const file_state_proto_rawDesc = "" +
 	"\asettled\x18\x03 \x03(\v2\x11.roamfs.ReferenceR\asettled\x12+\n" +
 	"\aremoved\x18\x04 \x03(\v2\x11.roamfs.ReferenceR\aremoved\",\n" +
 	"\fFragmentList\x12\x1c\n" +
-	"\tfragments\x18\x01 \x03(\x06R\tfragments\"\\\n" +
-	"\x13ClearAnchorRequests\x12 \n" +
+	"\tfragments\x18\x01 \x03(\x06R\tfragments\"Y\n" +
+	"\x10ClearPinRequests\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\x06R\vdirectories\x12#\n" +
 	"\rthrough_index\x18\x02 \x01(\x04R\fthroughIndex\"%\n" +
 	"\n" +
@@ -1819,14 +1819,14 @@ const file_state_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2\r.roamfs.SliceR\x06slices\"|\n" +
 	"\bDecision\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x127\n" +
-	"\fparticipants\x18\x02 \x03(\v2\x13.roamfs.ParticipantR\fparticipants\"S\n" +
+	"\fparticipants\x18\x02 \x03(\v2\x13.roamfs.ParticipantR\fparticipants\"U\n" +
 	"\vParticipant\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
-	"\x05stamp\x18\x03 \x01(\x04R\x05stamp\"I\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\"K\n" +
 	"\x06Intent\x12)\n" +
-	"\aprepare\x18\x01 \x01(\v2\x0f.roamfs.PrepareR\aprepare\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\x04R\x05stamp\"6\n" +
+	"\aprepare\x18\x01 \x01(\v2\x0f.roamfs.PrepareR\aprepare\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"6\n" +
 	"\n" +
 	"IntentList\x12(\n" +
 	"\aintents\x18\x01 \x03(\v2\x0e.roamfs.IntentR\aintents\"\xb5\x01\n" +
@@ -1868,8 +1868,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0eUpdatePointers\x12\x1b\n" +
 	"\tpeer_site\x18\x01 \x01(\rR\bpeerSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
-	"\x05moves\x18\x03 \x03(\v2\x0f.roamfs.PointerR\x05moves\"\xcd\x01\n" +
-	"\fChangeRoster\x12\x12\n" +
+	"\x05moves\x18\x03 \x03(\v2\x0f.roamfs.PointerR\x05moves\"\xd5\x01\n" +
+	"\x14ChangeHolderRegistry\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x121\n" +
@@ -1894,47 +1894,47 @@ func file_state_proto_rawDescGZIP() []byte {
 
 var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_state_proto_goTypes = []any{
-	(*Command)(nil),             // 0: roamfs.Command
-	(*CreateDraft)(nil),         // 1: roamfs.CreateDraft
-	(*FreezeFragments)(nil),     // 2: roamfs.FreezeFragments
-	(*ThawFragments)(nil),       // 3: roamfs.ThawFragments
-	(*ChangeReferences)(nil),    // 4: roamfs.ChangeReferences
-	(*FragmentList)(nil),        // 5: roamfs.FragmentList
-	(*ClearAnchorRequests)(nil), // 6: roamfs.ClearAnchorRequests
-	(*CreateRoot)(nil),          // 7: roamfs.CreateRoot
-	(*Execute)(nil),             // 8: roamfs.Execute
-	(*SlicePage)(nil),           // 9: roamfs.SlicePage
-	(*Decision)(nil),            // 10: roamfs.Decision
-	(*Participant)(nil),         // 11: roamfs.Participant
-	(*Intent)(nil),              // 12: roamfs.Intent
-	(*IntentList)(nil),          // 13: roamfs.IntentList
-	(*MountHistory)(nil),        // 14: roamfs.MountHistory
-	(*Outcome)(nil),             // 15: roamfs.Outcome
-	(*Release)(nil),             // 16: roamfs.Release
-	(*ReleaseCandidate)(nil),    // 17: roamfs.ReleaseCandidate
-	(*Install)(nil),             // 18: roamfs.Install
-	(*TrimOutbox)(nil),          // 19: roamfs.TrimOutbox
-	(*UpdatePointers)(nil),      // 20: roamfs.UpdatePointers
-	(*ChangeRoster)(nil),        // 21: roamfs.ChangeRoster
-	(*Pin)(nil),                 // 22: roamfs.Pin
-	(*Prepare)(nil),             // 23: roamfs.Prepare
-	(*Resolve)(nil),             // 24: roamfs.Resolve
-	(*TransactionID)(nil),       // 25: roamfs.TransactionID
-	(*Inode)(nil),               // 26: roamfs.Inode
-	(*RevokePin)(nil),           // 27: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),    // 28: roamfs.StoredWorkingSet
-	(*Recover)(nil),             // 29: roamfs.Recover
-	(*Origin)(nil),              // 30: roamfs.Origin
-	(*FreezeTree)(nil),          // 31: roamfs.FreezeTree
-	(*Credentials)(nil),         // 32: roamfs.Credentials
-	(*Reference)(nil),           // 33: roamfs.Reference
-	(*Operation)(nil),           // 34: roamfs.Operation
-	(*Slice)(nil),               // 35: roamfs.Slice
-	(*Abandoned)(nil),           // 36: roamfs.Abandoned
-	(Code)(0),                   // 37: roamfs.Code
-	(*Extent)(nil),              // 38: roamfs.Extent
-	(*Deliver)(nil),             // 39: roamfs.Deliver
-	(*Pointer)(nil),             // 40: roamfs.Pointer
+	(*Command)(nil),              // 0: roamfs.Command
+	(*CreateDraft)(nil),          // 1: roamfs.CreateDraft
+	(*FreezeFragments)(nil),      // 2: roamfs.FreezeFragments
+	(*ThawFragments)(nil),        // 3: roamfs.ThawFragments
+	(*ChangeReferences)(nil),     // 4: roamfs.ChangeReferences
+	(*FragmentList)(nil),         // 5: roamfs.FragmentList
+	(*ClearPinRequests)(nil),     // 6: roamfs.ClearPinRequests
+	(*CreateRoot)(nil),           // 7: roamfs.CreateRoot
+	(*Execute)(nil),              // 8: roamfs.Execute
+	(*SlicePage)(nil),            // 9: roamfs.SlicePage
+	(*Decision)(nil),             // 10: roamfs.Decision
+	(*Participant)(nil),          // 11: roamfs.Participant
+	(*Intent)(nil),               // 12: roamfs.Intent
+	(*IntentList)(nil),           // 13: roamfs.IntentList
+	(*MountHistory)(nil),         // 14: roamfs.MountHistory
+	(*Outcome)(nil),              // 15: roamfs.Outcome
+	(*Release)(nil),              // 16: roamfs.Release
+	(*ReleaseCandidate)(nil),     // 17: roamfs.ReleaseCandidate
+	(*Install)(nil),              // 18: roamfs.Install
+	(*TrimOutbox)(nil),           // 19: roamfs.TrimOutbox
+	(*UpdatePointers)(nil),       // 20: roamfs.UpdatePointers
+	(*ChangeHolderRegistry)(nil), // 21: roamfs.ChangeHolderRegistry
+	(*Pin)(nil),                  // 22: roamfs.Pin
+	(*Prepare)(nil),              // 23: roamfs.Prepare
+	(*Resolve)(nil),              // 24: roamfs.Resolve
+	(*TransactionID)(nil),        // 25: roamfs.TransactionID
+	(*Inode)(nil),                // 26: roamfs.Inode
+	(*RevokePin)(nil),            // 27: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),     // 28: roamfs.StoredWorkingSet
+	(*Recover)(nil),              // 29: roamfs.Recover
+	(*Origin)(nil),               // 30: roamfs.Origin
+	(*FreezeTree)(nil),           // 31: roamfs.FreezeTree
+	(*Credentials)(nil),          // 32: roamfs.Credentials
+	(*Reference)(nil),            // 33: roamfs.Reference
+	(*Operation)(nil),            // 34: roamfs.Operation
+	(*Slice)(nil),                // 35: roamfs.Slice
+	(*Abandoned)(nil),            // 36: roamfs.Abandoned
+	(Code)(0),                    // 37: roamfs.Code
+	(*Extent)(nil),               // 38: roamfs.Extent
+	(*Deliver)(nil),              // 39: roamfs.Deliver
+	(*Pointer)(nil),              // 40: roamfs.Pointer
 }
 var file_state_proto_depIdxs = []int32{
 	7,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
@@ -1946,11 +1946,11 @@ var file_state_proto_depIdxs = []int32{
 	18, // 6: roamfs.Command.install:type_name -> roamfs.Install
 	19, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
 	20, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
-	21, // 9: roamfs.Command.change_roster:type_name -> roamfs.ChangeRoster
+	21, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
 	26, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
 	27, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
 	5,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
-	6,  // 13: roamfs.Command.clear_anchor_requests:type_name -> roamfs.ClearAnchorRequests
+	6,  // 13: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
 	28, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
 	1,  // 15: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
 	2,  // 16: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
@@ -2008,11 +2008,11 @@ func file_state_proto_init() {
 		(*Command_Install)(nil),
 		(*Command_TrimOutbox)(nil),
 		(*Command_UpdatePointers)(nil),
-		(*Command_ChangeRoster)(nil),
+		(*Command_ChangeHolderRegistry)(nil),
 		(*Command_StorePin)(nil),
 		(*Command_RevokePin)(nil),
 		(*Command_DropPins)(nil),
-		(*Command_ClearAnchorRequests)(nil),
+		(*Command_ClearPinRequests)(nil),
 		(*Command_StoreWorkingSet)(nil),
 		(*Command_CreateDraft)(nil),
 		(*Command_FreezeFragments)(nil),

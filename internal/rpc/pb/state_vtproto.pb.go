@@ -121,12 +121,12 @@ func (m *Command_UpdatePointers) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_ChangeRoster) CloneVT() isCommand_Kind {
+func (m *Command_ChangeHolderRegistry) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_ChangeRoster)(nil)
+		return (*Command_ChangeHolderRegistry)(nil)
 	}
-	r := new(Command_ChangeRoster)
-	r.ChangeRoster = m.ChangeRoster.CloneVT()
+	r := new(Command_ChangeHolderRegistry)
+	r.ChangeHolderRegistry = m.ChangeHolderRegistry.CloneVT()
 	return r
 }
 
@@ -157,12 +157,12 @@ func (m *Command_DropPins) CloneVT() isCommand_Kind {
 	return r
 }
 
-func (m *Command_ClearAnchorRequests) CloneVT() isCommand_Kind {
+func (m *Command_ClearPinRequests) CloneVT() isCommand_Kind {
 	if m == nil {
-		return (*Command_ClearAnchorRequests)(nil)
+		return (*Command_ClearPinRequests)(nil)
 	}
-	r := new(Command_ClearAnchorRequests)
-	r.ClearAnchorRequests = m.ClearAnchorRequests.CloneVT()
+	r := new(Command_ClearPinRequests)
+	r.ClearPinRequests = m.ClearPinRequests.CloneVT()
 	return r
 }
 
@@ -339,11 +339,11 @@ func (m *FragmentList) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ClearAnchorRequests) CloneVT() *ClearAnchorRequests {
+func (m *ClearPinRequests) CloneVT() *ClearPinRequests {
 	if m == nil {
-		return (*ClearAnchorRequests)(nil)
+		return (*ClearPinRequests)(nil)
 	}
-	r := new(ClearAnchorRequests)
+	r := new(ClearPinRequests)
 	r.ThroughIndex = m.ThroughIndex
 	if rhs := m.Directories; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -357,7 +357,7 @@ func (m *ClearAnchorRequests) CloneVT() *ClearAnchorRequests {
 	return r
 }
 
-func (m *ClearAnchorRequests) CloneMessageVT() proto.Message {
+func (m *ClearPinRequests) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -461,7 +461,7 @@ func (m *Participant) CloneVT() *Participant {
 	r := new(Participant)
 	r.Fragment = m.Fragment
 	r.Site = m.Site
-	r.Stamp = m.Stamp
+	r.Serial = m.Serial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -479,7 +479,7 @@ func (m *Intent) CloneVT() *Intent {
 	}
 	r := new(Intent)
 	r.Prepare = m.Prepare.CloneVT()
-	r.Stamp = m.Stamp
+	r.Serial = m.Serial
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -677,11 +677,11 @@ func (m *UpdatePointers) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ChangeRoster) CloneVT() *ChangeRoster {
+func (m *ChangeHolderRegistry) CloneVT() *ChangeHolderRegistry {
 	if m == nil {
-		return (*ChangeRoster)(nil)
+		return (*ChangeHolderRegistry)(nil)
 	}
-	r := new(ChangeRoster)
+	r := new(ChangeHolderRegistry)
 	r.Site = m.Site
 	r.Mount = m.Mount
 	r.Remove = m.Remove
@@ -697,7 +697,7 @@ func (m *ChangeRoster) CloneVT() *ChangeRoster {
 	return r
 }
 
-func (m *ChangeRoster) CloneMessageVT() proto.Message {
+func (m *ChangeHolderRegistry) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -968,15 +968,15 @@ func (m *Command_UpdatePointers) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_ChangeRoster) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_ChangeHolderRegistry) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_ChangeRoster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_ChangeHolderRegistry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.ChangeRoster != nil {
-		size, err := m.ChangeRoster.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ChangeHolderRegistry != nil {
+		size, err := m.ChangeHolderRegistry.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1060,15 +1060,15 @@ func (m *Command_DropPins) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_ClearAnchorRequests) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_ClearPinRequests) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_ClearAnchorRequests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_ClearPinRequests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.ClearAnchorRequests != nil {
-		size, err := m.ClearAnchorRequests.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ClearPinRequests != nil {
+		size, err := m.ClearPinRequests.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1536,7 +1536,7 @@ func (m *FragmentList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ClearAnchorRequests) MarshalVT() (dAtA []byte, err error) {
+func (m *ClearPinRequests) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1549,12 +1549,12 @@ func (m *ClearAnchorRequests) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ClearAnchorRequests) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ClearPinRequests) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ClearAnchorRequests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ClearPinRequests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1851,8 +1851,8 @@ func (m *Participant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Stamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
+	if m.Serial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Serial))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1900,8 +1900,8 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Stamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
+	if m.Serial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Serial))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -2388,7 +2388,7 @@ func (m *UpdatePointers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ChangeRoster) MarshalVT() (dAtA []byte, err error) {
+func (m *ChangeHolderRegistry) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2401,12 +2401,12 @@ func (m *ChangeRoster) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ChangeRoster) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ChangeHolderRegistry) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ChangeRoster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ChangeHolderRegistry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2644,14 +2644,14 @@ func (m *Command_UpdatePointers) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_ChangeRoster) SizeVT() (n int) {
+func (m *Command_ChangeHolderRegistry) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ChangeRoster != nil {
-		l = m.ChangeRoster.SizeVT()
+	if m.ChangeHolderRegistry != nil {
+		l = m.ChangeHolderRegistry.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -2700,14 +2700,14 @@ func (m *Command_DropPins) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_ClearAnchorRequests) SizeVT() (n int) {
+func (m *Command_ClearPinRequests) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ClearAnchorRequests != nil {
-		l = m.ClearAnchorRequests.SizeVT()
+	if m.ClearPinRequests != nil {
+		l = m.ClearPinRequests.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 2
@@ -2900,7 +2900,7 @@ func (m *FragmentList) SizeVT() (n int) {
 	return n
 }
 
-func (m *ClearAnchorRequests) SizeVT() (n int) {
+func (m *ClearPinRequests) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3014,8 +3014,8 @@ func (m *Participant) SizeVT() (n int) {
 	if m.Site != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Site))
 	}
-	if m.Stamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	if m.Serial != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Serial))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3031,8 +3031,8 @@ func (m *Intent) SizeVT() (n int) {
 		l = m.Prepare.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Stamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	if m.Serial != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Serial))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3220,7 +3220,7 @@ func (m *UpdatePointers) SizeVT() (n int) {
 	return n
 }
 
-func (m *ChangeRoster) SizeVT() (n int) {
+func (m *ChangeHolderRegistry) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3662,7 +3662,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChangeRoster", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeHolderRegistry", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3689,16 +3689,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_ChangeRoster); ok {
-				if err := oneof.ChangeRoster.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_ChangeHolderRegistry); ok {
+				if err := oneof.ChangeHolderRegistry.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ChangeRoster{}
+				v := &ChangeHolderRegistry{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_ChangeRoster{ChangeRoster: v}
+				m.Kind = &Command_ChangeHolderRegistry{ChangeHolderRegistry: v}
 			}
 			iNdEx = postIndex
 		case 11:
@@ -3826,7 +3826,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClearAnchorRequests", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearPinRequests", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3853,16 +3853,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_ClearAnchorRequests); ok {
-				if err := oneof.ClearAnchorRequests.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_ClearPinRequests); ok {
+				if err := oneof.ClearPinRequests.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ClearAnchorRequests{}
+				v := &ClearPinRequests{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_ClearAnchorRequests{ClearAnchorRequests: v}
+				m.Kind = &Command_ClearPinRequests{ClearPinRequests: v}
 			}
 			iNdEx = postIndex
 		case 30:
@@ -4798,7 +4798,7 @@ func (m *FragmentList) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ClearAnchorRequests) UnmarshalVT(dAtA []byte) error {
+func (m *ClearPinRequests) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4821,10 +4821,10 @@ func (m *ClearAnchorRequests) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ClearAnchorRequests: wiretype end group for non-group")
+			return fmt.Errorf("proto: ClearPinRequests: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ClearAnchorRequests: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ClearPinRequests: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5480,9 +5480,9 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
 			}
-			m.Stamp = 0
+			m.Serial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5492,7 +5492,7 @@ func (m *Participant) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= uint64(b&0x7F) << shift
+				m.Serial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5586,9 +5586,9 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
 			}
-			m.Stamp = 0
+			m.Serial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5598,7 +5598,7 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= uint64(b&0x7F) << shift
+				m.Serial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6654,7 +6654,7 @@ func (m *UpdatePointers) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ChangeRoster) UnmarshalVT(dAtA []byte) error {
+func (m *ChangeHolderRegistry) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6677,10 +6677,10 @@ func (m *ChangeRoster) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ChangeRoster: wiretype end group for non-group")
+			return fmt.Errorf("proto: ChangeHolderRegistry: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ChangeRoster: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ChangeHolderRegistry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7300,7 +7300,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChangeRoster", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeHolderRegistry", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7327,16 +7327,16 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_ChangeRoster); ok {
-				if err := oneof.ChangeRoster.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_ChangeHolderRegistry); ok {
+				if err := oneof.ChangeHolderRegistry.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ChangeRoster{}
+				v := &ChangeHolderRegistry{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_ChangeRoster{ChangeRoster: v}
+				m.Kind = &Command_ChangeHolderRegistry{ChangeHolderRegistry: v}
 			}
 			iNdEx = postIndex
 		case 11:
@@ -7464,7 +7464,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClearAnchorRequests", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearPinRequests", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7491,16 +7491,16 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Kind.(*Command_ClearAnchorRequests); ok {
-				if err := oneof.ClearAnchorRequests.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Kind.(*Command_ClearPinRequests); ok {
+				if err := oneof.ClearPinRequests.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ClearAnchorRequests{}
+				v := &ClearPinRequests{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Kind = &Command_ClearAnchorRequests{ClearAnchorRequests: v}
+				m.Kind = &Command_ClearPinRequests{ClearPinRequests: v}
 			}
 			iNdEx = postIndex
 		case 30:
@@ -8436,7 +8436,7 @@ func (m *FragmentList) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ClearAnchorRequests) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ClearPinRequests) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8459,10 +8459,10 @@ func (m *ClearAnchorRequests) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ClearAnchorRequests: wiretype end group for non-group")
+			return fmt.Errorf("proto: ClearPinRequests: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ClearAnchorRequests: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ClearPinRequests: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9118,9 +9118,9 @@ func (m *Participant) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
 			}
-			m.Stamp = 0
+			m.Serial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9130,7 +9130,7 @@ func (m *Participant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= uint64(b&0x7F) << shift
+				m.Serial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9224,9 +9224,9 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Serial", wireType)
 			}
-			m.Stamp = 0
+			m.Serial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9236,7 +9236,7 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Stamp |= uint64(b&0x7F) << shift
+				m.Serial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10296,7 +10296,7 @@ func (m *UpdatePointers) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ChangeRoster) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ChangeHolderRegistry) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10319,10 +10319,10 @@ func (m *ChangeRoster) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ChangeRoster: wiretype end group for non-group")
+			return fmt.Errorf("proto: ChangeHolderRegistry: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ChangeRoster: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ChangeHolderRegistry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -14,12 +14,12 @@ import (
 
 const referencePageLength = 4096
 
-// readReferences answers a read with FsckRead.after_reference. A pending reference has the stamp 0.
+// readReferences answers a read with FsckRead.after_reference. A pending reference has the serial 0.
 func readReferences(view state.View, after *pb.Reference) *pb.FsckPage {
 	references, arePending := view.ListReferences(after, referencePageLength)
 	for index, isPending := range arePending {
 		if isPending {
-			references[index].Stamp = 0
+			references[index].Serial = 0
 		}
 	}
 	return &pb.FsckPage{References: references, HasMore: len(references) == referencePageLength}
@@ -77,7 +77,7 @@ func (audit *audit) scanReferences(ctx context.Context, site, shard uint32, coun
 		var extents []extentSuspect
 		audit.mutex.Lock()
 		for _, reference := range page.References {
-			if after = reference; audit.seals[reference.Holder] != nil && reference.Stamp != 0 {
+			if after = reference; audit.seals[reference.Holder] != nil && reference.Serial != 0 {
 				reference.Extent.Site = site
 				counts[reference.Holder]++
 				extents = append(extents, extentSuspect{file: reference.Holder, extent: reference.Extent.CloneVT()})

@@ -216,7 +216,7 @@ func (world *fuzzWorld) buildRequest() *pb.Message {
 		&pb.Message{Fragment: id, Body: &pb.Message_Inspect{Inspect: &pb.Inspect{Fragments: ids, ExplainPlacement: true}}},
 		&pb.Message{Fragment: id, Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: drawElement[uint32](world, 1, 2)}}},
 		&pb.Message{Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: []*pb.Usage{{Directory: id, OwnerSite: 1, Writes: 100}}}}},
-		&pb.Message{Body: &pb.Message_RecallAck{RecallAck: &pb.RecallAck{Recalls: []*pb.LeaseStamp{{Fragment: id}}}}},
+		&pb.Message{Body: &pb.Message_RecallAck{RecallAck: &pb.RecallAck{Recalls: []*pb.LeaseSerial{{Fragment: id}}}}},
 		&pb.Message{Body: &pb.Message_Reply{Reply: &pb.Reply{Grants: []*pb.Grant{{}}}}},
 	)
 }

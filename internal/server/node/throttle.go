@@ -18,8 +18,8 @@ const (
 	maxPrefetchPause = 100 * time.Millisecond
 	// throttleBurst is how far the work may be ahead of its share.
 	throttleBurst = 20 * time.Millisecond
-	// maxThrottleDebt bounds how long the throttle stays exhausted after the work has stopped.
-	maxThrottleDebt = 500 * time.Millisecond
+	// maxThrottleDeficit bounds how long the throttle stays exhausted after the work has stopped.
+	maxThrottleDeficit = 500 * time.Millisecond
 	// maxThrottleCharge keeps a pause of the process from counting as work.
 	maxThrottleCharge = 50 * time.Millisecond
 	// protectionDuration is how long the throttle applies after other work. See journal/prefetch.md.
@@ -30,8 +30,8 @@ const (
 // has other work that this could delay. It is safe for concurrent use.
 type throttle struct {
 	coreCount float64
-	// paidUntil is the clock.Instant at which the work so far is within its share.
-	paidUntil atomic.Int64
+	// refilledAt is the clock.Instant at which the work so far is within its share.
+	refilledAt atomic.Int64
 	// protectedUntil is the clock.Instant until which the node counts as having other work.
 	protectedUntil atomic.Int64
 	// loadingMount sent the latest Load request, at the clock.Instant lastLoad.
@@ -44,7 +44,7 @@ func newPrefetchThrottle() *throttle {
 }
 
 func (limit *throttle) isExhausted(now clock.Instant) bool {
-	return clock.Instant(limit.paidUntil.Load()).Sub(now) > throttleBurst
+	return clock.Instant(limit.refilledAt.Load()).Sub(now) > throttleBurst
 }
 
 // recordOtherWork rarely writes, so that the shards share the cache line.
@@ -73,8 +73,8 @@ func (limit *throttle) chargeWork(start, end clock.Instant) {
 	}
 	cost := int64(float64(min(end.Sub(start), maxThrottleCharge)) / limit.coreCount)
 	for {
-		previous := limit.paidUntil.Load()
-		if limit.paidUntil.CompareAndSwap(previous, min(max(previous, int64(start))+cost, int64(end.Add(maxThrottleDebt)))) {
+		previous := limit.refilledAt.Load()
+		if limit.refilledAt.CompareAndSwap(previous, min(max(previous, int64(start))+cost, int64(end.Add(maxThrottleDeficit)))) {
 			return
 		}
 	}

@@ -29,7 +29,7 @@ type victim struct {
 }
 
 var evictionQueues = []victim{
-	{queue: queueGuess}, {queue: queueAhead}, {queue: queueReadOnce}, {queue: queueReused}, {queue: queueRecord},
+	{queue: queueSpeculative}, {queue: queueAhead}, {queue: queueReadOnce}, {queue: queueReused}, {queue: queueRecord},
 	{queue: queueReadOnce, isDemoted: true}, {queue: queueReused, isDemoted: true},
 }
 
@@ -107,7 +107,7 @@ func (cache *Cache) newAdmissionLocked(purpose Purpose, byteCount, limitBytes in
 	}
 	reservedBytes := cache.reservedBytes
 	reservedBytes[purpose] += byteCount
-	request.queueBytes[queueGuess] += reservedBytes[Guess]
+	request.queueBytes[queueSpeculative] += reservedBytes[Guess]
 	request.queueBytes[queueAhead] += reservedBytes[ReadAhead]
 	return request
 }

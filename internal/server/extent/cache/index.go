@@ -20,13 +20,13 @@ const (
 )
 
 const (
-	queueGhost    = pb.CacheQueue_CACHE_QUEUE_GHOST
-	queueGuess    = pb.CacheQueue_CACHE_QUEUE_GUESS
-	queueAhead    = pb.CacheQueue_CACHE_QUEUE_AHEAD
-	queueReadOnce = pb.CacheQueue_CACHE_QUEUE_READ_ONCE
-	queueReused   = pb.CacheQueue_CACHE_QUEUE_REUSED
-	queueRecord   = pb.CacheQueue_CACHE_QUEUE_RECORD
-	queueCount    = int(queueRecord) + 1
+	queueGhost       = pb.CacheQueue_CACHE_QUEUE_GHOST
+	queueSpeculative = pb.CacheQueue_CACHE_QUEUE_SPECULATIVE
+	queueAhead       = pb.CacheQueue_CACHE_QUEUE_AHEAD
+	queueReadOnce    = pb.CacheQueue_CACHE_QUEUE_READ_ONCE
+	queueReused      = pb.CacheQueue_CACHE_QUEUE_REUSED
+	queueRecord      = pb.CacheQueue_CACHE_QUEUE_RECORD
+	queueCount       = int(queueRecord) + 1
 )
 
 // chunkKey is the key of a chunk's row, and the value of its queue entry.

@@ -30,8 +30,8 @@ const (
 
 	// Guesses and read-ahead evict used data only while their unread blocks are within these shares of the
 	// cache. Without a share, a full cache would refuse them for ever.
-	guessPercent = 12
-	aheadPercent = 50
+	speculativePercent = 12
+	aheadPercent       = 50
 	// Reused data within reusedPercent of the cache outlasts any scan.
 	reusedPercent = 75
 	// So do records within recordPercent. The leaders serve them from memory, which hides their reuse.
@@ -44,8 +44,8 @@ func markUnread(chunk *pb.CacheChunk, mask uint32, purpose Purpose) {
 	switch {
 	case chunk.Queue == queueReused || purpose == Explicit:
 		chunk.Queue = queueReused
-	case purpose == Guess && (chunk.Queue == queueGhost || chunk.Queue == queueGuess):
-		chunk.Queue = queueGuess
+	case purpose == Guess && (chunk.Queue == queueGhost || chunk.Queue == queueSpeculative):
+		chunk.Queue = queueSpeculative
 	default:
 		chunk.Queue = queueAhead
 	}
@@ -92,18 +92,18 @@ func (request *admission) exceedsShare(queue pb.CacheQueue, percent int64) bool 
 
 // rankVictim returns the rank of an entry of queue that was last used age ago. It never falls as age grows.
 func (request *admission) rankVictim(queue pb.CacheQueue, age time.Duration) rank {
-	purpose, isUnread := request.purpose, queue == queueGuess || queue == queueAhead
+	purpose, isUnread := request.purpose, queue == queueSpeculative || queue == queueAhead
 	switch {
 	case isUnread && (age >= unreadTimeout || purpose == Explicit):
 		return rankEvictable
-	case queue == queueGuess && purpose == Read:
-		if request.exceedsShare(queueGuess, guessPercent) {
+	case queue == queueSpeculative && purpose == Read:
+		if request.exceedsShare(queueSpeculative, speculativePercent) {
 			return rankEvictable
 		}
 		return rankLastResort
 	case isUnread:
 		return rankNever
-	case purpose == Guess && request.exceedsShare(queueGuess, guessPercent),
+	case purpose == Guess && request.exceedsShare(queueSpeculative, speculativePercent),
 		purpose == ReadAhead && request.exceedsShare(queueAhead, aheadPercent):
 		return rankNever
 	case queue == queueReadOnce,

@@ -36,10 +36,10 @@ func TestUnreadBlocksExpire(t *testing.T) {
 func TestGuessesTakeOnlyTheirShareFromUsedData(t *testing.T) {
 	tested := openSmallCache(t)
 	tested.request(Read, 0, 100)
-	tested.requireFetchCount(Guess, 100, 300, guessPercent)
+	tested.requireFetchCount(Guess, 100, 300, speculativePercent)
 	tested.advanceTime(unreadTimeout)
-	tested.requireFetchCount(Guess, 300, 400, guessPercent)
-	tested.requireFetchCount(Read, guessPercent, 100, 0)
+	tested.requireFetchCount(Guess, 300, 400, speculativePercent)
+	tested.requireFetchCount(Read, speculativePercent, 100, 0)
 }
 
 func TestGuessesEvictReusedDataOnlyWhenIdle(t *testing.T) {
@@ -47,7 +47,7 @@ func TestGuessesEvictReusedDataOnlyWhenIdle(t *testing.T) {
 	tested.request(Explicit, 0, 100)
 	tested.requireFetchCount(Guess, 100, 200, 0)
 	tested.advanceTime(reusedTimeout)
-	tested.requireFetchCount(Guess, 100, 200, guessPercent)
+	tested.requireFetchCount(Guess, 100, 200, speculativePercent)
 }
 
 func TestScanKeepsReusedData(t *testing.T) {

@@ -46,7 +46,7 @@ type identity struct {
 	hasReportedMissingVerdicts bool
 }
 
-func (own *identity) stampEnvelope(envelope *pb.RaftEnvelope) {
+func (own *identity) addIdentity(envelope *pb.RaftEnvelope) {
 	envelope.Incarnation = own.incarnation
 	envelope.RunId = own.runID
 	envelope.StartGeneration = own.startGeneration
@@ -155,7 +155,7 @@ func (node *Node) checkVerdicts() {
 				"missing_peers", missing, "is_disk_empty", own.incarnation == emptyIncarnation)
 		}
 	case isFounder:
-		node.foundSite()
+		node.bootstrapSite()
 	case own.incarnation == emptyIncarnation || own.isInconsistent:
 		node.renewIdentity(own.incarnation)
 	default:
@@ -195,7 +195,7 @@ func (node *Node) buildInitialStates() []*pb.RaftReplicaState {
 	return states
 }
 
-func (node *Node) foundSite() {
+func (node *Node) bootstrapSite() {
 	node.identity.phase = phaseRenewing
 	states := node.buildInitialStates()
 	node.environment.Store.Create(states, func() {

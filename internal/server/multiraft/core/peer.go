@@ -89,7 +89,7 @@ func (node *Node) sendEnvelope(remote *peer, lane Lane) {
 		node.addHealthReport(remote, envelope)
 	}
 	remote.lastSend = node.now
-	node.identity.stampEnvelope(envelope)
+	node.identity.addIdentity(envelope)
 	node.environment.Network.Send(remote.node, lane, envelope)
 }
 

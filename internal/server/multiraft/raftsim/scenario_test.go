@@ -194,7 +194,7 @@ func TestLostDiskNeverFormsMajorityWithLaggingNode(t *testing.T) {
 	}
 }
 
-func TestEmptyMajorityDoesNotFoundSiteAgain(t *testing.T) {
+func TestEmptyMajorityDoesNotBootstrapSiteAgain(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 3, 1)
 		for _, machine := range site.Machines {

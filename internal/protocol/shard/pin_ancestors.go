@@ -12,8 +12,8 @@ import (
 // ancestorWalkValidity is how long a successful ancestorWalk answers later requests.
 const ancestorWalkValidity = time.Second
 
-// ancestorWalk anchors the ancestors of one directory. All requests from below share it, so the work for
-// a path is linear in its depth. An ancestor that loses its pin afterwards has an anchor request of its own.
+// ancestorWalk pathPins the ancestors of one directory. All requests from below share it, so the work for
+// a path is linear in its depth. An ancestor that loses its pin afterwards has a pin request of its own.
 type ancestorWalk struct {
 	parent uint64
 	// expiresAt is 0 until finished is notified.
@@ -22,24 +22,24 @@ type ancestorWalk struct {
 	finished  task.Signal
 }
 
-// getAnchor returns the inode of a directory that this site owns or pins, or nil.
-func (leader *Leader) getAnchor(directory uint64) *pb.Inode {
+// getOwnedOrPinned returns the inode of a directory that this site owns or pins, or nil.
+func (leader *Leader) getOwnedOrPinned(directory uint64) *pb.Inode {
 	if inode := leader.view.GetHeader(directory); inode != nil {
 		return inode
 	}
 	return leader.view.GetPin(directory).GetInode()
 }
 
-// ensureAnchor anchors directory, which is in this shard, and its ancestors. A deleted directory
-// needs no anchor.
-func (leader *Leader) ensureAnchor(directory uint64) (failure *pb.Reply) {
+// ensurePathPinned pathPins directory, which is in this shard, and its ancestors. A deleted directory
+// needs no pin.
+func (leader *Leader) ensurePathPinned(directory uint64) (failure *pb.Reply) {
 	// The parent is read again while waiting, because walks that follow outdated links can form a cycle.
 	for {
-		anchor, failure := leader.anchorDirectory(directory)
-		if len(anchor.GetLinks()) == 0 {
+		pin, failure := leader.pinDirectory(directory)
+		if len(pin.GetLinks()) == 0 {
 			return failure
 		}
-		walk := leader.joinAncestorWalk(directory, anchor.Links[0].Directory)
+		walk := leader.joinAncestorWalk(directory, pin.Links[0].Directory)
 		if walk.expiresAt != 0 || leader.scheduler.Wait(&walk.finished, leader.env.Now().Add(maxRetryInterval)) {
 			return walk.failure
 		}
@@ -55,29 +55,29 @@ func (leader *Leader) joinAncestorWalk(directory, parent uint64) *ancestorWalk {
 	walk := &ancestorWalk{parent: parent}
 	leader.ancestorWalks.Add(directory, walk)
 	leader.scheduler.Go(func() {
-		_, walk.failure = leader.ensureAnchors([]uint64{parent})
+		_, walk.failure = leader.ensurePathsPinned([]uint64{parent})
 		walk.expiresAt = leader.env.Now().Add(ancestorWalkValidity)
 		walk.finished.Notify()
 	})
 	return walk
 }
 
-// anchorDirectory returns the owned or pinned inode of directory. Both results are nil if it is deleted.
-func (leader *Leader) anchorDirectory(directory uint64) (anchor *pb.Inode, failure *pb.Reply) {
+// pinDirectory returns the owned or pinned inode of directory. Both results are nil if it is deleted.
+func (leader *Leader) pinDirectory(directory uint64) (pin *pb.Inode, failure *pb.Reply) {
 	leader.lastEnsured.Add(directory, leader.env.Now())
 	defer leader.acquireLock(lockKey{lockPin, directory, 0})()
-	for anchor = leader.getAnchor(directory); anchor == nil && failure == nil; anchor = leader.getAnchor(directory) {
+	for pin = leader.getOwnedOrPinned(directory); pin == nil && failure == nil; pin = leader.getOwnedOrPinned(directory) {
 		leader.ancestorWalks.Remove(directory) // Without this child, the pin on its parent may have been dropped.
 		failure = leader.acquirePin(directory)
 	}
-	if anchor != nil {
-		return anchor, nil
+	if pin != nil {
+		return pin, nil
 	}
 	if failure.Code != pb.Code_CODE_GONE && failure.Code != pb.Code_CODE_ERRNO {
 		return nil, failure
 	}
 	if leader.view.GetPin(directory) != nil {
-		leader.dropPins([]uint64{directory}) // The record of a revocation would keep the anchor request.
+		leader.dropPins([]uint64{directory}) // The record of a revocation would keep the pin request.
 	}
 	return nil, nil
 }
@@ -96,31 +96,31 @@ func (leader *Leader) acquirePin(directory uint64) (failure *pb.Reply) {
 	return getFailure(reply)
 }
 
-// ensureAnchors anchors directories, which may be in any shard, and returns those that succeeded.
-func (leader *Leader) ensureAnchors(directories []uint64) (anchored []uint64, failure *pb.Reply) {
+// ensurePathsPinned pathPins directories, which may be in any shard, and returns those that succeeded.
+func (leader *Leader) ensurePathsPinned(directories []uint64) (pinned []uint64, failure *pb.Reply) {
 	leader.scheduler.RunAll(len(directories), func(index int) {
 		directory := directories[index]
-		request := &pb.Message{Body: &pb.Message_EnsureAnchor{EnsureAnchor: &pb.EnsureAnchor{Directory: directory}}}
+		request := &pb.Message{Body: &pb.Message_EnsurePathPinned{EnsurePathPinned: &pb.EnsurePathPinned{Directory: directory}}}
 		if reply := leader.callShard(leader.getLocalAddress(directory), request); reply.Code == pb.Code_CODE_OK {
-			anchored = append(anchored, directory)
+			pinned = append(pinned, directory)
 		} else {
 			failure = reply
 		}
 	})
-	return anchored, failure
+	return pinned, failure
 }
 
-func (leader *Leader) ensureRequestedAnchors() {
-	scanBatches(leader.view.ListAnchorRequests, func(directories []uint64) {
-		// A pin can be dropped, and a new child arrive, while the batch waits for its slowest anchor.
-		satisfied := new(pb.ClearAnchorRequests)
+func (leader *Leader) ensureRequestedPins() {
+	scanBatches(leader.view.ListPinRequests, func(directories []uint64) {
+		// A pin can be dropped, and a new child arrive, while the batch waits for its slowest pin.
+		satisfied := new(pb.ClearPinRequests)
 		for _, directory := range directories {
-			satisfied.ThroughIndex = max(satisfied.ThroughIndex, leader.view.GetAnchorRequestIndex(directory))
+			satisfied.ThroughIndex = max(satisfied.ThroughIndex, leader.view.GetPinRequestIndex(directory))
 		}
 		dropped := leader.dropUnusedRevocations(directories)
 		directories = slices.DeleteFunc(directories, func(directory uint64) bool { return slices.Contains(dropped, directory) })
-		if satisfied.Directories, _ = leader.ensureAnchors(directories); len(satisfied.Directories) > 0 {
-			leader.proposeCommand(&pb.Command{Kind: &pb.Command_ClearAnchorRequests{ClearAnchorRequests: satisfied}})
+		if satisfied.Directories, _ = leader.ensurePathsPinned(directories); len(satisfied.Directories) > 0 {
+			leader.proposeCommand(&pb.Command{Kind: &pb.Command_ClearPinRequests{ClearPinRequests: satisfied}})
 		}
 	})
 }

@@ -15,9 +15,9 @@ const (
 	// Content above smallContentLength is guessed only in a directory that is used with minContentProbability.
 	smallContentLength    = 4 << 10
 	minContentProbability = 1.0 / 16
-	// A directory that is guessed brings listedFileBytes of its files, and at most guessedEntryCount entries.
-	listedFileBytes   = 128 << 10
-	guessedEntryCount = 2048
+	// A directory that is guessed brings listedFileBytes of its files, and at most speculativeEntryCount entries.
+	listedFileBytes       = 128 << 10
+	speculativeEntryCount = 2048
 	// The last closedFileCount files above largeFileLength show whether only the starts of such files are read.
 	largeFileLength = 2 << 20
 	closedFileCount = 4
@@ -59,8 +59,8 @@ func (plan *planner) selectAccount(site uint32, isAbsent bool) *account {
 	return nil
 }
 
-// planGuesses requests the best candidates for which there is credit and room.
-func (plan *planner) planGuesses() {
+// planSpeculation requests the best candidates for which there is credit and room.
+func (plan *planner) planSpeculation() {
 	var maxStallBytes int64
 	for _, budget := range plan.accounts {
 		if budget != nil && budget.hasCredit() && (plan.hasRoom(budget, pb.Class_CLASS_PREFETCH) || plan.hasRoom(budget, pb.Class_CLASS_SPECULATIVE)) {
@@ -222,13 +222,13 @@ func (plan *planner) requestListing(dir *directory, probability float64) bool {
 	if !mayRequest {
 		return false
 	}
-	options.listedFileBytes, options.maxEntries = listedFileBytes, guessedEntryCount
+	options.listedFileBytes, options.maxEntries = listedFileBytes, speculativeEntryCount
 	if plan.openCount > 0 {
 		options.maxContent = smallContentLength
 	}
 	wasKnown := dir.inode != nil
 	if wasKnown {
-		options.maxEntries = uint32(min(2*max(dir.inode.EntryCount, guessedEntryCount), plan.maxNodeCount))
+		options.maxEntries = uint32(min(2*max(dir.inode.EntryCount, speculativeEntryCount), plan.maxNodeCount))
 	}
 	plan.loadNode(&dir.node, options, dir.getListingCost()-directoryCost+2*fileCost, func() {
 		if isListed := plan.expandDirectory(dir); !isListed && plan.isAbsent(&dir.node, options) {

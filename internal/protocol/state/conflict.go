@@ -7,35 +7,35 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// Obstacle is a transient reason why an operation cannot be applied.
-type Obstacle int
+// Conflict is a transient reason why an operation cannot be applied.
+type Conflict int
 
-// The leader removes an obstacle and proposes the operation again.
+// The leader removes a conflict and proposes the operation again.
 const (
-	NoObstacle Obstacle = iota
-	// IntentObstacle is a conflicting prepared operation.
-	IntentObstacle
-	// WriterObstacle is the write lease of another mount.
-	WriterObstacle
-	// PinObstacle is a path pin that has not been revoked.
-	PinObstacle
-	// FreezeObstacle is a freeze whose draft is not known to be decided.
-	FreezeObstacle
+	NoConflict Conflict = iota
+	// IntentConflict is a conflicting prepared operation.
+	IntentConflict
+	// WriterConflict is the write lease of another mount.
+	WriterConflict
+	// PinConflict is a path pin that has not been revoked.
+	PinConflict
+	// FreezeConflict is a freeze whose draft is not known to be decided.
+	FreezeConflict
 )
 
-// FindObstacle returns what keeps operation of origin from being applied to inode.
-func FindObstacle(inode *pb.Inode, intents []*pb.Intent, operation *pb.Operation, origin *pb.Origin) Obstacle {
+// FindConflict returns what keeps operation of origin from being applied to inode.
+func FindConflict(inode *pb.Inode, intents []*pb.Intent, operation *pb.Operation, origin *pb.Origin) Conflict {
 	switch {
-	case FindConflict(intents, operation) != nil:
-		return IntentObstacle
+	case FindConflictingIntent(intents, operation) != nil:
+		return IntentConflict
 	case isHeldBack(inode, operation):
-		return FreezeObstacle
+		return FreezeConflict
 	case inode.Writer != nil && inode.Writer.Mount != origin.GetMount() && needsCommittedState(operation):
-		return WriterObstacle
+		return WriterConflict
 	case inode.PinSites != 0 && inode.PinClock > operation.RevokedPinClock && RevokesPins(operation):
-		return PinObstacle
+		return PinConflict
 	}
-	return NoObstacle
+	return NoConflict
 }
 
 // needsCommittedState reports whether operation depends on what a write lease holder may have buffered.
@@ -69,8 +69,8 @@ func RevokesPins(operation *pb.Operation) bool {
 	return fragment.IsDirectory(operation.Fragment) && (changesPermissions || operation.GetChangeLink() != nil)
 }
 
-// FindConflict returns an intent that must be resolved before operation, or nil.
-func FindConflict(intents []*pb.Intent, operation *pb.Operation) *pb.Intent {
+// FindConflictingIntent returns an intent that must be resolved before operation, or nil.
+func FindConflictingIntent(intents []*pb.Intent, operation *pb.Operation) *pb.Intent {
 	return findIntent(intents, func(prepared *pb.Operation) bool { return areConflicting(prepared, operation) })
 }
 

@@ -85,8 +85,8 @@ func (leader *Leader) serveDetach(request *pb.Message) *pb.Reply {
 	return reply
 }
 
-// dismantleOrphans returns those of orphans, which no mount refers to, that have no children left.
-func (leader *Leader) dismantleOrphans(orphans []uint64) []uint64 {
+// unlinkOrphanedTrees returns those of orphans, which no mount refers to, that have no children left.
+func (leader *Leader) unlinkOrphanedTrees(orphans []uint64) []uint64 {
 	var trees []*pb.Inode
 	for _, inode := range leader.view.GetInodes(slices.DeleteFunc(slices.Clone(orphans), func(id uint64) bool { return !fragment.IsDirectory(id) })) {
 		if inode.GetEntryCount() > 0 || inode.GetIsDraft() {

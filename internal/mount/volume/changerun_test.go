@@ -71,36 +71,36 @@ func TestLoanScope(t *testing.T) {
 		"preorder":            {[]uint64{show, top, first}, [][]uint64{{show, top}, inFirst, inFirst}, loanScope{top, true}},
 		"postorder":           {[]uint64{show, top, first, second}, [][]uint64{inFirst, inFirst, inFirst, inSecond}, loanScope{top, true}},
 	} {
-		var streak changeStreak
+		var run changeRun
 		now := clock.Instant(time.Hour)
 		for _, directory := range test.listed {
-			streak.recordListing(directory, now)
+			run.recordListing(directory, now)
 		}
 		for _, path := range test.changes {
-			streak.recordChange(path, 10, now)
+			run.recordChange(path, 10, now)
 		}
-		if streak.scope != test.expected {
-			t.Errorf("%s: got the scope %+v, expected %+v", name, streak.scope, test.expected)
+		if run.scope != test.expected {
+			t.Errorf("%s: got the scope %+v, expected %+v", name, run.scope, test.expected)
 		}
 	}
 }
 
-func TestLookaheadIsBoundedByTheCostOfTheStreak(t *testing.T) {
-	var streak changeStreak
+func TestLookaheadIsBoundedByTheCostOfTheRun(t *testing.T) {
+	var run changeRun
 	var plan loanPlan
 	now := clock.Instant(time.Hour)
-	streak.recordListing(1, now)
+	run.recordListing(1, now)
 	for range minRemoteCount {
-		plan = streak.recordChange([]uint64{1}, 1e6, now)
+		plan = run.recordChange([]uint64{1}, 1e6, now)
 	}
 	reservedCount := 0
 	for isReserved := true; isReserved; reservedCount++ {
-		isReserved, _ = streak.reserveLookahead(plan, 1, now)
+		isReserved, _ = run.reserveLookahead(plan, 1, now)
 	}
 	if expected := minRemoteCount * (entriesPerRemoteChange + entriesPerChange); reservedCount-1 != expected {
 		t.Errorf("the walk got %d entries ahead, expected %d", reservedCount-1, expected)
 	}
-	if _, isCurrent := streak.reserveLookahead(plan, 1, now.Add(2*maxChangeGap)); isCurrent {
-		t.Error("the walk outlasts its streak")
+	if _, isCurrent := run.reserveLookahead(plan, 1, now.Add(2*maxChangeGap)); isCurrent {
+		t.Error("the walk outlasts its run")
 	}
 }

@@ -6,31 +6,31 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 )
 
-// A write lease that has crossed the WAN for a stream of writes stays for tenureRoundTrips, about what the crossing
+// A write lease that has crossed the WAN for a stream of writes stays for timeSliceRoundTrips, about what the crossing
 // costs, before it crosses again. Two sites that write one file would otherwise make one write each per crossing.
 const (
-	tenureRoundTrips = 3
-	maxTenure        = 500 * time.Millisecond
+	timeSliceRoundTrips = 3
+	maxTimeSlice        = 500 * time.Millisecond
 )
 
-// waitForTenure delays the AcquireWrite of run while a mount of another site holds a write lease that has just
-// crossed the WAN. A release ends the wait, and no request waits longer than one tenure from its arrival. Call
+// waitForTimeSlice delays the AcquireWrite of run while a mount of another site holds a write lease that has just
+// crossed the WAN. A release ends the wait, and no request waits longer than one time slice from its arrival. Call
 // finish when the current lease has ended.
-func (leader *Leader) waitForTenure(run *execution) (finish func()) {
+func (leader *Leader) waitForTimeSlice(run *execution) (finish func()) {
 	file := run.operations[0].Fragment
 	writer := leader.view.GetHeader(file).GetWriter()
 	if writer == nil || writer.Site == run.origin.Site {
 		return func() {}
 	}
-	var tenure time.Duration
+	var timeSlice time.Duration
 	for _, site := range []uint32{writer.Site, run.origin.Site} {
 		if peer := leader.getPeer(site); peer != nil {
-			tenure = max(tenure, min(tenureRoundTrips*peer.roundTripTime, maxTenure))
+			timeSlice = max(timeSlice, min(timeSliceRoundTrips*peer.roundTripTime, maxTimeSlice))
 		}
 	}
 	var end clock.Instant
 	if crossedAt, isFound := leader.usage.leaseCrossings.Peek(file); isFound {
-		end = min(crossedAt, run.receivedAt).Add(tenure)
+		end = min(crossedAt, run.receivedAt).Add(timeSlice)
 	}
 	for leader.env.Now() < end && leader.view.GetHeader(file).GetWriter().GetFence() == writer.Fence {
 		leader.changed.Wait(leader.scheduler, file, end)

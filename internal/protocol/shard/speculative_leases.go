@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxGuessScan bounds the files that recallGuesses examines in one directory.
-	maxGuessScan = 4096
+	// maxSpeculativeScan bounds the files that recallSpeculativeLeases examines in one directory.
+	maxSpeculativeScan = 4096
 	// A mount changes files in series once minRecallSeries of its changes have each recalled another file from a
 	// peer, at most a round trip and maxRecallPause apart.
 	minRecallSeries = 3
@@ -25,17 +25,17 @@ type recallSeries struct {
 	length int
 }
 
-// recallGuesses is called before a mutation of origin recalls the leases on ids. It recalls a peer's leases on
+// recallSpeculativeLeases is called before a mutation of origin recalls the leases on ids. It recalls a peer's leases on
 // the other files of their directory in the same round trip, so that their changes need none, if the peer
 // has only prefetched that directory, or if origin changes files in series. See journal/prefetch.md.
-func (leader *Leader) recallGuesses(ids []uint64, origin *pb.Origin) {
+func (leader *Leader) recallSpeculativeLeases(ids []uint64, origin *pb.Origin) {
 	if origin.GetSite() != leader.config.Site {
 		return
 	}
 	for _, peer := range leader.peers {
 		session := leader.table.GetSession(lease.Holder{Site: peer.site})
 		for _, id := range ids {
-			if session == nil || session.GetStamp(id) == 0 {
+			if session == nil || session.GetSerial(id) == 0 {
 				continue
 			}
 			directory := getUsageDirectory(leader.view.GetHeader(id))
@@ -60,10 +60,10 @@ func (leader *Leader) extendRecallSeries(mount, file uint64, holder *peer) int {
 	return series.length
 }
 
-// recallFiles recalls the leases of session on the owned files of directory, except that on spared.
-func (leader *Leader) recallFiles(session *lease.Session, directory, spared uint64) {
-	for _, file := range leader.appendFiles(nil, directory, maxGuessScan) {
-		if file != spared && leader.table.RecallHolder(session, file) {
+// recallFiles recalls the leases of session on the owned files of directory, except that on excluded.
+func (leader *Leader) recallFiles(session *lease.Session, directory, excluded uint64) {
+	for _, file := range leader.appendFiles(nil, directory, maxSpeculativeScan) {
+		if file != excluded && leader.table.RecallHolder(session, file) {
 			leader.status.RecallCount++
 		}
 	}

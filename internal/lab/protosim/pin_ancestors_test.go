@@ -20,7 +20,7 @@ func (mount *mount) createDeepPath(depth int) (directory uint64) {
 	return directory
 }
 
-func TestAnchorRequestsAreLinearInDepth(t *testing.T) {
+func TestPinRequestsAreLinearInDepth(t *testing.T) {
 	const depth, maxRequestsPerLevel = 100, 6
 	for _, restartsSite := range []bool{false, true} {
 		runScenario(t, func(sim *simulation) {
@@ -28,10 +28,10 @@ func TestAnchorRequestsAreLinearInDepth(t *testing.T) {
 			creator, requestCount := sim.startMount(2, largeCacheBytes), 0
 			isDropping := restartsSite // All requests are then pending at the restart.
 			sim.network.isDropped = func(message *pb.Message) bool {
-				if message.GetEnsureAnchor() != nil && !isDropping {
+				if message.GetEnsurePathPinned() != nil && !isDropping {
 					requestCount++
 				}
-				return message.GetEnsureAnchor() != nil && isDropping
+				return message.GetEnsurePathPinned() != nil && isDropping
 			}
 			creator.createDeepPath(depth)
 			if restartsSite {
@@ -40,7 +40,7 @@ func TestAnchorRequestsAreLinearInDepth(t *testing.T) {
 			}
 			sim.waitForSettlement()
 			if requestCount == 0 || requestCount > depth*maxRequestsPerLevel {
-				sim.reportViolation("a path of depth %d took %d anchor requests, expected 1 to %d", depth, requestCount, depth*maxRequestsPerLevel)
+				sim.reportViolation("a path of depth %d took %d pin requests, expected 1 to %d", depth, requestCount, depth*maxRequestsPerLevel)
 			}
 		})
 	}
