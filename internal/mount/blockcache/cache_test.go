@@ -15,7 +15,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -38,7 +38,7 @@ func newTestSource() *testSource {
 
 func (source *testSource) ReadRange(_ context.Context, read *pb.Extent, offset uint32, length int, _ pb.Class, consume func(int, []byte)) error {
 	if time.Sleep(source.delay); source.isFailing.Load() {
-		return extent.ErrUnreachable
+		return extentrpc.ErrUnreachable
 	}
 	data := source.content[read.Sequence:][offset:read.Length][:length]
 	consume(length/3, data[length/3:])
@@ -157,7 +157,7 @@ func TestMissesAreCoalescedAndFailuresAreNotCached(t *testing.T) {
 		source.delay = time.Second
 		cache := New(t.Context(), source, 16<<20)
 		source.isFailing.Store(true)
-		if _, err := readAndVerify(t.Context(), cache, file, 0, 100); !errors.Is(err, extent.ErrUnreachable) {
+		if _, err := readAndVerify(t.Context(), cache, file, 0, 100); !errors.Is(err, extentrpc.ErrUnreachable) {
 			t.Fatalf("got error %v, expected that of the source", err)
 		}
 		source.isFailing.Store(false)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // maxBatchRuns bounds the runs that one read keeps in memory at a time.
@@ -35,7 +35,7 @@ func (cache *Cache) Read(ctx context.Context, slices []*pb.Slice, output []byte,
 	pieces := storage[:0]
 	for _, slice := range slices {
 		if uint64(slice.ExtentOffset)+uint64(slice.Length) > uint64(min(slice.Extent.GetLength(), fragment.MaxExtentLength)) {
-			err = fmt.Errorf("%w: slice at file offset %d exceeds its extent", extent.ErrInvalid, slice.FileOffset)
+			err = fmt.Errorf("%w: slice at file offset %d exceeds its extent", extentrpc.ErrInvalid, slice.FileOffset)
 		}
 		position := int(slice.FileOffset - outputOffset)
 		for offset, end := slice.ExtentOffset, slice.ExtentOffset+slice.Length; offset < end && err == nil; {

@@ -15,9 +15,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
@@ -40,7 +40,7 @@ type Connection struct {
 	endpoint     *transport.Endpoint
 	pool         *transport.Pool
 	watcher      *sitemap.Watcher
-	extents      *extent.Client
+	extents      *extentclient.Client
 	admin        *admin.Client
 
 	// configMutex serialises the updates of config, which is the cluster file merged with the site map.
@@ -75,9 +75,9 @@ func Connect(config *cluster.Config, credentials *pki.Credentials, logger *slog.
 	connection.watcher = sitemap.NewWatcher(sitemap.BuildInitial(config, identity.Site), sitemap.Hooks{
 		OnMap: connection.dialNodes, OnLeader: connection.handleLeaderChange,
 	})
-	connection.extents = extent.NewClient(extent.ClientConfig{
+	connection.extents = extentclient.NewClient(extentclient.ClientConfig{
 		Site: identity.Site, ShardCount: config.ShardCount, LAN: connection,
-		Shards: extent.NewShardMap(connection.watcher, func() { connection.broadcastFrame(transport.ServiceSiteMap, nil) }),
+		Shards: extentclient.NewShardMap(connection.watcher, func() { connection.broadcastFrame(transport.ServiceSiteMap, nil) }),
 	})
 	connection.endpoint.HandleMessages(transport.ServiceShard, pki.RoleNode, connection.receiveMessage)
 	connection.endpoint.HandleMessages(transport.ServiceSiteMap, pki.RoleNode, connection.receiveSiteUpdate)
@@ -101,12 +101,12 @@ func (connection *Connection) GetRefusalCount() uint64 { return connection.refus
 func (connection *Connection) GetLogger() *slog.Logger { return connection.logger }
 
 // GetExtentClient returns the client for the extents of the site.
-func (connection *Connection) GetExtentClient() *extent.Client { return connection.extents }
+func (connection *Connection) GetExtentClient() *extentclient.Client { return connection.extents }
 
 // GetAdminClient returns the client for capacity and status queries.
 func (connection *Connection) GetAdminClient() *admin.Client { return connection.admin }
 
-// CallNode implements extent.LAN.
+// CallNode implements extentclient.LAN.
 func (connection *Connection) CallNode(ctx context.Context, node uint32, lane transport.Lane, request ...[]byte) ([]byte, error) {
 	return connection.getPeer(node, lane).Call(ctx, transport.ServiceExtent, request...)
 }

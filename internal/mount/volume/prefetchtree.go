@@ -15,7 +15,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // A Load of warmBatchSize files has room for all their inline content.
@@ -38,7 +39,7 @@ const (
 // treePrefetch is one PrefetchTree.
 type treePrefetch struct {
 	*walk
-	extents *extent.WarmSet
+	extents *extentclient.WarmSet
 	// metadataBytes is the metadata and inline content that has crossed the WAN.
 	metadataBytes atomic.Uint64
 
@@ -48,7 +49,7 @@ type treePrefetch struct {
 }
 
 // PrefetchTree copies subtree into the caches of the mount's site. It skips files that are being written.
-// It fails with extent.ErrCacheTooSmall unless the copy is still there at its end.
+// It fails with extentclient.ErrCacheTooSmall unless the copy is still there at its end.
 func (volume *Volume) PrefetchTree(ctx context.Context, subtree Subtree) error {
 	return volume.runPrefetch(ctx, subtree, func(walk *walk) error { return walk.visitAll(ctx) })
 }
@@ -116,9 +117,9 @@ func (run *treePrefetch) warmExtents(ctx context.Context, inode *pb.Inode) error
 // convertWarmError ignores an extent that a change of file has freed.
 func (run *treePrefetch) convertWarmError(ctx context.Context, file uint64, err error) error {
 	switch {
-	case errors.Is(err, extent.ErrNotFound):
+	case errors.Is(err, extentrpc.ErrNotFound):
 		return nil
-	case errors.Is(err, extent.ErrCacheTooSmall):
+	case errors.Is(err, extentclient.ErrCacheTooSmall):
 		return err
 	}
 	return run.volume.convertExtentError(ctx, file, err)
@@ -141,7 +142,7 @@ func (run *treePrefetch) verifyMetadata(ctx context.Context) error {
 		group.Go(func() error {
 			wanBytes, err := run.warmMetadata(ctx, files)
 			if refetchedBytes.Add(wanBytes) > fetchedBytes/changedMetadataDivisor {
-				return fmt.Errorf("%w: its attributes and small files exceed the nodes' --metadata-cache-mib, or are changing", extent.ErrCacheTooSmall)
+				return fmt.Errorf("%w: its attributes and small files exceed the nodes' --metadata-cache-mib, or are changing", extentclient.ErrCacheTooSmall)
 			}
 			return err
 		})

@@ -16,7 +16,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // maxReadAttempts bounds how often a read that finds an extent missing reads the inode again.
@@ -56,7 +56,7 @@ func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, 
 		}
 		vector.Reset()
 		// The extent was overwritten and freed, or has moved, since the inode was read.
-		if !errors.Is(err, extent.ErrNotFound) || attempt == maxReadAttempts || waitBeforeRetry(ctx, attempt) != nil {
+		if !errors.Is(err, extentrpc.ErrNotFound) || attempt == maxReadAttempts || waitBeforeRetry(ctx, attempt) != nil {
 			return readResult{}, volume.convertExtentError(ctx, file, err)
 		}
 	}

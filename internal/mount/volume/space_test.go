@@ -11,8 +11,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
 	"github.com/guhl-pictures/roamfs/internal/server/node"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
 )
 
 // startSmallSite starts two sites of one node, and a volume at each. configure limits the second site.
@@ -180,7 +180,7 @@ func TestPrefetchFailsUnlessTheDataFits(t *testing.T) {
 		err := small.PrefetchTree(t.Context(), Subtree{Root: directory})
 		if test.expectedOption == "" {
 			requireErrno(t, err, 0)
-		} else if !errors.Is(err, extent.ErrCacheTooSmall) || !strings.Contains(err.Error(), test.expectedOption) {
+		} else if !errors.Is(err, extentclient.ErrCacheTooSmall) || !strings.Contains(err.Error(), test.expectedOption) {
 			t.Errorf("%d files of %d bytes: the error is %v, expected one that names %s", test.fileCount, test.length, err, test.expectedOption)
 		}
 	}

@@ -20,7 +20,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // Defaults of Config.
@@ -207,9 +207,9 @@ func (volume *Volume) convertExtentError(ctx context.Context, file uint64, err e
 		return session.NewInterruptError(ctx)
 	case volume.background.Err() != nil:
 		return session.ErrClosed
-	case errors.Is(err, extent.ErrNoSpace):
+	case errors.Is(err, extentrpc.ErrNoSpace):
 		return fmt.Errorf("%w: %w", syscall.ENOSPC, err)
-	case errors.Is(err, extent.ErrUnreachable):
+	case errors.Is(err, extentrpc.ErrUnreachable):
 		_, ownerSite := volume.session.GetRetained(file)
 		volume.session.LogRefusal(file, ownerSite, err.Error())
 		return fmt.Errorf("%w: %w", syscall.EHOSTUNREACH, err)

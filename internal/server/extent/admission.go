@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/cache"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // A warm waits for space for at most admissionTimeout, and only until no read has come for readerIdleTimeout.
@@ -41,7 +42,7 @@ func getWarmPurpose(warm *pb.ExtentRead) cache.Purpose {
 
 // warmBlocks returns once the blocks of warm are cached, or the cache has refused them for lack of space.
 func (fetcher *fetcher) warmBlocks(ctx context.Context, warm *pb.ExtentRead) (warmResult, error) {
-	extent, blocks, purpose := warm.Extent, getBlocks(warm), getWarmPurpose(warm)
+	extent, blocks, purpose := warm.Extent, extentrpc.GetBlocks(warm), getWarmPurpose(warm)
 	fetcher.service.cache.RecordUse(extent, blocks, purpose)
 	if !slices.Contains(fetcher.service.cache.GetPresence(extent, blocks), false) {
 		return warmResult{}, nil

@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // startSmallCache returns a cluster whose site 2 has one cache node, with space for blockCount blocks.
@@ -123,5 +124,5 @@ func TestScanKeepsDemotedReplicaThatIsRead(t *testing.T) {
 	}
 	site.waitForFetches(1)
 	requireError(t, site.readExtents(moved[0]), nil)
-	requireError(t, site.readExtents(moved[1]), ErrNotFound)
+	requireError(t, site.readExtents(moved[1]), extentrpc.ErrNotFound)
 }

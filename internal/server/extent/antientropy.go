@@ -10,6 +10,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -24,8 +25,8 @@ const (
 func (service *Service) pollSiblings(ctx context.Context) error {
 	shardsByNode := map[uint32][]uint32{}
 	for shard := range service.config.ShardCount {
-		if set := service.config.Shards.GetReplicas(shard); isMember(set, service.config.Node) {
-			for _, node := range listMembers(set) {
+		if set := service.config.Shards.GetReplicas(shard); extentrpc.IsMember(set, service.config.Node) {
+			for _, node := range extentrpc.ListMembers(set) {
 				shardsByNode[node] = append(shardsByNode[node], shard)
 			}
 		}
@@ -60,7 +61,7 @@ func (service *Service) CatchUp(ctx context.Context, shard uint32) error {
 // copyShard copies the logs of the other voters. A majority of them intersects every write quorum.
 func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 	set := service.config.Shards.GetReplicas(shard)
-	if !isMember(set, service.config.Node) {
+	if !extentrpc.IsMember(set, service.config.Node) {
 		return fmt.Errorf("node %d is no replica in site map version %d", service.config.Node, set.Version)
 	}
 	sources := slices.DeleteFunc(slices.Clone(set.Voters), func(node uint32) bool { return node == service.config.Node })
@@ -106,7 +107,7 @@ func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []
 		}
 	}
 	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_ListLogs{ListLogs: list}}
-	received, err := service.client.callNode(ctx, node, laneWrite, request, encodeMessage(request, nil))
+	received, err := service.client.CallNode(ctx, node, extentrpc.LaneWrite, request, extentrpc.EncodeMessage(request, nil))
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +126,7 @@ func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []
 }
 
 func (service *Service) copyLogPage(ctx context.Context, node uint32, previous *pb.ExtentLogCursor, page *pb.ExtentLogPage) error {
-	if err := validateClaims(page.Claims); err != nil {
+	if err := extentrpc.ValidateClaims(page.Claims); err != nil {
 		return err
 	}
 	if err := service.restoreMissingReplicas(ctx, page.Claims); err != nil {
@@ -138,9 +139,9 @@ func (service *Service) copyLogPage(ctx context.Context, node uint32, previous *
 	return service.store.SetCursor(node, next)
 }
 
-func (service *Service) handleListLogs(list *pb.ExtentListLogs) (response, error) {
+func (service *Service) handleListLogs(list *pb.ExtentListLogs) (extentrpc.Response, error) {
 	if len(list.GetCursors()) > maxCursorCount {
-		return response{}, fmt.Errorf("%w: %d cursors exceed the limit of %d", ErrInvalid, len(list.Cursors), maxCursorCount)
+		return extentrpc.Response{}, fmt.Errorf("%w: %d cursors exceed the limit of %d", extentrpc.ErrInvalid, len(list.Cursors), maxCursorCount)
 	}
 	minAge := service.config.Intervals.AntiEntropy
 	if list.GetIncludeRecent() {
@@ -149,16 +150,16 @@ func (service *Service) handleListLogs(list *pb.ExtentListLogs) (response, error
 	result := &pb.ExtentResponse{}
 	for _, cursor := range list.GetCursors() {
 		if cursor.Shard >= service.config.ShardCount {
-			return response{}, fmt.Errorf("%w: shard %d is not below the shard count %d", ErrInvalid, cursor.Shard, service.config.ShardCount)
+			return extentrpc.Response{}, fmt.Errorf("%w: shard %d is not below the shard count %d", extentrpc.ErrInvalid, cursor.Shard, service.config.ShardCount)
 		}
 		mapVersion := service.config.Shards.GetReplicas(cursor.Shard).Version
 		isCaughtUp := list.IncludeRecent && service.isCaughtUpVoter(cursor.Shard)
 		page, err := service.store.ListLog(cursor, minAge)
 		if err != nil {
-			return response{}, err
+			return extentrpc.Response{}, err
 		}
 		page.MapVersion, page.IsCaughtUp = mapVersion, isCaughtUp
 		result.Pages = append(result.Pages, page)
 	}
-	return response{ExtentResponse: result}, nil
+	return extentrpc.Response{ExtentResponse: result}, nil
 }

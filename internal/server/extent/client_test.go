@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 func TestReadReturnsAnyRangeOfPut(t *testing.T) {
@@ -40,8 +41,8 @@ func TestInvalidArgumentsAreRefused(t *testing.T) {
 		"read of unknown class": site.readAt(t.Context(), extent.claim, make([]byte, 1), 0, 9),
 		"warm past the end":     warmErr,
 	} {
-		if !errors.Is(err, ErrInvalid) {
-			t.Errorf("%s: error is %v, expected ErrInvalid", name, err)
+		if !errors.Is(err, extentrpc.ErrInvalid) {
+			t.Errorf("%s: error is %v, expected extentrpc.ErrInvalid", name, err)
 		}
 	}
 	requireError(t, site.putData(t.Context(), extent.claim, extent.data), nil)
@@ -76,8 +77,8 @@ func TestPutNeedsMajority(t *testing.T) {
 	site.nodes[2].stopService()
 	site.nodes[3].stopService()
 	extent, start := site.newExtent(100), time.Now()
-	requireError(t, site.putData(t.Context(), extent.claim, extent.data), ErrUnreachable)
-	if elapsed := time.Since(start); elapsed < fragment.RefusalTimeout-retryInterval {
+	requireError(t, site.putData(t.Context(), extent.claim, extent.data), extentrpc.ErrUnreachable)
+	if elapsed := time.Since(start); elapsed < fragment.RefusalTimeout-extentrpc.RetryInterval {
 		t.Errorf("refused after %v, before RefusalTimeout", elapsed)
 	}
 	site.nodes[3].startService()
@@ -85,29 +86,17 @@ func TestPutNeedsMajority(t *testing.T) {
 	requireEqual(t, "replica count", site.countReplicas(extent), 2)
 }
 
-func TestKnownSilenceIsRefusedWithoutRetry(t *testing.T) {
-	t.Parallel()
-	attemptCount := 0
-	err := retryUntilRefusal(t.Context(), func() error {
-		attemptCount++
-		silent := &unavailableError{time.Now().Add(-fragment.RefusalTimeout), errors.New("silent")}
-		return newUnavailableError(decodeError(encodeError(silent)), ErrNotFound)
-	})
-	requireError(t, err, ErrUnreachable)
-	requireEqual(t, "attempt count", attemptCount, 1)
-}
-
 func TestAbsenceNeedsMajorityOfCaughtUpVoters(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, nil).sites[1]
 	site.nodes[3].stopService()
 	extent := site.putExtent(100)
-	requireError(t, site.readExtents(site.newExtent(100)), ErrNotFound)
+	requireError(t, site.readExtents(site.newExtent(100)), extentrpc.ErrNotFound)
 
 	site.nodes[3].startService()
 	site.nodes[2].wipeDisk()
 	site.nodes[1].stopService()
-	requireError(t, site.readExtents(extent), ErrUnreachable)
+	requireError(t, site.readExtents(extent), extentrpc.ErrUnreachable)
 	site.nodes[1].startService()
 	requireError(t, site.readExtents(extent), nil)
 }
@@ -132,21 +121,8 @@ func TestPutIsRefusedIfMapChangesDuringWrite(t *testing.T) {
 		site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{1, 2, 3}, Learners: []uint32{4}})
 		return nil
 	})
-	if _, isStale := errors.AsType[*staleMapError](err); !isStale {
-		t.Fatalf("error is %v, expected a staleMapError", err)
-	}
-}
-
-func TestWriteQuorumSurvivesEveryReplacement(t *testing.T) {
-	t.Parallel()
-	set := &pb.ExtentReplicaSet{Voters: []uint32{1, 2, 3}, Learners: []uint32{4}}
-	for mask := range 1 << 4 {
-		hasExtent := func(node uint32) bool { return mask&(1<<(node-1)) != 0 }
-		expected := true
-		for _, voters := range [][]uint32{{1, 2, 3}, {4, 2, 3}, {1, 4, 3}, {1, 2, 4}} {
-			expected = expected && isMajority(voters, hasExtent)
-		}
-		requireEqual(t, "isWriteQuorum", isWriteQuorum(set, hasExtent), expected)
+	if _, isStale := errors.AsType[*extentrpc.StaleMapError](err); !isStale {
+		t.Fatalf("error is %v, expected a extentrpc.StaleMapError", err)
 	}
 }
 
@@ -160,7 +136,7 @@ func TestFullStoreEvictsCacheAndLosesNothing(t *testing.T) {
 		local = append(local, site.putExtent(512<<10))
 	}
 	refused := site.newExtent(1 << 20)
-	requireError(t, site.putData(t.Context(), refused.claim, refused.data), ErrNoSpace)
+	requireError(t, site.putData(t.Context(), refused.claim, refused.data), extentrpc.ErrNoSpace)
 	waitUntil(t, "HasFreeSpace is false", func() bool { return !site.getService(1).HasFreeSpace() })
 	requireError(t, site.readExtents(append(local, remote...)...), nil)
 
@@ -177,7 +153,7 @@ func TestReserveIsLeftFree(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, func(config *ServiceConfig) { config.ReserveBytes = 1 << 60 }).sites[1]
 	extent := site.newExtent(1)
-	requireError(t, site.putData(t.Context(), extent.claim, extent.data), ErrNoSpace)
+	requireError(t, site.putData(t.Context(), extent.claim, extent.data), extentrpc.ErrNoSpace)
 	requireEqual(t, "HasFreeSpace", site.getService(1).HasFreeSpace(), false)
 }
 

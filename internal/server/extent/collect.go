@@ -10,6 +10,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -61,8 +62,8 @@ func (service *Service) sweepReplicas(ctx context.Context) error {
 			return err
 		}
 		kept, err := service.auditReplicas(ctx, claims)
-		for shard, shardClaims := range groupByShard(kept, service.config.ShardCount) {
-			if set := service.config.Shards.GetReplicas(shard); !isMember(set, service.config.Node) {
+		for shard, shardClaims := range extentrpc.GroupByShard(kept, service.config.ShardCount) {
+			if set := service.config.Shards.GetReplicas(shard); !extentrpc.IsMember(set, service.config.Node) {
 				err = errors.Join(err, service.dropSurplusReplicas(ctx, shard, set, shardClaims))
 			}
 		}
@@ -74,7 +75,7 @@ func (service *Service) sweepReplicas(ctx context.Context) error {
 func (service *Service) dropSurplusReplicas(ctx context.Context, shard uint32, set *pb.ExtentReplicaSet, claims []*pb.ExtentClaim) error {
 	service.cursorMutex.Lock()
 	defer service.cursorMutex.Unlock()
-	if len(set.Voters) == 0 || isMember(service.config.Shards.GetReplicas(shard), service.config.Node) {
+	if len(set.Voters) == 0 || extentrpc.IsMember(service.config.Shards.GetReplicas(shard), service.config.Node) {
 		return nil
 	}
 	// If the node rejoins the shard, it must read the logs from their start.
@@ -88,7 +89,7 @@ func (service *Service) dropSurplusReplicas(ctx context.Context, shard uint32, s
 	verdicts := slices.Repeat([]pb.ExtentVerdict{pb.ExtentVerdict_EXTENT_VERDICT_FREE}, len(audit.Claims))
 	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Inspect{Inspect: &pb.ExtentBatch{Claims: audit.Claims}}, ReplicaSet: set}
 	for _, node := range set.Voters {
-		received, err := service.client.callNode(ctx, node, laneWrite, request, encodeMessage(request, nil))
+		received, err := service.client.CallNode(ctx, node, extentrpc.LaneWrite, request, extentrpc.EncodeMessage(request, nil))
 		for index := range verdicts {
 			if err != nil || !received.IsDurable[index] {
 				verdicts[index] = pb.ExtentVerdict_EXTENT_VERDICT_KEEP

@@ -6,8 +6,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // maxConcurrentCopyReads bounds the reads of one CopySlices call.
@@ -16,7 +17,7 @@ const maxConcurrentCopyReads = 8
 // CopySlices makes the concatenated bytes of sources durable at this site as the extent of claim. It
 // fails with ErrNoSpace if that would leave the replicas less than headroomPercent of their capacity.
 func (service *Service) CopySlices(ctx context.Context, sources []*pb.Slice, claim *pb.ExtentClaim, headroomPercent uint32) error {
-	if err := validateExtent(claim.GetExtent()); err != nil {
+	if err := extentrpc.ValidateExtent(claim.GetExtent()); err != nil {
 		return err
 	}
 	var length int64
@@ -24,7 +25,7 @@ func (service *Service) CopySlices(ctx context.Context, sources []*pb.Slice, cla
 		length += int64(source.Length)
 	}
 	if length != int64(claim.Extent.Length) {
-		return fmt.Errorf("%w: extent %v has length %d, but sources have %d bytes", ErrInvalid, block.GetID(claim.Extent), claim.Extent.Length, length)
+		return fmt.Errorf("%w: extent %v has length %d, but sources have %d bytes", extentrpc.ErrInvalid, block.GetID(claim.Extent), claim.Extent.Length, length)
 	}
 	return service.runUnlessClosed(ctx, func(ctx context.Context) error {
 		return visitClaimsWithBudget(ctx, service.stageBytes, []*pb.ExtentClaim{claim}, func(ctx context.Context, claim *pb.ExtentClaim) error {
@@ -33,7 +34,7 @@ func (service *Service) CopySlices(ctx context.Context, sources []*pb.Slice, cla
 				return err
 			}
 			put := &pb.ExtentPut{Claim: claim, Class: pb.Class_CLASS_MIGRATION, HeadroomPercent: headroomPercent}
-			_, err := service.client.putRun(ctx, put, block.NewRun(block.GetID(claim.Extent), data))
+			_, err := service.client.PutRun(ctx, put, block.NewRun(block.GetID(claim.Extent), data))
 			return err
 		})
 	})

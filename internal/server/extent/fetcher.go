@@ -10,10 +10,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -224,7 +225,7 @@ func (fetcher *fetcher) startFetchLocked(extent *pb.Extent, blocks block.Range, 
 		defer close(started.isCached)
 		release, err := fetcher.admitFetch(ctx, started)
 		if started.err = err; err == nil {
-			started.err = retryUntilRefusal(ctx, func() error { return service.receiveFromAnySite(ctx, started) })
+			started.err = extentrpc.RetryUntilRefusal(ctx, func() error { return service.receiveFromAnySite(ctx, started) })
 		}
 		if started.isFromWAN {
 			service.counters.wanFetchedBytes.Add(int64(len(started.run.Data)))

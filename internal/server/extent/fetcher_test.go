@@ -10,9 +10,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 func (site *testSite) warmExtent(ctx context.Context, extent testExtent) (int64, error) {
@@ -58,10 +60,10 @@ func TestConcurrentMissesCrossWANOnce(t *testing.T) {
 		blocks := block.Range{First: first, End: first + 9}
 		group.Go(func() error {
 			run := newWholeRun(extent.claim.Extent).Slice(blocks)
-			return errors.Join(service.readAnyCopy(t.Context(), newRead(extent.claim.Extent, blocks, demand), run), run.Verify(extent.claim.Extent, blocks))
+			return errors.Join(service.readAnyCopy(t.Context(), extentrpc.NewRead(extent.claim.Extent, blocks, demand), run), run.Verify(extent.claim.Extent, blocks))
 		})
 		group.Go(func() error {
-			_, err := service.handleWarm(t.Context(), newRead(extent.claim.Extent, block.Range{First: first, End: 49}, prefetch))
+			_, err := service.handleWarm(t.Context(), extentrpc.NewRead(extent.claim.Extent, block.Range{First: first, End: 49}, prefetch))
 			return err
 		})
 	}
@@ -121,7 +123,7 @@ func TestOutdatedSiteHintFindsAnyCopy(t *testing.T) {
 		requireError(t, cluster.sites[3].readExtents(cluster.sites[1].putExtent(300_000).withSite(hint)), nil)
 	}
 	requireEqual(t, "WAN bytes", cluster.wanBytes.Load(), 600_000)
-	requireError(t, cluster.sites[3].readExtents(cluster.sites[1].newExtent(100)), ErrNotFound)
+	requireError(t, cluster.sites[3].readExtents(cluster.sites[1].newExtent(100)), extentrpc.ErrNotFound)
 }
 
 func TestHedgeDoesNotRepeatWANTransfer(t *testing.T) {
@@ -129,7 +131,7 @@ func TestHedgeDoesNotRepeatWANTransfer(t *testing.T) {
 	cluster := startCluster(t, 2, nil)
 	extent := cluster.sites[1].putExtent(100).withSite(2)
 	cluster.setWANHook(func(ctx context.Context, _ uint32, _ *gateway.Priority) error {
-		_ = clock.SleepFor(ctx, 2*maxHedgeDelay)
+		_ = clock.SleepFor(ctx, 2*extentclient.MaxHedgeDelay)
 		return nil
 	})
 	requireError(t, cluster.sites[2].readExtents(extent), nil)
@@ -144,7 +146,7 @@ func TestCacheOfThirdSiteServesDuringCut(t *testing.T) {
 	requireError(t, err, nil)
 	cluster.cutOffSite(1)
 	requireError(t, cluster.sites[3].readExtents(extents[0]), nil)
-	requireError(t, cluster.sites[3].readExtents(extents[1]), ErrUnreachable)
+	requireError(t, cluster.sites[3].readExtents(extents[1]), extentrpc.ErrUnreachable)
 }
 
 // A node that has just rejoined its site still counts its own isolation as the other site's silence.

@@ -6,16 +6,17 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // requestHandler returns a response whose buffer, if any, is released after it has been sent.
-type requestHandler func(context.Context, *pb.ExtentRequest) (response, error)
+type requestHandler func(context.Context, *pb.ExtentRequest) (extentrpc.Response, error)
 
 // HandleCall is the transport.CallHandler of transport.ServiceExtent. A mount may only put, read
 // and warm, and peers of other sites must use the gateway.
@@ -34,61 +35,63 @@ func (service *Service) HandleCall(ctx context.Context, conn *transport.Conn, re
 
 // serveRequest returns the encoded response, which does not reference encoded.
 func (service *Service) serveRequest(ctx context.Context, encoded []byte, handle requestHandler) transport.Payload {
-	var result response
+	var result extentrpc.Response
 	err := service.runUnlessClosed(ctx, func(ctx context.Context) (err error) {
 		request := &pb.ExtentRequest{}
 		if err := request.UnmarshalVTUnsafe(encoded); err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalid, err)
+			return fmt.Errorf("%w: %w", extentrpc.ErrInvalid, err)
 		}
-		result, err = handle(ctx, request)
+		if result, err = handle(ctx, request); errors.Is(err, store.ErrConflict) {
+			return &extentrpc.CodedError{Kind: extentrpc.ErrInvalid, Text: err.Error()}
+		}
 		return err
 	})
 	if err != nil {
-		return transport.NewPayload(encodeMessage(encodeError(err), nil)...)
+		return transport.NewPayload(extentrpc.EncodeMessage(extentrpc.EncodeError(err), nil)...)
 	}
 	if result.ExtentResponse == nil {
 		return transport.Payload{}
 	}
 	data := result.Data
 	result.Data = nil
-	return transport.Payload{Parts: encodeMessage(result.ExtentResponse, data), Release: result.releaseBuffer}
+	return transport.Payload{Parts: extentrpc.EncodeMessage(result.ExtentResponse, data), Release: result.ReleaseBuffer}
 }
 
-func (service *Service) handleMountRequest(ctx context.Context, request *pb.ExtentRequest) (response, error) {
+func (service *Service) handleMountRequest(ctx context.Context, request *pb.ExtentRequest) (extentrpc.Response, error) {
 	switch kind := request.Kind.(type) {
 	case nil:
-		return response{}, nil
+		return extentrpc.Response{}, nil
 	case *pb.ExtentRequest_Put:
-		return response{}, service.handlePut(kind.Put, request)
+		return extentrpc.Response{}, service.handlePut(kind.Put, request)
 	case *pb.ExtentRequest_Read:
 		return respondWithBlocks(kind.Read, func(run block.Run) error { return service.readAnyCopy(ctx, kind.Read, run) })
 	case *pb.ExtentRequest_Warm:
 		result, err := service.handleWarm(ctx, kind.Warm)
-		return response{ExtentResponse: &pb.ExtentResponse{
+		return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{
 			WanBytes: result.wanBytes, IsRefused: result.isRefused, CacheNode: service.config.Node, CacheLimitBytes: service.space.getCacheLimit(),
 		}}, err
 	default:
-		return response{}, fmt.Errorf("%w: a mount may not send %T", ErrInvalid, kind)
+		return extentrpc.Response{}, fmt.Errorf("%w: a mount may not send %T", extentrpc.ErrInvalid, kind)
 	}
 }
 
-func (service *Service) handleNodeRequest(ctx context.Context, request *pb.ExtentRequest) (response, error) {
+func (service *Service) handleNodeRequest(ctx context.Context, request *pb.ExtentRequest) (extentrpc.Response, error) {
 	switch kind := request.Kind.(type) {
 	case *pb.ExtentRequest_Touch:
 		return service.handleBatch(kind.Touch, request.ReplicaSet, service.store.Touch)
 	case *pb.ExtentRequest_Inspect:
 		return service.handleBatch(kind.Inspect, request.ReplicaSet, service.findDurableReplicas)
 	case *pb.ExtentRequest_CacheRecords:
-		return response{}, service.handleCacheRecords(kind.CacheRecords.GetRecords())
+		return extentrpc.Response{}, service.handleCacheRecords(kind.CacheRecords.GetRecords())
 	case *pb.ExtentRequest_ListLogs:
 		return service.handleListLogs(kind.ListLogs)
 	case *pb.ExtentRequest_ReadStored:
 		return respondWithBlocks(kind.ReadStored, func(run block.Run) error { return service.readStoredCopy(kind.ReadStored.Extent, run) })
 	case *pb.ExtentRequest_Locate:
 		_, err := respondWithBlocks(kind.Locate, func(run block.Run) error { return service.readStoredCopy(kind.Locate.Extent, run) })
-		return response{}, err
+		return extentrpc.Response{}, err
 	case *pb.ExtentRequest_SuggestAudit:
-		return response{}, service.handleSuggestAudit(kind.SuggestAudit.GetClaims())
+		return extentrpc.Response{}, service.handleSuggestAudit(kind.SuggestAudit.GetClaims())
 	default:
 		return service.handleMountRequest(ctx, request)
 	}
@@ -96,7 +99,7 @@ func (service *Service) handleNodeRequest(ctx context.Context, request *pb.Exten
 
 func (service *Service) handlePut(put *pb.ExtentPut, request *pb.ExtentRequest) error {
 	extent := put.GetClaim().GetExtent()
-	if err := validateExtent(extent); err != nil {
+	if err := extentrpc.ValidateExtent(extent); err != nil {
 		return err
 	}
 	run := block.Run{Data: request.Data, Checksums: put.Checksums}
@@ -119,8 +122,8 @@ func (service *Service) storeReplica(put *pb.ExtentPut, run block.Run) error {
 	// Unknown fields would make the record header unbounded.
 	extent := &pb.Extent{Mount: claim.Extent.Mount, Sequence: claim.Extent.Sequence, Length: claim.Extent.Length, Site: claim.Extent.Site, Epoch: claim.Extent.Epoch}
 	shards := service.config.Shards
-	voters := moveLast(orderVoters(shards.GetReplicas(service.getShard(extent)), block.GetID(extent)), shards.IsDegraded)
-	options := store.PutOptions{IsBackground: isBackground(put.Class), IsSecondary: slices.Index(voters, service.config.Node) != 0}
+	voters := extentrpc.MoveLast(extentrpc.OrderVoters(shards.GetReplicas(service.getShard(extent)), block.GetID(extent)), shards.IsDegraded)
+	options := store.PutOptions{IsBackground: extentrpc.IsBackground(put.Class), IsSecondary: slices.Index(voters, service.config.Node) != 0}
 	if err := service.store.Put(&pb.ExtentClaim{Extent: extent, File: claim.File, Fence: claim.Fence}, run, options); err != nil {
 		return err
 	}
@@ -145,40 +148,40 @@ func (service *Service) checkReplicaSet(shard uint32, senderSet *pb.ExtentReplic
 	current := service.config.Shards.GetReplicas(shard)
 	if senderSet.GetVersion() > current.Version {
 		service.config.Shards.RequestRefresh()
-	} else if !hasSameRoles(senderSet, current) {
-		return &staleMapError{current}
+	} else if !extentrpc.HasSameRoles(senderSet, current) {
+		return &extentrpc.StaleMapError{Current: current}
 	}
 	return nil
 }
 
-func (service *Service) handleBatch(batch *pb.ExtentBatch, senderSet *pb.ExtentReplicaSet, operation func([]*pb.ExtentClaim) ([]bool, error)) (response, error) {
+func (service *Service) handleBatch(batch *pb.ExtentBatch, senderSet *pb.ExtentReplicaSet, operation func([]*pb.ExtentClaim) ([]bool, error)) (extentrpc.Response, error) {
 	claims := batch.GetClaims()
-	if err := validateClaims(claims); err != nil {
-		return response{}, err
+	if err := extentrpc.ValidateClaims(claims); err != nil {
+		return extentrpc.Response{}, err
 	}
-	if shardCount := len(groupByShard(claims, service.config.ShardCount)); shardCount != 1 || len(claims) > maxBatchLength {
-		return response{}, fmt.Errorf("%w: %d claims of %d shards are not 1 to %d claims of one shard", ErrInvalid, len(claims), shardCount, maxBatchLength)
+	if shardCount := len(extentrpc.GroupByShard(claims, service.config.ShardCount)); shardCount != 1 || len(claims) > extentrpc.MaxBatchLength {
+		return extentrpc.Response{}, fmt.Errorf("%w: %d claims of %d shards are not 1 to %d claims of one shard", extentrpc.ErrInvalid, len(claims), shardCount, extentrpc.MaxBatchLength)
 	}
 	result := &pb.ExtentResponse{}
 	err := service.runForReplicaSet(service.getShard(claims[0].Extent), senderSet, func() (err error) {
 		result.IsDurable, err = operation(claims)
 		return err
 	})
-	return response{ExtentResponse: result}, err
+	return extentrpc.Response{ExtentResponse: result}, err
 }
 
 // respondWithBlocks returns a response with the blocks of read, which fill provides.
-func respondWithBlocks(read *pb.ExtentRead, fill func(block.Run) error) (response, error) {
-	if err := validateRead(read, maxReadBlockCount); err != nil {
-		return response{}, err
+func respondWithBlocks(read *pb.ExtentRead, fill func(block.Run) error) (extentrpc.Response, error) {
+	if err := extentrpc.ValidateRead(read, extentrpc.MaxReadBlockCount); err != nil {
+		return extentrpc.Response{}, err
 	}
-	blocks := getBlocks(read)
+	blocks := extentrpc.GetBlocks(read)
 	run := block.NewEmptyRun(blocks, transport.GetBuffer(int(blocks.GetLength(read.Extent.Length))))
 	if err := fill(run); err != nil {
 		transport.PutBuffer(run.Data)
-		return response{}, err
+		return extentrpc.Response{}, err
 	}
-	return response{&pb.ExtentResponse{Checksums: run.Checksums, Data: run.Data}, run.Data}, nil
+	return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{Checksums: run.Checksums, Data: run.Data}, Buffer: run.Data}, nil
 }
 
 // readReplica fills run from this node's durable or demoted replica.
@@ -190,7 +193,7 @@ func (service *Service) readReplica(extent *pb.Extent, run block.Run) error {
 func (service *Service) countReplicaRead(run block.Run, err error) error {
 	if err == nil {
 		service.counters.readBytes.Add(int64(len(run.Data)))
-	} else if errors.Is(err, ErrCorrupt) {
+	} else if errors.Is(err, extentrpc.ErrCorrupt) {
 		service.counters.corruptReadCount.Add(1)
 	}
 	return err
@@ -203,7 +206,7 @@ func (service *Service) readStoredCopy(extent *pb.Extent, run block.Run) error {
 	if err == nil || service.cache.Read(extent, run) {
 		return nil
 	}
-	if errors.Is(err, ErrNotFound) && !service.isCaughtUpVoter(shard) {
+	if errors.Is(err, extentrpc.ErrNotFound) && !service.isCaughtUpVoter(shard) {
 		return fmt.Errorf("extent %v is absent, but the node has not caught up with shard %d", block.GetID(extent), shard)
 	}
 	return err
@@ -216,10 +219,10 @@ func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, ru
 		return err
 	}
 	if read.IsHedge {
-		return newUnavailableError(err)
+		return extentrpc.NewUnavailableError(err)
 	}
 	err = service.fetcher.readBlocks(ctx, read.Extent, run, read.Class)
-	if !errors.Is(err, ErrCorrupt) || len(run.Checksums) == 1 {
+	if !errors.Is(err, extentrpc.ErrCorrupt) || len(run.Checksums) == 1 {
 		return err
 	}
 	// The replicas may be damaged in different blocks.
@@ -228,7 +231,7 @@ func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, ru
 
 func (service *Service) readEachBlock(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class) error {
 	for _, blocks := range run.GetRange().Split(1) {
-		if err := service.readAnyCopy(ctx, newRead(extent, blocks, class), run.Slice(blocks)); err != nil {
+		if err := service.readAnyCopy(ctx, extentrpc.NewRead(extent, blocks, class), run.Slice(blocks)); err != nil {
 			return err
 		}
 	}
@@ -236,10 +239,10 @@ func (service *Service) readEachBlock(ctx context.Context, extent *pb.Extent, ru
 }
 
 func (service *Service) handleWarm(ctx context.Context, read *pb.ExtentRead) (warmResult, error) {
-	if err := validateRead(read, fragment.MaxExtentLength/block.Size); err != nil {
+	if err := extentrpc.ValidateRead(read, fragment.MaxExtentLength/block.Size); err != nil {
 		return warmResult{}, err
 	}
-	if _, err := service.store.GetReplica(block.GetID(read.Extent)); !errors.Is(err, ErrNotFound) {
+	if _, err := service.store.GetReplica(block.GetID(read.Extent)); !errors.Is(err, extentrpc.ErrNotFound) {
 		if err == nil && read.IsExplicit {
 			err = service.store.RecordUse(block.GetID(read.Extent))
 		}

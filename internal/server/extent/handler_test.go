@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // listRequests returns one valid request of each kind. A mount may send the first four.
 func listRequests(site *testSite, extent testExtent) []*pb.ExtentRequest {
-	read := newRead(extent.claim.Extent, block.Range{End: 1}, demand)
+	read := extentrpc.NewRead(extent.claim.Extent, block.Range{End: 1}, demand)
 	batch, set := &pb.ExtentBatch{Claims: []*pb.ExtentClaim{extent.claim}}, site.shards.set.Load()
 	put := &pb.ExtentPut{Claim: extent.claim, Checksums: block.NewRun(block.GetID(extent.claim.Extent), extent.data).Checksums}
 	return []*pb.ExtentRequest{
@@ -35,8 +36,8 @@ func TestPutWithWrongChecksumIsRefused(t *testing.T) {
 	site := startCluster(t, 1, nil).sites[1]
 	request := listRequests(site, site.newExtent(100))[1]
 	request.Data[0]++
-	_, err := site.client.callNode(t.Context(), 1, laneWrite, request, encodeMessage(request, nil))
-	requireError(t, err, ErrCorrupt)
+	_, err := site.client.CallNode(t.Context(), 1, extentrpc.LaneWrite, request, extentrpc.EncodeMessage(request, nil))
+	requireError(t, err, extentrpc.ErrCorrupt)
 	requireEqual(t, "replica count", site.nodes[1].getStatus().ReplicaCount, 0)
 }
 
@@ -44,11 +45,11 @@ func TestResponseWithWrongChecksumIsRefused(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, nil).sites[1]
 	request := listRequests(site, site.putExtent(100))[2]
-	buffer, err := site.client.config.LAN.CallNode(t.Context(), 1, laneRead, encodeMessage(request, nil)...)
+	buffer, err := testLAN{site, false}.CallNode(t.Context(), 1, extentrpc.LaneRead, extentrpc.EncodeMessage(request, nil)...)
 	requireError(t, err, nil)
 	buffer[len(buffer)-1]++
-	_, err = decodeResponse(request, buffer)
-	requireError(t, err, ErrCorrupt)
+	_, err = extentrpc.DecodeResponse(request, buffer)
+	requireError(t, err, extentrpc.ErrCorrupt)
 }
 
 // FuzzServeRequest passes each input to the request handlers and to the response decoder.
@@ -56,7 +57,7 @@ func FuzzServeRequest(f *testing.F) {
 	site := startCluster(f, 1, func(config *ServiceConfig) { config.Logger = slog.New(slog.DiscardHandler) }).sites[1]
 	requests, service := listRequests(site, site.putExtent(100)), site.getService(1)
 	for _, request := range requests {
-		f.Add(bytes.Join(encodeMessage(request, nil), nil))
+		f.Add(bytes.Join(extentrpc.EncodeMessage(request, nil), nil))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
@@ -65,7 +66,7 @@ func FuzzServeRequest(f *testing.F) {
 			requireError(t, new(pb.ExtentResponse).UnmarshalVT(joinPayload(service.serveRequest(ctx, encoded, handle))), nil)
 		}
 		for _, request := range requests {
-			_, _ = decodeResponse(request, encoded)
+			_, _ = extentrpc.DecodeResponse(request, encoded)
 		}
 	})
 }

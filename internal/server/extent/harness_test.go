@@ -19,10 +19,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -59,7 +61,7 @@ type testSite struct {
 	nodes   map[uint32]*testNode
 	// shards is the view of client.
 	shards  testShardMap
-	client  *Client
+	client  *extentclient.Client
 	auditor atomic.Pointer[Auditor]
 }
 
@@ -88,7 +90,7 @@ func startCluster(test testing.TB, siteCount uint32, configure func(*ServiceConf
 	cluster, directory := &testCluster{test: test, configure: configure, sites: map[uint32]*testSite{}}, test.TempDir()
 	for number := uint32(1); number <= siteCount; number++ {
 		site := &testSite{cluster: cluster, number: number, nodes: map[uint32]*testNode{}}
-		site.client = NewClient(ClientConfig{Site: number, ShardCount: testShardCount, Shards: &site.shards, LAN: testLAN{site, false}})
+		site.client = extentclient.NewClient(extentclient.ClientConfig{Site: number, ShardCount: testShardCount, Shards: &site.shards, LAN: testLAN{site, false}})
 		for node := uint32(1); node <= 4; node++ {
 			site.nodes[node] = &testNode{site: site, number: node, directory: filepath.Join(directory, strconv.Itoa(int(10*number+node)))}
 		}
@@ -195,7 +197,7 @@ func (site *testSite) getService(node uint32) *Service { return site.nodes[node]
 
 // getCacheNode returns the voter that is asked first for extent.
 func (site *testSite) getCacheNode(extent testExtent) *testNode {
-	return site.nodes[orderVoters(site.shards.set.Load(), block.GetID(extent.claim.Extent))[0]]
+	return site.nodes[extentrpc.OrderVoters(site.shards.set.Load(), block.GetID(extent.claim.Extent))[0]]
 }
 
 func (site *testSite) countReplicas(extents ...testExtent) (count int) {

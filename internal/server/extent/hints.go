@@ -11,6 +11,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -65,7 +66,7 @@ func (service *Service) deliverHints(ctx context.Context) error {
 	var group errgroup.Group
 	for site, claims := range outgoing {
 		group.Go(func() error {
-			for batch := range slices.Chunk(claims, maxBatchLength) {
+			for batch := range slices.Chunk(claims, extentrpc.MaxBatchLength) {
 				if _, err := service.callSite(ctx, site, gateway.NewPriority(pb.Class_CLASS_MIGRATION), newHintRequest(batch)); err != nil {
 					return err
 				}
@@ -83,8 +84,8 @@ func newHintRequest(claims []*pb.ExtentClaim) *pb.ExtentRequest {
 // distributeHints sends each claim to its replicas at this site.
 func (service *Service) distributeHints(ctx context.Context, claims []*pb.ExtentClaim) {
 	claimsByNode := map[uint32][]*pb.ExtentClaim{}
-	for shard, shardClaims := range groupByShard(claims, service.config.ShardCount) {
-		for _, node := range listMembers(service.config.Shards.GetReplicas(shard)) {
+	for shard, shardClaims := range extentrpc.GroupByShard(claims, service.config.ShardCount) {
+		for _, node := range extentrpc.ListMembers(service.config.Shards.GetReplicas(shard)) {
 			claimsByNode[node] = append(claimsByNode[node], shardClaims...)
 		}
 	}
@@ -94,7 +95,7 @@ func (service *Service) distributeHints(ctx context.Context, claims []*pb.Extent
 	for node, nodeClaims := range claimsByNode {
 		calls.Go(func() {
 			request := newHintRequest(nodeClaims)
-			if _, err := service.client.callNode(ctx, node, laneWrite, request, encodeMessage(request, nil)); err != nil {
+			if _, err := service.client.CallNode(ctx, node, extentrpc.LaneWrite, request, extentrpc.EncodeMessage(request, nil)); err != nil {
 				service.config.Logger.Debug("audit hints are lost", "claim_count", len(nodeClaims), "error", err)
 			}
 		})
@@ -103,7 +104,7 @@ func (service *Service) distributeHints(ctx context.Context, claims []*pb.Extent
 }
 
 func (service *Service) handleSuggestAudit(claims []*pb.ExtentClaim) error {
-	err := validateClaims(claims)
+	err := extentrpc.ValidateClaims(claims)
 	if err == nil {
 		service.queueAudit(claims, 0)
 	}

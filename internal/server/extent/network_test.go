@@ -20,6 +20,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport/transporttest"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // networkCluster is two sites on TLS connections, with real gateways and an emulated link. Site s
@@ -63,7 +65,7 @@ func startNetworkCluster(test testing.TB, shape wan.Shape) *networkCluster {
 			config.Sites[index].Nodes = append(config.Sites[index].Nodes, cluster.Node{Number: node, Address: route.Target, WANAddress: wanAddress})
 		}
 		site.setReplicas(&pb.ExtentReplicaSet{Voters: voters})
-		site.client = NewClient(ClientConfig{Site: number, ShardCount: testShardCount, Shards: &site.shards, LAN: network.newLAN(network.authority.IssueMount(number))})
+		site.client = extentclient.NewClient(extentclient.ClientConfig{Site: number, ShardCount: testShardCount, Shards: &site.shards, LAN: network.newLAN(network.authority.IssueMount(number))})
 		network.sites[number] = site
 	}
 	for node, listener := range listeners {
@@ -72,7 +74,7 @@ func startNetworkCluster(test testing.TB, shape wan.Shape) *networkCluster {
 	return network
 }
 
-func (network *networkCluster) newLAN(credentials *pki.Credentials) LAN {
+func (network *networkCluster) newLAN(credentials *pki.Credentials) extentclient.LAN {
 	return poolLAN{transporttest.NewEndpoint(network.test, credentials).NewPool(nil), network.addresses}
 }
 
@@ -135,7 +137,7 @@ func TestHandoffOverRealConnections(t *testing.T) {
 	requireError(t, network.services[21].Stage(t.Context(), getClaims(extents[1:]), migration), nil)
 	network.link.SetDown(true)
 	requireError(t, destination.readExtents(extents[1].withSite(2), extents[2].withSite(2)), nil)
-	requireError(t, destination.readExtents(extents[0]), ErrUnreachable)
+	requireError(t, destination.readExtents(extents[0]), extentrpc.ErrUnreachable)
 }
 
 func TestCertificateLimitsRequests(t *testing.T) {
@@ -144,15 +146,15 @@ func TestCertificateLimitsRequests(t *testing.T) {
 	site := network.sites[1]
 	requests := listRequests(site, site.newExtent(100))
 	for index, request := range requests {
-		expected := ErrInvalid
+		expected := extentrpc.ErrInvalid
 		if index < 4 {
 			expected = nil
 		}
-		_, err := site.client.callNode(t.Context(), 11, laneRead, request, encodeMessage(request, nil))
+		_, err := site.client.CallNode(t.Context(), 11, extentrpc.LaneRead, request, extentrpc.EncodeMessage(request, nil))
 		requireError(t, err, expected)
 	}
 	foreign := network.newLAN(network.authority.IssueMount(2))
-	if _, err := foreign.CallNode(t.Context(), 11, laneRead, encodeMessage(requests[2], nil)...); err == nil || !strings.Contains(err.Error(), "may not call") {
+	if _, err := foreign.CallNode(t.Context(), 11, extentrpc.LaneRead, extentrpc.EncodeMessage(requests[2], nil)...); err == nil || !strings.Contains(err.Error(), "may not call") {
 		t.Fatalf("error for a mount of another site is %v, expected a refusal", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/cache"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // maxUnsavedRecordBytes bounds the records that are on their way to one node. Further ones are not saved there.
@@ -20,11 +21,11 @@ func (service *Service) SaveGrants(shard uint32, grants []*pb.Grant) {
 	go service.runUnlessClosed(service.ctx, func(context.Context) error { //nolint:errcheck // A closed service saves nothing.
 		batch := &pb.CacheRecords{}
 		for _, grant := range grants {
-			batch.Records = append(batch.Records, &pb.CacheRecord{Fragment: grant.Inode.Id, Content: encodeMessage(grant, nil)[0]})
+			batch.Records = append(batch.Records, &pb.CacheRecord{Fragment: grant.Inode.Id, Content: extentrpc.EncodeMessage(grant, nil)[0]})
 		}
 		request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_CacheRecords{CacheRecords: batch}}
-		parts := encodeMessage(request, nil)
-		for _, node := range listMembers(service.config.Shards.GetReplicas(shard)) {
+		parts := extentrpc.EncodeMessage(request, nil)
+		for _, node := range extentrpc.ListMembers(service.config.Shards.GetReplicas(shard)) {
 			service.startRecordTransfer(node, request, parts)
 		}
 		return nil
@@ -42,7 +43,7 @@ func (service *Service) startRecordTransfer(node uint32, request *pb.ExtentReque
 		defer budget.Release(weight)
 		ctx, cancel := context.WithTimeout(service.ctx, fragment.RefusalTimeout)
 		defer cancel()
-		if _, err := service.client.callNode(ctx, node, laneBackground, request, parts); err != nil {
+		if _, err := service.client.CallNode(ctx, node, extentrpc.LaneBackground, request, parts); err != nil {
 			service.counters.cacheFailureCount.Add(1)
 			service.config.Logger.Debug("cannot cache listings and small files", "error", err)
 		}

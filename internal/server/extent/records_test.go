@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 )
 
 func TestSavedGrantsReachEachVoterAndOutlastScanAndRestart(t *testing.T) {

@@ -7,11 +7,12 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -48,7 +49,7 @@ func (service *Service) restoreMissingReplicas(ctx context.Context, claims []*pb
 	}
 	return visitClaimsWithBudget(ctx, service.repairBytes, selectClaims(needed, isTouched, false), func(ctx context.Context, claim *pb.ExtentClaim) error {
 		err := service.restoreReplica(claim, func(run block.Run) error { return service.readFromSiblings(ctx, claim.Extent, run) })
-		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrInvalid) {
+		if errors.Is(err, extentrpc.ErrNotFound) || errors.Is(err, extentrpc.ErrCorrupt) || errors.Is(err, extentrpc.ErrInvalid) {
 			return errors.Join(service.store.QueueRepair(claim), service.store.SyncIndex())
 		}
 		return err
@@ -73,7 +74,7 @@ func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Ru
 			return nil, err
 		}
 		if !service.HasFreeSpace() {
-			return nil, ErrNoSpace
+			return nil, extentrpc.ErrNoSpace
 		}
 		run := newWholeRun(claim.Extent)
 		if err := fill(run); err != nil {
@@ -89,14 +90,14 @@ func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Ru
 }
 
 func (service *Service) readFromSiblings(ctx context.Context, extent *pb.Extent, run block.Run) error {
-	for _, blocks := range run.GetRange().Split(maxReadBlockCount) {
-		read := newRead(extent, blocks, pb.Class_CLASS_MIGRATION)
-		received, err := service.client.callHolder(ctx, newReadStoredRequest(read), read)
+	for _, blocks := range run.GetRange().Split(extentrpc.MaxReadBlockCount) {
+		read := extentrpc.NewRead(extent, blocks, pb.Class_CLASS_MIGRATION)
+		received, err := service.client.CallHolder(ctx, extentrpc.NewReadStoredRequest(read), read)
 		if err != nil {
 			return err
 		}
-		run.CopyFrom(received.getRun(blocks.First))
-		received.releaseBuffer()
+		run.CopyFrom(received.GetRun(blocks.First))
+		received.ReleaseBuffer()
 	}
 	return nil
 }
@@ -125,7 +126,7 @@ func (service *Service) repairQueuedReplicas(ctx context.Context) error {
 func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim, verdict pb.ExtentVerdict) error {
 	id, extent := block.GetID(claim.Extent), claim.Extent.CloneVT()
 	extent.Site = service.config.Site
-	if !store.IsRelease(verdict) && isMember(service.config.Shards.GetReplicas(service.getShard(extent)), service.config.Node) {
+	if !store.IsRelease(verdict) && extentrpc.IsMember(service.config.Shards.GetReplicas(service.getShard(extent)), service.config.Node) {
 		err := service.restoreReplica(claim, func(run block.Run) error {
 			return service.readEachBlock(ctx, extent, run, pb.Class_CLASS_MIGRATION)
 		})
@@ -144,7 +145,7 @@ func (service *Service) scrubReplicas(ctx context.Context) error {
 			if err := limiter.WaitN(ctx, max(int(claim.Extent.Length), block.Size)); err != nil {
 				return err
 			}
-			if err := service.verifyReplica(claim.Extent); err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrNotFound) {
+			if err := service.verifyReplica(claim.Extent); err != nil && !errors.Is(err, extentrpc.ErrCorrupt) && !errors.Is(err, extentrpc.ErrNotFound) {
 				return err
 			}
 			service.counters.scrubbedBytes.Add(int64(claim.Extent.Length))
@@ -167,9 +168,9 @@ func (service *Service) scanReplicas(scan store.Scan, batchLength int, visit fun
 }
 
 func (service *Service) verifyReplica(extent *pb.Extent) error {
-	buffer := transport.GetBuffer(maxReadBlockCount * block.Size)
+	buffer := transport.GetBuffer(extentrpc.MaxReadBlockCount * block.Size)
 	defer transport.PutBuffer(buffer)
-	for _, blocks := range block.GetCoveringRange(0, extent.Length).Split(maxReadBlockCount) {
+	for _, blocks := range block.GetCoveringRange(0, extent.Length).Split(extentrpc.MaxReadBlockCount) {
 		if err := service.readReplica(extent, block.NewEmptyRun(blocks, buffer[:blocks.GetLength(extent.Length)])); err != nil {
 			return err
 		}

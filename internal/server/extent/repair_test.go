@@ -8,8 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 func enableAntiEntropy(config *ServiceConfig) { config.Intervals.AntiEntropy = frequent }
@@ -105,8 +106,8 @@ func TestReadRepairsCorruptReplica(t *testing.T) {
 	node.startService()
 	node.corruptBlock(extent, 2)
 	// A hedge could finish the client's read before the corrupt node has started, so ask that node directly too.
-	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: newRead(extent.claim.Extent, block.Range{End: 5}, demand)}}
-	received, err := site.client.callNode(t.Context(), node.number, laneRead, request, encodeMessage(request, nil))
+	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: extentrpc.NewRead(extent.claim.Extent, block.Range{End: 5}, demand)}}
+	received, err := site.client.CallNode(t.Context(), node.number, extentrpc.LaneRead, request, extentrpc.EncodeMessage(request, nil))
 	requireError(t, err, nil)
 	requireEqual(t, "the corrupt node returns the original bytes", bytes.Equal(received.Data, extent.data), true)
 	requireError(t, site.readExtents(extent), nil)
@@ -139,7 +140,7 @@ func TestBlockCorruptEverywhereIsAnError(t *testing.T) {
 	states, err := site.getService(1).InspectReplicas(t.Context(), getClaims([]testExtent{extent, site.newExtent(1)}), true)
 	requireError(t, err, nil)
 	requireEqual(t, "states", [2]ReplicaState(states), [2]ReplicaState{ReplicaCorrupt, ReplicaMissing})
-	requireError(t, site.readExtents(extent), ErrCorrupt)
+	requireError(t, site.readExtents(extent), extentrpc.ErrCorrupt)
 	requireError(t, site.readRange(extent, 0, block.Size), nil)
 }
 

@@ -19,6 +19,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // Auditor returns one linearizable verdict per claim, from the current owner of the claim's file.
@@ -36,8 +38,8 @@ type ServiceConfig struct {
 	// IsSiteRemoved, if not nil, reports whether a site was declared lost.
 	IsSiteRemoved func(site uint32) bool
 	// Shards must not return a map that is older than one it returned before a restart.
-	Shards  ShardMap
-	LAN     LAN
+	Shards  extentclient.ShardMap
+	LAN     extentclient.LAN
 	Gateway Gateway
 	Auditor Auditor
 	// IsCaughtUp reports whether this node is a voter of shard that has kept its disk since it was
@@ -87,7 +89,7 @@ type Service struct {
 	store    *store.Store
 	cache    *cache.Cache
 	space    *spaceManager
-	client   *Client
+	client   *extentclient.Client
 	fetcher  *fetcher
 	hints    hintQueues
 	counters counters
@@ -122,7 +124,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 		return nil, err
 	}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
-	service.client = NewClient(ClientConfig{Site: config.Site, ShardCount: config.ShardCount, Shards: config.Shards, LAN: loopbackLAN{service}})
+	service.client = extentclient.NewClient(extentclient.ClientConfig{Site: config.Site, ShardCount: config.ShardCount, Shards: config.Shards, LAN: loopbackLAN{service}})
 	service.fetcher = newFetcher(service)
 	config.Gateway.HandleCalls(transport.ServiceExtent, service.handleWANCall)
 	service.startTask("maintenance", config.Intervals.Maintenance, service.maintainStorage)
@@ -196,10 +198,10 @@ func (service *Service) maintainStorage(context.Context) error {
 }
 
 func (service *Service) getShard(extent *pb.Extent) uint32 {
-	return GetShard(extent, service.config.ShardCount)
+	return extentrpc.GetShard(extent, service.config.ShardCount)
 }
 
 // isCaughtUpVoter reports whether this node has, or will be repaired to have, each durable extent of shard.
 func (service *Service) isCaughtUpVoter(shard uint32) bool {
-	return isMember(service.config.Shards.GetReplicas(shard), service.config.Node) && service.config.IsCaughtUp(shard)
+	return extentrpc.IsMember(service.config.Shards.GetReplicas(shard), service.config.Node) && service.config.IsCaughtUp(shard)
 }

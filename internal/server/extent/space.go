@@ -12,6 +12,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/server/extent/cache"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -110,7 +111,7 @@ func (space *spaceManager) checkHeadroom(byteCount, headroomBytes int64) error {
 	checkOnce := func() error {
 		unusedBytes, err := space.getUnusedBytes()
 		if availableBytes := unusedBytes + space.getEvictableBytes(); err == nil && availableBytes-byteCount < headroomBytes {
-			return fmt.Errorf("%w: %q has %d bytes available and keeps %d for saves", ErrNoSpace, space.directory, availableBytes, headroomBytes)
+			return fmt.Errorf("%w: %q has %d bytes available and keeps %d for saves", extentrpc.ErrNoSpace, space.directory, availableBytes, headroomBytes)
 		}
 		return err
 	}
@@ -129,7 +130,7 @@ func (space *spaceManager) makeSpace(byteCount int64) error {
 		unusedBytes, err := space.getUnusedBytes()
 		return byteCount - unusedBytes, err
 	}
-	if err := space.evictWhile(getExcessBytes); !errors.Is(err, ErrNoSpace) {
+	if err := space.evictWhile(getExcessBytes); !errors.Is(err, extentrpc.ErrNoSpace) {
 		return err
 	}
 	space.writeMutex.Lock()
@@ -174,7 +175,7 @@ func (space *spaceManager) evictWhile(getExcessBytes func() (int64, error)) erro
 		evictableBytes := space.getEvictableBytes()
 		if evictableBytes == 0 {
 			return fmt.Errorf("%w: %q is %d bytes short of its capacity of %d bytes or its reserve of %d free bytes",
-				ErrNoSpace, space.directory, excessBytes, space.capacityBytes, space.reserveBytes)
+				extentrpc.ErrNoSpace, space.directory, excessBytes, space.capacityBytes, space.reserveBytes)
 		}
 		// Reclaiming demoted replicas needs fsyncs, so each pass frees more than the excess.
 		if err := space.cache.Trim(max(0, evictableBytes-excessBytes-min(evictableBytes/64, 64<<20))); err != nil {
@@ -188,7 +189,7 @@ func (space *spaceManager) enforceLimits() error {
 	if err := errors.Join(space.cache.Trim(space.cacheLimitBytes), space.reclaimSpace()); err != nil {
 		return err
 	}
-	if err := space.makeSpace(0); err != nil && !errors.Is(err, ErrNoSpace) {
+	if err := space.makeSpace(0); err != nil && !errors.Is(err, extentrpc.ErrNoSpace) {
 		return err
 	}
 	return space.measureSpace()

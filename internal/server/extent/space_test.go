@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 func (extent testExtent) getSlice(offset, length int) *pb.Slice {
@@ -20,7 +22,7 @@ func TestMigrationLeavesHeadroomForSaves(t *testing.T) {
 		waitUntil(t, "every voter has the extents", func() bool { return site.nodes[node].hasReplicas(remote[:17]...) })
 	}
 	site.putExtent(256 << 10)
-	requireError(t, site.getService(1).Stage(t.Context(), getClaims(remote[17:18]), migration), ErrNoSpace)
+	requireError(t, site.getService(1).Stage(t.Context(), getClaims(remote[17:18]), migration), extentrpc.ErrNoSpace)
 	requireError(t, site.getService(1).Stage(t.Context(), getClaims(remote[18:]), demand), nil)
 	site.putExtent(512 << 10)
 }
@@ -44,13 +46,13 @@ func TestCopySlicesConcatenatesSources(t *testing.T) {
 	content := slices.Concat(stored[1].data[70_000:][:2<<20], stored[0].data[3<<20-1:], stored[1].data[5:105])
 	target := testExtent{site.newExtent(len(content)).claim, content}
 	service := site.getService(4)
-	requireError(t, service.CopySlices(t.Context(), sources[1:], target.claim, 0), ErrInvalid)
-	requireError(t, service.CopySlices(t.Context(), sources, target.claim, 100), ErrNoSpace)
+	requireError(t, service.CopySlices(t.Context(), sources[1:], target.claim, 0), extentrpc.ErrInvalid)
+	requireError(t, service.CopySlices(t.Context(), sources, target.claim, 100), extentrpc.ErrNoSpace)
 	requireError(t, service.CopySlices(t.Context(), sources, target.claim, 0), nil)
 	requireError(t, site.readExtents(target), nil)
 
 	missing := site.newExtent(10)
-	requireError(t, service.CopySlices(t.Context(), []*pb.Slice{missing.getSlice(0, 10)}, site.newExtent(10).claim, 0), ErrNotFound)
+	requireError(t, service.CopySlices(t.Context(), []*pb.Slice{missing.getSlice(0, 10)}, site.newExtent(10).claim, 0), extentrpc.ErrNotFound)
 }
 
 func TestWarmSetReportsEviction(t *testing.T) {
@@ -64,5 +66,5 @@ func TestWarmSetReportsEviction(t *testing.T) {
 	requireError(t, set.Verify(t.Context()), nil)
 	site.shards.degradedNode.Store(0)
 	requireError(t, site.getService(site.getCacheNode(remote).number).cache.Trim(0), nil)
-	requireError(t, set.Verify(t.Context()), ErrCacheTooSmall)
+	requireError(t, set.Verify(t.Context()), extentclient.ErrCacheTooSmall)
 }

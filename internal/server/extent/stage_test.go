@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 func (site *testSite) stageExtents(extents ...testExtent) error {
@@ -36,9 +37,9 @@ func TestStageTransfersOnlyUncachedBytes(t *testing.T) {
 func TestStageFailsWithoutSource(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 2, nil)
-	requireError(t, cluster.sites[2].stageExtents(cluster.sites[1].newExtent(100)), ErrNotFound)
+	requireError(t, cluster.sites[2].stageExtents(cluster.sites[1].newExtent(100)), extentrpc.ErrNotFound)
 	cluster.cutOffSite(1)
-	requireError(t, cluster.sites[2].stageExtents(cluster.sites[1].putExtent(100)), ErrUnreachable)
+	requireError(t, cluster.sites[2].stageExtents(cluster.sites[1].putExtent(100)), extentrpc.ErrUnreachable)
 }
 
 func TestMoveBackPromotesDemotedReplicas(t *testing.T) {

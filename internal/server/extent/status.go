@@ -5,9 +5,10 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // Status is a snapshot of a node's extent storage.
@@ -98,9 +99,9 @@ func (service *Service) inspectReplica(extent *pb.Extent, verify bool) (ReplicaS
 		err = service.verifyReplica(replica.Claim.Extent)
 	}
 	switch {
-	case errors.Is(err, ErrNotFound) || replica.GetIsDemoted():
+	case errors.Is(err, extentrpc.ErrNotFound) || replica.GetIsDemoted():
 		return ReplicaMissing, nil
-	case errors.Is(err, ErrCorrupt) || err == nil && (replica.IsDamaged || replica.Claim.Extent.Length != extent.GetLength()):
+	case errors.Is(err, extentrpc.ErrCorrupt) || err == nil && (replica.IsDamaged || replica.Claim.Extent.Length != extent.GetLength()):
 		return ReplicaCorrupt, nil
 	default:
 		return ReplicaDurable, err

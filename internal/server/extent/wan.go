@@ -13,6 +13,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // locateTimeout limits the search for another copy while Extent.site is unreachable, so that the
@@ -31,42 +33,42 @@ func (service *Service) handleWANCall(ctx context.Context, _ uint32, request []b
 }
 
 // handleSiteRequest answers for the whole site. It never calls another site.
-func (service *Service) handleSiteRequest(ctx context.Context, request *pb.ExtentRequest) (response, error) {
+func (service *Service) handleSiteRequest(ctx context.Context, request *pb.ExtentRequest) (extentrpc.Response, error) {
 	switch kind := request.Kind.(type) {
 	case *pb.ExtentRequest_ReadStored, *pb.ExtentRequest_Locate:
 		read := cmp.Or(request.GetReadStored(), request.GetLocate())
-		if err := validateRead(read, maxReadBlockCount); err != nil {
-			return response{}, err
+		if err := extentrpc.ValidateRead(read, extentrpc.MaxReadBlockCount); err != nil {
+			return extentrpc.Response{}, err
 		}
-		return service.client.callHolder(ctx, request, read)
+		return service.client.CallHolder(ctx, request, read)
 	case *pb.ExtentRequest_SuggestAudit:
-		err := validateClaims(kind.SuggestAudit.GetClaims())
+		err := extentrpc.ValidateClaims(kind.SuggestAudit.GetClaims())
 		if err == nil {
 			service.distributeHints(ctx, kind.SuggestAudit.GetClaims())
 		}
-		return response{}, err
+		return extentrpc.Response{}, err
 	default:
-		return response{}, fmt.Errorf("%w: another site may not send %T", ErrInvalid, kind)
+		return extentrpc.Response{}, fmt.Errorf("%w: another site may not send %T", extentrpc.ErrInvalid, kind)
 	}
 }
 
 // callSite sends request once to handleSiteRequest at site, which may be the node's own.
-func (service *Service) callSite(ctx context.Context, site uint32, priority *gateway.Priority, request *pb.ExtentRequest) (response, error) {
+func (service *Service) callSite(ctx context.Context, site uint32, priority *gateway.Priority, request *pb.ExtentRequest) (extentrpc.Response, error) {
 	if site == service.config.Site {
 		return service.handleSiteRequest(ctx, request)
 	}
-	buffer, err := service.config.Gateway.CallWithPriority(ctx, site, priority, transport.ServiceExtent, bytes.Join(encodeMessage(request, nil), nil))
-	var received response
+	buffer, err := service.config.Gateway.CallWithPriority(ctx, site, priority, transport.ServiceExtent, bytes.Join(extentrpc.EncodeMessage(request, nil), nil))
+	var received extentrpc.Response
 	switch {
 	case errors.Is(err, gateway.ErrUnreachable):
-		err = &unavailableError{time.Now().Add(-fragment.RefusalTimeout), err}
+		err = &extentrpc.UnavailableError{SilentSince: time.Now().Add(-fragment.RefusalTimeout), Cause: err}
 	case err != nil:
-		err = newUnavailableError(err)
+		err = extentrpc.NewUnavailableError(err)
 	default:
-		received, err = decodeResponse(request, buffer)
+		received, err = extentrpc.DecodeResponse(request, buffer)
 	}
 	if err != nil {
-		return response{}, fmt.Errorf("site %d: %w", site, err)
+		return extentrpc.Response{}, fmt.Errorf("site %d: %w", site, err)
 	}
 	return received, nil
 }
@@ -78,15 +80,15 @@ func (service *Service) receiveFromAnySite(ctx context.Context, active *fetch) e
 	if sourceErr == nil {
 		sourceErr = service.receiveFromSite(ctx, active.extent.Site, active)
 	}
-	if sourceErr == nil || errors.Is(sourceErr, ErrInvalid) || ctx.Err() != nil {
+	if sourceErr == nil || errors.Is(sourceErr, extentrpc.ErrInvalid) || ctx.Err() != nil {
 		return sourceErr
 	}
-	site, isFound := service.locateCopy(ctx, active, isUnavailable(sourceErr))
+	site, isFound := service.locateCopy(ctx, active, extentrpc.IsUnavailable(sourceErr))
 	if !isFound {
 		return sourceErr
 	}
 	if err := service.receiveFromSite(ctx, site, active); err != nil {
-		return newUnavailableError(sourceErr, err)
+		return extentrpc.NewUnavailableError(sourceErr, err)
 	}
 	return nil
 }
@@ -94,16 +96,16 @@ func (service *Service) receiveFromAnySite(ctx context.Context, active *fetch) e
 // checkRemoval fails with ErrNotFound if site was removed from the cluster.
 func (service *Service) checkRemoval(site uint32) error {
 	if isRemoved := service.config.IsSiteRemoved; isRemoved != nil && isRemoved(site) {
-		return &codedError{ErrNotFound, fmt.Sprintf("the extent was lost with site %d, which was removed, and no other site has a copy", site)}
+		return &extentrpc.CodedError{Kind: extentrpc.ErrNotFound, Text: fmt.Sprintf("the extent was lost with site %d, which was removed, and no other site has a copy", site)}
 	}
 	return nil
 }
 
 func (service *Service) receiveFromSite(ctx context.Context, site uint32, active *fetch) error {
-	request := newReadStoredRequest(newRead(active.extent, active.blocks, active.priority.GetClass()))
+	request := extentrpc.NewReadStoredRequest(extentrpc.NewRead(active.extent, active.blocks, active.priority.GetClass()))
 	received, err := service.callSite(ctx, site, active.priority, request)
 	if err == nil {
-		active.run, active.isFromWAN = received.getRun(active.blocks.First), site != service.config.Site
+		active.run, active.isFromWAN = received.GetRun(active.blocks.First), site != service.config.Site
 	}
 	return err
 }
@@ -114,7 +116,7 @@ func (service *Service) locateCopy(ctx context.Context, active *fetch, hasTimeou
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sites := slices.DeleteFunc(slices.Clone(service.config.Sites()), func(site uint32) bool { return site == active.extent.Site })
-	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Locate{Locate: newRead(active.extent, active.blocks, active.priority.GetClass())}}
+	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Locate{Locate: extentrpc.NewRead(active.extent, active.blocks, active.priority.GetClass())}}
 	holders := make(chan uint32, len(sites))
 	for _, site := range sites {
 		go func() {
@@ -124,7 +126,7 @@ func (service *Service) locateCopy(ctx context.Context, active *fetch, hasTimeou
 			holders <- site
 		}()
 	}
-	ticker := time.NewTicker(suspicionTick)
+	ticker := time.NewTicker(extentclient.SuspicionTick)
 	defer ticker.Stop()
 	for pendingCount, waited := len(sites), time.Duration(0); pendingCount > 0 && (!hasTimeout || waited < locateTimeout); {
 		select {
@@ -134,7 +136,7 @@ func (service *Service) locateCopy(ctx context.Context, active *fetch, hasTimeou
 			}
 			pendingCount--
 		case <-ticker.C:
-			waited += suspicionTick
+			waited += extentclient.SuspicionTick
 		}
 	}
 	return 0, false

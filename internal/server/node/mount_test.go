@@ -18,8 +18,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
@@ -35,7 +35,7 @@ type testMount struct {
 	clusterFile *cluster.Config
 	pool        *transport.Pool
 	watcher     *sitemap.Watcher
-	extents     *extent.Client
+	extents     *extentclient.Client
 	lastID      atomic.Uint64
 	// replies maps a request ID to its chan *pb.Reply.
 	replies sync.Map
@@ -57,8 +57,8 @@ func newTestMountWithIdentity(c *testcluster.Cluster, identity pki.Identity) *te
 			conn.Send(transport.ServiceSiteMap, nil)
 		}
 	})
-	mount.extents = extent.NewClient(extent.ClientConfig{
-		Site: identity.Site, ShardCount: mount.clusterFile.ShardCount, Shards: extent.NewShardMap(mount.watcher, func() {}), LAN: mount,
+	mount.extents = extentclient.NewClient(extentclient.ClientConfig{
+		Site: identity.Site, ShardCount: mount.clusterFile.ShardCount, Shards: extentclient.NewShardMap(mount.watcher, func() {}), LAN: mount,
 	})
 	mount.connectToNodes()
 	return mount

@@ -35,6 +35,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/server/gateway"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentclient"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
@@ -198,7 +199,7 @@ func (node *Node) openExtents(config *Config) (err error) {
 		Directory: filepath.Join(config.DataDirectory, extentDirectoryName),
 		Site:      node.site, Node: node.number, ShardCount: config.Cluster.ShardCount,
 		Sites: func() []uint32 { return node.getConfig().GetSiteNumbers() }, IsSiteRemoved: node.isSiteRemoved,
-		Shards: extent.NewShardMap(node.watcher, node.announcer.updateAll),
+		Shards: extentclient.NewShardMap(node.watcher, node.announcer.updateAll),
 		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, IsCaughtUp: node.learners.isCaughtUp,
 		Intervals:     extent.Intervals{Scrub: config.Cluster.GetScrubPause()},
 		CapacityBytes: config.CapacityBytes, CacheBytes: config.CacheBytes, Logger: node.logger, OnFatalError: node.reportFailure,

@@ -17,9 +17,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -275,7 +275,7 @@ func (environment *leaderEnvironment) CopySlices(sources []*pb.Slice, claim *pb.
 func (environment *leaderEnvironment) startExtentTask(task func() error, done func(error)) {
 	environment.replica.node.applications.Go(func() {
 		err := task()
-		if errors.Is(err, extent.ErrNoSpace) {
+		if errors.Is(err, extentrpc.ErrNoSpace) {
 			err = fmt.Errorf("%w: %w", err, syscall.ENOSPC)
 		}
 		environment.replica.Post(func() {

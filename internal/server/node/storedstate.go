@@ -8,6 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/extent"
 	"github.com/guhl-pictures/roamfs/internal/server/fsck"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // readShard reads a snapshot off the shard's goroutine, so an audit delays no request.
@@ -62,7 +63,7 @@ func (node *Node) inspectAtVoters(ctx context.Context, inspect *pb.FsckInspect) 
 	for _, claim := range inspect.GetClaims() {
 		total := &pb.FsckReplicaCounts{}
 		response.ReplicaCounts = append(response.ReplicaCounts, total)
-		for _, voter := range siteMap.Shards[extent.GetShard(claim.Extent, uint32(len(siteMap.Shards)))].Voters {
+		for _, voter := range siteMap.Shards[extentrpc.GetShard(claim.Extent, uint32(len(siteMap.Shards)))].Voters {
 			if requests[voter] == nil {
 				requests[voter] = &pb.FsckInspect{Verify: inspect.Verify}
 			}

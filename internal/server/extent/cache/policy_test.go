@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 )
 
 // openSmallCache returns a cache for 100 blocks.

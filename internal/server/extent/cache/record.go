@@ -3,8 +3,8 @@ package cache
 import (
 	"fmt"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
 )
 

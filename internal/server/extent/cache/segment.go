@@ -11,8 +11,8 @@ import (
 	"strconv"
 
 	"github.com/guhl-pictures/roamfs/internal/base/diskio"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 )
 
 // An fsync waits for all bytes of its file, so small, large and background puts use separate lanes.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
 )
 

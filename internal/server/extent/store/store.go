@@ -29,6 +29,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/diskio"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/rows"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -40,7 +41,7 @@ const (
 )
 
 // ErrNotFound means that the store has no replica of an extent.
-var ErrNotFound = errors.New("extent not found")
+var ErrNotFound = extentrpc.ErrNotFound
 
 // ErrConflict means that a request describes an extent differently than its stored replica.
 var ErrConflict = errors.New("extent ID is in use for other content")

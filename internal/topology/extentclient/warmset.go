@@ -1,4 +1,4 @@
-package extent
+package extentclient
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // maxConcurrentWarmChecks bounds the calls of WarmSet.Verify, and so the bytes that it fetches again.
@@ -61,7 +62,7 @@ func (set *WarmSet) Verify(ctx context.Context) error {
 			if reply.GetWanBytes() > 0 && reply.CacheNode == node || reply.GetIsRefused() {
 				return fmt.Errorf("%w: node %d lacks a part of it in its cache of %s",
 					ErrCacheTooSmall, reply.CacheNode, humanize.IBytes(uint64(max(0, reply.CacheLimitBytes))))
-			} else if errors.Is(err, ErrNotFound) {
+			} else if errors.Is(err, extentrpc.ErrNotFound) {
 				return nil
 			}
 			return err

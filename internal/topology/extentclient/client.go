@@ -1,4 +1,4 @@
-package extent
+package extentclient
 
 import (
 	"context"
@@ -8,20 +8,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
-)
-
-// Each lane is a connection with its own call window, so reads never queue behind puts or
-// prefetches. Handlers call other nodes only on laneRead, with requests that make no further call.
-const (
-	laneRead transport.Lane = 16 + iota
-	laneWrite
-	laneBackground
-	// laneFirstStripe begins the lanes of large demand reads.
-	laneFirstStripe
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // Reads of at least minStripedBlockCount blocks share stripeCount further connections to a node,
@@ -67,21 +58,21 @@ func NewClient(config ClientConfig) *Client {
 // claim.Extent.Length must equal len(data). The transfer to the slowest replica continues after Put
 // returns, so the caller may modify data only after an error, or once waitForTransfers has returned.
 func (client *Client) Put(ctx context.Context, claim *pb.ExtentClaim, data []byte) (waitForTransfers func(), err error) {
-	if err := validateExtent(claim.GetExtent()); err != nil {
+	if err := extentrpc.ValidateExtent(claim.GetExtent()); err != nil {
 		return nil, err
 	}
 	id := block.GetID(claim.Extent)
 	if len(data) != int(claim.Extent.Length) {
-		return nil, fmt.Errorf("%w: extent %v has length %d, but data has %d bytes", ErrInvalid, id, claim.Extent.Length, len(data))
+		return nil, fmt.Errorf("%w: extent %v has length %d, but data has %d bytes", extentrpc.ErrInvalid, id, claim.Extent.Length, len(data))
 	}
-	return client.putRun(ctx, &pb.ExtentPut{Claim: claim, Class: pb.Class_CLASS_DEMAND}, block.NewRun(id, data))
+	return client.PutRun(ctx, &pb.ExtentPut{Claim: claim, Class: pb.Class_CLASS_DEMAND}, block.NewRun(id, data))
 }
 
-// putRun sets put.Checksums and sends put with the bytes of run.
-func (client *Client) putRun(ctx context.Context, put *pb.ExtentPut, run block.Run) (waitForTransfers func(), err error) {
+// PutRun sets put.Checksums and sends put with the bytes of run.
+func (client *Client) PutRun(ctx context.Context, put *pb.ExtentPut, run block.Run) (waitForTransfers func(), err error) {
 	put.Checksums = run.Checksums
 	claim, request := put.Claim, &pb.ExtentRequest{Kind: &pb.ExtentRequest_Put{Put: put}}
-	call, err := client.callQuorum(ctx, GetShard(claim.Extent, client.config.ShardCount), request, run.Data)
+	call, err := client.callQuorum(ctx, extentrpc.GetShard(claim.Extent, client.config.ShardCount), request, run.Data)
 	if err != nil {
 		call.transfers.Wait() // They have been cancelled.
 		return nil, fmt.Errorf("put extent %v: %w", block.GetID(claim.Extent), err)
@@ -93,33 +84,33 @@ func (client *Client) putRun(ctx context.Context, put *pb.ExtentPut, run block.R
 // position is relative to offset, and data is valid only during that call. The whole 64 KiB blocks
 // that contain the range are transferred.
 func (client *Client) ReadRange(ctx context.Context, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error {
-	if err := validateByteRange(extent, offset, int64(length)); err != nil || length == 0 {
+	if err := extentrpc.ValidateByteRange(extent, offset, int64(length)); err != nil || length == 0 {
 		return err
 	}
-	return client.readBlocks(ctx, extent, block.GetCoveringRange(offset, uint32(length)), class, func(run block.Run) {
+	return client.ReadBlocks(ctx, extent, block.GetCoveringRange(offset, uint32(length)), class, func(run block.Run) {
 		shift := int(run.GetRange().GetOffset()) - int(offset)
 		consume(max(shift, 0), run.Data[max(-shift, 0):min(len(run.Data), length-shift)])
 	})
 }
 
-// readBlocks passes disjoint runs that cover blocks to consume, concurrently. A run is valid only
+// ReadBlocks passes disjoint runs that cover blocks to consume, concurrently. A run is valid only
 // during that call.
-func (client *Client) readBlocks(ctx context.Context, extent *pb.Extent, blocks block.Range, class pb.Class, consume func(block.Run)) error {
+func (client *Client) ReadBlocks(ctx context.Context, extent *pb.Extent, blocks block.Range, class pb.Class, consume func(block.Run)) error {
 	readPiece := func(ctx context.Context, piece block.Range) error {
-		request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: newRead(extent, piece, class)}}
+		request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Read{Read: extentrpc.NewRead(extent, piece, class)}}
 		received, err := client.callCacheNode(ctx, request, request.GetRead())
 		if err != nil {
 			return fmt.Errorf("read extent %v of site %d: %w", block.GetID(extent), extent.Site, err)
 		}
-		consume(received.getRun(piece.First))
-		received.releaseBuffer()
+		consume(received.GetRun(piece.First))
+		received.ReleaseBuffer()
 		return nil
 	}
-	if blocks.GetCount() <= maxReadBlockCount {
+	if blocks.GetCount() <= extentrpc.MaxReadBlockCount {
 		return readPiece(ctx, blocks)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, piece := range blocks.Split(maxReadBlockCount) {
+	for _, piece := range blocks.Split(extentrpc.MaxReadBlockCount) {
 		group.Go(func() error { return readPiece(ctx, piece) })
 	}
 	return group.Wait()
@@ -135,10 +126,10 @@ func (client *Client) Warm(ctx context.Context, claim *pb.ExtentClaim, offset, l
 
 // sendWarm returns no response if it fails or the range needs no cache.
 func (client *Client) sendWarm(ctx context.Context, extent *pb.Extent, offset, length uint32, class pb.Class, isExplicit bool) (*pb.ExtentResponse, error) {
-	if err := validateByteRange(extent, offset, int64(length)); err != nil || length == 0 || extent.Site == client.config.Site {
+	if err := extentrpc.ValidateByteRange(extent, offset, int64(length)); err != nil || length == 0 || extent.Site == client.config.Site {
 		return nil, err
 	}
-	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Warm{Warm: newRead(extent, block.GetCoveringRange(offset, length), class)}}
+	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Warm{Warm: extentrpc.NewRead(extent, block.GetCoveringRange(offset, length), class)}}
 	request.GetWarm().IsExplicit = isExplicit
 	received, err := client.callCacheNode(ctx, request, request.GetWarm())
 	if err != nil {
@@ -147,20 +138,20 @@ func (client *Client) sendWarm(ctx context.Context, extent *pb.Extent, offset, l
 	return received.ExtentResponse, nil
 }
 
-// callNode sends the encoded parts of request once.
-func (client *Client) callNode(ctx context.Context, node uint32, lane transport.Lane, request *pb.ExtentRequest, parts [][]byte) (response, error) {
+// CallNode sends the encoded parts of request once.
+func (client *Client) CallNode(ctx context.Context, node uint32, lane transport.Lane, request *pb.ExtentRequest, parts [][]byte) (extentrpc.Response, error) {
 	start := time.Now()
 	buffer, err := client.config.LAN.CallNode(ctx, node, lane, parts...)
 	if err != nil {
 		if ctx.Err() != nil {
-			return response{}, ctx.Err()
+			return extentrpc.Response{}, ctx.Err()
 		}
-		return response{}, client.health.recordFailure(node, start, fmt.Errorf("node %d: %w", node, err))
+		return extentrpc.Response{}, client.health.recordFailure(node, start, fmt.Errorf("node %d: %w", node, err))
 	}
 	client.health.recordSuccess(node)
-	received, err := decodeResponse(request, buffer)
+	received, err := extentrpc.DecodeResponse(request, buffer)
 	if err != nil {
-		return response{}, fmt.Errorf("node %d: %w", node, err)
+		return extentrpc.Response{}, fmt.Errorf("node %d: %w", node, err)
 	}
 	return received, nil
 }
@@ -169,14 +160,14 @@ func (client *Client) probeNode(node uint32) {
 	client.health.startProbe(node, func() {
 		ctx, cancel := context.WithTimeout(context.Background(), fragment.RefusalTimeout)
 		defer cancel()
-		// callNode records the outcome.
-		_, _ = client.callNode(ctx, node, transport.LaneControl, &pb.ExtentRequest{}, nil)
+		// CallNode records the outcome.
+		_, _ = client.CallNode(ctx, node, transport.LaneControl, &pb.ExtentRequest{}, nil)
 	})
 }
 
-// nodeResult is the outcome of one callNode.
+// nodeResult is the outcome of one CallNode.
 type nodeResult struct {
 	node     uint32
-	received response
+	received extentrpc.Response
 	err      error
 }

@@ -1,4 +1,4 @@
-package extent
+package extentclient
 
 import (
 	"sync"
@@ -6,22 +6,21 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
 	// probeInterval is how long a call waits before its node is pinged, and the time between pings.
 	probeInterval = 50 * time.Millisecond
-	// suspicionTick is the unit in which short waits for a peer are timed. A ticker drops ticks while this
+	// SuspicionTick is the unit in which short waits for a peer are timed. A ticker drops ticks while this
 	// process is stalled, so its own stall does not count against a peer.
-	suspicionTick = 10 * time.Millisecond
-	// maxDetectionDelay is the longest silence that a failed call is taken to prove. The transport
-	// closes a silent connection after about this long.
-	maxDetectionDelay = 1500 * time.Millisecond
+	SuspicionTick = 10 * time.Millisecond
 	// A demand read of stored bytes also asks a second node after hedgeFactor times the average duration
 	// of such reads, within these limits.
 	hedgeFactor   = 4
 	minHedgeDelay = 2 * probeInterval
-	maxHedgeDelay = 10 * probeInterval
+	// MaxHedgeDelay is the longest wait for the first node.
+	MaxHedgeDelay = 10 * probeInterval
 	// averagedReadCount is the number of recent reads that dominate that average.
 	averagedReadCount = 16
 )
@@ -36,11 +35,11 @@ type healthTable struct {
 
 func (table *healthTable) recordRead(duration time.Duration) {
 	average := table.averageReadNs.Load()
-	table.averageReadNs.Store(average + (int64(min(duration, maxHedgeDelay))-average)/averagedReadCount)
+	table.averageReadNs.Store(average + (int64(min(duration, MaxHedgeDelay))-average)/averagedReadCount)
 }
 
 func (table *healthTable) getHedgeDelay() time.Duration {
-	return min(max(hedgeFactor*time.Duration(table.averageReadNs.Load()), minHedgeDelay), maxHedgeDelay)
+	return min(max(hedgeFactor*time.Duration(table.averageReadNs.Load()), minHedgeDelay), MaxHedgeDelay)
 }
 
 type peerHealth struct {
@@ -72,17 +71,17 @@ func (table *healthTable) recordSuccess(peer uint32) {
 	health.lastSuccess, health.silentSince, health.silentTickCount = time.Now(), time.Time{}, 0
 }
 
-// recordFailure returns the unavailableError of a call that began at start.
+// recordFailure returns the UnavailableError of a call that began at start.
 func (table *healthTable) recordFailure(peer uint32, start time.Time, cause error) error {
 	health := table.lockPeer(peer)
 	defer table.mutex.Unlock()
 	now := time.Now()
 	// The peer may have been up during a long time without calls.
 	if health.silentSince.IsZero() || now.Sub(health.lastFailure) > fragment.RefusalTimeout {
-		health.silentSince = now.Add(-min(now.Sub(start), now.Sub(health.lastSuccess), maxDetectionDelay))
+		health.silentSince = now.Add(-min(now.Sub(start), now.Sub(health.lastSuccess), extentrpc.MaxDetectionDelay))
 	}
 	health.lastFailure = now
-	return &unavailableError{health.silentSince, cause}
+	return &extentrpc.UnavailableError{SilentSince: health.silentSince, Cause: cause}
 }
 
 // extendSilence dates the silence of peers, which have all just failed, back by waitDuration, but
@@ -108,7 +107,7 @@ func (table *healthTable) extendSilence(peers []uint32, waitDuration time.Durati
 func (table *healthTable) isSuspect(peer uint32, pingTimeout time.Duration) bool {
 	health := table.lockPeer(peer)
 	defer table.mutex.Unlock()
-	return !health.silentSince.IsZero() || time.Duration(health.silentTickCount)*suspicionTick >= pingTimeout
+	return !health.silentSince.IsZero() || time.Duration(health.silentTickCount)*SuspicionTick >= pingTimeout
 }
 
 // startProbe runs ping on a new goroutine, unless there is a recent round trip or ping.
@@ -128,7 +127,7 @@ func (table *healthTable) startProbe(peer uint32, ping func()) {
 }
 
 func (table *healthTable) countSilentTicks(health *peerHealth, done <-chan struct{}) {
-	ticker := time.NewTicker(suspicionTick)
+	ticker := time.NewTicker(SuspicionTick)
 	defer ticker.Stop()
 	for isProbing := true; isProbing; {
 		select {

@@ -1,4 +1,4 @@
-package extent
+package extentclient
 
 import (
 	"context"
@@ -7,10 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -36,7 +37,7 @@ type failoverCall struct {
 
 func (call failoverCall) getPingTimeout() time.Duration {
 	switch {
-	case isBackground(call.read.Class):
+	case extentrpc.IsBackground(call.read.Class):
 		return fragment.RefusalTimeout
 	case call.mayCrossWAN:
 		return cacheNodePingTimeout
@@ -57,43 +58,45 @@ func (call failoverCall) getRequest(isHedge bool) *pb.ExtentRequest {
 }
 
 // callCacheNode sends a read or warm, which the node answers with the help of other nodes and sites.
-func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead) (received response, err error) {
+func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead) (received extentrpc.Response, err error) {
 	call := failoverCall{
-		request: request, read: read, lane: laneRead,
+		request: request, read: read, lane: extentrpc.LaneRead,
 		mayCrossWAN: read.Extent.Site != client.config.Site,
-		isFinal:     func(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalid) },
+		isFinal: func(err error) bool {
+			return errors.Is(err, extentrpc.ErrNotFound) || errors.Is(err, extentrpc.ErrInvalid)
+		},
 	}
-	if isBackground(read.Class) || request.GetWarm() != nil {
-		call.lane = laneBackground
-	} else if getBlocks(read).GetCount() >= minStripedBlockCount {
-		call.lane = laneFirstStripe + transport.Lane((read.Extent.Sequence+uint64(read.FirstBlock/maxReadBlockCount))%stripeCount)
+	if extentrpc.IsBackground(read.Class) || request.GetWarm() != nil {
+		call.lane = extentrpc.LaneBackground
+	} else if extentrpc.GetBlocks(read).GetCount() >= minStripedBlockCount {
+		call.lane = extentrpc.LaneFirstStripe + transport.Lane((read.Extent.Sequence+uint64(read.FirstBlock/extentrpc.MaxReadBlockCount))%stripeCount)
 	}
-	err = retryUntilRefusal(ctx, func() (err error) {
+	err = extentrpc.RetryUntilRefusal(ctx, func() (err error) {
 		received, err = client.callAnyVoter(ctx, call)
 		return err
 	})
 	return received, err
 }
 
-// callHolder sends a read_stored or locate, which each node answers from its own disk. It does not retry.
-func (client *Client) callHolder(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead) (response, error) {
+// CallHolder sends a read_stored or locate, which each node answers from its own disk. It does not retry.
+func (client *Client) CallHolder(ctx context.Context, request *pb.ExtentRequest, read *pb.ExtentRead) (extentrpc.Response, error) {
 	return client.callAnyVoter(ctx, failoverCall{
-		request: request, read: read, lane: laneRead,
-		isFinal: func(err error) bool { return errors.Is(err, ErrInvalid) },
+		request: request, read: read, lane: extentrpc.LaneRead,
+		isFinal: func(err error) bool { return errors.Is(err, extentrpc.ErrInvalid) },
 	})
 }
 
 // callAnyVoter asks the voters in order until one succeeds. It asks the next one when the previous
 // one fails and, for a demand read, also when that one is suspect or slow.
-func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (response, error) {
+func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (extentrpc.Response, error) {
 	id, pingTimeout := block.GetID(call.read.Extent), call.getPingTimeout()
 	set := client.config.Shards.GetReplicas(id.GetShard(client.config.ShardCount))
-	nodes := client.moveSuspectsLast(moveLast(orderVoters(set, id), client.config.Shards.IsDegraded), pingTimeout)
+	nodes := client.moveSuspectsLast(extentrpc.MoveLast(extentrpc.OrderVoters(set, id), client.config.Shards.IsDegraded), pingTimeout)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
-	if isBackground(call.read.Class) {
+	if extentrpc.IsBackground(call.read.Class) {
 		ticker.Stop()
 	}
 	results, failures := make(chan nodeResult, len(nodes)), map[uint32]error{}
@@ -102,14 +105,14 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 		if shouldStart && startedCount < len(nodes) {
 			request := call.getRequest(len(failures) < startedCount)
 			go func(node uint32) {
-				received, err := client.callNode(ctx, node, call.lane, request, encodeMessage(request, nil))
+				received, err := client.CallNode(ctx, node, call.lane, request, extentrpc.EncodeMessage(request, nil))
 				results <- nodeResult{node, received, err}
 			}(nodes[startedCount])
 			startedCount++
 		}
 		select {
 		case result := <-results:
-			if result.err == nil && !call.mayCrossWAN && !isBackground(call.read.Class) {
+			if result.err == nil && !call.mayCrossWAN && !extentrpc.IsBackground(call.read.Class) {
 				client.health.recordRead(time.Since(startTime))
 			}
 			isLatest := result.node == nodes[startedCount-1]
@@ -127,28 +130,28 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (resp
 				shouldStart = true
 			}
 		case <-ctx.Done():
-			return response{}, ctx.Err()
+			return extentrpc.Response{}, ctx.Err()
 		}
 	}
 	client.health.extendSilence(nodes, time.Duration(tickCount)*probeInterval)
 	err := combineReadFailures(set, failures)
-	if isUnavailable(err) {
+	if extentrpc.IsUnavailable(err) {
 		client.config.Shards.RequestRefresh()
 	}
-	return response{}, err
+	return extentrpc.Response{}, err
 }
 
 // isConfirmedRefusal reports whether err is an ErrUnreachable that the other voters would repeat. A node
 // that has just rejoined its site counts its own isolation as its peers' silence and refuses at once,
 // so a refusal after a short duration needs an earlier one among failures.
 func isConfirmedRefusal(err error, failures map[uint32]error, duration time.Duration) bool {
-	isRefusal := func(err error) bool { return errors.Is(err, ErrUnreachable) }
-	return isRefusal(err) && (duration >= maxDetectionDelay || slices.ContainsFunc(slices.Collect(maps.Values(failures)), isRefusal))
+	isRefusal := func(err error) bool { return errors.Is(err, extentrpc.ErrUnreachable) }
+	return isRefusal(err) && (duration >= extentrpc.MaxDetectionDelay || slices.ContainsFunc(slices.Collect(maps.Values(failures)), isRefusal))
 }
 
 // moveSuspectsLast also pings the suspects, so that they regain their position when they answer.
 func (client *Client) moveSuspectsLast(nodes []uint32, pingTimeout time.Duration) []uint32 {
-	return moveLast(nodes, func(node uint32) bool {
+	return extentrpc.MoveLast(nodes, func(node uint32) bool {
 		isSuspect := client.health.isSuspect(node, pingTimeout)
 		if isSuspect {
 			client.probeNode(node)
@@ -160,13 +163,13 @@ func (client *Client) moveSuspectsLast(nodes []uint32, pingTimeout time.Duration
 // combineReadFailures returns the error of a request that failed at every voter of set.
 func combineReadFailures(set *pb.ExtentReplicaSet, failures map[uint32]error) error {
 	causes := slices.Collect(maps.Values(failures))
-	corruptIndex := slices.IndexFunc(causes, func(err error) bool { return errors.Is(err, ErrCorrupt) })
+	corruptIndex := slices.IndexFunc(causes, func(err error) bool { return errors.Is(err, extentrpc.ErrCorrupt) })
 	switch {
-	case corruptIndex >= 0 && !slices.ContainsFunc(causes, isUnavailable):
+	case corruptIndex >= 0 && !slices.ContainsFunc(causes, extentrpc.IsUnavailable):
 		return causes[corruptIndex]
-	case corruptIndex < 0 && isMajority(set.Voters, func(node uint32) bool { return errors.Is(failures[node], ErrNotFound) }):
-		return ErrNotFound
+	case corruptIndex < 0 && extentrpc.IsMajority(set.Voters, func(node uint32) bool { return errors.Is(failures[node], extentrpc.ErrNotFound) }):
+		return extentrpc.ErrNotFound
 	default:
-		return newUnavailableError(causes...)
+		return extentrpc.NewUnavailableError(causes...)
 	}
 }

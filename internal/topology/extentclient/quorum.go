@@ -1,4 +1,4 @@
-package extent
+package extentclient
 
 import (
 	"context"
@@ -8,8 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
-	"github.com/guhl-pictures/roamfs/internal/server/extent/block"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // A transfer to a replica outside the quorum is cancelled beyond these limits. Anti-entropy then
@@ -24,7 +25,7 @@ type quorumCall struct {
 	request *pb.ExtentRequest
 	data    []byte
 	// responses holds the successes for request.ReplicaSet.
-	responses map[uint32]response
+	responses map[uint32]extentrpc.Response
 	// transfers counts the calls that still read data.
 	transfers sync.WaitGroup
 }
@@ -32,19 +33,19 @@ type quorumCall struct {
 // callQuorum returns once a write quorum of the current replica set of shard has executed request.
 func (client *Client) callQuorum(ctx context.Context, shard uint32, request *pb.ExtentRequest, data []byte) (*quorumCall, error) {
 	call := &quorumCall{request: request, data: data}
-	return call, retryUntilRefusal(ctx, func() error {
+	return call, extentrpc.RetryUntilRefusal(ctx, func() error {
 		call.adoptReplicaSet(client.config.Shards.GetReplicas(shard))
 		for {
 			err := client.callMembers(ctx, call)
 			if err != nil {
 				client.config.Shards.RequestRefresh()
 			}
-			stale, isStale := errors.AsType[*staleMapError](err)
+			stale, isStale := errors.AsType[*extentrpc.StaleMapError](err)
 			if !isStale {
 				return err
 			}
-			if !call.adoptReplicaSet(stale.current) {
-				return newUnavailableError(err)
+			if !call.adoptReplicaSet(stale.Current) {
+				return extentrpc.NewUnavailableError(err)
 			}
 		}
 	})
@@ -57,7 +58,7 @@ func (call *quorumCall) adoptReplicaSet(set *pb.ExtentReplicaSet) bool {
 	}
 	// Calls for the previous set still read the previous request.
 	call.request = &pb.ExtentRequest{Kind: call.request.Kind, ReplicaSet: set}
-	call.responses = map[uint32]response{}
+	call.responses = map[uint32]extentrpc.Response{}
 	return true
 }
 
@@ -70,17 +71,17 @@ func (call *quorumCall) hasResponse(node uint32) bool {
 // as the outcome is known.
 func (client *Client) callMembers(ctx context.Context, call *quorumCall) error {
 	request, set := call.request, call.request.ReplicaSet
-	nodes := slices.DeleteFunc(listMembers(set), call.hasResponse)
-	parts, results, failures := encodeMessage(request, call.data), make(chan nodeResult, len(nodes)), map[uint32]error{}
+	nodes := slices.DeleteFunc(extentrpc.ListMembers(set), call.hasResponse)
+	parts, results, failures := extentrpc.EncodeMessage(request, call.data), make(chan nodeResult, len(nodes)), map[uint32]error{}
 	callContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	for _, node := range nodes {
 		call.transfers.Go(func() {
-			received, err := client.callNode(callContext, node, laneWrite, request, parts)
+			received, err := client.CallNode(callContext, node, extentrpc.LaneWrite, request, parts)
 			results <- nodeResult{node, received, err}
 		})
 	}
 	pendingCount := len(nodes)
-	for ; !isWriteQuorum(set, call.hasResponse); pendingCount-- {
+	for ; !extentrpc.IsWriteQuorum(set, call.hasResponse); pendingCount-- {
 		if pendingCount == 0 {
 			cancel()
 			return combineWriteFailures(set, failures)
@@ -92,7 +93,7 @@ func (client *Client) callMembers(ctx context.Context, call *quorumCall) error {
 			cancel()
 			return ctx.Err()
 		}
-		if _, isStale := errors.AsType[*staleMapError](result.err); isStale {
+		if _, isStale := errors.AsType[*extentrpc.StaleMapError](result.err); isStale {
 			cancel()
 			return result.err
 		}
@@ -127,11 +128,11 @@ func (client *Client) finishStragglers(results <-chan nodeResult, pendingCount i
 // combineWriteFailures returns the error of a request that every member has answered or failed.
 func combineWriteFailures(set *pb.ExtentReplicaSet, failures map[uint32]error) error {
 	causes := slices.Collect(maps.Values(failures))
-	for _, kind := range []error{ErrNoSpace, ErrInvalid} {
+	for _, kind := range []error{extentrpc.ErrNoSpace, extentrpc.ErrInvalid} {
 		isKind := func(err error) bool { return errors.Is(err, kind) }
-		if !isWriteQuorum(set, func(node uint32) bool { return !isKind(failures[node]) }) && slices.ContainsFunc(causes, isKind) {
+		if !extentrpc.IsWriteQuorum(set, func(node uint32) bool { return !isKind(failures[node]) }) && slices.ContainsFunc(causes, isKind) {
 			return causes[slices.IndexFunc(causes, isKind)]
 		}
 	}
-	return newUnavailableError(causes...)
+	return extentrpc.NewUnavailableError(causes...)
 }
