@@ -1230,7 +1230,10 @@ type MoveRecord struct {
 	// is_loan states that the fragment came without its extents, and will return to source_site.
 	IsLoan bool `protobuf:"varint,5,opt,name=is_loan,json=isLoan,proto3" json:"is_loan,omitempty"`
 	// before_loan is the record that the return restores.
-	BeforeLoan    *MoveRecord `protobuf:"bytes,6,opt,name=before_loan,json=beforeLoan,proto3" json:"before_loan,omitempty"`
+	BeforeLoan *MoveRecord `protobuf:"bytes,6,opt,name=before_loan,json=beforeLoan,proto3" json:"before_loan,omitempty"`
+	// loan_id is Move.loan_id. lent_version is Inode.version at the start of the loan.
+	LoanId        uint64 `protobuf:"fixed64,7,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
+	LentVersion   uint64 `protobuf:"varint,8,opt,name=lent_version,json=lentVersion,proto3" json:"lent_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1305,6 +1308,20 @@ func (x *MoveRecord) GetBeforeLoan() *MoveRecord {
 		return x.BeforeLoan
 	}
 	return nil
+}
+
+func (x *MoveRecord) GetLoanId() uint64 {
+	if x != nil {
+		return x.LoanId
+	}
+	return 0
+}
+
+func (x *MoveRecord) GetLentVersion() uint64 {
+	if x != nil {
+		return x.LentVersion
+	}
+	return 0
 }
 
 // Pointer is a location of a fragment. Of two pointers, the one with the higher epoch is newer.
@@ -2992,7 +3009,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x05start\x18\x05 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x06 \x01(\x04R\x03end\x12\x19\n" +
 	"\bis_flock\x18\a \x01(\bR\aisFlock\x12\x10\n" +
-	"\x03pid\x18\b \x01(\rR\x03pid\"\xd3\x01\n" +
+	"\x03pid\x18\b \x01(\rR\x03pid\"\x8f\x02\n" +
 	"\n" +
 	"MoveRecord\x12\x1f\n" +
 	"\vsource_site\x18\x01 \x01(\rR\n" +
@@ -3002,7 +3019,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x17\n" +
 	"\ais_loan\x18\x05 \x01(\bR\x06isLoan\x123\n" +
 	"\vbefore_loan\x18\x06 \x01(\v2\x12.roamfs.MoveRecordR\n" +
-	"beforeLoan\"p\n" +
+	"beforeLoan\x12\x17\n" +
+	"\aloan_id\x18\a \x01(\x06R\x06loanId\x12!\n" +
+	"\flent_version\x18\b \x01(\x04R\vlentVersion\"p\n" +
 	"\aPointer\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +

@@ -369,6 +369,8 @@ func (m *MoveRecord) CloneVT() *MoveRecord {
 	r.Reason = m.Reason
 	r.IsLoan = m.IsLoan
 	r.BeforeLoan = m.BeforeLoan.CloneVT()
+	r.LoanId = m.LoanId
+	r.LentVersion = m.LentVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1991,6 +1993,17 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LentVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LentVersion))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LoanId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LoanId))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.BeforeLoan != nil {
 		size, err := m.BeforeLoan.MarshalToSizedBufferVT(dAtA[:i])
@@ -4067,6 +4080,12 @@ func (m *MoveRecord) SizeVT() (n int) {
 	if m.BeforeLoan != nil {
 		l = m.BeforeLoan.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LoanId != 0 {
+		n += 9
+	}
+	if m.LentVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LentVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7241,6 +7260,35 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoanId", wireType)
+			}
+			m.LoanId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoanId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LentVersion", wireType)
+			}
+			m.LentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LentVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12884,6 +12932,35 @@ func (m *MoveRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoanId", wireType)
+			}
+			m.LoanId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LoanId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LentVersion", wireType)
+			}
+			m.LentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LentVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

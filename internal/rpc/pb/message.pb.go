@@ -334,6 +334,7 @@ type Message struct {
 	//	*Message_Push
 	//	*Message_FindReferences
 	//	*Message_TreeRequest
+	//	*Message_CheckLoans
 	//	*Message_Recover
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -665,6 +666,15 @@ func (x *Message) GetTreeRequest() *TreeRequest {
 	return nil
 }
 
+func (x *Message) GetCheckLoans() *CheckLoans {
+	if x != nil {
+		if x, ok := x.Body.(*Message_CheckLoans); ok {
+			return x.CheckLoans
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRecover() *Recover {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Recover); ok {
@@ -782,6 +792,10 @@ type Message_TreeRequest struct {
 	TreeRequest *TreeRequest `protobuf:"bytes,60,opt,name=tree_request,json=treeRequest,proto3,oneof"`
 }
 
+type Message_CheckLoans struct {
+	CheckLoans *CheckLoans `protobuf:"bytes,55,opt,name=check_loans,json=checkLoans,proto3,oneof"`
+}
+
 type Message_Recover struct {
 	// Request of a node for an administrator.
 	Recover *Recover `protobuf:"bytes,70,opt,name=recover,proto3,oneof"`
@@ -836,6 +850,8 @@ func (*Message_Push) isMessage_Body() {}
 func (*Message_FindReferences) isMessage_Body() {}
 
 func (*Message_TreeRequest) isMessage_Body() {}
+
+func (*Message_CheckLoans) isMessage_Body() {}
 
 func (*Message_Recover) isMessage_Body() {}
 
@@ -3284,7 +3300,11 @@ type Move struct {
 	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	// is_loan asks for the fragments without their extents, for a short time. The owner may omit any of
 	// them. It answers EBUSY if another site is changing one of their directories.
-	IsLoan        bool `protobuf:"varint,4,opt,name=is_loan,json=isLoan,proto3" json:"is_loan,omitempty"`
+	IsLoan bool `protobuf:"varint,4,opt,name=is_loan,json=isLoan,proto3" json:"is_loan,omitempty"`
+	// loan_id is random, and common to the loans for one run of changes.
+	LoanId uint64 `protobuf:"fixed64,5,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
+	// ends_loans makes the receiving shard return the loans with loan_id. It is not routed, and names no fragments.
+	EndsLoans     bool `protobuf:"varint,6,opt,name=ends_loans,json=endsLoans,proto3" json:"ends_loans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3347,6 +3367,65 @@ func (x *Move) GetIsLoan() bool {
 	return false
 }
 
+func (x *Move) GetLoanId() uint64 {
+	if x != nil {
+		return x.LoanId
+	}
+	return 0
+}
+
+func (x *Move) GetEndsLoans() bool {
+	if x != nil {
+		return x.EndsLoans
+	}
+	return false
+}
+
+// CheckLoans goes from a lender to the borrower. Reply.fragments has those of fragments that will not return as a loan.
+type CheckLoans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fragments     []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckLoans) Reset() {
+	*x = CheckLoans{}
+	mi := &file_message_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckLoans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckLoans) ProtoMessage() {}
+
+func (x *CheckLoans) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckLoans.ProtoReflect.Descriptor instead.
+func (*CheckLoans) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CheckLoans) GetFragments() []uint64 {
+	if x != nil {
+		return x.Fragments
+	}
+	return nil
+}
+
 // AuditExtents asks what the sender's site must do with its replicas of extents. The reply has one
 // verdict per claim.
 type AuditExtents struct {
@@ -3359,7 +3438,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3450,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3463,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -3413,7 +3492,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3504,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3517,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -3475,7 +3554,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3566,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3579,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -3546,7 +3625,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3637,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3650,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -3631,7 +3710,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3722,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3735,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -3708,7 +3787,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3799,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3812,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -3768,7 +3847,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +3859,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +3872,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -3820,7 +3899,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +3911,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +3924,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -3869,7 +3948,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3960,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3973,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -3929,7 +4008,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4020,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4033,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -3974,7 +4053,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3986,7 +4065,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4078,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Row) GetKey() []byte {
@@ -4025,7 +4104,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +4116,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,7 +4129,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -4071,7 +4150,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4162,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4175,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -4125,7 +4204,7 @@ type EnsurePathPinned struct {
 
 func (x *EnsurePathPinned) Reset() {
 	*x = EnsurePathPinned{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4216,7 @@ func (x *EnsurePathPinned) String() string {
 func (*EnsurePathPinned) ProtoMessage() {}
 
 func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4229,7 @@ func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsurePathPinned.ProtoReflect.Descriptor instead.
 func (*EnsurePathPinned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EnsurePathPinned) GetDirectory() uint64 {
@@ -4180,7 +4259,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4192,7 +4271,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4205,7 +4284,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -4232,7 +4311,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4323,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4336,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -4284,7 +4363,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xcb\f\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\x82\r\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -4327,7 +4406,9 @@ const file_message_proto_rawDesc = "" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04push\x12A\n" +
 	"\x0ffind_references\x180 \x01(\v2\x16.roamfs.FindReferencesH\x00R\x0efindReferences\x128\n" +
-	"\ftree_request\x18< \x01(\v2\x13.roamfs.TreeRequestH\x00R\vtreeRequest\x12+\n" +
+	"\ftree_request\x18< \x01(\v2\x13.roamfs.TreeRequestH\x00R\vtreeRequest\x125\n" +
+	"\vcheck_loans\x187 \x01(\v2\x12.roamfs.CheckLoansH\x00R\n" +
+	"checkLoans\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
 	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xb1\b\n" +
 	"\x05Reply\x12 \n" +
@@ -4542,12 +4623,18 @@ const file_message_proto_rawDesc = "" +
 	"\x10tested_operation\x18\x04 \x01(\v2\x11.roamfs.OperationR\x0ftestedOperation\x12/\n" +
 	"\fawaited_lock\x18\n" +
 	" \x01(\v2\f.roamfs.LockR\vawaitedLock\x12\x1b\n" +
-	"\twaited_ns\x18\v \x01(\x03R\bwaitedNs\"|\n" +
+	"\twaited_ns\x18\v \x01(\x03R\bwaitedNs\"\xb4\x01\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x17\n" +
-	"\ais_loan\x18\x04 \x01(\bR\x06isLoan\"O\n" +
+	"\ais_loan\x18\x04 \x01(\bR\x06isLoan\x12\x17\n" +
+	"\aloan_id\x18\x05 \x01(\x06R\x06loanId\x12\x1d\n" +
+	"\n" +
+	"ends_loans\x18\x06 \x01(\bR\tendsLoans\"*\n" +
+	"\n" +
+	"CheckLoans\x12\x1c\n" +
+	"\tfragments\x18\x01 \x03(\x06R\tfragments\"O\n" +
 	"\fAuditExtents\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\"_\n" +
@@ -4646,7 +4733,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_message_proto_goTypes = []any{
 	(Class)(0),               // 0: roamfs.Class
 	(Code)(0),                // 1: roamfs.Code
@@ -4678,50 +4765,51 @@ var file_message_proto_goTypes = []any{
 	(*FindReferences)(nil),   // 27: roamfs.FindReferences
 	(*Inspect)(nil),          // 28: roamfs.Inspect
 	(*Move)(nil),             // 29: roamfs.Move
-	(*AuditExtents)(nil),     // 30: roamfs.AuditExtents
-	(*ExtentClaim)(nil),      // 31: roamfs.ExtentClaim
-	(*TransactionID)(nil),    // 32: roamfs.TransactionID
-	(*Origin)(nil),           // 33: roamfs.Origin
-	(*Prepare)(nil),          // 34: roamfs.Prepare
-	(*Resolve)(nil),          // 35: roamfs.Resolve
-	(*QueryDecision)(nil),    // 36: roamfs.QueryDecision
-	(*Stage)(nil),            // 37: roamfs.Stage
-	(*Deliver)(nil),          // 38: roamfs.Deliver
-	(*Transfer)(nil),         // 39: roamfs.Transfer
-	(*Row)(nil),              // 40: roamfs.Row
-	(*PullMoves)(nil),        // 41: roamfs.PullMoves
-	(*RevokePin)(nil),        // 42: roamfs.RevokePin
-	(*EnsurePathPinned)(nil), // 43: roamfs.EnsurePathPinned
-	(*FindChildren)(nil),     // 44: roamfs.FindChildren
-	(*ChildLink)(nil),        // 45: roamfs.ChildLink
-	(*Pointer)(nil),          // 46: roamfs.Pointer
-	(*Load)(nil),             // 47: roamfs.Load
-	(*StoredWorkingSet)(nil), // 48: roamfs.StoredWorkingSet
-	(*SetPin)(nil),           // 49: roamfs.SetPin
-	(*Push)(nil),             // 50: roamfs.Push
-	(*Recover)(nil),          // 51: roamfs.Recover
-	(*LinkEstimate)(nil),     // 52: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 53: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 54: roamfs.RecoveryReply
-	(*Inode)(nil),            // 55: roamfs.Inode
-	(*Entry)(nil),            // 56: roamfs.Entry
-	(*SlicePatch)(nil),       // 57: roamfs.SlicePatch
-	(*Operation)(nil),        // 58: roamfs.Operation
-	(*CommitWrite)(nil),      // 59: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 60: roamfs.SetAttributes
-	(*Seal)(nil),             // 61: roamfs.Seal
-	(*FreezeTree)(nil),       // 62: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 63: roamfs.AddReferences
-	(*DetachChildren)(nil),   // 64: roamfs.DetachChildren
-	(*Lock)(nil),             // 65: roamfs.Lock
-	(*Extent)(nil),           // 66: roamfs.Extent
-	(*ParentLink)(nil),       // 67: roamfs.ParentLink
+	(*CheckLoans)(nil),       // 30: roamfs.CheckLoans
+	(*AuditExtents)(nil),     // 31: roamfs.AuditExtents
+	(*ExtentClaim)(nil),      // 32: roamfs.ExtentClaim
+	(*TransactionID)(nil),    // 33: roamfs.TransactionID
+	(*Origin)(nil),           // 34: roamfs.Origin
+	(*Prepare)(nil),          // 35: roamfs.Prepare
+	(*Resolve)(nil),          // 36: roamfs.Resolve
+	(*QueryDecision)(nil),    // 37: roamfs.QueryDecision
+	(*Stage)(nil),            // 38: roamfs.Stage
+	(*Deliver)(nil),          // 39: roamfs.Deliver
+	(*Transfer)(nil),         // 40: roamfs.Transfer
+	(*Row)(nil),              // 41: roamfs.Row
+	(*PullMoves)(nil),        // 42: roamfs.PullMoves
+	(*RevokePin)(nil),        // 43: roamfs.RevokePin
+	(*EnsurePathPinned)(nil), // 44: roamfs.EnsurePathPinned
+	(*FindChildren)(nil),     // 45: roamfs.FindChildren
+	(*ChildLink)(nil),        // 46: roamfs.ChildLink
+	(*Pointer)(nil),          // 47: roamfs.Pointer
+	(*Load)(nil),             // 48: roamfs.Load
+	(*StoredWorkingSet)(nil), // 49: roamfs.StoredWorkingSet
+	(*SetPin)(nil),           // 50: roamfs.SetPin
+	(*Push)(nil),             // 51: roamfs.Push
+	(*Recover)(nil),          // 52: roamfs.Recover
+	(*LinkEstimate)(nil),     // 53: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 54: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 55: roamfs.RecoveryReply
+	(*Inode)(nil),            // 56: roamfs.Inode
+	(*Entry)(nil),            // 57: roamfs.Entry
+	(*SlicePatch)(nil),       // 58: roamfs.SlicePatch
+	(*Operation)(nil),        // 59: roamfs.Operation
+	(*CommitWrite)(nil),      // 60: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 61: roamfs.SetAttributes
+	(*Seal)(nil),             // 62: roamfs.Seal
+	(*FreezeTree)(nil),       // 63: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 64: roamfs.AddReferences
+	(*DetachChildren)(nil),   // 65: roamfs.DetachChildren
+	(*Lock)(nil),             // 66: roamfs.Lock
+	(*Extent)(nil),           // 67: roamfs.Extent
+	(*ParentLink)(nil),       // 68: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	46, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	47, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	8,  // 5: roamfs.Message.read:type_name -> roamfs.Read
 	10, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
@@ -4729,92 +4817,93 @@ var file_message_proto_depIdxs = []int32{
 	25, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
 	28, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
 	29, // 10: roamfs.Message.move:type_name -> roamfs.Move
-	47, // 11: roamfs.Message.load:type_name -> roamfs.Load
-	48, // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	48, // 11: roamfs.Message.load:type_name -> roamfs.Load
+	49, // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
 	24, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
 	26, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
-	30, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	34, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	35, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	36, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	37, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
-	38, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	41, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	42, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	43, // 23: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	44, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	49, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	50, // 26: roamfs.Message.push:type_name -> roamfs.Push
+	31, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	35, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	36, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	37, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	38, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
+	39, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	42, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	43, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	44, // 23: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	45, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	50, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	51, // 26: roamfs.Message.push:type_name -> roamfs.Push
 	27, // 27: roamfs.Message.find_references:type_name -> roamfs.FindReferences
 	15, // 28: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	51, // 29: roamfs.Message.recover:type_name -> roamfs.Recover
-	1,  // 30: roamfs.Reply.code:type_name -> roamfs.Code
-	46, // 31: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	9,  // 32: roamfs.Reply.grants:type_name -> roamfs.Grant
-	22, // 33: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,  // 34: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	46, // 35: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	45, // 36: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	52, // 37: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	48, // 38: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
-	7,  // 39: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	6,  // 40: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	53, // 41: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	54, // 42: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	55, // 43: roamfs.Grant.inode:type_name -> roamfs.Inode
-	56, // 44: roamfs.Grant.entries:type_name -> roamfs.Entry
-	57, // 45: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	12, // 46: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	19, // 47: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	11, // 48: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	19, // 49: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	19, // 50: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	13, // 51: roamfs.Mutation.create:type_name -> roamfs.Create
-	16, // 52: roamfs.Mutation.link:type_name -> roamfs.Link
-	17, // 53: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	18, // 54: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	58, // 55: roamfs.Mutation.update:type_name -> roamfs.Operation
-	14, // 56: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	59, // 57: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	60, // 58: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	55, // 59: roamfs.Create.template:type_name -> roamfs.Inode
-	61, // 60: roamfs.Publish.seal:type_name -> roamfs.Seal
-	12, // 61: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	55, // 62: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	62, // 63: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	63, // 64: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	64, // 65: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	56, // 66: roamfs.Link.entry:type_name -> roamfs.Entry
-	56, // 67: roamfs.Remove.entry:type_name -> roamfs.Entry
-	56, // 68: roamfs.Rename.source:type_name -> roamfs.Entry
-	56, // 69: roamfs.Rename.target:type_name -> roamfs.Entry
-	21, // 70: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	23, // 71: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	19, // 72: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	19, // 73: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	19, // 74: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	65, // 75: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	58, // 76: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	65, // 77: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	31, // 78: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	66, // 79: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	12, // 80: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	11, // 81: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	32, // 82: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	33, // 83: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	58, // 84: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	19, // 85: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	32, // 86: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	32, // 87: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	31, // 88: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	40, // 89: roamfs.Transfer.rows:type_name -> roamfs.Row
-	67, // 90: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	56, // 91: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	30, // 29: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	52, // 30: roamfs.Message.recover:type_name -> roamfs.Recover
+	1,  // 31: roamfs.Reply.code:type_name -> roamfs.Code
+	47, // 32: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	9,  // 33: roamfs.Reply.grants:type_name -> roamfs.Grant
+	22, // 34: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,  // 35: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	47, // 36: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	46, // 37: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	53, // 38: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	49, // 39: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	7,  // 40: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	6,  // 41: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	54, // 42: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	55, // 43: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	56, // 44: roamfs.Grant.inode:type_name -> roamfs.Inode
+	57, // 45: roamfs.Grant.entries:type_name -> roamfs.Entry
+	58, // 46: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	12, // 47: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	19, // 48: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	11, // 49: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	19, // 50: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	19, // 51: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	13, // 52: roamfs.Mutation.create:type_name -> roamfs.Create
+	16, // 53: roamfs.Mutation.link:type_name -> roamfs.Link
+	17, // 54: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	18, // 55: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	59, // 56: roamfs.Mutation.update:type_name -> roamfs.Operation
+	14, // 57: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	60, // 58: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	61, // 59: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	56, // 60: roamfs.Create.template:type_name -> roamfs.Inode
+	62, // 61: roamfs.Publish.seal:type_name -> roamfs.Seal
+	12, // 62: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	56, // 63: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	63, // 64: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	64, // 65: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	65, // 66: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	57, // 67: roamfs.Link.entry:type_name -> roamfs.Entry
+	57, // 68: roamfs.Remove.entry:type_name -> roamfs.Entry
+	57, // 69: roamfs.Rename.source:type_name -> roamfs.Entry
+	57, // 70: roamfs.Rename.target:type_name -> roamfs.Entry
+	21, // 71: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	23, // 72: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	19, // 73: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	19, // 74: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	19, // 75: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	66, // 76: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	59, // 77: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	66, // 78: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	32, // 79: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	67, // 80: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	12, // 81: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	11, // 82: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	33, // 83: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	34, // 84: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	59, // 85: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	19, // 86: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	33, // 87: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	33, // 88: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	32, // 89: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	41, // 90: roamfs.Transfer.rows:type_name -> roamfs.Row
+	68, // 91: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	57, // 92: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -4852,6 +4941,7 @@ func file_message_proto_init() {
 		(*Message_Push)(nil),
 		(*Message_FindReferences)(nil),
 		(*Message_TreeRequest)(nil),
+		(*Message_CheckLoans)(nil),
 		(*Message_Recover)(nil),
 	}
 	file_message_proto_msgTypes[6].OneofWrappers = []any{}
@@ -4882,7 +4972,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

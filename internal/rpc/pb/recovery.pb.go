@@ -227,7 +227,8 @@ func (*Recover_Finish) isRecover_Step() {}
 
 func (*Recover_Reinstate) isRecover_Step() {}
 
-// ReclaimFragments empties the outboxes for the removed sites, and installs the listed copies from them.
+// ReclaimFragments empties the outboxes for the removed sites, drops the backups of the loans to them,
+// and installs the listed copies from either.
 type ReclaimFragments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Copies        []*Pointer             `protobuf:"bytes,1,rep,name=copies,proto3" json:"copies,omitempty"`
@@ -532,7 +533,7 @@ func (x *NameRepair) GetLink() *ParentLink {
 
 type RecoveryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// stranded has the fragments in the outboxes for the removed sites, with their destinations and epochs.
+	// stranded has the fragments that are in the outboxes for the removed sites or lent to them, with their destinations and epochs.
 	Stranded []*Pointer `protobuf:"bytes,1,rep,name=stranded,proto3" json:"stranded,omitempty"`
 	// fragments lists those that reclaim or rebuild has installed.
 	Fragments []uint64 `protobuf:"fixed64,2,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`

@@ -47,6 +47,7 @@ type Command struct {
 	//	*Command_ThawFragments
 	//	*Command_ChangeReferences
 	//	*Command_Recover
+	//	*Command_DropLoanBackups
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -269,6 +270,15 @@ func (x *Command) GetRecover() *Recover {
 	return nil
 }
 
+func (x *Command) GetDropLoanBackups() *DropLoanBackups {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DropLoanBackups); ok {
+			return x.DropLoanBackups
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -354,6 +364,10 @@ type Command_Recover struct {
 	Recover *Recover `protobuf:"bytes,70,opt,name=recover,proto3,oneof"`
 }
 
+type Command_DropLoanBackups struct {
+	DropLoanBackups *DropLoanBackups `protobuf:"bytes,55,opt,name=drop_loan_backups,json=dropLoanBackups,proto3,oneof"`
+}
+
 func (*Command_CreateRoot) isCommand_Kind() {}
 
 func (*Command_Execute) isCommand_Kind() {}
@@ -394,6 +408,53 @@ func (*Command_ChangeReferences) isCommand_Kind() {}
 
 func (*Command_Recover) isCommand_Kind() {}
 
+func (*Command_DropLoanBackups) isCommand_Kind() {}
+
+// DropLoanBackups deletes the rows that a lender has kept of each loan, unless it has lent the fragment again.
+type DropLoanBackups struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Loans         []*Pointer             `protobuf:"bytes,1,rep,name=loans,proto3" json:"loans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropLoanBackups) Reset() {
+	*x = DropLoanBackups{}
+	mi := &file_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropLoanBackups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropLoanBackups) ProtoMessage() {}
+
+func (x *DropLoanBackups) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropLoanBackups.ProtoReflect.Descriptor instead.
+func (*DropLoanBackups) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DropLoanBackups) GetLoans() []*Pointer {
+	if x != nil {
+		return x.Loans
+	}
+	return nil
+}
+
 type CreateDraft struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Origin *Origin                `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -406,7 +467,7 @@ type CreateDraft struct {
 
 func (x *CreateDraft) Reset() {
 	*x = CreateDraft{}
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +479,7 @@ func (x *CreateDraft) String() string {
 func (*CreateDraft) ProtoMessage() {}
 
 func (x *CreateDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +492,7 @@ func (x *CreateDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDraft.ProtoReflect.Descriptor instead.
 func (*CreateDraft) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{1}
+	return file_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CreateDraft) GetOrigin() *Origin {
@@ -466,7 +527,7 @@ type FreezeFragments struct {
 
 func (x *FreezeFragments) Reset() {
 	*x = FreezeFragments{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +539,7 @@ func (x *FreezeFragments) String() string {
 func (*FreezeFragments) ProtoMessage() {}
 
 func (x *FreezeFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +552,7 @@ func (x *FreezeFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeFragments.ProtoReflect.Descriptor instead.
 func (*FreezeFragments) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FreezeFragments) GetRequest() *FreezeTree {
@@ -520,7 +581,7 @@ type ThawFragments struct {
 
 func (x *ThawFragments) Reset() {
 	*x = ThawFragments{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +593,7 @@ func (x *ThawFragments) String() string {
 func (*ThawFragments) ProtoMessage() {}
 
 func (x *ThawFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +606,7 @@ func (x *ThawFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ThawFragments.ProtoReflect.Descriptor instead.
 func (*ThawFragments) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ThawFragments) GetDraft() uint64 {
@@ -584,7 +645,7 @@ type ChangeReferences struct {
 
 func (x *ChangeReferences) Reset() {
 	*x = ChangeReferences{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +657,7 @@ func (x *ChangeReferences) String() string {
 func (*ChangeReferences) ProtoMessage() {}
 
 func (x *ChangeReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +670,7 @@ func (x *ChangeReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReferences.ProtoReflect.Descriptor instead.
 func (*ChangeReferences) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeReferences) GetAdded() []*Reference {
@@ -649,7 +710,7 @@ type FragmentList struct {
 
 func (x *FragmentList) Reset() {
 	*x = FragmentList{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +722,7 @@ func (x *FragmentList) String() string {
 func (*FragmentList) ProtoMessage() {}
 
 func (x *FragmentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +735,7 @@ func (x *FragmentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentList.ProtoReflect.Descriptor instead.
 func (*FragmentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FragmentList) GetFragments() []uint64 {
@@ -695,7 +756,7 @@ type ClearPinRequests struct {
 
 func (x *ClearPinRequests) Reset() {
 	*x = ClearPinRequests{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +768,7 @@ func (x *ClearPinRequests) String() string {
 func (*ClearPinRequests) ProtoMessage() {}
 
 func (x *ClearPinRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +781,7 @@ func (x *ClearPinRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearPinRequests.ProtoReflect.Descriptor instead.
 func (*ClearPinRequests) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClearPinRequests) GetDirectories() []uint64 {
@@ -746,7 +807,7 @@ type CreateRoot struct {
 
 func (x *CreateRoot) Reset() {
 	*x = CreateRoot{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +819,7 @@ func (x *CreateRoot) String() string {
 func (*CreateRoot) ProtoMessage() {}
 
 func (x *CreateRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +832,7 @@ func (x *CreateRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRoot.ProtoReflect.Descriptor instead.
 func (*CreateRoot) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateRoot) GetTimeNs() int64 {
@@ -802,7 +863,7 @@ type Execute struct {
 
 func (x *Execute) Reset() {
 	*x = Execute{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +875,7 @@ func (x *Execute) String() string {
 func (*Execute) ProtoMessage() {}
 
 func (x *Execute) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +888,7 @@ func (x *Execute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Execute.ProtoReflect.Descriptor instead.
 func (*Execute) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Execute) GetOrigin() *Origin {
@@ -889,7 +950,7 @@ type SlicePage struct {
 
 func (x *SlicePage) Reset() {
 	*x = SlicePage{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +962,7 @@ func (x *SlicePage) String() string {
 func (*SlicePage) ProtoMessage() {}
 
 func (x *SlicePage) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +975,7 @@ func (x *SlicePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicePage.ProtoReflect.Descriptor instead.
 func (*SlicePage) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SlicePage) GetSlices() []*Slice {
@@ -935,7 +996,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1008,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1021,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decision) GetTransaction() *TransactionID {
@@ -989,7 +1050,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1062,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1075,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Participant) GetFragment() uint64 {
@@ -1049,7 +1110,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1122,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1135,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Intent) GetPrepare() *Prepare {
@@ -1100,7 +1161,7 @@ type IntentList struct {
 
 func (x *IntentList) Reset() {
 	*x = IntentList{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1173,7 @@ func (x *IntentList) String() string {
 func (*IntentList) ProtoMessage() {}
 
 func (x *IntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1186,7 @@ func (x *IntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentList.ProtoReflect.Descriptor instead.
 func (*IntentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IntentList) GetIntents() []*Intent {
@@ -1152,7 +1213,7 @@ type MountHistory struct {
 
 func (x *MountHistory) Reset() {
 	*x = MountHistory{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1225,7 @@ func (x *MountHistory) String() string {
 func (*MountHistory) ProtoMessage() {}
 
 func (x *MountHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1238,7 @@ func (x *MountHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountHistory.ProtoReflect.Descriptor instead.
 func (*MountHistory) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MountHistory) GetFloor() uint64 {
@@ -1227,7 +1288,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1300,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1313,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -1295,7 +1356,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1368,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1381,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Release) GetDestinationSite() uint32 {
@@ -1353,15 +1414,17 @@ type ReleaseCandidate struct {
 	ReversalCount uint32    `protobuf:"varint,4,opt,name=reversal_count,json=reversalCount,proto3" json:"reversal_count,omitempty"`
 	Reason        string    `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	// starts_loan leaves the extents where they are. ends_loan returns the fragment to its lender.
-	StartsLoan    bool `protobuf:"varint,6,opt,name=starts_loan,json=startsLoan,proto3" json:"starts_loan,omitempty"`
-	EndsLoan      bool `protobuf:"varint,7,opt,name=ends_loan,json=endsLoan,proto3" json:"ends_loan,omitempty"`
+	StartsLoan bool `protobuf:"varint,6,opt,name=starts_loan,json=startsLoan,proto3" json:"starts_loan,omitempty"`
+	EndsLoan   bool `protobuf:"varint,7,opt,name=ends_loan,json=endsLoan,proto3" json:"ends_loan,omitempty"`
+	// loan_id is Move.loan_id.
+	LoanId        uint64 `protobuf:"fixed64,8,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseCandidate) Reset() {
 	*x = ReleaseCandidate{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1436,7 @@ func (x *ReleaseCandidate) String() string {
 func (*ReleaseCandidate) ProtoMessage() {}
 
 func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1449,7 @@ func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCandidate.ProtoReflect.Descriptor instead.
 func (*ReleaseCandidate) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseCandidate) GetFragment() uint64 {
@@ -1438,6 +1501,13 @@ func (x *ReleaseCandidate) GetEndsLoan() bool {
 	return false
 }
 
+func (x *ReleaseCandidate) GetLoanId() uint64 {
+	if x != nil {
+		return x.LoanId
+	}
+	return 0
+}
+
 type Install struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SourceSite uint32                 `protobuf:"varint,1,opt,name=source_site,json=sourceSite,proto3" json:"source_site,omitempty"`
@@ -1450,7 +1520,7 @@ type Install struct {
 
 func (x *Install) Reset() {
 	*x = Install{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1532,7 @@ func (x *Install) String() string {
 func (*Install) ProtoMessage() {}
 
 func (x *Install) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1545,7 @@ func (x *Install) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Install.ProtoReflect.Descriptor instead.
 func (*Install) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Install) GetSourceSite() uint32 {
@@ -1509,7 +1579,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1591,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1604,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TrimOutbox) GetDestinationSite() uint32 {
@@ -1563,7 +1633,7 @@ type UpdatePointers struct {
 
 func (x *UpdatePointers) Reset() {
 	*x = UpdatePointers{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1645,7 @@ func (x *UpdatePointers) String() string {
 func (*UpdatePointers) ProtoMessage() {}
 
 func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1658,7 @@ func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePointers.ProtoReflect.Descriptor instead.
 func (*UpdatePointers) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdatePointers) GetPeerSite() uint32 {
@@ -1629,7 +1699,7 @@ type ChangeHolderRegistry struct {
 
 func (x *ChangeHolderRegistry) Reset() {
 	*x = ChangeHolderRegistry{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1711,7 @@ func (x *ChangeHolderRegistry) String() string {
 func (*ChangeHolderRegistry) ProtoMessage() {}
 
 func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1724,7 @@ func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolderRegistry.ProtoReflect.Descriptor instead.
 func (*ChangeHolderRegistry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeHolderRegistry) GetSite() uint32 {
@@ -1706,7 +1776,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1788,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1801,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -1753,7 +1823,7 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\"\x9a\t\n" +
+	"seal.proto\"\xe1\t\n" +
 	"\aCommand\x125\n" +
 	"\vcreate_root\x18\x01 \x01(\v2\x12.roamfs.CreateRootH\x00R\n" +
 	"createRoot\x12+\n" +
@@ -1778,8 +1848,11 @@ const file_state_proto_rawDesc = "" +
 	"\x10freeze_fragments\x18\x1f \x01(\v2\x17.roamfs.FreezeFragmentsH\x00R\x0ffreezeFragments\x12>\n" +
 	"\x0ethaw_fragments\x18  \x01(\v2\x15.roamfs.ThawFragmentsH\x00R\rthawFragments\x12G\n" +
 	"\x11change_references\x18! \x01(\v2\x18.roamfs.ChangeReferencesH\x00R\x10changeReferences\x12+\n" +
-	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04kind\"y\n" +
+	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecover\x12E\n" +
+	"\x11drop_loan_backups\x187 \x01(\v2\x17.roamfs.DropLoanBackupsH\x00R\x0fdropLoanBackupsB\x06\n" +
+	"\x04kind\"8\n" +
+	"\x0fDropLoanBackups\x12%\n" +
+	"\x05loans\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x05loans\"y\n" +
 	"\vCreateDraft\x12&\n" +
 	"\x06origin\x18\x01 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12)\n" +
@@ -1846,7 +1919,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x18.roamfs.ReleaseCandidateR\n" +
 	"candidates\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xe9\x01\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\x82\x02\n" +
 	"\x10ReleaseCandidate\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -1855,7 +1928,8 @@ const file_state_proto_rawDesc = "" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x1f\n" +
 	"\vstarts_loan\x18\x06 \x01(\bR\n" +
 	"startsLoan\x12\x1b\n" +
-	"\tends_loan\x18\a \x01(\bR\bendsLoan\"~\n" +
+	"\tends_loan\x18\a \x01(\bR\bendsLoan\x12\x17\n" +
+	"\aloan_id\x18\b \x01(\x06R\x06loanId\"~\n" +
 	"\aInstall\x12\x1f\n" +
 	"\vsource_site\x18\x01 \x01(\rR\n" +
 	"sourceSite\x12)\n" +
@@ -1892,100 +1966,103 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),              // 0: roamfs.Command
-	(*CreateDraft)(nil),          // 1: roamfs.CreateDraft
-	(*FreezeFragments)(nil),      // 2: roamfs.FreezeFragments
-	(*ThawFragments)(nil),        // 3: roamfs.ThawFragments
-	(*ChangeReferences)(nil),     // 4: roamfs.ChangeReferences
-	(*FragmentList)(nil),         // 5: roamfs.FragmentList
-	(*ClearPinRequests)(nil),     // 6: roamfs.ClearPinRequests
-	(*CreateRoot)(nil),           // 7: roamfs.CreateRoot
-	(*Execute)(nil),              // 8: roamfs.Execute
-	(*SlicePage)(nil),            // 9: roamfs.SlicePage
-	(*Decision)(nil),             // 10: roamfs.Decision
-	(*Participant)(nil),          // 11: roamfs.Participant
-	(*Intent)(nil),               // 12: roamfs.Intent
-	(*IntentList)(nil),           // 13: roamfs.IntentList
-	(*MountHistory)(nil),         // 14: roamfs.MountHistory
-	(*Outcome)(nil),              // 15: roamfs.Outcome
-	(*Release)(nil),              // 16: roamfs.Release
-	(*ReleaseCandidate)(nil),     // 17: roamfs.ReleaseCandidate
-	(*Install)(nil),              // 18: roamfs.Install
-	(*TrimOutbox)(nil),           // 19: roamfs.TrimOutbox
-	(*UpdatePointers)(nil),       // 20: roamfs.UpdatePointers
-	(*ChangeHolderRegistry)(nil), // 21: roamfs.ChangeHolderRegistry
-	(*Pin)(nil),                  // 22: roamfs.Pin
-	(*Prepare)(nil),              // 23: roamfs.Prepare
-	(*Resolve)(nil),              // 24: roamfs.Resolve
-	(*TransactionID)(nil),        // 25: roamfs.TransactionID
-	(*Inode)(nil),                // 26: roamfs.Inode
-	(*RevokePin)(nil),            // 27: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),     // 28: roamfs.StoredWorkingSet
-	(*Recover)(nil),              // 29: roamfs.Recover
-	(*Origin)(nil),               // 30: roamfs.Origin
-	(*FreezeTree)(nil),           // 31: roamfs.FreezeTree
-	(*Credentials)(nil),          // 32: roamfs.Credentials
-	(*Reference)(nil),            // 33: roamfs.Reference
-	(*Operation)(nil),            // 34: roamfs.Operation
-	(*Slice)(nil),                // 35: roamfs.Slice
-	(*Abandoned)(nil),            // 36: roamfs.Abandoned
-	(Code)(0),                    // 37: roamfs.Code
-	(*Extent)(nil),               // 38: roamfs.Extent
-	(*Deliver)(nil),              // 39: roamfs.Deliver
-	(*Pointer)(nil),              // 40: roamfs.Pointer
+	(*DropLoanBackups)(nil),      // 1: roamfs.DropLoanBackups
+	(*CreateDraft)(nil),          // 2: roamfs.CreateDraft
+	(*FreezeFragments)(nil),      // 3: roamfs.FreezeFragments
+	(*ThawFragments)(nil),        // 4: roamfs.ThawFragments
+	(*ChangeReferences)(nil),     // 5: roamfs.ChangeReferences
+	(*FragmentList)(nil),         // 6: roamfs.FragmentList
+	(*ClearPinRequests)(nil),     // 7: roamfs.ClearPinRequests
+	(*CreateRoot)(nil),           // 8: roamfs.CreateRoot
+	(*Execute)(nil),              // 9: roamfs.Execute
+	(*SlicePage)(nil),            // 10: roamfs.SlicePage
+	(*Decision)(nil),             // 11: roamfs.Decision
+	(*Participant)(nil),          // 12: roamfs.Participant
+	(*Intent)(nil),               // 13: roamfs.Intent
+	(*IntentList)(nil),           // 14: roamfs.IntentList
+	(*MountHistory)(nil),         // 15: roamfs.MountHistory
+	(*Outcome)(nil),              // 16: roamfs.Outcome
+	(*Release)(nil),              // 17: roamfs.Release
+	(*ReleaseCandidate)(nil),     // 18: roamfs.ReleaseCandidate
+	(*Install)(nil),              // 19: roamfs.Install
+	(*TrimOutbox)(nil),           // 20: roamfs.TrimOutbox
+	(*UpdatePointers)(nil),       // 21: roamfs.UpdatePointers
+	(*ChangeHolderRegistry)(nil), // 22: roamfs.ChangeHolderRegistry
+	(*Pin)(nil),                  // 23: roamfs.Pin
+	(*Prepare)(nil),              // 24: roamfs.Prepare
+	(*Resolve)(nil),              // 25: roamfs.Resolve
+	(*TransactionID)(nil),        // 26: roamfs.TransactionID
+	(*Inode)(nil),                // 27: roamfs.Inode
+	(*RevokePin)(nil),            // 28: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),     // 29: roamfs.StoredWorkingSet
+	(*Recover)(nil),              // 30: roamfs.Recover
+	(*Pointer)(nil),              // 31: roamfs.Pointer
+	(*Origin)(nil),               // 32: roamfs.Origin
+	(*FreezeTree)(nil),           // 33: roamfs.FreezeTree
+	(*Credentials)(nil),          // 34: roamfs.Credentials
+	(*Reference)(nil),            // 35: roamfs.Reference
+	(*Operation)(nil),            // 36: roamfs.Operation
+	(*Slice)(nil),                // 37: roamfs.Slice
+	(*Abandoned)(nil),            // 38: roamfs.Abandoned
+	(Code)(0),                    // 39: roamfs.Code
+	(*Extent)(nil),               // 40: roamfs.Extent
+	(*Deliver)(nil),              // 41: roamfs.Deliver
 }
 var file_state_proto_depIdxs = []int32{
-	7,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
-	8,  // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	23, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	24, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	25, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
-	16, // 5: roamfs.Command.release:type_name -> roamfs.Release
-	18, // 6: roamfs.Command.install:type_name -> roamfs.Install
-	19, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
-	20, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
-	21, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
-	26, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	27, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
-	5,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
-	6,  // 13: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
-	28, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
-	1,  // 15: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
-	2,  // 16: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
-	3,  // 17: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
-	4,  // 18: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	29, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
-	30, // 20: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	26, // 21: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	31, // 22: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	32, // 23: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	33, // 24: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	33, // 25: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	33, // 26: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	30, // 27: roamfs.Execute.origin:type_name -> roamfs.Origin
-	34, // 28: roamfs.Execute.operations:type_name -> roamfs.Operation
-	10, // 29: roamfs.Execute.decision:type_name -> roamfs.Decision
-	15, // 30: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	35, // 31: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	25, // 32: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
-	11, // 33: roamfs.Decision.participants:type_name -> roamfs.Participant
-	23, // 34: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	12, // 35: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	15, // 36: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	36, // 37: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	37, // 38: roamfs.Outcome.code:type_name -> roamfs.Code
-	17, // 39: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	38, // 40: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	39, // 41: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	40, // 42: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	26, // 43: roamfs.Pin.inode:type_name -> roamfs.Inode
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	8,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
+	9,  // 1: roamfs.Command.execute:type_name -> roamfs.Execute
+	24, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	25, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	26, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	17, // 5: roamfs.Command.release:type_name -> roamfs.Release
+	19, // 6: roamfs.Command.install:type_name -> roamfs.Install
+	20, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
+	21, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
+	22, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
+	27, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	28, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	6,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
+	7,  // 13: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
+	29, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	2,  // 15: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
+	3,  // 16: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
+	4,  // 17: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
+	5,  // 18: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
+	30, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
+	1,  // 20: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
+	31, // 21: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	32, // 22: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	27, // 23: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	33, // 24: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	34, // 25: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	35, // 26: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	35, // 27: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	35, // 28: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	32, // 29: roamfs.Execute.origin:type_name -> roamfs.Origin
+	36, // 30: roamfs.Execute.operations:type_name -> roamfs.Operation
+	11, // 31: roamfs.Execute.decision:type_name -> roamfs.Decision
+	16, // 32: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	37, // 33: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	26, // 34: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
+	12, // 35: roamfs.Decision.participants:type_name -> roamfs.Participant
+	24, // 36: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	13, // 37: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	16, // 38: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	38, // 39: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	39, // 40: roamfs.Outcome.code:type_name -> roamfs.Code
+	18, // 41: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	40, // 42: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	41, // 43: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	31, // 44: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	27, // 45: roamfs.Pin.inode:type_name -> roamfs.Inode
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2019,15 +2096,16 @@ func file_state_proto_init() {
 		(*Command_ThawFragments)(nil),
 		(*Command_ChangeReferences)(nil),
 		(*Command_Recover)(nil),
+		(*Command_DropLoanBackups)(nil),
 	}
-	file_state_proto_msgTypes[21].OneofWrappers = []any{}
+	file_state_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
