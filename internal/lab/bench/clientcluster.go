@@ -140,21 +140,22 @@ func (s clusterStatus) sumMobility(getValue func(admin.Mobility) uint64) (sum ui
 	return sum
 }
 
-// getIncrease returns the growth of a counter at all sites since start. It needs checkSameLeaders.
+// getIncrease returns the growth of a counter at all sites since start.
 func (s clusterStatus) getIncrease(start clusterStatus, getValue func(admin.Mobility) uint64) uint64 {
 	return s.sumMobility(getValue) - start.sumMobility(getValue)
 }
 
-// checkSameLeaders fails if a counter has restarted since start.
-func (s clusterStatus) checkSameLeaders(start clusterStatus) error {
-	if s.getIncrease(start, func(m admin.Mobility) uint64 { return m.TermSum }) != 0 {
-		return errors.New("a shard changed its leader during the measurement, which restarts its counters; the machine may be overloaded")
-	}
-	return nil
-}
-
 func (c *clientCluster) getStatus(ctx context.Context) (clusterStatus, error) {
 	return c.waitForStatus(ctx, "every shard has a leader", func(clusterStatus) bool { return true })
+}
+
+// readCounters returns a status to which every node has answered, so that its counters are complete.
+func (c *clientCluster) readCounters(ctx context.Context) (clusterStatus, error) {
+	return c.waitForStatus(ctx, "every node answers", func(status clusterStatus) bool {
+		return !slices.ContainsFunc(status.Sites, func(site admin.SiteStatus) bool {
+			return slices.ContainsFunc(site.Nodes, func(node admin.NodeStatus) bool { return node.Error != "" })
+		})
+	})
 }
 
 // waitForStatus returns the first complete status that isReached accepts.

@@ -238,7 +238,7 @@ func (r *pingPongRun) measureLinkUse(ctx context.Context, duration time.Duration
 		if err != nil {
 			return err
 		}
-		if statuses[index], err = r.getStatus(ctx); err != nil {
+		if statuses[index], err = r.readCounters(ctx); err != nil {
 			return err
 		}
 		wanBytes[index], migrationBytes[index] = uint64(linkBytes), statuses[index].sumMobility(func(m admin.Mobility) uint64 { return m.HandoffBytes })
@@ -252,7 +252,7 @@ func (r *pingPongRun) measureLinkUse(ctx context.Context, duration time.Duration
 	onePercent := use.Seconds * sim.DefaultMbit * 1e6 / 8 / 100
 	use.MigrationPercent, use.WANPercent = computeRatio(float64(use.MigrationBytes), onePercent), computeRatio(float64(use.WANBytes), onePercent)
 	r.reportProgress("%d handoffs used %.2f%% of the link, and all traffic %.2f%%", use.HandoffCount, use.MigrationPercent, use.WANPercent)
-	return statuses[1].checkSameLeaders(statuses[0])
+	return nil
 }
 
 func (r *pingPongRun) measureTakeovers(ctx context.Context) error {

@@ -45,7 +45,8 @@ type PointerStormReport struct {
 	// RemainingStaleCount counts those that were still stale after RepairSeconds.
 	RemainingStaleCount int     `json:"stale_pointers_after_repair"`
 	RepairSeconds       float64 `json:"repair_s"`
-	// LocationMessageCount and RequestsByExtraHops cover all sites, from the heal to the end of the load.
+	// These three cover all sites, from the heal to the end of the load.
+	ElectionCount        uint64   `json:"elections"`
 	LocationMessageCount uint64   `json:"location_messages"`
 	RequestsByExtraHops  []uint64 `json:"requests_by_extra_hops"`
 	// StaleReads are the reads of the moved files that arrived after the heal.
@@ -171,7 +172,7 @@ func (r *pointerStormRun) measureRepair(ctx context.Context) error {
 	loads := slices.Concat(stale, unrelated)
 	defer stopLoads(loads...)
 	sleepUntil(ctx, time.Now().Add(2*repairLimit)) // The first half fills the caches.
-	before, err := r.getStatus(ctx)
+	before, err := r.readCounters(ctx)
 	if err != nil {
 		return err
 	}
@@ -216,7 +217,7 @@ func (r *pointerStormRun) summarizeStormLoads(healTime time.Time, stale, unrelat
 }
 
 func (r *pointerStormRun) countSearches(ctx context.Context, before clusterStatus) error {
-	after, err := r.getStatus(ctx)
+	after, err := r.readCounters(ctx)
 	if err != nil {
 		return err
 	}
@@ -225,7 +226,8 @@ func (r *pointerStormRun) countSearches(ctx context.Context, before clusterStatu
 		requestCount := after.getIncrease(before, func(m admin.Mobility) uint64 { return m.RequestsByExtraHops[hopCount] })
 		r.report.RequestsByExtraHops = append(r.report.RequestsByExtraHops, requestCount)
 	}
-	return after.checkSameLeaders(before)
+	r.report.ElectionCount = after.getIncrease(before, func(m admin.Mobility) uint64 { return m.TermSum })
+	return nil
 }
 
 func sumValues(counts map[uint64]int) (sum int) {
@@ -243,7 +245,7 @@ func (r *PointerStormReport) judgeRepair(fileCount, lateRefusalCount int) {
 	r.addPromise("all pointers are repaired", staleCount >= fileCount && r.RemainingStaleCount == 0,
 		"%d of %d stale pointers remain", r.RemainingStaleCount, staleCount)
 	r.addPromise("the repair takes under 10,000 WAN messages", r.LocationMessageCount < maxRepairMessages, "%d messages", r.LocationMessageCount)
-	r.addTarget("the repair takes at most 5 s", r.RepairSeconds <= repairLimit.Seconds(), "%.2f s", r.RepairSeconds)
+	r.addTarget("the repair takes at most 5 s", r.RepairSeconds <= repairLimit.Seconds(), "%.2f s, with %d elections", r.RepairSeconds, r.ElectionCount)
 	r.addTarget("no refusal later than 2 s after the heal", lateRefusalCount == 0, "%d refusals", lateRefusalCount)
 	for _, result := range r.Unrelated {
 		after := result.After

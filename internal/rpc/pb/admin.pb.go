@@ -457,7 +457,8 @@ type NodeStatus struct {
 	// suspension is that of SiteUpdate.
 	Suspension string `protobuf:"bytes,16,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// is_outdated means that another site has objected, so the suspension will not end.
-	IsOutdated    bool `protobuf:"varint,17,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	IsOutdated    bool              `protobuf:"varint,17,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	Mobility      *MobilityCounters `protobuf:"bytes,24,opt,name=mobility,proto3" json:"mobility,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +589,13 @@ func (x *NodeStatus) GetIsOutdated() bool {
 		return x.IsOutdated
 	}
 	return false
+}
+
+func (x *NodeStatus) GetMobility() *MobilityCounters {
+	if x != nil {
+		return x.Mobility
+	}
+	return nil
 }
 
 // ReplicaStatus is the membership that one replica has applied.
@@ -732,19 +740,14 @@ func (x *LeaderStatus) GetMobility() *MobilityStatus {
 
 // MobilityStatus has fields of shard.Status, which documents them.
 type MobilityStatus struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	MovesStaging         uint64                 `protobuf:"varint,1,opt,name=moves_staging,json=movesStaging,proto3" json:"moves_staging,omitempty"`
-	MovesRecalling       uint64                 `protobuf:"varint,2,opt,name=moves_recalling,json=movesRecalling,proto3" json:"moves_recalling,omitempty"`
-	MovesInTransfer      uint64                 `protobuf:"varint,3,opt,name=moves_in_transfer,json=movesInTransfer,proto3" json:"moves_in_transfer,omitempty"`
-	ReleasedCount        uint64                 `protobuf:"varint,4,opt,name=released_count,json=releasedCount,proto3" json:"released_count,omitempty"`
-	InstalledCount       uint64                 `protobuf:"varint,5,opt,name=installed_count,json=installedCount,proto3" json:"installed_count,omitempty"`
-	HandoffBytes         uint64                 `protobuf:"varint,6,opt,name=handoff_bytes,json=handoffBytes,proto3" json:"handoff_bytes,omitempty"`
-	LocationMessageCount uint64                 `protobuf:"varint,7,opt,name=location_message_count,json=locationMessageCount,proto3" json:"location_message_count,omitempty"`
-	MoveLogEnd           uint64                 `protobuf:"varint,8,opt,name=move_log_end,json=moveLogEnd,proto3" json:"move_log_end,omitempty"`
-	PulledMoveCount      uint64                 `protobuf:"varint,9,opt,name=pulled_move_count,json=pulledMoveCount,proto3" json:"pulled_move_count,omitempty"`
-	RequestsByExtraHops  []uint64               `protobuf:"varint,10,rep,packed,name=requests_by_extra_hops,json=requestsByExtraHops,proto3" json:"requests_by_extra_hops,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	MovesStaging    uint64                 `protobuf:"varint,1,opt,name=moves_staging,json=movesStaging,proto3" json:"moves_staging,omitempty"`
+	MovesRecalling  uint64                 `protobuf:"varint,2,opt,name=moves_recalling,json=movesRecalling,proto3" json:"moves_recalling,omitempty"`
+	MovesInTransfer uint64                 `protobuf:"varint,3,opt,name=moves_in_transfer,json=movesInTransfer,proto3" json:"moves_in_transfer,omitempty"`
+	MoveLogEnd      uint64                 `protobuf:"varint,8,opt,name=move_log_end,json=moveLogEnd,proto3" json:"move_log_end,omitempty"`
+	PulledMoveCount uint64                 `protobuf:"varint,9,opt,name=pulled_move_count,json=pulledMoveCount,proto3" json:"pulled_move_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MobilityStatus) Reset() {
@@ -798,34 +801,6 @@ func (x *MobilityStatus) GetMovesInTransfer() uint64 {
 	return 0
 }
 
-func (x *MobilityStatus) GetReleasedCount() uint64 {
-	if x != nil {
-		return x.ReleasedCount
-	}
-	return 0
-}
-
-func (x *MobilityStatus) GetInstalledCount() uint64 {
-	if x != nil {
-		return x.InstalledCount
-	}
-	return 0
-}
-
-func (x *MobilityStatus) GetHandoffBytes() uint64 {
-	if x != nil {
-		return x.HandoffBytes
-	}
-	return 0
-}
-
-func (x *MobilityStatus) GetLocationMessageCount() uint64 {
-	if x != nil {
-		return x.LocationMessageCount
-	}
-	return 0
-}
-
 func (x *MobilityStatus) GetMoveLogEnd() uint64 {
 	if x != nil {
 		return x.MoveLogEnd
@@ -840,7 +815,77 @@ func (x *MobilityStatus) GetPulledMoveCount() uint64 {
 	return 0
 }
 
-func (x *MobilityStatus) GetRequestsByExtraHops() []uint64 {
+// MobilityCounters sums counters of shard.Status over all terms that a node has led since its process started.
+type MobilityCounters struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	ReleasedCount        uint64                 `protobuf:"varint,1,opt,name=released_count,json=releasedCount,proto3" json:"released_count,omitempty"`
+	InstalledCount       uint64                 `protobuf:"varint,2,opt,name=installed_count,json=installedCount,proto3" json:"installed_count,omitempty"`
+	HandoffBytes         uint64                 `protobuf:"varint,3,opt,name=handoff_bytes,json=handoffBytes,proto3" json:"handoff_bytes,omitempty"`
+	LocationMessageCount uint64                 `protobuf:"varint,4,opt,name=location_message_count,json=locationMessageCount,proto3" json:"location_message_count,omitempty"`
+	RequestsByExtraHops  []uint64               `protobuf:"varint,5,rep,packed,name=requests_by_extra_hops,json=requestsByExtraHops,proto3" json:"requests_by_extra_hops,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *MobilityCounters) Reset() {
+	*x = MobilityCounters{}
+	mi := &file_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MobilityCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MobilityCounters) ProtoMessage() {}
+
+func (x *MobilityCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MobilityCounters.ProtoReflect.Descriptor instead.
+func (*MobilityCounters) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MobilityCounters) GetReleasedCount() uint64 {
+	if x != nil {
+		return x.ReleasedCount
+	}
+	return 0
+}
+
+func (x *MobilityCounters) GetInstalledCount() uint64 {
+	if x != nil {
+		return x.InstalledCount
+	}
+	return 0
+}
+
+func (x *MobilityCounters) GetHandoffBytes() uint64 {
+	if x != nil {
+		return x.HandoffBytes
+	}
+	return 0
+}
+
+func (x *MobilityCounters) GetLocationMessageCount() uint64 {
+	if x != nil {
+		return x.LocationMessageCount
+	}
+	return 0
+}
+
+func (x *MobilityCounters) GetRequestsByExtraHops() []uint64 {
 	if x != nil {
 		return x.RequestsByExtraHops
 	}
@@ -865,7 +910,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +922,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +935,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkStatus) GetPeerSite() uint32 {
@@ -973,7 +1018,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\x12A\n" +
 	"\x11recorded_position\x18\x10 \x01(\v2\x14.roamfs.SitePositionR\x10recordedPosition\x121\n" +
 	"\brecovery\x18\x11 \x01(\v2\x15.roamfs.RecoveryReplyR\brecovery\x12*\n" +
-	"\x11is_caller_removed\x18\x12 \x01(\bR\x0fisCallerRemoved\"\x94\x04\n" +
+	"\x11is_caller_removed\x18\x12 \x01(\bR\x0fisCallerRemoved\"\xca\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -996,7 +1041,8 @@ const file_admin_proto_rawDesc = "" +
 	"suspension\x18\x10 \x01(\tR\n" +
 	"suspension\x12\x1f\n" +
 	"\vis_outdated\x18\x11 \x01(\bR\n" +
-	"isOutdated\"=\n" +
+	"isOutdated\x124\n" +
+	"\bmobility\x18\x18 \x01(\v2\x18.roamfs.MobilityCountersR\bmobility\"=\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\"\xd5\x01\n" +
@@ -1006,20 +1052,21 @@ const file_admin_proto_rawDesc = "" +
 	"\x0ehealthy_voters\x18\x03 \x03(\rR\rhealthyVoters\x12\x18\n" +
 	"\amembers\x18\x04 \x03(\rR\amembers\x12&\n" +
 	"\x0fmoves_in_flight\x18\x05 \x01(\x04R\rmovesInFlight\x122\n" +
-	"\bmobility\x18\x06 \x01(\v2\x16.roamfs.MobilityStatusR\bmobility\"\xb8\x03\n" +
+	"\bmobility\x18\x06 \x01(\v2\x16.roamfs.MobilityStatusR\bmobility\"\xe4\x01\n" +
 	"\x0eMobilityStatus\x12#\n" +
 	"\rmoves_staging\x18\x01 \x01(\x04R\fmovesStaging\x12'\n" +
 	"\x0fmoves_recalling\x18\x02 \x01(\x04R\x0emovesRecalling\x12*\n" +
-	"\x11moves_in_transfer\x18\x03 \x01(\x04R\x0fmovesInTransfer\x12%\n" +
-	"\x0ereleased_count\x18\x04 \x01(\x04R\rreleasedCount\x12'\n" +
-	"\x0finstalled_count\x18\x05 \x01(\x04R\x0einstalledCount\x12#\n" +
-	"\rhandoff_bytes\x18\x06 \x01(\x04R\fhandoffBytes\x124\n" +
-	"\x16location_message_count\x18\a \x01(\x04R\x14locationMessageCount\x12 \n" +
+	"\x11moves_in_transfer\x18\x03 \x01(\x04R\x0fmovesInTransfer\x12 \n" +
 	"\fmove_log_end\x18\b \x01(\x04R\n" +
 	"moveLogEnd\x12*\n" +
-	"\x11pulled_move_count\x18\t \x01(\x04R\x0fpulledMoveCount\x123\n" +
-	"\x16requests_by_extra_hops\x18\n" +
-	" \x03(\x04R\x13requestsByExtraHops\"\xec\x01\n" +
+	"\x11pulled_move_count\x18\t \x01(\x04R\x0fpulledMoveCountJ\x04\b\x04\x10\bJ\x04\b\n" +
+	"\x10\v\"\xf2\x01\n" +
+	"\x10MobilityCounters\x12%\n" +
+	"\x0ereleased_count\x18\x01 \x01(\x04R\rreleasedCount\x12'\n" +
+	"\x0finstalled_count\x18\x02 \x01(\x04R\x0einstalledCount\x12#\n" +
+	"\rhandoff_bytes\x18\x03 \x01(\x04R\fhandoffBytes\x124\n" +
+	"\x16location_message_count\x18\x04 \x01(\x04R\x14locationMessageCount\x123\n" +
+	"\x16requests_by_extra_hops\x18\x05 \x03(\x04R\x13requestsByExtraHops\"\xec\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x1b\n" +
 	"\tpeer_site\x18\x01 \x01(\rR\bpeerSite\x12\x13\n" +
@@ -1051,7 +1098,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_admin_proto_goTypes = []any{
 	(AdminQuery)(0),           // 0: roamfs.AdminQuery
 	(*AdminRequest)(nil),      // 1: roamfs.AdminRequest
@@ -1061,48 +1108,50 @@ var file_admin_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),     // 5: roamfs.ReplicaStatus
 	(*LeaderStatus)(nil),      // 6: roamfs.LeaderStatus
 	(*MobilityStatus)(nil),    // 7: roamfs.MobilityStatus
-	(*LinkStatus)(nil),        // 8: roamfs.LinkStatus
-	(*MembershipChange)(nil),  // 9: roamfs.MembershipChange
-	(*FsckRead)(nil),          // 10: roamfs.FsckRead
-	(*FsckInspect)(nil),       // 11: roamfs.FsckInspect
-	(*SiteReport)(nil),        // 12: roamfs.SiteReport
-	(*Recover)(nil),           // 13: roamfs.Recover
-	(*Capacity)(nil),          // 14: roamfs.Capacity
-	(*SiteMap)(nil),           // 15: roamfs.SiteMap
-	(*FsckPage)(nil),          // 16: roamfs.FsckPage
-	(*FsckReplicaCounts)(nil), // 17: roamfs.FsckReplicaCounts
-	(*FsckDigest)(nil),        // 18: roamfs.FsckDigest
-	(*SitePosition)(nil),      // 19: roamfs.SitePosition
-	(*RecoveryReply)(nil),     // 20: roamfs.RecoveryReply
-	(*Degradation)(nil),       // 21: roamfs.Degradation
+	(*MobilityCounters)(nil),  // 8: roamfs.MobilityCounters
+	(*LinkStatus)(nil),        // 9: roamfs.LinkStatus
+	(*MembershipChange)(nil),  // 10: roamfs.MembershipChange
+	(*FsckRead)(nil),          // 11: roamfs.FsckRead
+	(*FsckInspect)(nil),       // 12: roamfs.FsckInspect
+	(*SiteReport)(nil),        // 13: roamfs.SiteReport
+	(*Recover)(nil),           // 14: roamfs.Recover
+	(*Capacity)(nil),          // 15: roamfs.Capacity
+	(*SiteMap)(nil),           // 16: roamfs.SiteMap
+	(*FsckPage)(nil),          // 17: roamfs.FsckPage
+	(*FsckReplicaCounts)(nil), // 18: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),        // 19: roamfs.FsckDigest
+	(*SitePosition)(nil),      // 20: roamfs.SitePosition
+	(*RecoveryReply)(nil),     // 21: roamfs.RecoveryReply
+	(*Degradation)(nil),       // 22: roamfs.Degradation
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
-	9,  // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
-	10, // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
-	11, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
-	12, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
+	10, // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
+	11, // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
+	12, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
+	13, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
 	2,  // 5: roamfs.AdminRequest.recover_shard:type_name -> roamfs.ShardRecovery
-	13, // 6: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
-	14, // 7: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
-	15, // 8: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
+	14, // 6: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
+	15, // 7: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
+	16, // 8: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
 	4,  // 9: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
-	16, // 10: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
-	17, // 11: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
-	18, // 12: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
-	19, // 13: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
-	20, // 14: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
-	14, // 15: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	17, // 10: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
+	18, // 11: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
+	19, // 12: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
+	20, // 13: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
+	21, // 14: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
+	15, // 15: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
 	6,  // 16: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	8,  // 17: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	9,  // 17: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
 	5,  // 18: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
-	21, // 19: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
-	7,  // 20: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	22, // 19: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
+	8,  // 20: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
+	7,  // 21: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1129,7 +1178,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

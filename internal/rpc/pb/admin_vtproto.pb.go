@@ -176,6 +176,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Degradation = m.Degradation.CloneVT()
 	r.Suspension = m.Suspension
 	r.IsOutdated = m.IsOutdated
+	r.Mobility = m.Mobility.CloneVT()
 	if rhs := m.Leaders; rhs != nil {
 		tmpContainer := make([]*LeaderStatus, len(rhs))
 		for k, v := range rhs {
@@ -268,12 +269,28 @@ func (m *MobilityStatus) CloneVT() *MobilityStatus {
 	r.MovesStaging = m.MovesStaging
 	r.MovesRecalling = m.MovesRecalling
 	r.MovesInTransfer = m.MovesInTransfer
+	r.MoveLogEnd = m.MoveLogEnd
+	r.PulledMoveCount = m.PulledMoveCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *MobilityStatus) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *MobilityCounters) CloneVT() *MobilityCounters {
+	if m == nil {
+		return (*MobilityCounters)(nil)
+	}
+	r := new(MobilityCounters)
 	r.ReleasedCount = m.ReleasedCount
 	r.InstalledCount = m.InstalledCount
 	r.HandoffBytes = m.HandoffBytes
 	r.LocationMessageCount = m.LocationMessageCount
-	r.MoveLogEnd = m.MoveLogEnd
-	r.PulledMoveCount = m.PulledMoveCount
 	if rhs := m.RequestsByExtraHops; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -286,7 +303,7 @@ func (m *MobilityStatus) CloneVT() *MobilityStatus {
 	return r
 }
 
-func (m *MobilityStatus) CloneMessageVT() proto.Message {
+func (m *MobilityCounters) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -733,6 +750,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Mobility != nil {
+		size, err := m.Mobility.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.IsOutdated {
 		i--
 		if m.IsOutdated {
@@ -1041,6 +1070,64 @@ func (m *MobilityStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PulledMoveCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PulledMoveCount))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.MoveLogEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveLogEnd))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.MovesInTransfer != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovesInTransfer))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.MovesRecalling != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovesRecalling))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.MovesStaging != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovesStaging))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MobilityCounters) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MobilityCounters) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MobilityCounters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
 	if len(m.RequestsByExtraHops) > 0 {
 		var pksize2 int
 		for _, num := range m.RequestsByExtraHops {
@@ -1059,50 +1146,25 @@ func (m *MobilityStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x52
-	}
-	if m.PulledMoveCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PulledMoveCount))
-		i--
-		dAtA[i] = 0x48
-	}
-	if m.MoveLogEnd != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveLogEnd))
-		i--
-		dAtA[i] = 0x40
+		dAtA[i] = 0x2a
 	}
 	if m.LocationMessageCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LocationMessageCount))
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x20
 	}
 	if m.HandoffBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HandoffBytes))
 		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x18
 	}
 	if m.InstalledCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InstalledCount))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x10
 	}
 	if m.ReleasedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedCount))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.MovesInTransfer != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovesInTransfer))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.MovesRecalling != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovesRecalling))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.MovesStaging != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovesStaging))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1419,6 +1481,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.IsOutdated {
 		n += 3
 	}
+	if m.Mobility != nil {
+		l = m.Mobility.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1495,6 +1561,22 @@ func (m *MobilityStatus) SizeVT() (n int) {
 	if m.MovesInTransfer != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MovesInTransfer))
 	}
+	if m.MoveLogEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveLogEnd))
+	}
+	if m.PulledMoveCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PulledMoveCount))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *MobilityCounters) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
 	if m.ReleasedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedCount))
 	}
@@ -1506,12 +1588,6 @@ func (m *MobilityStatus) SizeVT() (n int) {
 	}
 	if m.LocationMessageCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LocationMessageCount))
-	}
-	if m.MoveLogEnd != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveLogEnd))
-	}
-	if m.PulledMoveCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PulledMoveCount))
 	}
 	if len(m.RequestsByExtraHops) > 0 {
 		l = 0
@@ -2772,6 +2848,42 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOutdated = bool(v != 0)
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mobility", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Mobility == nil {
+				m.Mobility = &MobilityCounters{}
+			}
+			if err := m.Mobility.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3322,82 +3434,6 @@ func (m *MobilityStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCount", wireType)
-			}
-			m.ReleasedCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReleasedCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InstalledCount", wireType)
-			}
-			m.InstalledCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.InstalledCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HandoffBytes", wireType)
-			}
-			m.HandoffBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HandoffBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LocationMessageCount", wireType)
-			}
-			m.LocationMessageCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LocationMessageCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MoveLogEnd", wireType)
@@ -3436,7 +3472,134 @@ func (m *MobilityStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MobilityCounters) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MobilityCounters: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MobilityCounters: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCount", wireType)
+			}
+			m.ReleasedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstalledCount", wireType)
+			}
+			m.InstalledCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InstalledCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoffBytes", wireType)
+			}
+			m.HandoffBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoffBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocationMessageCount", wireType)
+			}
+			m.LocationMessageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LocationMessageCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
 			if wireType == 0 {
 				var v uint64
 				for shift := uint(0); ; shift += 7 {
@@ -4944,6 +5107,42 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOutdated = bool(v != 0)
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mobility", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Mobility == nil {
+				m.Mobility = &MobilityCounters{}
+			}
+			if err := m.Mobility.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5494,82 +5693,6 @@ func (m *MobilityStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCount", wireType)
-			}
-			m.ReleasedCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReleasedCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InstalledCount", wireType)
-			}
-			m.InstalledCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.InstalledCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HandoffBytes", wireType)
-			}
-			m.HandoffBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HandoffBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LocationMessageCount", wireType)
-			}
-			m.LocationMessageCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LocationMessageCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MoveLogEnd", wireType)
@@ -5608,7 +5731,134 @@ func (m *MobilityStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MobilityCounters) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MobilityCounters: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MobilityCounters: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCount", wireType)
+			}
+			m.ReleasedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InstalledCount", wireType)
+			}
+			m.InstalledCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InstalledCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandoffBytes", wireType)
+			}
+			m.HandoffBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HandoffBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocationMessageCount", wireType)
+			}
+			m.LocationMessageCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LocationMessageCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
 			if wireType == 0 {
 				var v uint64
 				for shift := uint(0); ; shift += 7 {

@@ -11,7 +11,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/metrics"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
-	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 // counters has the metrics of the message path. Everything else is read from the parts when scraped.
@@ -101,16 +100,12 @@ func (node *Node) collectLinks(sink metrics.Sink) {
 	}
 }
 
-// collectShards labels each value with its shard, because a leader's counters start at 0.
+// collectShards reports each shard that this process has led. The gauges are 0 while another node leads it.
 func (node *Node) collectShards(sink metrics.Sink) {
 	ctx, cancel := context.WithTimeout(context.Background(), nodeStatusTimeout)
 	defer cancel()
 	unreachableCounts := map[uint32]float64{}
-	for _, group := range node.announcer.listLedGroups() {
-		if group == sitemap.MapGroup {
-			continue
-		}
-		status := node.replicas[group].Load().getLeaderStatus(ctx)
+	for group, status := range node.collectShardStatuses(ctx) {
 		sink.Labels = prometheus.Labels{"shard": strconv.Itoa(int(group))}
 		sink.AddGauge("shard_sessions", "Mounts and peers with a lease session.", float64(status.SessionCount))
 		sink.AddGauge("shard_leases", "Granted read leases.", float64(status.LeaseCount))

@@ -48,6 +48,9 @@ type shardReplica struct {
 	leaseEnds    shard.LeaseEnds
 	// proposals has the commands that leader has proposed in this round of runLoop.
 	proposals []multiraft.Proposal
+	// endedTerms sums the counters of earlier leaders. status is that of publishStatus, or nil; any goroutine may read it.
+	endedTerms shard.Status
+	status     atomic.Pointer[shard.Status]
 }
 
 func (replica *shardReplica) runLoop() {
@@ -217,6 +220,7 @@ func (replica *shardReplica) stopLeader() {
 	if leader := replica.leader; leader != nil {
 		replica.isLeader.Store(false)
 		replica.leader = nil
+		replica.recordEndedTerm(leader)
 		leader.Stop()
 		replica.proposals = nil
 	}

@@ -72,10 +72,11 @@ func (node *Node) getSiteStatus(ctx context.Context) *pb.AdminResponse {
 
 func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 	host, extents := node.host.GetStatus(), node.extents.GetStatus()
+	shards := node.collectShardStatuses(ctx)
 	status := &pb.NodeStatus{
 		Node: node.number, IsVerified: host.IsVerified, Capacity: node.getCapacity(), MountCount: uint32(node.router.mounts.getCount()),
 		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
-		Degradation: host.Degradation,
+		Degradation: host.Degradation, Mobility: sumMobilityCounters(shards),
 	}
 	status.Suspension, status.IsOutdated = node.admission.describeSuspension(), node.admission.isOutdated()
 	ledGroups := node.announcer.listLedGroups()
@@ -91,7 +92,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 			Members: listMembers(group, func(multiraft.Member) bool { return true }),
 		}
 		if group.Group != sitemap.MapGroup {
-			shardStatus := node.replicas[group.Group].Load().getLeaderStatus(ctx)
+			shardStatus := shards[group.Group]
 			leader.MovesInFlight, leader.Mobility = uint64(shardStatus.MovesInFlight), encodeMobility(&shardStatus)
 		}
 		status.Leaders = append(status.Leaders, leader)
@@ -130,26 +131,7 @@ func listMembers(group multiraft.GroupStatus, isIncluded func(multiraft.Member) 
 func encodeMobility(status *shard.Status) *pb.MobilityStatus {
 	return &pb.MobilityStatus{
 		MovesStaging: uint64(status.MovesStaging), MovesRecalling: uint64(status.MovesRecalling), MovesInTransfer: uint64(status.MovesInTransfer),
-		ReleasedCount: status.ReleasedCount, InstalledCount: status.InstalledCount, HandoffBytes: status.HandoffBytes,
-		LocationMessageCount: status.LocationMessageCount, MoveLogEnd: status.MoveLogEnd, PulledMoveCount: status.PulledMoveCount,
-		RequestsByExtraHops: status.RequestsByExtraHops[:],
-	}
-}
-
-// getLeaderStatus returns the zero value if the replica is not the leader, or if ctx ends first.
-func (replica *shardReplica) getLeaderStatus(ctx context.Context) shard.Status {
-	result := make(chan shard.Status, 1)
-	replica.Post(func() {
-		if replica.leader != nil {
-			result <- replica.leader.GetStatus()
-		}
-		close(result)
-	})
-	select {
-	case status := <-result:
-		return status
-	case <-ctx.Done():
-		return shard.Status{}
+		MoveLogEnd: status.MoveLogEnd, PulledMoveCount: status.PulledMoveCount,
 	}
 }
 

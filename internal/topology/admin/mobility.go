@@ -2,9 +2,10 @@ package admin
 
 import "github.com/guhl-pictures/roamfs/internal/rpc/pb"
 
-// Mobility sums the handoffs and owner searches of a site's shards. A shard's counters restart when
-// its leader changes, and then TermSum changes too.
+// Mobility sums the handoffs and owner searches of a site's shards. The counters outlast a change of
+// leader. They cover the nodes that have answered, each since the start of its process.
 type Mobility struct {
+	// TermSum increases with each change of a leader.
 	TermSum uint64 `json:"term_sum"`
 	// These gauges divide the moves in flight by their step.
 	MovesStaging    uint64 `json:"moves_staging"`
@@ -37,13 +38,17 @@ func (sum *Mobility) addLeader(leader *pb.LeaderStatus) {
 	sum.MovesStaged += leader.MovesInFlight - status.MovesStaging - status.MovesRecalling - status.MovesInTransfer
 	sum.MovesRecalling += status.MovesRecalling
 	sum.MovesInTransfer += status.MovesInTransfer
-	sum.ReleasedCount += status.ReleasedCount
-	sum.InstalledCount += status.InstalledCount
-	sum.HandoffBytes += status.HandoffBytes
-	sum.LocationMessageCount += status.LocationMessageCount
 	sum.MoveLogEnd += status.MoveLogEnd
 	sum.PulledMoveCount += status.PulledMoveCount
-	for hopCount, requestCount := range status.RequestsByExtraHops {
+}
+
+// addCounters accepts nil for a node that did not answer.
+func (sum *Mobility) addCounters(counters *pb.MobilityCounters) {
+	sum.ReleasedCount += counters.GetReleasedCount()
+	sum.InstalledCount += counters.GetInstalledCount()
+	sum.HandoffBytes += counters.GetHandoffBytes()
+	sum.LocationMessageCount += counters.GetLocationMessageCount()
+	for hopCount, requestCount := range counters.GetRequestsByExtraHops() {
 		if hopCount == len(sum.RequestsByExtraHops) {
 			sum.RequestsByExtraHops = append(sum.RequestsByExtraHops, 0)
 		}

@@ -120,6 +120,7 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	leaders := findLeaders(response.Nodes)
 	status.summarizeShards(leaders, response.Nodes)
 	for _, node := range response.Nodes {
+		status.Mobility.addCounters(node.Mobility)
 		status.Nodes = append(status.Nodes, client.summarizeNode(node, response.Map, leaders))
 	}
 	status.links = client.summarizeLinks(status.Name, response.Nodes)
