@@ -1358,6 +1358,60 @@ func (x *ExtentStoreIdentity) GetAncestors() []*ExtentLogCursor {
 	return nil
 }
 
+// ExtentCatchUps lists the shards whose extents a store has copied, or has stored from the start.
+type ExtentCatchUps struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// disk_incarnation is the node's Raft incarnation. In a later one the list is void, because the disk is outdated.
+	DiskIncarnation uint64   `protobuf:"varint,1,opt,name=disk_incarnation,json=diskIncarnation,proto3" json:"disk_incarnation,omitempty"`
+	Shards          []uint32 `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ExtentCatchUps) Reset() {
+	*x = ExtentCatchUps{}
+	mi := &file_extent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtentCatchUps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtentCatchUps) ProtoMessage() {}
+
+func (x *ExtentCatchUps) ProtoReflect() protoreflect.Message {
+	mi := &file_extent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtentCatchUps.ProtoReflect.Descriptor instead.
+func (*ExtentCatchUps) Descriptor() ([]byte, []int) {
+	return file_extent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ExtentCatchUps) GetDiskIncarnation() uint64 {
+	if x != nil {
+		return x.DiskIncarnation
+	}
+	return 0
+}
+
+func (x *ExtentCatchUps) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // CacheChunk is the index row of up to 16 consecutive blocks in a site cache. Its block sets are bit masks.
 type CacheChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1378,7 +1432,7 @@ type CacheChunk struct {
 
 func (x *CacheChunk) Reset() {
 	*x = CacheChunk{}
-	mi := &file_extent_proto_msgTypes[14]
+	mi := &file_extent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1444,7 @@ func (x *CacheChunk) String() string {
 func (*CacheChunk) ProtoMessage() {}
 
 func (x *CacheChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[14]
+	mi := &file_extent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1457,7 @@ func (x *CacheChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheChunk.ProtoReflect.Descriptor instead.
 func (*CacheChunk) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{14}
+	return file_extent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CacheChunk) GetPosition() uint64 {
@@ -1475,7 +1529,7 @@ type CacheState struct {
 
 func (x *CacheState) Reset() {
 	*x = CacheState{}
-	mi := &file_extent_proto_msgTypes[15]
+	mi := &file_extent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1541,7 @@ func (x *CacheState) String() string {
 func (*CacheState) ProtoMessage() {}
 
 func (x *CacheState) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[15]
+	mi := &file_extent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1554,7 @@ func (x *CacheState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheState.ProtoReflect.Descriptor instead.
 func (*CacheState) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{15}
+	return file_extent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CacheState) GetEndPosition() uint64 {
@@ -1535,7 +1589,7 @@ type CacheRecord struct {
 
 func (x *CacheRecord) Reset() {
 	*x = CacheRecord{}
-	mi := &file_extent_proto_msgTypes[16]
+	mi := &file_extent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1601,7 @@ func (x *CacheRecord) String() string {
 func (*CacheRecord) ProtoMessage() {}
 
 func (x *CacheRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[16]
+	mi := &file_extent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1614,7 @@ func (x *CacheRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecord.ProtoReflect.Descriptor instead.
 func (*CacheRecord) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{16}
+	return file_extent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CacheRecord) GetFragment() uint64 {
@@ -1587,7 +1641,7 @@ type CacheRecords struct {
 
 func (x *CacheRecords) Reset() {
 	*x = CacheRecords{}
-	mi := &file_extent_proto_msgTypes[17]
+	mi := &file_extent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1653,7 @@ func (x *CacheRecords) String() string {
 func (*CacheRecords) ProtoMessage() {}
 
 func (x *CacheRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_extent_proto_msgTypes[17]
+	mi := &file_extent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1666,7 @@ func (x *CacheRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheRecords.ProtoReflect.Descriptor instead.
 func (*CacheRecords) Descriptor() ([]byte, []int) {
-	return file_extent_proto_rawDescGZIP(), []int{17}
+	return file_extent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CacheRecords) GetRecords() []*CacheRecord {
@@ -1729,7 +1783,10 @@ const file_extent_proto_rawDesc = "" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x125\n" +
-	"\tancestors\x18\x04 \x03(\v2\x17.roamfs.ExtentLogCursorR\tancestors\"\x8e\x02\n" +
+	"\tancestors\x18\x04 \x03(\v2\x17.roamfs.ExtentLogCursorR\tancestors\"S\n" +
+	"\x0eExtentCatchUps\x12)\n" +
+	"\x10disk_incarnation\x18\x01 \x01(\x04R\x0fdiskIncarnation\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x8e\x02\n" +
 	"\n" +
 	"CacheChunk\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
@@ -1785,7 +1842,7 @@ func file_extent_proto_rawDescGZIP() []byte {
 }
 
 var file_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_extent_proto_goTypes = []any{
 	(ExtentCode)(0),             // 0: roamfs.ExtentCode
 	(CacheQueue)(0),             // 1: roamfs.CacheQueue
@@ -1803,13 +1860,14 @@ var file_extent_proto_goTypes = []any{
 	(*ExtentLogEntry)(nil),      // 13: roamfs.ExtentLogEntry
 	(*ExtentStoreState)(nil),    // 14: roamfs.ExtentStoreState
 	(*ExtentStoreIdentity)(nil), // 15: roamfs.ExtentStoreIdentity
-	(*CacheChunk)(nil),          // 16: roamfs.CacheChunk
-	(*CacheState)(nil),          // 17: roamfs.CacheState
-	(*CacheRecord)(nil),         // 18: roamfs.CacheRecord
-	(*CacheRecords)(nil),        // 19: roamfs.CacheRecords
-	(*ExtentClaim)(nil),         // 20: roamfs.ExtentClaim
-	(Class)(0),                  // 21: roamfs.Class
-	(*Extent)(nil),              // 22: roamfs.Extent
+	(*ExtentCatchUps)(nil),      // 16: roamfs.ExtentCatchUps
+	(*CacheChunk)(nil),          // 17: roamfs.CacheChunk
+	(*CacheState)(nil),          // 18: roamfs.CacheState
+	(*CacheRecord)(nil),         // 19: roamfs.CacheRecord
+	(*CacheRecords)(nil),        // 20: roamfs.CacheRecords
+	(*ExtentClaim)(nil),         // 21: roamfs.ExtentClaim
+	(Class)(0),                  // 22: roamfs.Class
+	(*Extent)(nil),              // 23: roamfs.Extent
 }
 var file_extent_proto_depIdxs = []int32{
 	4,  // 0: roamfs.ExtentRequest.put:type_name -> roamfs.ExtentPut
@@ -1818,28 +1876,28 @@ var file_extent_proto_depIdxs = []int32{
 	6,  // 3: roamfs.ExtentRequest.touch:type_name -> roamfs.ExtentBatch
 	6,  // 4: roamfs.ExtentRequest.inspect:type_name -> roamfs.ExtentBatch
 	7,  // 5: roamfs.ExtentRequest.list_logs:type_name -> roamfs.ExtentListLogs
-	19, // 6: roamfs.ExtentRequest.cache_records:type_name -> roamfs.CacheRecords
+	20, // 6: roamfs.ExtentRequest.cache_records:type_name -> roamfs.CacheRecords
 	5,  // 7: roamfs.ExtentRequest.read_stored:type_name -> roamfs.ExtentRead
 	5,  // 8: roamfs.ExtentRequest.locate:type_name -> roamfs.ExtentRead
 	6,  // 9: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
 	3,  // 10: roamfs.ExtentRequest.replica_set:type_name -> roamfs.ExtentReplicaSet
-	20, // 11: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
-	21, // 12: roamfs.ExtentPut.class:type_name -> roamfs.Class
-	22, // 13: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
-	21, // 14: roamfs.ExtentRead.class:type_name -> roamfs.Class
-	20, // 15: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
+	21, // 11: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
+	22, // 12: roamfs.ExtentPut.class:type_name -> roamfs.Class
+	23, // 13: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
+	22, // 14: roamfs.ExtentRead.class:type_name -> roamfs.Class
+	21, // 15: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
 	8,  // 16: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
-	20, // 17: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
+	21, // 17: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
 	8,  // 18: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
 	0,  // 19: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
 	3,  // 20: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
 	9,  // 21: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
-	20, // 22: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
-	20, // 23: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
-	20, // 24: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
+	21, // 22: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
+	21, // 23: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
+	21, // 24: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
 	8,  // 25: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
 	1,  // 26: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
-	18, // 27: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
+	19, // 27: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
 	28, // [28:28] is the sub-list for method output_type
 	28, // [28:28] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
@@ -1872,7 +1930,7 @@ func file_extent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_extent_proto_rawDesc), len(file_extent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

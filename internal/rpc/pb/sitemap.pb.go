@@ -84,7 +84,7 @@ type SiteMap struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// nodes is sorted by number. A removed node is absent.
 	Nodes []*SiteNode `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// shards is indexed by shard number.
+	// shards has the Raft group of each shard, by shard number.
 	Shards []*ReplicaSet `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	// map_group is the replica set of the site map group itself.
 	MapGroup *ReplicaSet `protobuf:"bytes,5,opt,name=map_group,json=mapGroup,proto3" json:"map_group,omitempty"`
@@ -93,7 +93,10 @@ type SiteMap struct {
 	AddedNodes   []*AddedNode `protobuf:"bytes,6,rep,name=added_nodes,json=addedNodes,proto3" json:"added_nodes,omitempty"`
 	RemovedNodes []uint32     `protobuf:"varint,7,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// removed_sites has bit N set if site N was declared lost.
-	RemovedSites  uint32 `protobuf:"fixed32,8,opt,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
+	RemovedSites uint32 `protobuf:"fixed32,8,opt,name=removed_sites,json=removedSites,proto3" json:"removed_sites,omitempty"`
+	// extent_sets has the nodes that store the extents of each shard, by shard number. If it is
+	// empty, they are those of shards.
+	ExtentSets    []*ReplicaSet `protobuf:"bytes,9,rep,name=extent_sets,json=extentSets,proto3" json:"extent_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +185,13 @@ func (x *SiteMap) GetRemovedSites() uint32 {
 		return x.RemovedSites
 	}
 	return 0
+}
+
+func (x *SiteMap) GetExtentSets() []*ReplicaSet {
+	if x != nil {
+		return x.ExtentSets
+	}
+	return nil
 }
 
 type SiteNode struct {
@@ -320,12 +330,12 @@ func (x *AddedNode) GetWanAddress() string {
 	return ""
 }
 
-// ReplicaSet assigns a Raft group, and the extents of a shard, to nodes.
+// ReplicaSet assigns a Raft group, or the extents of a shard, to nodes.
 type ReplicaSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// voters[0] is the preferred leader.
+	// voters[0] is the preferred leader of a Raft group.
 	Voters []uint32 `protobuf:"varint,1,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	// learner, if not 0, is copying the group's state and extents. It then replaces the voter
+	// learner, if not 0, is copying the group's state or the extents. It then replaces the voter
 	// replaced_voter, or is appended if that is 0.
 	Learner       uint32 `protobuf:"varint,2,opt,name=learner,proto3" json:"learner,omitempty"`
 	ReplacedVoter uint32 `protobuf:"varint,3,opt,name=replaced_voter,json=replacedVoter,proto3" json:"replaced_voter,omitempty"`
@@ -1082,11 +1092,12 @@ func (*HistoryCommand_RecordReport) isHistoryCommand_Kind() {}
 
 func (*HistoryCommand_RecordObjections) isHistoryCommand_Kind() {}
 
-// ReadyLearner states that the sender holds the state and extents of a group.
+// ReadyLearner states that the sender holds the state of a group, or all extents of that shard.
 type ReadyLearner struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Group          uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	LearnerVersion uint64                 `protobuf:"varint,2,opt,name=learner_version,json=learnerVersion,proto3" json:"learner_version,omitempty"`
+	IsExtentSet    bool                   `protobuf:"varint,3,opt,name=is_extent_set,json=isExtentSet,proto3" json:"is_extent_set,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1133,6 +1144,13 @@ func (x *ReadyLearner) GetLearnerVersion() uint64 {
 		return x.LearnerVersion
 	}
 	return 0
+}
+
+func (x *ReadyLearner) GetIsExtentSet() bool {
+	if x != nil {
+		return x.IsExtentSet
+	}
+	return false
 }
 
 type Capacity struct {
@@ -1243,7 +1261,7 @@ var File_sitemap_proto protoreflect.FileDescriptor
 
 const file_sitemap_proto_rawDesc = "" +
 	"\n" +
-	"\rsitemap.proto\x12\x06roamfs\x1a\fhealth.proto\"\xba\x02\n" +
+	"\rsitemap.proto\x12\x06roamfs\x1a\fhealth.proto\"\xef\x02\n" +
 	"\aSiteMap\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
@@ -1253,7 +1271,9 @@ const file_sitemap_proto_rawDesc = "" +
 	"\vadded_nodes\x18\x06 \x03(\v2\x11.roamfs.AddedNodeR\n" +
 	"addedNodes\x12#\n" +
 	"\rremoved_nodes\x18\a \x03(\rR\fremovedNodes\x12#\n" +
-	"\rremoved_sites\x18\b \x01(\aR\fremovedSites\"O\n" +
+	"\rremoved_sites\x18\b \x01(\aR\fremovedSites\x123\n" +
+	"\vextent_sets\x18\t \x03(\v2\x12.roamfs.ReplicaSetR\n" +
+	"extentSets\"O\n" +
 	"\bSiteNode\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.roamfs.SiteNodeStateR\x05state\"\xa3\x01\n" +
@@ -1330,10 +1350,11 @@ const file_sitemap_proto_rawDesc = "" +
 	"advanceRun\x129\n" +
 	"\rrecord_report\x18\x02 \x01(\v2\x12.roamfs.SiteReportH\x00R\frecordReport\x12-\n" +
 	"\x11record_objections\x18\x03 \x01(\aH\x00R\x10recordObjectionsB\x06\n" +
-	"\x04kind\"M\n" +
+	"\x04kind\"q\n" +
 	"\fReadyLearner\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12'\n" +
-	"\x0flearner_version\x18\x02 \x01(\x04R\x0elearnerVersion\"T\n" +
+	"\x0flearner_version\x18\x02 \x01(\x04R\x0elearnerVersion\x12\"\n" +
+	"\ris_extent_set\x18\x03 \x01(\bR\visExtentSet\"T\n" +
 	"\bCapacity\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
@@ -1386,23 +1407,24 @@ var file_sitemap_proto_depIdxs = []int32{
 	4,  // 1: roamfs.SiteMap.shards:type_name -> roamfs.ReplicaSet
 	4,  // 2: roamfs.SiteMap.map_group:type_name -> roamfs.ReplicaSet
 	3,  // 3: roamfs.SiteMap.added_nodes:type_name -> roamfs.AddedNode
-	0,  // 4: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
-	3,  // 5: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
-	1,  // 6: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
-	16, // 7: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
-	7,  // 8: roamfs.SiteUpdate.disk_version:type_name -> roamfs.DiskVersion
-	14, // 9: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
-	15, // 10: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
-	17, // 11: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
-	8,  // 12: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
-	10, // 13: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
-	9,  // 14: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
-	12, // 15: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 4: roamfs.SiteMap.extent_sets:type_name -> roamfs.ReplicaSet
+	0,  // 5: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
+	3,  // 6: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
+	1,  // 7: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
+	16, // 8: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
+	7,  // 9: roamfs.SiteUpdate.disk_version:type_name -> roamfs.DiskVersion
+	14, // 10: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
+	15, // 11: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
+	17, // 12: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
+	8,  // 13: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
+	10, // 14: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
+	9,  // 15: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
+	12, // 16: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_sitemap_proto_init() }
