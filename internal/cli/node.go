@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"log/slog"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -53,6 +54,7 @@ func (o *nodeOptions) runNode(command *cobra.Command, _ []string) (err error) {
 	o.config.CapacityBytes, o.config.CacheBytes = int64(o.capacityMiB)<<20, int64(o.cacheMiB)<<20
 	o.config.MetadataCacheBytes = int(o.metadataCacheMiB) << 20
 	o.config.Logger = o.newLogger(command).With("node", o.config.Name)
+	slog.SetDefault(o.config.Logger)
 	o.reloadOnSignal(command.Context(), o.config.Credentials, o.config.Logger)
 	clock.AlignTicks(o.config.Credentials.GetIdentity().Site)
 	running, err := node.Start(o.config)

@@ -3,6 +3,7 @@ package diskio
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"strings"
@@ -19,7 +20,7 @@ import (
 const databaseRetryDelay = 250 * time.Millisecond
 
 // OpenDatabase is pebble.Open for a store of a node. It sets the logger and the compaction scheduler of
-// options, and wraps its file system, which must be set. name is for the log.
+// options, and wraps its file system, which must be set. name is for the log. Unless options handle corruption, it ends the process.
 func OpenDatabase(directory string, options *pebble.Options, name string, logger *slog.Logger) (*pebble.DB, error) {
 	if err := rewriteManifests(options.FS, directory); err != nil {
 		return nil, err
@@ -28,8 +29,14 @@ func OpenDatabase(directory string, options *pebble.Options, name string, logger
 	options.Logger = pebbleLogger{logger, name}
 	options.EventListener = cmp.Or(options.EventListener, &pebble.EventListener{})
 	options.EventListener.BackgroundError = func(err error) { logger.Error(name, "error", err) }
+	if options.EventListener.DataCorruption == nil {
+		options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+			ExitProcess(logger, fmt.Errorf("%s: file %q: %w: %w", name, info.Path, info.Details, ErrDamaged))
+		}
+	}
 	options.Experimental.CompactionScheduler = compaction.NewScheduler()
-	return pebble.Open(directory, options)
+	database, err := pebble.Open(directory, options)
+	return database, MarkDamage(err)
 }
 
 // rewriteManifests makes durable what pebble.Open is going to read, because it deletes the tables that

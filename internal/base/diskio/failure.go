@@ -3,6 +3,7 @@ package diskio
 import (
 	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,9 +23,13 @@ func (handler FailureHandler) CheckWrite(err error) error {
 	return err
 }
 
+// exitMutex lets only the first failure be logged.
+var exitMutex sync.Mutex
+
 // ExitProcess ends the node after a failure from which a store can recover only by a restart. It closes
 // nothing, because that would write to the store again.
 func ExitProcess(logger *slog.Logger, err error) {
+	exitMutex.Lock()
 	logger.Error("the node exits because a store has failed", "error", err)
 	os.Exit(1)
 }

@@ -133,7 +133,7 @@ func (host *Host) recoverNode(config Config) error {
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {
-		return errors.Join(fmt.Errorf("recover %q: %w", config.Directory, err), host.log.Close())
+		return errors.Join(fmt.Errorf("recover %q: %w", config.Directory, diskio.MarkDamage(err)), host.log.Close())
 	}
 	return nil
 }

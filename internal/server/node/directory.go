@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/base/atomicfile"
+	"github.com/guhl-pictures/roamfs/internal/base/diskio"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -79,7 +80,7 @@ func checkIdentity(directory *os.File, expected diskIdentity) error {
 	}
 	var stored diskIdentity
 	if err := json.Unmarshal(content, &stored); err != nil {
-		return fmt.Errorf("parse %s: %w", identityFileName, err)
+		return fmt.Errorf("parse %s: %w: %w", identityFileName, err, diskio.ErrDamaged)
 	}
 	storedVersion := stored.FormatVersion
 	if storedVersion < minFormatVersion || storedVersion > expected.FormatVersion {
@@ -143,7 +144,7 @@ func loadSiteMap(directory *os.File) (*pb.SiteMap, error) {
 	}
 	length := len(content) - crc32.Size
 	if length < 0 || crc32.ChecksumIEEE(content[:length]) != binary.BigEndian.Uint32(content[length:]) {
-		return nil, fmt.Errorf("file %q fails its checksum; empty the data directory to rebuild the node from its peers", path)
+		return nil, fmt.Errorf("file %q fails its checksum: %w", path, diskio.ErrDamaged)
 	}
 	siteMap := &pb.SiteMap{}
 	return siteMap, siteMap.UnmarshalVT(content[:length])

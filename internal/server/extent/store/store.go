@@ -103,7 +103,7 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open index of extent store %q: %w", config.Directory, err)
 	}
 	if err := store.recoverState(); err != nil {
-		return nil, errors.Join(fmt.Errorf("recover extent store %q: %w", config.Directory, err), store.index.Close())
+		return nil, errors.Join(fmt.Errorf("recover extent store %q: %w", config.Directory, diskio.MarkDamage(err)), store.index.Close())
 	}
 	store.lanes = newLaneSet(store)
 	return store, nil

@@ -108,12 +108,13 @@ func buildOptions(files vfs.FS) *pebble.Options {
 	options.TargetFileSizes[0] = 16 << 20
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.EnsureDefaults()
+	options.EventListener = nil // The default one would bypass the logger.
 	return options
 }
 
 func stopOnError(err error) {
 	if err != nil {
-		panic(fmt.Errorf("state database: %w", err))
+		diskio.ExitProcess(slog.Default(), fmt.Errorf("state database: %w", diskio.MarkDamage(err)))
 	}
 }
 
@@ -129,7 +130,7 @@ func (store *Store) LoadStates() (states []*pb.RaftReplicaState, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
+	defer func() { err = diskio.MarkDamage(errors.Join(err, iterator.Close())) }()
 	for isValid := iterator.First(); isValid; {
 		state := &pb.RaftReplicaState{}
 		if err := state.UnmarshalVT(iterator.Value()); err != nil || string(iterator.Key()) != string(buildKey(state.Group, kindState, nil)) {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/guhl-pictures/roamfs/internal/base/diskio"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
 )
@@ -123,8 +124,8 @@ func TestDamageBeforeTailIsDetected(t *testing.T) {
 			log.appendBatches(4, minSegmentSize/2)
 			requireNoError(t, log.Close())
 			log.flipByte(generation, offset)
-			if err := log.openLog(); !errors.Is(err, ErrCorrupt) {
-				t.Fatalf("damage at offset %d of generation %d gave error %v, expected ErrCorrupt", offset, generation, err)
+			if err := log.openLog(); !errors.Is(err, diskio.ErrDamaged) {
+				t.Fatalf("damage at offset %d of generation %d gave error %v, expected diskio.ErrDamaged", offset, generation, err)
 			}
 		}
 	}
@@ -135,8 +136,8 @@ func TestMissingSegmentIsDetected(t *testing.T) {
 	log.appendBatches(3, maxSegmentSize)
 	requireNoError(t, log.Close())
 	requireNoError(t, os.Remove(log.getSegmentPath(2)))
-	if err := log.openLog(); !errors.Is(err, ErrCorrupt) {
-		t.Fatalf("error is %v, expected ErrCorrupt", err)
+	if err := log.openLog(); !errors.Is(err, diskio.ErrDamaged) {
+		t.Fatalf("error is %v, expected diskio.ErrDamaged", err)
 	}
 }
 

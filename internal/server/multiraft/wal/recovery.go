@@ -12,9 +12,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
 )
 
-// ErrCorrupt reports damage that a crash cannot explain.
-var ErrCorrupt = errors.New("the log is corrupt; empty the node's data directory to rebuild it from its peers")
-
 func (log *Log) recoverDirectory(path string, replay func(core.Batch, core.Placement)) error {
 	err := createDirectory(path)
 	if err != nil {
@@ -79,7 +76,7 @@ func (log *Log) listFiles() error {
 			return fmt.Errorf("unexpected file %q", name)
 		}
 		if count := len(log.segments); count > 0 && source.number != log.segments[count-1].number+1 {
-			return fmt.Errorf("segment %q follows segment %d: %w", name, log.segments[count-1].number, ErrCorrupt)
+			return fmt.Errorf("segment %q follows segment %d: %w", name, log.segments[count-1].number, diskio.ErrDamaged)
 		}
 		log.segments = append(log.segments, source)
 	}
@@ -124,14 +121,14 @@ func (reader *frameReader) readFrame(source *segment, data []byte, offset int64)
 	}
 	isOldest := reader.generation == 0 && !reader.hasSkipped
 	if !isOldest && header.generation != reader.generation+1 {
-		return 0, fmt.Errorf("generation %d follows generation %d: %w", header.generation, reader.generation, ErrCorrupt)
+		return 0, fmt.Errorf("generation %d follows generation %d: %w", header.generation, reader.generation, diskio.ErrDamaged)
 	}
 	batch, placement, err := decodeFrame(data, header, source, offset)
 	if errors.Is(err, errChecksum) {
 		return 0, nil
 	}
 	if err != nil {
-		return 0, fmt.Errorf("%w: %w", err, ErrCorrupt)
+		return 0, fmt.Errorf("%w: %w", err, diskio.ErrDamaged)
 	}
 	reader.generation = header.generation
 	reader.replay(batch, placement)
