@@ -457,10 +457,12 @@ type NodeStatus struct {
 	// suspension is that of SiteUpdate.
 	Suspension string `protobuf:"bytes,16,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// is_outdated means that another site has objected, so the suspension will not end.
-	IsOutdated    bool              `protobuf:"varint,17,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
-	Mobility      *MobilityCounters `protobuf:"bytes,24,opt,name=mobility,proto3" json:"mobility,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOutdated bool `protobuf:"varint,17,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
+	// complete_extent_sets lists the shards for whose extents the node is a voter that has caught up.
+	CompleteExtentSets []uint32          `protobuf:"varint,32,rep,packed,name=complete_extent_sets,json=completeExtentSets,proto3" json:"complete_extent_sets,omitempty"`
+	Mobility           *MobilityCounters `protobuf:"bytes,24,opt,name=mobility,proto3" json:"mobility,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -589,6 +591,13 @@ func (x *NodeStatus) GetIsOutdated() bool {
 		return x.IsOutdated
 	}
 	return false
+}
+
+func (x *NodeStatus) GetCompleteExtentSets() []uint32 {
+	if x != nil {
+		return x.CompleteExtentSets
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetMobility() *MobilityCounters {
@@ -1018,7 +1027,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\x12A\n" +
 	"\x11recorded_position\x18\x10 \x01(\v2\x14.roamfs.SitePositionR\x10recordedPosition\x121\n" +
 	"\brecovery\x18\x11 \x01(\v2\x15.roamfs.RecoveryReplyR\brecovery\x12*\n" +
-	"\x11is_caller_removed\x18\x12 \x01(\bR\x0fisCallerRemoved\"\xca\x04\n" +
+	"\x11is_caller_removed\x18\x12 \x01(\bR\x0fisCallerRemoved\"\xfc\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -1041,7 +1050,8 @@ const file_admin_proto_rawDesc = "" +
 	"suspension\x18\x10 \x01(\tR\n" +
 	"suspension\x12\x1f\n" +
 	"\vis_outdated\x18\x11 \x01(\bR\n" +
-	"isOutdated\x124\n" +
+	"isOutdated\x120\n" +
+	"\x14complete_extent_sets\x18  \x03(\rR\x12completeExtentSets\x124\n" +
 	"\bmobility\x18\x18 \x01(\v2\x18.roamfs.MobilityCountersR\bmobility\"=\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
