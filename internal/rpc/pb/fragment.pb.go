@@ -1408,6 +1408,7 @@ type Operation struct {
 	//	*Operation_SetLock
 	//	*Operation_SetHold
 	//	*Operation_SetCopies
+	//	*Operation_WriteThrough
 	//	*Operation_CreateInode
 	//	*Operation_SetEntry
 	//	*Operation_ChangeLink
@@ -1536,6 +1537,15 @@ func (x *Operation) GetSetCopies() *SetCopies {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetCopies); ok {
 			return x.SetCopies
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetWriteThrough() *WriteThrough {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_WriteThrough); ok {
+			return x.WriteThrough
 		}
 	}
 	return nil
@@ -1708,6 +1718,10 @@ type Operation_SetCopies struct {
 	SetCopies *SetCopies `protobuf:"bytes,50,opt,name=set_copies,json=setCopies,proto3,oneof"`
 }
 
+type Operation_WriteThrough struct {
+	WriteThrough *WriteThrough `protobuf:"bytes,110,opt,name=write_through,json=writeThrough,proto3,oneof"`
+}
+
 type Operation_CreateInode struct {
 	// Only shards produce these.
 	CreateInode *CreateInode `protobuf:"bytes,16,opt,name=create_inode,json=createInode,proto3,oneof"`
@@ -1768,6 +1782,8 @@ func (*Operation_SetLock) isOperation_Kind() {}
 func (*Operation_SetHold) isOperation_Kind() {}
 
 func (*Operation_SetCopies) isOperation_Kind() {}
+
+func (*Operation_WriteThrough) isOperation_Kind() {}
 
 func (*Operation_CreateInode) isOperation_Kind() {}
 
@@ -2018,7 +2034,9 @@ type AcquireWrite struct {
 	// cleared is applied with truncate.
 	Cleared *Privileges `protobuf:"bytes,3,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	// is_streaming states that the write which needs the lease closely followed the previous one.
-	IsStreaming   bool `protobuf:"varint,50,opt,name=is_streaming,json=isStreaming,proto3" json:"is_streaming,omitempty"`
+	IsStreaming bool `protobuf:"varint,50,opt,name=is_streaming,json=isStreaming,proto3" json:"is_streaming,omitempty"`
+	// is_optional fails the operation with EBUSY if the file is contended. The mount then sends a WriteThrough.
+	IsOptional    bool `protobuf:"varint,110,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2081,6 +2099,102 @@ func (x *AcquireWrite) GetIsStreaming() bool {
 	return false
 }
 
+func (x *AcquireWrite) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
+	}
+	return false
+}
+
+// WriteThrough writes to a file without its write lease. After EBUSY, the write needs that lease.
+type WriteThrough struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// data has 1 to fragment.MaxInlineLength bytes.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// offset is absent for an append.
+	Offset *uint64 `protobuf:"varint,2,opt,name=offset,proto3,oneof" json:"offset,omitempty"`
+	// is_at_end fails the operation with EAGAIN unless offset is the size of the file.
+	IsAtEnd bool        `protobuf:"varint,3,opt,name=is_at_end,json=isAtEnd,proto3" json:"is_at_end,omitempty"`
+	Cleared *Privileges `protobuf:"bytes,4,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// Only the owner sets these. extent replaces data, and was stored while the file had epoch.
+	Extent        *Extent `protobuf:"bytes,5,opt,name=extent,proto3" json:"extent,omitempty"`
+	Epoch         uint64  `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteThrough) Reset() {
+	*x = WriteThrough{}
+	mi := &file_fragment_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteThrough) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteThrough) ProtoMessage() {}
+
+func (x *WriteThrough) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteThrough.ProtoReflect.Descriptor instead.
+func (*WriteThrough) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WriteThrough) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *WriteThrough) GetOffset() uint64 {
+	if x != nil && x.Offset != nil {
+		return *x.Offset
+	}
+	return 0
+}
+
+func (x *WriteThrough) GetIsAtEnd() bool {
+	if x != nil {
+		return x.IsAtEnd
+	}
+	return false
+}
+
+func (x *WriteThrough) GetCleared() *Privileges {
+	if x != nil {
+		return x.Cleared
+	}
+	return nil
+}
+
+func (x *WriteThrough) GetExtent() *Extent {
+	if x != nil {
+		return x.Extent
+	}
+	return nil
+}
+
+func (x *WriteThrough) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // CommitWrite fails with CODE_FENCED unless fence is the current write lease.
 type CommitWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2098,7 +2212,7 @@ type CommitWrite struct {
 
 func (x *CommitWrite) Reset() {
 	*x = CommitWrite{}
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2224,7 @@ func (x *CommitWrite) String() string {
 func (*CommitWrite) ProtoMessage() {}
 
 func (x *CommitWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2237,7 @@ func (x *CommitWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitWrite.ProtoReflect.Descriptor instead.
 func (*CommitWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{19}
+	return file_fragment_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitWrite) GetFence() uint64 {
@@ -2172,7 +2286,7 @@ type ContentChange struct {
 
 func (x *ContentChange) Reset() {
 	*x = ContentChange{}
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2298,7 @@ func (x *ContentChange) String() string {
 func (*ContentChange) ProtoMessage() {}
 
 func (x *ContentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2311,7 @@ func (x *ContentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChange.ProtoReflect.Descriptor instead.
 func (*ContentChange) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{20}
+	return file_fragment_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ContentChange) GetTruncateSize() uint64 {
@@ -2244,7 +2358,7 @@ type SetHold struct {
 
 func (x *SetHold) Reset() {
 	*x = SetHold{}
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2370,7 @@ func (x *SetHold) String() string {
 func (*SetHold) ProtoMessage() {}
 
 func (x *SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2383,7 @@ func (x *SetHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
 func (*SetHold) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{21}
+	return file_fragment_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetHold) GetSite() uint32 {
@@ -2293,7 +2407,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2419,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2432,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{22}
+	return file_fragment_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateInode) GetInode() *Inode {
@@ -2364,7 +2478,7 @@ type SetEntry struct {
 
 func (x *SetEntry) Reset() {
 	*x = SetEntry{}
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2490,7 @@ func (x *SetEntry) String() string {
 func (*SetEntry) ProtoMessage() {}
 
 func (x *SetEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2503,7 @@ func (x *SetEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEntry.ProtoReflect.Descriptor instead.
 func (*SetEntry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{23}
+	return file_fragment_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetEntry) GetEntry() *Entry {
@@ -2433,7 +2547,7 @@ type ChangeLink struct {
 
 func (x *ChangeLink) Reset() {
 	*x = ChangeLink{}
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2559,7 @@ func (x *ChangeLink) String() string {
 func (*ChangeLink) ProtoMessage() {}
 
 func (x *ChangeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2572,7 @@ func (x *ChangeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLink.ProtoReflect.Descriptor instead.
 func (*ChangeLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{24}
+	return file_fragment_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeLink) GetRemoved() *ParentLink {
@@ -2494,7 +2608,7 @@ type PublishDraft struct {
 
 func (x *PublishDraft) Reset() {
 	*x = PublishDraft{}
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2620,7 @@ func (x *PublishDraft) String() string {
 func (*PublishDraft) ProtoMessage() {}
 
 func (x *PublishDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2633,7 @@ func (x *PublishDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDraft.ProtoReflect.Descriptor instead.
 func (*PublishDraft) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{25}
+	return file_fragment_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PublishDraft) GetLink() *ParentLink {
@@ -2547,7 +2661,7 @@ type SetCopies struct {
 
 func (x *SetCopies) Reset() {
 	*x = SetCopies{}
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2673,7 @@ func (x *SetCopies) String() string {
 func (*SetCopies) ProtoMessage() {}
 
 func (x *SetCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2686,7 @@ func (x *SetCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCopies.ProtoReflect.Descriptor instead.
 func (*SetCopies) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{26}
+	return file_fragment_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetCopies) GetCopySites() uint32 {
@@ -2599,7 +2713,7 @@ type CheckParent struct {
 
 func (x *CheckParent) Reset() {
 	*x = CheckParent{}
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2725,7 @@ func (x *CheckParent) String() string {
 func (*CheckParent) ProtoMessage() {}
 
 func (x *CheckParent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2738,7 @@ func (x *CheckParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckParent.ProtoReflect.Descriptor instead.
 func (*CheckParent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{27}
+	return file_fragment_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckParent) GetParent() uint64 {
@@ -2644,7 +2758,7 @@ type FenceMount struct {
 
 func (x *FenceMount) Reset() {
 	*x = FenceMount{}
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2770,7 @@ func (x *FenceMount) String() string {
 func (*FenceMount) ProtoMessage() {}
 
 func (x *FenceMount) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2783,7 @@ func (x *FenceMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMount.ProtoReflect.Descriptor instead.
 func (*FenceMount) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{28}
+	return file_fragment_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FenceMount) GetMount() uint64 {
@@ -2691,7 +2805,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2817,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2830,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{29}
+	return file_fragment_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetPin) GetSite() uint32 {
@@ -2752,7 +2866,7 @@ type AdoptExtents struct {
 
 func (x *AdoptExtents) Reset() {
 	*x = AdoptExtents{}
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2878,7 @@ func (x *AdoptExtents) String() string {
 func (*AdoptExtents) ProtoMessage() {}
 
 func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2891,7 @@ func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptExtents.ProtoReflect.Descriptor instead.
 func (*AdoptExtents) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{30}
+	return file_fragment_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AdoptExtents) GetExtents() []*Extent {
@@ -2810,7 +2924,7 @@ type ReplaceSlices struct {
 
 func (x *ReplaceSlices) Reset() {
 	*x = ReplaceSlices{}
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2936,7 @@ func (x *ReplaceSlices) String() string {
 func (*ReplaceSlices) ProtoMessage() {}
 
 func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2949,7 @@ func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
 func (*ReplaceSlices) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{31}
+	return file_fragment_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplaceSlices) GetSources() []*Slice {
@@ -2868,7 +2982,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +2994,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3007,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{32}
+	return file_fragment_proto_rawDescGZIP(), []int{33}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
@@ -3027,7 +3141,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\x8f\t\n" +
+	"sourceSite\"\xcc\t\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -3037,7 +3151,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\bset_lock\x18\x06 \x01(\v2\f.roamfs.LockH\x00R\asetLock\x12,\n" +
 	"\bset_hold\x18\a \x01(\v2\x0f.roamfs.SetHoldH\x00R\asetHold\x122\n" +
 	"\n" +
-	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x128\n" +
+	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x12;\n" +
+	"\rwrite_through\x18n \x01(\v2\x14.roamfs.WriteThroughH\x00R\fwriteThrough\x128\n" +
 	"\fcreate_inode\x18\x10 \x01(\v2\x13.roamfs.CreateInodeH\x00R\vcreateInode\x12/\n" +
 	"\tset_entry\x18\x11 \x01(\v2\x10.roamfs.SetEntryH\x00R\bsetEntry\x125\n" +
 	"\vchange_link\x18\x12 \x01(\v2\x12.roamfs.ChangeLinkH\x00R\n" +
@@ -3081,12 +3196,22 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05flags\x18\x04 \x01(\rR\x05flags\"\x9e\x01\n" +
+	"\x05flags\x18\x04 \x01(\rR\x05flags\"\xbf\x01\n" +
 	"\fAcquireWrite\x12\x1a\n" +
 	"\btruncate\x18\x01 \x01(\bR\btruncate\x12!\n" +
 	"\frequire_lock\x18\x02 \x01(\bR\vrequireLock\x12,\n" +
 	"\acleared\x18\x03 \x01(\v2\x12.roamfs.PrivilegesR\acleared\x12!\n" +
-	"\fis_streaming\x182 \x01(\bR\visStreaming\"\x97\x01\n" +
+	"\fis_streaming\x182 \x01(\bR\visStreaming\x12\x1f\n" +
+	"\vis_optional\x18n \x01(\bR\n" +
+	"isOptional\"\xd2\x01\n" +
+	"\fWriteThrough\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
+	"\x06offset\x18\x02 \x01(\x04H\x00R\x06offset\x88\x01\x01\x12\x1a\n" +
+	"\tis_at_end\x18\x03 \x01(\bR\aisAtEnd\x12,\n" +
+	"\acleared\x18\x04 \x01(\v2\x12.roamfs.PrivilegesR\acleared\x12&\n" +
+	"\x06extent\x18\x05 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epochB\t\n" +
+	"\a_offset\"\x97\x01\n" +
 	"\vCommitWrite\x12\x14\n" +
 	"\x05fence\x18\x01 \x01(\x04R\x05fence\x12-\n" +
 	"\x06change\x18\x02 \x01(\v2\x15.roamfs.ContentChangeR\x06change\x12\x18\n" +
@@ -3160,7 +3285,7 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_fragment_proto_goTypes = []any{
 	(LockType)(0),         // 0: roamfs.LockType
 	(*Inode)(nil),         // 1: roamfs.Inode
@@ -3182,20 +3307,21 @@ var file_fragment_proto_goTypes = []any{
 	(*Privileges)(nil),    // 17: roamfs.Privileges
 	(*SetXattr)(nil),      // 18: roamfs.SetXattr
 	(*AcquireWrite)(nil),  // 19: roamfs.AcquireWrite
-	(*CommitWrite)(nil),   // 20: roamfs.CommitWrite
-	(*ContentChange)(nil), // 21: roamfs.ContentChange
-	(*SetHold)(nil),       // 22: roamfs.SetHold
-	(*CreateInode)(nil),   // 23: roamfs.CreateInode
-	(*SetEntry)(nil),      // 24: roamfs.SetEntry
-	(*ChangeLink)(nil),    // 25: roamfs.ChangeLink
-	(*PublishDraft)(nil),  // 26: roamfs.PublishDraft
-	(*SetCopies)(nil),     // 27: roamfs.SetCopies
-	(*CheckParent)(nil),   // 28: roamfs.CheckParent
-	(*FenceMount)(nil),    // 29: roamfs.FenceMount
-	(*SetPin)(nil),        // 30: roamfs.SetPin
-	(*AdoptExtents)(nil),  // 31: roamfs.AdoptExtents
-	(*ReplaceSlices)(nil), // 32: roamfs.ReplaceSlices
-	(*Purge)(nil),         // 33: roamfs.Purge
+	(*WriteThrough)(nil),  // 20: roamfs.WriteThrough
+	(*CommitWrite)(nil),   // 21: roamfs.CommitWrite
+	(*ContentChange)(nil), // 22: roamfs.ContentChange
+	(*SetHold)(nil),       // 23: roamfs.SetHold
+	(*CreateInode)(nil),   // 24: roamfs.CreateInode
+	(*SetEntry)(nil),      // 25: roamfs.SetEntry
+	(*ChangeLink)(nil),    // 26: roamfs.ChangeLink
+	(*PublishDraft)(nil),  // 27: roamfs.PublishDraft
+	(*SetCopies)(nil),     // 28: roamfs.SetCopies
+	(*CheckParent)(nil),   // 29: roamfs.CheckParent
+	(*FenceMount)(nil),    // 30: roamfs.FenceMount
+	(*SetPin)(nil),        // 31: roamfs.SetPin
+	(*AdoptExtents)(nil),  // 32: roamfs.AdoptExtents
+	(*ReplaceSlices)(nil), // 33: roamfs.ReplaceSlices
+	(*Purge)(nil),         // 34: roamfs.Purge
 }
 var file_fragment_proto_depIdxs = []int32{
 	5,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
@@ -3215,38 +3341,41 @@ var file_fragment_proto_depIdxs = []int32{
 	16, // 14: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
 	18, // 15: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
 	19, // 16: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	20, // 17: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	21, // 17: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
 	12, // 18: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	22, // 19: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	27, // 20: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	23, // 21: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	24, // 22: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	25, // 23: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	28, // 24: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	29, // 25: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	30, // 26: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	31, // 27: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	33, // 28: roamfs.Operation.purge:type_name -> roamfs.Purge
-	32, // 29: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	26, // 30: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	17, // 31: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	17, // 32: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	21, // 33: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	9,  // 34: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	1,  // 35: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	6,  // 36: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	5,  // 37: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	5,  // 38: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	5,  // 39: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	2,  // 40: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	8,  // 41: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	9,  // 42: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	8,  // 43: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	23, // 19: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	28, // 20: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	20, // 21: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
+	24, // 22: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	25, // 23: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	26, // 24: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	29, // 25: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	30, // 26: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	31, // 27: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	32, // 28: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	34, // 29: roamfs.Operation.purge:type_name -> roamfs.Purge
+	33, // 30: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	27, // 31: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	17, // 32: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	17, // 33: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	17, // 34: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
+	8,  // 35: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
+	22, // 36: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	9,  // 37: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	1,  // 38: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	6,  // 39: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	5,  // 40: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	5,  // 41: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	5,  // 42: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	2,  // 43: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	8,  // 44: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	9,  // 45: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	8,  // 46: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -3262,6 +3391,7 @@ func file_fragment_proto_init() {
 		(*Operation_SetLock)(nil),
 		(*Operation_SetHold)(nil),
 		(*Operation_SetCopies)(nil),
+		(*Operation_WriteThrough)(nil),
 		(*Operation_CreateInode)(nil),
 		(*Operation_SetEntry)(nil),
 		(*Operation_ChangeLink)(nil),
@@ -3275,14 +3405,15 @@ func file_fragment_proto_init() {
 		(*Operation_DetachSites)(nil),
 	}
 	file_fragment_proto_msgTypes[15].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[20].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[19].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

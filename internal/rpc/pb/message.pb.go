@@ -909,6 +909,9 @@ type Reply struct {
 	Recovery *RecoveryReply `protobuf:"bytes,70,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// repaired_sites answers the Heartbeat of a peer. It has the sites of each finished Recover.
 	RepairedSites uint32 `protobuf:"fixed32,71,opt,name=repaired_sites,json=repairedSites,proto3" json:"repaired_sites,omitempty"`
+	// These answer WriteThrough: the offset of its bytes, and whether the next write should be one too.
+	WriteOffset   uint64 `protobuf:"varint,110,opt,name=write_offset,json=writeOffset,proto3" json:"write_offset,omitempty"`
+	IsContended   bool   `protobuf:"varint,111,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1140,20 @@ func (x *Reply) GetRepairedSites() uint32 {
 		return x.RepairedSites
 	}
 	return 0
+}
+
+func (x *Reply) GetWriteOffset() uint64 {
+	if x != nil {
+		return x.WriteOffset
+	}
+	return 0
+}
+
+func (x *Reply) GetIsContended() bool {
+	if x != nil {
+		return x.IsContended
+	}
+	return false
 }
 
 // HandoffCursors are the sender's durable positions in its handoffs with the receiver.
@@ -4410,7 +4427,7 @@ const file_message_proto_rawDesc = "" +
 	"\vcheck_loans\x187 \x01(\v2\x12.roamfs.CheckLoansH\x00R\n" +
 	"checkLoans\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xb1\b\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xf7\b\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -4443,7 +4460,9 @@ const file_message_proto_rawDesc = "" +
 	"\x0fhandoff_cursors\x18( \x01(\v2\x16.roamfs.HandoffCursorsR\x0ehandoffCursors\x12%\n" +
 	"\x04tree\x18< \x01(\v2\x11.roamfs.TreeReplyR\x04tree\x121\n" +
 	"\brecovery\x18F \x01(\v2\x15.roamfs.RecoveryReplyR\brecovery\x12%\n" +
-	"\x0erepaired_sites\x18G \x01(\aR\rrepairedSites\"F\n" +
+	"\x0erepaired_sites\x18G \x01(\aR\rrepairedSites\x12!\n" +
+	"\fwrite_offset\x18n \x01(\x04R\vwriteOffset\x12!\n" +
+	"\fis_contended\x18o \x01(\bR\visContended\"F\n" +
 	"\x0eHandoffCursors\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +

@@ -1277,11 +1277,13 @@ func (x *MountHistory) GetAbandoned() *Abandoned {
 }
 
 type Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Code          Code                   `protobuf:"varint,2,opt,name=code,proto3,enum=roamfs.Code" json:"code,omitempty"`
-	Errno         uint32                 `protobuf:"varint,3,opt,name=errno,proto3" json:"errno,omitempty"`
-	Created       uint64                 `protobuf:"fixed64,4,opt,name=created,proto3" json:"created,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Code     Code                   `protobuf:"varint,2,opt,name=code,proto3,enum=roamfs.Code" json:"code,omitempty"`
+	Errno    uint32                 `protobuf:"varint,3,opt,name=errno,proto3" json:"errno,omitempty"`
+	Created  uint64                 `protobuf:"fixed64,4,opt,name=created,proto3" json:"created,omitempty"`
+	// offset is that of a WriteThrough.
+	Offset        uint64 `protobuf:"varint,110,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1340,6 +1342,13 @@ func (x *Outcome) GetErrno() uint32 {
 func (x *Outcome) GetCreated() uint64 {
 	if x != nil {
 		return x.Created
+	}
+	return 0
+}
+
+func (x *Outcome) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
 	}
 	return 0
 }
@@ -1908,12 +1917,13 @@ const file_state_proto_rawDesc = "" +
 	"\boutcomes\x18\x02 \x03(\v2\x0f.roamfs.OutcomeR\boutcomes\x12\x17\n" +
 	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12/\n" +
-	"\tabandoned\x18\x05 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\"w\n" +
+	"\tabandoned\x18\x05 \x01(\v2\x11.roamfs.AbandonedR\tabandoned\"\x8f\x01\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12 \n" +
 	"\x04code\x18\x02 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x03 \x01(\rR\x05errno\x12\x18\n" +
-	"\acreated\x18\x04 \x01(\x06R\acreated\"\x87\x01\n" +
+	"\acreated\x18\x04 \x01(\x06R\acreated\x12\x16\n" +
+	"\x06offset\x18n \x01(\x04R\x06offset\"\x87\x01\n" +
 	"\aRelease\x12)\n" +
 	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x128\n" +
 	"\n" +
