@@ -14,6 +14,7 @@ import (
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/lab/bench"
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 )
 
@@ -73,6 +74,7 @@ func addOpensFlags(flags *pflag.FlagSet, options *bench.OpensOptions) {
 	flags.IntVar(&options.CacheMiB, "cache-mib", 64, "size of each of a Go client's two caches")
 	flags.Float64SliceVar(&options.Rates, "rates", []float64{1000, 1000}, "opens per second in each stage; the first starts with empty caches")
 	flags.Float64SliceVar(&options.LookupRates, "lookup-rates", []float64{10_000}, "stats per second in each stage, half of them of missing names; the last value repeats")
+	flags.IntVar(&options.Concurrency, "concurrency", 0, "number of additional readers that open one file after another, to measure the throughput at saturation")
 	flags.Float64Var(&options.SaveRate, "save-rate", 20, "saves per second")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "length of each stage")
 	flags.DurationVar(&options.MoveInterval, "move-interval", 20*time.Second, "pause between two moves of the moving shot")
@@ -92,11 +94,15 @@ func newBenchOpensRunCommand() *cobra.Command {
 		Use:   "run",
 		Short: "Run one load generator on an existing cluster, and print its report as JSON",
 		Long: `Run every generator once with --create. Then run them at the same --start, with the same flags
-for the files. Generator 0 creates the library.`,
+for the files. Generator 0 creates the library. The class lan_round_trip is the time of a TCP
+connect to a node of the site, which that node's kernel answers.`,
 		Example: `  roamfs bench opens run --cluster cluster.toml --cert tokyo.pem --index 7 --create
   roamfs bench opens run --cluster cluster.toml --cert tokyo.pem --index 7 --start 1800000000 > 7.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if !command.Flags().Changed("shot") {
+				generator.ShotIndex = generator.Index
+			}
 			report, err := generator.runGenerator(command.Context())
 			if report == nil {
 				return err
@@ -108,6 +114,7 @@ for the files. Generator 0 creates the library.`,
 	flags.StringVar(&generator.config.ClusterFile, "cluster", clusterFileName, "cluster `file`")
 	flags.StringVar(&generator.config.CertificateFile, "cert", "", "`file` with a mount certificate, which selects the site")
 	flags.IntVar(&generator.Index, "index", 0, "number of this generator, unique in the cluster")
+	flags.IntVar(&generator.ShotIndex, "shot", 0, "only read the shot of the generator with this index, at the same site (default: create, save and move an own shot)")
 	flags.BoolVar(&generator.isCreating, "create", false, "create the files instead of loading them")
 	flags.StringSliceVar(&generator.MountPaths, "mounts", nil, "mount points at the same site, each loaded like one more client")
 	flags.Int64Var(&generator.startUnixSeconds, "start", 0, "Unix time at which the first stage starts (default: now)")
@@ -122,11 +129,20 @@ func (g *generatorFlags) runGenerator(ctx context.Context) (*bench.OpensReport, 
 	if err = errors.Join(err, g.Options.Validate()); err != nil {
 		return nil, err
 	}
+	credentials, err := pki.LoadCredentials(g.config.CertificateFile)
+	if err != nil {
+		return nil, err
+	}
 	g.Sites = config.GetSiteNames()
 	if g.Connection, err = client.Connect(g.config); err != nil {
 		return nil, err
 	}
 	defer g.Connection.Close()
+	for _, node := range config.GetSite(credentials.GetIdentity().Site).Nodes {
+		if !node.IsRemoved {
+			g.NodeAddresses = append(g.NodeAddresses, node.Address)
+		}
+	}
 	if g.isCreating {
 		return nil, g.CreateFiles(ctx)
 	}
@@ -139,6 +155,7 @@ func (g *generatorFlags) runGenerator(ctx context.Context) (*bench.OpensReport, 
 }
 
 func newBenchOpensMergeCommand() *cobra.Command {
+	var stageRange []int
 	command := &cobra.Command{
 		Use:     "merge REPORT...",
 		Short:   "Sum the reports of generators that ran at the same time",
@@ -157,12 +174,16 @@ func newBenchOpensMergeCommand() *cobra.Command {
 				}
 			}
 			merged, err := bench.MergeOpensReports(reports...)
+			if err == nil && len(stageRange) > 0 {
+				err = merged.JoinStages(stageRange[0], stageRange[len(stageRange)-1])
+			}
 			if err != nil {
 				return err
 			}
 			return printReport(command, merged)
 		},
 	}
+	command.Flags().IntSliceVar(&stageRange, "join-stages", nil, "report only the stages `FIRST,LAST` and those between them, as one; the first is 1")
 	addJSONFlag(command)
 	return command
 }

@@ -72,7 +72,7 @@ func (c *clientCluster) createGenerators(ctx context.Context, scenario OpensScen
 	var creating errgroup.Group
 	c.reportProgress("Creating %d files at each site", scenario.FileCount)
 	for index, site := range sites {
-		generator := &OpensGenerator{Options: scenario.OpensOptions, Index: index, Connection: c.connections[site], Sites: sites}
+		generator := &OpensGenerator{Options: scenario.OpensOptions, Index: index, ShotIndex: index, Connection: c.connections[site], Sites: sites}
 		for mountIndex := range int(scenario.MountCount) {
 			generator.MountPaths = append(generator.MountPaths, c.getPath(site, mountIndex+1, ""))
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -39,6 +40,8 @@ type OpensOptions struct {
 	// Rates has the opens per second of each stage. The last of LookupRates also applies to the later stages.
 	Rates, LookupRates []float64
 	SaveRate           float64
+	// Concurrency is the number of closed-loop readers that open files in addition to Rates.
+	Concurrency int
 	// Duration is the length of a stage.
 	Duration time.Duration
 	// MoveInterval is the pause between two moves of the moving shot.
@@ -50,25 +53,31 @@ func (o *OpensOptions) Validate() error {
 	switch {
 	case min(o.FileCount, o.LibraryFileCount, o.FilesPerDirectory, o.FileBytes, o.CacheMiB) < 1:
 		return errors.New("--files, --library-files, --files-per-directory, --file-bytes and --cache-mib must be at least 1")
-	case o.ClientCount < 0 || slices.Min(slices.Concat([]float64{o.SaveRate}, o.Rates, o.LookupRates)) < 0:
-		return errors.New("--clients, --rates, --lookup-rates and --save-rate must not be negative")
+	case min(o.ClientCount, o.Concurrency) < 0 || slices.Min(slices.Concat([]float64{o.SaveRate}, o.Rates, o.LookupRates)) < 0:
+		return errors.New("--clients, --concurrency, --rates, --lookup-rates and --save-rate must not be negative")
 	case o.Duration <= 0 || o.MoveInterval <= 0:
 		return errors.New("--duration and --move-interval must be positive")
 	}
 	return nil
 }
 
-// OpensGenerator loads one site. It alone uses its shot and its moving shot, so it knows which versions
-// a read may return. All generators read the library, which generator 0 creates.
+// OpensGenerator loads one site. Only one generator creates, saves and moves a shot and its moving shot, so that
+// one knows which versions a read may return. All generators read the library, which generator 0 creates.
 type OpensGenerator struct {
 	Options OpensOptions
 	// Index is unique among the generators.
-	Index      int
+	Index int
+	// ShotIndex is the Index of the generator that writes this one's shot and moving shot.
+	ShotIndex  int
 	Connection *client.Connection
 	MountPaths []string
 	// Sites are the destinations of the moving shot.
 	Sites []string
+	// NodeAddresses are those of the site's nodes, for the class lan_round_trip. It may be empty.
+	NodeAddresses []string
 }
+
+func (g *OpensGenerator) isShotWriter() bool { return g.Index == g.ShotIndex }
 
 // loadedTree is a fileSet with its share of the reads and of the saves.
 type loadedTree struct {
@@ -89,8 +98,8 @@ func (g *OpensGenerator) listTrees() []loadedTree {
 		})
 	}
 	return []loadedTree{
-		{newSet(fmt.Sprint("shot-", g.Index), o.FileCount), "shot", 0.88, 0.9},
-		{newSet(fmt.Sprint("moving-", g.Index), min(o.FileCount, o.LibraryFileCount)/movingShotDivisor+1), "moving", 0.02, 0.1},
+		{newSet(fmt.Sprint("shot-", g.ShotIndex), o.FileCount), "shot", 0.88, 0.9},
+		{newSet(fmt.Sprint("moving-", g.ShotIndex), min(o.FileCount, o.LibraryFileCount)/movingShotDivisor+1), "moving", 0.02, 0.1},
 		{newSet("library", o.LibraryFileCount), "library", 0.1, 0},
 	}
 }
@@ -103,7 +112,7 @@ func (g *OpensGenerator) CreateFiles(ctx context.Context) error {
 	// through it costs the other sites a round trip.
 	var creating errgroup.Group
 	for _, tree := range g.listTrees() {
-		if err == nil && (tree.name != "library" || g.Index == 0) {
+		if isLibrary := tree.name == "library"; err == nil && (isLibrary && g.Index == 0 || !isLibrary && g.isShotWriter()) {
 			creating.Go(func() error { return tree.createFiles(ctx, creator) })
 		}
 	}
@@ -160,12 +169,16 @@ func (g *OpensGenerator) startRun() (*opensRun, error) {
 		run.readers = append(run.readers, mountReader(path))
 	}
 	// Versions continue above those of any earlier run on the same files.
-	firstVersion := uint64(time.Now().UnixNano())
+	maxVersion := uint64(time.Now().UnixNano())
 	run.report = &OpensReport{ClientCount: len(run.clients), MountCount: len(g.MountPaths)}
 	for _, tree := range run.trees[:2] {
-		run.report.FileCount += len(tree.files)
+		if g.isShotWriter() {
+			run.report.FileCount += len(tree.files)
+		} else {
+			maxVersion = math.MaxUint64
+		}
 		for index := range tree.files {
-			tree.files[index].slots[0].started.Store(firstVersion)
+			tree.files[index].slots[0].started.Store(maxVersion)
 		}
 	}
 	return run, nil
@@ -192,20 +205,30 @@ func (r *opensRun) runStage(ctx context.Context, rate, lookupRate float64) *Open
 	var loads []*pacedLoad
 	startClass := func(name string, rate float64, drawOperation func() loadOperation) {
 		if rate > 0 {
-			load, record := &pacedLoad{}, newLatencyRecord()
-			load.startArrivals(ctx, rate, drawOperation, record.addSample)
-			loads, stage.Classes[name] = append(loads, load), record
+			load := &pacedLoad{}
+			load.startArrivals(ctx, rate, drawOperation, stage.getClass(name).addSample)
+			loads = append(loads, load)
 		}
 	}
 	for _, tree := range r.trees {
 		startClass("open_"+tree.name, rate*tree.readShare, r.newReadSource(tree, tree.readFile))
 		startClass("lookup_"+tree.name, lookupRate*tree.readShare, r.newReadSource(tree, tree.lookUpName))
-		startClass("save_"+tree.name, r.Options.SaveRate*tree.saveShare, func() loadOperation { return r.drawSave(tree) })
+		if r.isShotWriter() {
+			startClass("save_"+tree.name, r.Options.SaveRate*tree.saveShare, func() loadOperation { return r.drawSave(tree) })
+		}
+	}
+	if len(r.NodeAddresses) > 0 {
+		startClass("lan_round_trip", lanProbeRate, func() loadOperation { return r.probeLAN })
 	}
 	stageContext, cancel := context.WithTimeout(ctx, r.Options.Duration)
 	defer cancel()
-	r.moveShot(stageContext, &stage.Moves)
+	waitForReaders := r.startClosedLoop(ctx, stageContext.Done(), stage)
+	if r.isShotWriter() {
+		r.moveShot(stageContext, &stage.Moves)
+	}
+	<-stageContext.Done()
 	stopLoads(loads...)
+	waitForReaders()
 	hits, misses := r.sumCacheCounts()
 	stage.CacheHits, stage.CacheMisses = hits-startHits, misses-startMisses
 	// A mount that failed or restarted shows in the outcomes. The stage then has no hit rate of mounts.

@@ -107,11 +107,31 @@ func (s *OpensStage) addStage(other *OpensStage) {
 	s.MountMisses += other.MountMisses
 	s.Moves.addOutcomes(other.Moves)
 	for name, record := range other.Classes {
-		if s.Classes[name] == nil {
-			s.Classes[name] = newLatencyRecord()
-		}
-		s.Classes[name].addRecord(record)
+		s.getClass(name).addRecord(record)
 	}
+}
+
+// getClass returns the record of name, and adds it if it is absent.
+func (s *OpensStage) getClass(name string) *LatencyRecord {
+	if s.Classes[name] == nil {
+		s.Classes[name] = newLatencyRecord()
+	}
+	return s.Classes[name]
+}
+
+// JoinStages replaces all stages by one that covers those numbered from first to last, counted from 1.
+func (r *OpensReport) JoinStages(first, last int) error {
+	if first < 1 || last < first || last > len(r.Stages) {
+		return fmt.Errorf("stages %d to %d are not a range within the report's 1 to %d", first, last, len(r.Stages))
+	}
+	joined, seconds := &OpensStage{Classes: map[string]*LatencyRecord{}}, 0.0
+	for _, stage := range r.Stages[first-1 : last] {
+		joined.addStage(stage)
+		seconds += stage.Seconds
+	}
+	joined.Rate, joined.Seconds = joined.Rate/float64(last-first+1), seconds
+	r.Stages = []*OpensStage{joined}
+	return nil
 }
 
 // MergeOpensReports sums reports, which must have the same number of stages, and computes the percentiles.

@@ -45,3 +45,24 @@ func TestWrongResultOrOtherStageCountFailsTheMerge(t *testing.T) {
 		t.Error("reports with 1 and 0 stages were merged")
 	}
 }
+
+func TestJoinedStageCoversOnlyItsRange(t *testing.T) {
+	report := &OpensReport{}
+	for index := range 4 {
+		stage := buildReport(t, 100, loadSample{latency: time.Second << index}).Stages[0]
+		stage.Rate, stage.Seconds = float64(100*(index+1)), 5
+		report.Stages = append(report.Stages, stage)
+	}
+	for _, invalid := range [][2]int{{0, 2}, {3, 2}, {2, 5}} {
+		if report.JoinStages(invalid[0], invalid[1]) == nil {
+			t.Fatalf("stages %v of 4 were joined", invalid)
+		}
+	}
+	if err := report.JoinStages(2, 3); err != nil {
+		t.Fatal(err)
+	}
+	joined := report.Stages[0]
+	if got := joined.Classes["open"]; len(report.Stages) != 1 || joined.Rate != 250 || joined.Seconds != 10 || got.Succeeded != 200 || got.P99Millis != 4000 {
+		t.Errorf("got %+v with %+v, expected 250 opens/s for 10 s, 200 successes and p99 4000 ms", joined, got.LoadSummary)
+	}
+}
