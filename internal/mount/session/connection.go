@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
@@ -165,7 +166,7 @@ func (connection *Connection) listSessions() []*Session {
 
 func (connection *Connection) addSession(session *Session) {
 	connection.sessionMutex.Lock()
-	connection.sessions[session.address.Mount] = session
+	connection.sessions[session.GetMountID()] = session
 	connection.sessionMutex.Unlock()
 	connection.broadcastFrame(transport.ServiceShard, session.encodeHello())
 }
@@ -173,7 +174,7 @@ func (connection *Connection) addSession(session *Session) {
 func (connection *Connection) removeSession(session *Session) {
 	connection.sessionMutex.Lock()
 	defer connection.sessionMutex.Unlock()
-	delete(connection.sessions, session.address.Mount)
+	delete(connection.sessions, session.GetMountID())
 }
 
 func (connection *Connection) handleConnect(conn *transport.Conn, lane transport.Lane) {
@@ -189,9 +190,7 @@ func (connection *Connection) handleConnect(conn *transport.Conn, lane transport
 
 func (connection *Connection) scheduleResends(node uint32) {
 	for _, session := range connection.listSessions() {
-		for shard := range session.iterateShards {
-			shard.scheduleResend(node)
-		}
+		session.ScheduleResends(node)
 	}
 }
 
@@ -200,9 +199,7 @@ func (connection *Connection) handleLeaderChange(group, node uint32) {
 		return
 	}
 	for _, session := range connection.listSessions() {
-		if shard := session.shards[group].Load(); shard != nil {
-			shard.switchLeader(node)
-		}
+		session.SetLeader(group, node)
 	}
 }
 
@@ -222,7 +219,7 @@ func (connection *Connection) receiveMessage(conn *transport.Conn, payload []byt
 	err := message.UnmarshalVT(payload)
 	transport.PutBuffer(payload)
 	if err == nil {
-		err = connection.validateMessage(message)
+		err = holder.ValidateMessage(message, connection.shardCount)
 	}
 	if err != nil {
 		connection.logger.Warn("ignored a shard message", "node", conn.GetPeerIdentity().Name, "error", err)
@@ -232,6 +229,6 @@ func (connection *Connection) receiveMessage(conn *transport.Conn, payload []byt
 	session := connection.sessions[message.To.GetMount()]
 	connection.sessionMutex.RUnlock()
 	if session != nil {
-		session.receiveMessage(conn, message)
+		session.Receive(sender{conn}, message)
 	}
 }

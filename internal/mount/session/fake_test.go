@@ -25,8 +25,6 @@ const (
 	quietPeriod = 150 * time.Millisecond
 )
 
-var testDirectory = fragment.NewID(testSite, 0, 3, true)
-
 var testFile, otherFile = fragment.NewID(testSite, 0, 1, false), fragment.NewID(testSite, 0, 2, false)
 
 // fakeSite is three nodes whose messages the test scripts. They answer only heartbeats by themselves.
@@ -119,7 +117,7 @@ func (site *fakeSite) receiveMessage(node uint32, conn *transport.Conn, payload 
 }
 
 func (site *fakeSite) sendMessage(node uint32, message *pb.Message) {
-	message.From, message.To = &pb.Address{Site: testSite}, site.session.address
+	message.From, message.To = &pb.Address{Site: testSite}, &pb.Address{Site: testSite, Mount: site.session.GetMountID()}
 	site.conns[node].Load().Send(transport.ServiceShard, encodeMessage(message))
 }
 

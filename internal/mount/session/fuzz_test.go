@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki/pkitest"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
@@ -47,12 +48,12 @@ func FuzzReceiveMessage(f *testing.F) {
 	}}}))
 	f.Fuzz(func(_ *testing.T, payload []byte) {
 		message := new(pb.Message)
-		if message.UnmarshalVT(payload) != nil || connection.validateMessage(message) != nil {
+		if message.UnmarshalVT(payload) != nil || holder.ValidateMessage(message, connection.shardCount) != nil {
 			return
 		}
 		session := connection.NewSession(nullHandler{}, 1<<20)
-		session.receiveMessage(conn, message)
-		session.receiveMessage(conn, message)
+		session.Receive(sender{conn}, message)
+		session.Receive(sender{conn}, message)
 		for _, query := range []Query{{Content: true}, {List: true}, {Name: "name"}} {
 			session.Peek(fragment.RootID, query)
 		}

@@ -13,7 +13,7 @@ func TestRequestIsRepeatedOnlyAfterALaterOneIsAnswered(t *testing.T) {
 	site.leader.Store(0)
 	outcome := site.startRead(testFile)
 	first := site.receiveAfter(receivedMessage{})
-	if time.Sleep(maxResendInterval); len(site.received) > 0 {
+	if time.Sleep(time.Second); len(site.received) > 0 {
 		t.Fatalf("got the copy {%v} although the node has answered nothing since the request", <-site.received)
 	}
 
@@ -26,7 +26,7 @@ func TestRequestIsRepeatedOnlyAfterALaterOneIsAnswered(t *testing.T) {
 func TestSlowLeaderCausesNoSearchOfTheOtherReplicas(t *testing.T) {
 	site := startFakeSite(t)
 	site.session.connection.watcher.SetLeaderships(&pb.SiteUpdate{Node: 1, Leaderships: []*pb.Leadership{{Term: 1}}})
-	site.waitUntil("the leader is connected", func() bool { return site.session.getShardByNumber(0).isLeaderConnected(1) })
+	site.waitUntil("the leader is connected", func() bool { return site.session.connection.getPeer(1, laneHeartbeat).GetConn() != nil })
 	site.leader.Store(0)
 	site.startRead(testFile)
 	site.waitUntil("the leader has left several heartbeats unanswered", func() bool { return site.heartbeatCounts[1].Load() >= 5 })

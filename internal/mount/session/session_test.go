@@ -3,14 +3,11 @@ package session
 import (
 	"context"
 	"errors"
-	"runtime/pprof"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
@@ -56,48 +53,13 @@ func TestSilentShardRefusesUntilItAnswers(t *testing.T) {
 		}
 	}
 	site.leader.Store(2)
-	shard := site.session.getShard(testFile)
 	site.waitUntil("a heartbeat finds the leader", func() bool {
-		shard.mutex.Lock()
-		defer shard.mutex.Unlock()
-		return !shard.isUnreachable
+		_, err := site.session.Call(t.Context(), &pb.Message{Fragment: testFile, Body: &pb.Message_Heartbeat{Heartbeat: new(pb.Heartbeat)}})
+		return err == nil
 	})
 	outcome := site.startRead(testFile)
 	site.sendGrant(site.receiveMatching(func(message receivedMessage) bool { return message.node == 2 }), 1, 0)
 	site.requireVersion(outcome, 1)
-}
-
-func TestJoinedReadUsesOnlyALeasedGrant(t *testing.T) {
-	site := startFakeSite(t)
-	var previous receivedMessage
-	for _, serial := range []uint64{0, 1} {
-		first := site.startRead(testFile)
-		previous = site.receiveAfter(previous)
-		_, missCount := site.session.GetCacheCounts()
-		second, third := site.startRead(testFile), site.startRead(testFile)
-		site.waitUntil("both reads have missed", func() bool { _, count := site.session.GetCacheCounts(); return count == missCount+2 })
-		version := 10 * (serial + 1)
-		site.sendGrant(previous, version, serial)
-		if view := site.requireVersion(first, version); (view.Expiry != 0) != (serial != 0) {
-			t.Errorf("got expiry %d for serial %d", view.Expiry, serial)
-		}
-		if serial == 0 {
-			previous, version = site.receiveAfter(previous), version+1
-			site.waitUntil("one read waits for the request of the other", hasBlockedJoiner)
-			site.sendGrant(previous, version, 0) // One request serves both, because it was sent after they began.
-		}
-		site.requireVersion(second, version)
-		site.requireVersion(third, version)
-	}
-}
-
-// hasBlockedJoiner reports whether a goroutine is blocked on a fetch. The end of a fetch makes its waiters runnable.
-func hasBlockedJoiner() bool {
-	var stacks strings.Builder
-	_ = pprof.Lookup("goroutine").WriteTo(&stacks, 2) // A strings.Builder does not fail.
-	return slices.ContainsFunc(strings.Split(stacks.String(), "\n\n"), func(stack string) bool {
-		return strings.Contains(stack, "[select") && strings.Contains(stack, "(*fetch).waitForResult")
-	})
 }
 
 func TestRecallIsAcknowledgedAfterItsInvalidation(t *testing.T) {
@@ -185,68 +147,6 @@ func TestProbeIsAnsweredAndMalformedMessagesAreIgnored(t *testing.T) {
 	}
 	if fence := receiveValue(t, site.releases); fence != 5 {
 		t.Errorf("got fence %d, expected 5", fence)
-	}
-}
-
-func TestJoinedReadsShareARefusal(t *testing.T) {
-	site := startFakeSite(t)
-	outcomes := []<-chan readOutcome{site.startRead(testFile)}
-	request := site.receiveAfter(receivedMessage{})
-	outcomes = append(outcomes, site.startRead(testFile), site.startRead(testFile))
-	time.Sleep(quietPeriod)
-	site.sendReply(request, &pb.Reply{Code: pb.Code_CODE_UNREACHABLE})
-	for _, outcome := range outcomes {
-		if err := receiveValue(t, outcome).err; !errors.Is(err, syscall.EHOSTUNREACH) {
-			t.Errorf("got error %v, expected EHOSTUNREACH without another request", err)
-		}
-	}
-}
-
-func TestDirectoryReadWaitsForOwnMutationInsteadOfReplacingItsLease(t *testing.T) {
-	site := startFakeSite(t)
-	outcome := site.startRead(fragment.RootID)
-	request := site.receiveAfter(receivedMessage{})
-	site.sendGrant(request, 1, 7)
-	site.requireVersion(outcome, 1)
-	go func() {
-		mutation := &pb.Mutation{Kind: &pb.Mutation_Create{Create: &pb.Create{Directory: fragment.RootID, Name: []byte("name")}}}
-		_, _ = site.session.Mutate(t.Context(), mutation, func([]uint64) {})
-	}()
-	request = site.receiveAfter(request)
-	outcome = site.startRead(fragment.RootID)
-	time.Sleep(quietPeriod)
-	site.sendReply(request, &pb.Reply{Session: testSession, Grants: []*pb.Grant{
-		{Inode: &pb.Inode{Id: fragment.RootID, Version: 2}, Serial: 7, IsPatch: true, OwnerSite: testSite},
-	}})
-	site.requireVersion(outcome, 2) // A request would never be answered.
-}
-
-func TestLeasedPinAnswersAnEntryOnlyWhileItsChildIsLeased(t *testing.T) {
-	site := startFakeSite(t)
-	parent, child := fragment.NewID(2, 0, 1, true), fragment.NewID(testSite, 0, 1, true)
-	lookUpChild := func() (View, bool) {
-		return site.session.getShard(parent).peekPinned(parent, Query{Name: "shot"}, clock.Now())
-	}
-	outcome := site.startRead(parent)
-	request := site.receiveAfter(receivedMessage{Message: new(pb.Message)})
-	site.sendReply(request, &pb.Reply{
-		Session: testSession, Renewal: &pb.Renewal{SentAtNs: request.SentAtNs, Expiries: []*pb.Expiry{{OwnerSite: testSite, DurationNs: int64(time.Hour)}}},
-		Grants: []*pb.Grant{
-			{Inode: &pb.Inode{Id: parent, Version: 1}, OwnerSite: 2, IsPinned: true, PinSerial: 1, Entries: []*pb.Entry{{Name: []byte("shot"), Child: child}}},
-			{Inode: &pb.Inode{Id: child, Links: []*pb.ParentLink{{Directory: parent, Name: []byte("shot")}}}, OwnerSite: testSite, Serial: 2},
-		},
-	})
-	site.requireVersion(outcome, 1)
-	if view := site.requireVersion(site.startRead(parent), 1); view.MissedAt != 0 || view.Expiry != 0 {
-		t.Errorf("the second read gave %+v, expected a hit without an expiry", view)
-	}
-	if view, isCached := lookUpChild(); !isCached || view.Entry.Child != child {
-		t.Errorf("the lookup gave %+v, expected the child", view)
-	}
-	site.sendRecalls(testSession, &pb.LeaseSerial{Fragment: child, Serial: 3})
-	close(receiveValue(t, site.invalidations).finish)
-	if view, isCached := lookUpChild(); isCached {
-		t.Errorf("the lookup gave %+v after the recall of the child, expected a miss", view)
 	}
 }
 

@@ -57,6 +57,9 @@ type stopped struct{}
 // NewScheduler returns a scheduler that reads the time from now.
 func NewScheduler(now func() clock.Instant) *Scheduler { return &Scheduler{now: now} }
 
+// Now returns the time of the scheduler's clock.
+func (scheduler *Scheduler) Now() clock.Instant { return scheduler.now() }
+
 // Go starts function as a task after the tasks that are already runnable.
 func (scheduler *Scheduler) Go(function func()) {
 	var routine *coroutine

@@ -1,4 +1,4 @@
-package session
+package holder
 
 import (
 	"slices"
@@ -53,7 +53,7 @@ type View struct {
 
 // Peek answers query from a valid lease, if it can. It never blocks.
 func (session *Session) Peek(id uint64, query Query) (view View, isCached bool) {
-	shard, now := session.getShard(id), clock.Now()
+	shard, now := session.getShard(id), session.env.Now()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	return shard.peekLocked(id, query, now)
@@ -84,7 +84,7 @@ func (shard *shard) completeViewLocked(view *View, needsContent bool) (isUsable 
 // PeekKept is Peek for an inode that also answers while this session's own mutations of id are
 // unresolved. The view then lacks their effect, but no other mount has changed the fragment.
 func (session *Session) PeekKept(id uint64, needsContent bool) (view View, isCached bool) {
-	shard, now := session.getShard(id), clock.Now()
+	shard, now := session.getShard(id), session.env.Now()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	shard.lastUse = now
@@ -116,8 +116,8 @@ func (session *Session) Forget(id uint64) {
 	shard.cache.Forget(id)
 }
 
-// buildView answers query from grant, without a lease, if grant has the parts that it asks for.
-func buildView(grant *pb.Grant, query Query) (view View, isAnswered bool) {
+// BuildView answers query from grant, without a lease, if grant has the parts that it asks for.
+func BuildView(grant *pb.Grant, query Query) (view View, isAnswered bool) {
 	view = View{Inode: grant.Inode, OwnerSite: grant.OwnerSite, Content: grant.InlineContent, IsPinned: grant.IsPinned, IsPathOnly: grant.IsPathOnly}
 	switch {
 	case grant.IsPathOnly && !query.IsWalk:

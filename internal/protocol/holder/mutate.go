@@ -1,11 +1,10 @@
-package session
+package holder
 
 import (
 	"context"
 	"slices"
 	"sync"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -28,12 +27,12 @@ type unresolvedMutation struct {
 	affected []uint64
 	// isCommit states that the mutation saves buffered bytes or a buffered create.
 	isCommit bool
-	done     chan struct{}
+	done     Event
 }
 
 // addMutation sets the sequence, the floor and the abandoned field of mutation.
 func (table *mutationTable) addMutation(mutation *pb.Mutation) *unresolvedMutation {
-	added := &unresolvedMutation{affected: fragment.ListAffected(mutation), done: make(chan struct{})}
+	added := &unresolvedMutation{affected: fragment.ListAffected(mutation), done: make(Event)}
 	added.isCommit = mutation.GetCreate().GetFile() != 0 || mutation.GetUpdate().GetCommitWrite().GetChange() != nil
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
@@ -74,7 +73,6 @@ func (table *mutationTable) removeMutation(resolved *unresolvedMutation, isAband
 			delete(table.byFragment, id)
 		}
 	}
-	close(resolved.done)
 }
 
 func (table *mutationTable) removeUnconfirmed(coordinator, sequence uint64) {
@@ -87,12 +85,13 @@ func (table *mutationTable) removeUnconfirmed(coordinator, sequence uint64) {
 }
 
 // waitForMutations waits for the mutations of id that are unresolved now, and not for later ones.
-func (table *mutationTable) waitForMutations(ctx context.Context, id uint64) error {
+func (session *Session) waitForMutations(ctx context.Context, id uint64) error {
+	table := &session.mutations
 	table.mutex.Lock()
 	unresolved := slices.Clone(table.byFragment[id])
 	table.mutex.Unlock()
 	for _, mutation := range unresolved {
-		if err := WaitForChannel(ctx, mutation.done); err != nil {
+		if err := session.env.Wait(ctx, mutation.done); err != nil {
 			return err
 		}
 	}
@@ -130,6 +129,7 @@ func (session *Session) sendMutation(ctx context.Context, mutation *pb.Mutation,
 	session.dropLeasesKeptElsewhere(mutation)
 	reply, err = session.checkReply(coordinator, reply, err)
 	session.mutations.removeMutation(unresolved, IsOutcomeUnknown(err))
+	session.env.Notify(unresolved.done)
 	return reply, err
 }
 
@@ -157,7 +157,7 @@ func (session *Session) keepLeases(mutation *pb.Mutation, affected []uint64) {
 			continue
 		}
 		shard.mutex.Lock()
-		kept := shard.cache.BeginMutation(mutation, clock.Now())
+		kept := shard.cache.BeginMutation(mutation, session.env.Now())
 		shard.mutex.Unlock()
 		if index == 0 {
 			mutation.Kept = kept

@@ -1,4 +1,4 @@
-package session
+package holder
 
 import (
 	"context"
@@ -40,15 +40,15 @@ type fetch struct {
 	read   *pb.Read
 	// subject is what the sender asked for. key may be broader.
 	subject, key fetchKey
-	// grant and err are set before done is closed. grant is nil after a failure.
+	// grant and err are set before done occurs. grant is nil after a failure.
 	grant *pb.Grant
 	err   error
-	done  chan struct{}
+	done  Event
 }
 
 // Read answers query from a lease or else from the shard.
 func (session *Session) Read(ctx context.Context, id uint64, query Query) (View, error) {
-	shard, now := session.getShard(id), clock.Now()
+	shard, now := session.getShard(id), session.env.Now()
 	shard.mutex.Lock()
 	shard.queryCount++
 	view, isCached := shard.peekLocked(id, query, now)
@@ -57,7 +57,7 @@ func (session *Session) Read(ctx context.Context, id uint64, query Query) (View,
 	}
 	shard.mutex.Unlock()
 	if !isCached {
-		view, isCached = shard.peekPinned(id, query, now)
+		view, isCached = session.PeekPinned(id, query)
 	}
 	if isCached && !query.Uncached {
 		return view, nil
@@ -81,7 +81,7 @@ func (session *Session) GetCacheCounts() (hitCount, missCount uint64) {
 // mutations. A request would replace the lease that they keep, and have the listing sent again.
 // A read of a file must not wait like this: the mutation's recalls may be waiting for that read.
 func (session *Session) peekAfterMutations(ctx context.Context, id uint64, query Query) (View, bool) {
-	if session.mutations.waitForMutations(ctx, id) != nil {
+	if session.waitForMutations(ctx, id) != nil {
 		return View{}, false
 	}
 	if view, isCached := session.Peek(id, query); isCached || query.Name != "" || query.List {
@@ -117,7 +117,7 @@ func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View
 		case isSender:
 			err = shard.runFetch(ctx, id, query, current)
 		default:
-			err = current.waitForResult(ctx, fetchKey{id, query.Name, query.List, query.IsWalk})
+			err = shard.waitForResult(ctx, current, fetchKey{id, query.Name, query.List, query.IsWalk})
 		}
 		if err != nil {
 			return View{}, err
@@ -126,7 +126,7 @@ func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View
 			return view, nil
 		}
 		if current.number > lastEarlierNumber && current.grant.GetInode().GetId() == id {
-			if view, isAnswered := buildView(current.grant, query); isAnswered {
+			if view, isAnswered := BuildView(current.grant, query); isAnswered {
 				shard.advanceTimes(&view)
 				return view, nil
 			}
@@ -149,8 +149,8 @@ func (shard *shard) advanceTimes(view *View) {
 
 // waitForResult returns the fetch's refusal if it applies to subject too. Otherwise the waiting
 // callers would be refused one after the other.
-func (current *fetch) waitForResult(ctx context.Context, subject fetchKey) error {
-	if err := WaitForChannel(ctx, current.done); err != nil {
+func (shard *shard) waitForResult(ctx context.Context, current *fetch, subject fetchKey) error {
+	if err := shard.env.Wait(ctx, current.done); err != nil {
 		return err
 	}
 	if current.subject == subject && errors.Is(current.err, syscall.EHOSTUNREACH) {
@@ -163,7 +163,7 @@ func (current *fetch) waitForResult(ctx context.Context, subject fetchKey) error
 // With isRepeated, a fetch has already failed to answer the caller, so only one for its subject is joined.
 // With mayWaitForMutations, it returns neither view nor fetch while own mutations keep the lease on id.
 func (shard *shard) joinFetchLocked(id uint64, query Query, isRepeated, mayWaitForMutations bool) (view View, current *fetch, isSender bool) {
-	now := clock.Now()
+	now := shard.env.Now()
 	table := &shard.fetches
 	subject := fetchKey{id, query.Name, query.List, query.IsWalk}
 	key := subject
@@ -183,7 +183,7 @@ func (shard *shard) joinFetchLocked(id uint64, query Query, isRepeated, mayWaitF
 		}
 	}
 	table.lastNumber++
-	current = &fetch{number: table.lastNumber, subject: subject, key: key, read: shard.buildReadLocked(id, query), done: make(chan struct{})}
+	current = &fetch{number: table.lastNumber, subject: subject, key: key, read: shard.buildReadLocked(id, query), done: make(Event)}
 	if table.running == nil {
 		table.running = map[fetchKey]*fetch{}
 	}
@@ -204,7 +204,7 @@ func (shard *shard) buildReadLocked(id uint64, query Query) *pb.Read {
 	}
 	if retained, _ := shard.cache.GetRetained(id); fragment.IsDirectory(id) {
 		read.BringsNeighbors = retained == nil
-		read.BringsAttributes = !query.IsWalk && id == shard.fetches.lastListed && clock.Now().Sub(shard.fetches.listedAt) < relistingTimeout
+		read.BringsAttributes = !query.IsWalk && id == shard.fetches.lastListed && shard.env.Now().Sub(shard.fetches.listedAt) < relistingTimeout
 	} else {
 		read.Content, read.IsContentOptional = true, !query.Content
 	}
@@ -224,9 +224,9 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 	defer shard.mutex.Unlock()
 	if current.grant = FindGrant(reply, id); current.grant != nil {
 		if current.grant.OwnerSite != shard.session.address.Site {
-			shard.fetches.unleased.RecordGrant(current.grant, clock.Now())
+			shard.fetches.unleased.RecordGrant(current.grant, shard.env.Now())
 		}
-		if _, isAnswered := buildView(current.grant, query); !isAnswered {
+		if _, isAnswered := BuildView(current.grant, query); !isAnswered {
 			shard.cache.Complete(current.grant, &pb.Read{List: fragment.IsDirectory(id), Content: query.Content})
 		}
 	} else if err == nil {
@@ -236,6 +236,6 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 		delete(shard.fetches.running, current.key)
 	}
 	current.err = err
-	close(current.done)
+	shard.env.Notify(current.done)
 	return err
 }

@@ -1,9 +1,8 @@
-package session
+package holder
 
 import (
 	"context"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -14,7 +13,7 @@ func (session *Session) Load(ctx context.Context, load *pb.Load, class pb.Class)
 	if len(load.Fragments) == 0 {
 		return 0, nil
 	}
-	request, shard, now := load.CloneVT(), session.getShard(load.Fragments[0]), clock.Now()
+	request, shard, now := load.CloneVT(), session.getShard(load.Fragments[0]), session.env.Now()
 	request.Fragments = request.Fragments[:0]
 	shard.mutex.Lock()
 	for _, id := range load.Fragments {

@@ -1,7 +1,9 @@
-package session
+package holder
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +24,7 @@ const (
 // shard is a session's state for one shard of its site. Nothing blocks while mutex is held.
 type shard struct {
 	session *Session
+	env     Environment
 	number  uint32
 	address *pb.Address
 
@@ -58,8 +61,10 @@ type shard struct {
 // request is an element of shard.requests until its reply arrives or its caller gives up.
 type request struct {
 	// message is immutable, and has only the request ID, the fragment, the class and the body.
-	message        *pb.Message
-	reply          chan *pb.Reply
+	message *pb.Message
+	// reply is set before done occurs. It stays nil if the session is stopped.
+	reply          *pb.Reply
+	done           Event
 	resendAt       clock.Instant
 	resendInterval time.Duration
 	// barrierID is the session's last request ID at the latest send. Until a later ID is answered, the
@@ -72,21 +77,20 @@ func (shard *shard) recordSendLocked(pending *request, now clock.Instant) {
 }
 
 func newShard(session *Session, number uint32) *shard {
-	watcher := session.connection.watcher
-	leader := watcher.GetLeader(number)
+	leader := session.env.GetLeader(number)
 	if leader == 0 {
-		leader = watcher.GetMap().Shards[number].Voters[0]
+		leader = session.env.ListVoters(number)[0]
 	}
 	return &shard{
-		session: session, number: number, address: &pb.Address{Site: session.address.Site, Shard: number},
+		session: session, env: session.env, number: number, address: &pb.Address{Site: session.address.Site, Shard: number},
 		cache: lease.NewCache(session.cacheBytes), leader: leader, requests: map[uint64]*request{},
 	}
 }
 
 // sendMessage sends one copy of message with the current time. The caller must not hold the mutex.
 func (shard *shard) sendMessage(node uint32, message *pb.Message) {
-	shard.session.connection.sendMessage(node, &pb.Message{
-		From: shard.session.address, To: shard.address, RequestId: message.RequestId, SentAtNs: int64(clock.Now()),
+	shard.env.Send(node, &pb.Message{
+		From: shard.session.address, To: shard.address, RequestId: message.RequestId, SentAtNs: int64(shard.env.Now()),
 		Class: message.Class, Fragment: message.Fragment, IsPeriodic: message.IsPeriodic, Body: message.Body,
 	})
 }
@@ -95,35 +99,53 @@ func (shard *shard) sendMessage(node uint32, message *pb.Message) {
 // mutation, it has been passed to lease.Cache.EndMutation when exchangeMessages returns.
 func (shard *shard) exchangeMessages(ctx context.Context, message *pb.Message) (*pb.Reply, error) {
 	message.RequestId = shard.session.lastRequestID.Add(1)
-	pending := &request{message: message, reply: make(chan *pb.Reply, 1), resendInterval: minResendInterval}
+	pending := &request{message: message, done: make(Event), resendInterval: minResendInterval}
 	if leader, isAdmitted := shard.admitRequest(pending); isAdmitted {
 		shard.sendMessage(leader, message)
 		shard.session.startPolling()
 	}
-	var err error
-	select {
-	case reply := <-pending.reply:
-		return reply, nil
-	case <-ctx.Done():
-		err = NewInterruptError(ctx)
-	case <-shard.session.closed:
-		err = ErrClosed
+	if err := shard.env.Wait(ctx, pending.done); err != nil && shard.cancelRequest(pending) {
+		return nil, err
 	}
+	if pending.reply == nil {
+		return nil, ErrClosed
+	}
+	return pending.reply, nil
+}
+
+// cancelRequest returns false if pending has already finished.
+func (shard *shard) cancelRequest(pending *request) bool {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if shard.requests[message.RequestId] == nil {
-		return <-pending.reply, nil
+	isPending := shard.requests[pending.message.RequestId] != nil
+	if isPending {
+		shard.removeRequestLocked(pending, nil)
 	}
-	shard.removeRequestLocked(pending, nil)
-	return nil, err
+	return isPending
+}
+
+// listRequestsLocked returns the pending requests, the oldest first.
+func (shard *shard) listRequestsLocked() []*request {
+	if len(shard.requests) == 0 {
+		return nil
+	}
+	requests := make([]*request, 0, len(shard.requests))
+	for _, id := range slices.Sorted(maps.Keys(shard.requests)) {
+		requests = append(requests, shard.requests[id])
+	}
+	return requests
 }
 
 func (shard *shard) admitRequest(pending *request) (leader uint32, isAdmitted bool) {
-	now := clock.Now()
+	now := shard.env.Now()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if !pending.message.GetLoad().GetIsForSite() && pending.message.GetWorkingSet() == nil { // These bring no lease to renew.
 		shard.lastUse = now
+	}
+	if shard.session.isStopped.Load() {
+		shard.failRequestLocked(pending, nil)
+		return 0, false
 	}
 	if shard.isUnreachable {
 		shard.refuseRequestLocked(pending)
@@ -149,9 +171,15 @@ func (shard *shard) removeRequestLocked(pending *request, reply *pb.Reply) {
 	}
 }
 
-func (shard *shard) refuseRequestLocked(pending *request) {
+// failRequestLocked ends pending with an unknown outcome. failure is nil for ErrClosed.
+func (shard *shard) failRequestLocked(pending *request, failure *pb.Reply) {
 	shard.removeRequestLocked(pending, nil)
-	pending.reply <- &pb.Reply{Code: pb.Code_CODE_UNREACHABLE, Detail: shard.session.connection.describeSilentShard(shard.number)}
+	pending.reply = failure
+	shard.env.Notify(pending.done)
+}
+
+func (shard *shard) refuseRequestLocked(pending *request) {
+	shard.failRequestLocked(pending, &pb.Reply{Code: pb.Code_CODE_UNREACHABLE, Detail: shard.env.DescribeSilentShard(shard.number)})
 }
 
 func (shard *shard) receiveReply(node uint32, message *pb.Message) {
@@ -177,7 +205,8 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 	shard.skipRenewalLocked(reply)
 	shard.startInvalidationLocked(node, reply.Session, shard.cache.Accept(shard.address.Site, reply), false)
 	if pending != nil {
-		pending.reply <- reply
+		pending.reply = reply
+		shard.env.Notify(pending.done)
 	}
 	shard.mutex.Unlock()
 	if isNewLeader {
@@ -201,14 +230,14 @@ func (shard *shard) recordAnswerLocked(node uint32, sessionNumber uint64) (isNew
 		return false
 	}
 	shard.sessionNumber = max(shard.sessionNumber, sessionNumber)
-	shard.silentSince, shard.lastAnswer, shard.isUnreachable = 0, clock.Now(), false
+	shard.silentSince, shard.lastAnswer, shard.isUnreachable = 0, shard.env.Now(), false
 	return node != shard.leader
 }
 
 func (shard *shard) followRedirect(node, leader uint32) {
-	known, _ := shard.session.connection.GetConfig().GetNode(leader)
+	isKnown := shard.env.HasNode(leader)
 	shard.mutex.Lock()
-	isFollowed := known != nil && node == shard.leader && leader != node && shard.redirectCount < maxRedirectsPerTick
+	isFollowed := isKnown && node == shard.leader && leader != node && shard.redirectCount < maxRedirectsPerTick
 	if isFollowed {
 		shard.redirectCount++
 	}
@@ -220,11 +249,11 @@ func (shard *shard) followRedirect(node, leader uint32) {
 
 // switchLeader sends all pending requests and a heartbeat to node.
 func (shard *shard) switchLeader(node uint32) {
-	now := clock.Now()
+	now := shard.env.Now()
 	shard.mutex.Lock()
 	shard.leader = node
 	var messages []*pb.Message
-	for _, pending := range shard.requests {
+	for _, pending := range shard.listRequestsLocked() {
 		pending.resendInterval = minResendInterval
 		shard.recordSendLocked(pending, now)
 		messages = append(messages, pending.message)

@@ -1,20 +1,15 @@
-package session
+package holder
 
 import (
-	"sync/atomic"
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 func TestFullCacheKeepsTheOnlyFragmentOfAShardWhileItIsUsed(t *testing.T) {
-	session := &Session{shards: make([]atomic.Pointer[shard], 2), cacheBytes: 64 << 10}
-	for index := range session.shards {
-		session.shards[index].Store(&shard{session: session, cache: lease.NewCache(session.cacheBytes)})
-	}
+	session := NewSession(Config{Site: testSite, ShardCount: 2, Mount: 1, CacheBytes: 64 << 10}, newFixture(t), nil)
 	var now clock.Instant
 	// useFragment caches id, and reports whether it already was.
 	useFragment := func(id uint64) bool {

@@ -1,9 +1,11 @@
-package session
+package holder
 
 import (
+	"cmp"
+	"context"
+	"maps"
 	"slices"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -15,7 +17,8 @@ type invalidationTable struct {
 	// byFragment has the latest recall of each fragment.
 	byFragment map[uint64]runningRecall
 	// total is the latest invalidation of the whole shard, or nil. It waits for all earlier ones.
-	total *invalidation
+	total      *invalidation
+	lastNumber uint64
 }
 
 type runningRecall struct {
@@ -24,6 +27,7 @@ type runningRecall struct {
 }
 
 type invalidation struct {
+	number uint64
 	// ack goes to node at the end, if needsAck is set.
 	ack      *pb.RecallAck
 	needsAck bool
@@ -31,7 +35,11 @@ type invalidation struct {
 	isTotal  bool
 	// predecessors must be done before the acknowledgement.
 	predecessors map[*invalidation]struct{}
-	done         chan struct{}
+	done         Event
+}
+
+func compareInvalidations(left, right *invalidation) int {
+	return cmp.Compare(left.number, right.number)
 }
 
 // receiveRecalls applies each recall when the Handler permits it.
@@ -43,13 +51,13 @@ func (shard *shard) receiveRecalls(node uint32, message *pb.Recalls) {
 			shard.mutex.Lock()
 			defer shard.mutex.Unlock()
 			shard.delayedRecalls = append(shard.delayedRecalls, recall)
-			go func() {
+			shard.env.Go(func() {
 				wait()
 				shard.applyRecalls(node, &pb.Recalls{Session: message.Session, Recalls: []*pb.LeaseSerial{recall}})
 				shard.mutex.Lock()
 				defer shard.mutex.Unlock()
 				shard.delayedRecalls = slices.DeleteFunc(shard.delayedRecalls, func(other *pb.LeaseSerial) bool { return other == recall })
-			}()
+			})
 		}
 		return wait != nil
 	})
@@ -66,7 +74,7 @@ func (shard *shard) skipRenewalLocked(reply *pb.Reply) {
 	isRepeated := slices.ContainsFunc(shard.delayedRecalls, func(delayed *pb.LeaseSerial) bool {
 		return slices.ContainsFunc(reply.Renewal.Recalls, func(recall *pb.LeaseSerial) bool { return recall.Fragment == delayed.Fragment })
 	})
-	if now := clock.Now(); isRepeated && now.Sub(shard.lastRenewal) < 3*lease.RenewalInterval/2 {
+	if now := shard.env.Now(); isRepeated && now.Sub(shard.lastRenewal) < 3*lease.RenewalInterval/2 {
 		reply.Renewal = nil
 	} else {
 		shard.lastRenewal = now
@@ -83,9 +91,10 @@ func (shard *shard) startInvalidationLocked(node uint32, sessionNumber uint64, r
 	if isReset && !required.IsTotal && table.total != nil && table.total.isAcknowledging(sessionNumber) {
 		return
 	}
+	table.lastNumber++
 	task := &invalidation{
-		ack: &pb.RecallAck{Session: sessionNumber}, node: node, isTotal: required.IsTotal,
-		predecessors: map[*invalidation]struct{}{}, done: make(chan struct{}),
+		number: table.lastNumber, ack: &pb.RecallAck{Session: sessionNumber}, node: node, isTotal: required.IsTotal,
+		predecessors: map[*invalidation]struct{}{}, done: make(Event),
 	}
 	if table.total != nil {
 		task.predecessors[table.total] = struct{}{}
@@ -99,7 +108,7 @@ func (shard *shard) startInvalidationLocked(node uint32, sessionNumber uint64, r
 	table.addRecalls(task, required.Recalls)
 	task.needsAck = isReset || len(task.ack.Recalls) > 0
 	if task.needsAck || task.isTotal {
-		go shard.runInvalidation(task)
+		shard.env.Go(func() { shard.runInvalidation(task) })
 	}
 }
 
@@ -137,8 +146,8 @@ func (shard *shard) runInvalidation(task *invalidation) {
 	} else if len(fragments) > 0 {
 		shard.session.handler.InvalidateFragments(fragments)
 	}
-	for predecessor := range task.predecessors {
-		<-predecessor.done
+	for _, predecessor := range slices.SortedFunc(maps.Keys(task.predecessors), compareInvalidations) {
+		_ = shard.env.Wait(context.Background(), predecessor.done) // The context never ends.
 	}
 	task.predecessors = nil
 
@@ -153,7 +162,7 @@ func (shard *shard) runInvalidation(task *invalidation) {
 		table.total = nil
 	}
 	shard.mutex.Unlock()
-	close(task.done)
+	shard.env.Notify(task.done)
 	if task.needsAck {
 		shard.sendMessage(task.node, &pb.Message{Body: &pb.Message_RecallAck{RecallAck: task.ack}})
 	}

@@ -1,8 +1,7 @@
-package session
+package holder
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -33,42 +32,30 @@ type tick struct {
 
 func (session *Session) startPolling() {
 	if !session.isPolling.Load() && !session.isPolling.Swap(true) {
-		select {
-		case session.wakeup <- struct{}{}:
-		default:
-		}
+		session.env.ResetTimer()
 	}
 }
 
-func (session *Session) runTimers() {
-	previous := clock.Now()
-	// The random phase keeps the heartbeats of clients that started together from arriving together.
-	firstDelay := rand.N(lease.RenewalInterval)
-	nextRenewal := previous.Add(firstDelay)
-	timer := time.NewTimer(firstDelay)
-	defer timer.Stop()
-	for {
-		select {
-		case <-session.closed:
-			return
-		case <-session.wakeup:
-		case <-timer.C:
-			current := tick{now: clock.Now()}
-			if gap := current.now.Sub(previous); gap > pauseThreshold {
-				current.pause = gap
-			}
-			if current.isRenewalDue = current.now >= nextRenewal; current.isRenewalDue {
-				nextRenewal = current.now.Add(lease.RenewalInterval)
-			}
-			previous = current.now
-			session.runTick(current)
-		}
-		delay := nextRenewal.Sub(clock.Now())
-		if session.isPolling.Load() {
-			delay = min(delay, pollInterval)
-		}
-		timer.Reset(delay)
+// GetTimerDelay returns when to call RunTimers. Calls of the two must not overlap.
+func (session *Session) GetTimerDelay() time.Duration {
+	delay := session.nextRenewal.Sub(session.env.Now())
+	if session.isPolling.Load() {
+		return min(delay, pollInterval)
 	}
+	return delay
+}
+
+// RunTimers sends the heartbeats and the repetitions that are due, refuses the requests to silent shards, and trims the caches.
+func (session *Session) RunTimers() {
+	current := tick{now: session.env.Now()}
+	if gap := current.now.Sub(session.lastTick); gap > pauseThreshold {
+		current.pause = gap
+	}
+	if current.isRenewalDue = current.now >= session.nextRenewal; current.isRenewalDue {
+		session.nextRenewal = current.now.Add(lease.RenewalInterval)
+	}
+	session.lastTick = current.now
+	session.runTick(current)
 }
 
 func (session *Session) runTick(current tick) {
@@ -125,7 +112,7 @@ func (shard *shard) runTick(current tick) (usedBytes int) {
 		shard.sendMessage(leader, message)
 	}
 	if current.isRenewalDue && silence >= searchDelay && !shard.isLeaderConnected(leader) {
-		for _, node := range shard.session.connection.watcher.GetMap().Shards[shard.number].Voters {
+		for _, node := range shard.env.ListVoters(shard.number) {
 			if node != leader {
 				shard.sendMessage(node, shard.session.newHeartbeat(nil))
 			}
@@ -136,8 +123,7 @@ func (shard *shard) runTick(current tick) (usedBytes int) {
 
 // isLeaderConnected reports whether node is reachable and has announced that it leads. Its silence is then an overload.
 func (shard *shard) isLeaderConnected(node uint32) bool {
-	connection := shard.session.connection
-	return connection.watcher.GetLeader(shard.number) == node && connection.getPeer(node, laneHeartbeat).GetConn() != nil
+	return shard.env.GetLeader(shard.number) == node && shard.env.IsConnected(node)
 }
 
 // checkSilenceLocked returns how long no leader has answered, and refuses the requests if that is too long.
@@ -155,9 +141,9 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 		return silence
 	}
 	// The answer may be among the bytes that this process has had no time to read.
-	if conn := shard.session.connection.getPeer(shard.leader, laneHeartbeat).GetConn(); conn == nil || !conn.HasUnreadBytes() {
+	if !shard.env.HasUnreadBytes(shard.leader) {
 		shard.isUnreachable = true
-		for _, pending := range shard.requests {
+		for _, pending := range shard.listRequestsLocked() {
 			shard.refuseRequestLocked(pending)
 		}
 	}
@@ -168,7 +154,7 @@ func (shard *shard) checkSilenceLocked(current tick) time.Duration {
 func (shard *shard) listDueRequestsLocked(current tick) []*pb.Message {
 	var messages []*pb.Message
 	needsBarrier := false
-	for _, pending := range shard.requests {
+	for _, pending := range shard.listRequestsLocked() {
 		switch {
 		case pending.resendAt > current.now:
 		case pending.barrierID != 0 && pending.barrierID >= shard.lastAnsweredID:

@@ -1,4 +1,4 @@
-package session
+package holder
 
 import (
 	"context"
@@ -27,16 +27,6 @@ func IsOutcomeUnknown(err error) bool {
 // NewInterruptError returns the error of a call whose ctx has ended. It wraps EINTR and the cause.
 func NewInterruptError(ctx context.Context) error {
 	return fmt.Errorf("%w: %w", syscall.EINTR, context.Cause(ctx))
-}
-
-// WaitForChannel waits until done is closed or ctx ends.
-func WaitForChannel(ctx context.Context, done <-chan struct{}) error {
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return NewInterruptError(ctx)
-	}
 }
 
 func convertReplyCode(reply *pb.Reply) error {
