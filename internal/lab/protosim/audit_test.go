@@ -180,7 +180,7 @@ func (sim *simulation) findGarbage() error {
 			if ids := group.view.ListGatherRequests(0, 1); len(ids) > 0 {
 				return fmt.Errorf("site %d has not returned %s", site.number, fragment.Format(ids[0]))
 			}
-			if err := errors.Join(group.findGarbageRow(pathPins), findLeaderGarbage(reflect.ValueOf(group.leader.leader).Elem())); err != nil {
+			if err := errors.Join(group.findGarbageRow(pathPins), findLeaderGarbage(reflect.ValueOf(group.leader.leader).Elem(), map[uintptr]bool{})); err != nil {
 				return fmt.Errorf("shard %d of site %d: %w", group.shard, site.number, err)
 			}
 		}
@@ -231,13 +231,16 @@ func (group *group) findGarbageRow(pathPins []uint64) (err error) {
 }
 
 // lastingTables are the maps of a shard.Leader that are not empty in an idle cluster.
-var lastingTables = []string{"holderRegistry", "locks", "changed"}
+var lastingTables = []string{"registered", "changed"}
 
-// findLeaderGarbage inspects every map field of a shard.Leader, so that a new table is covered too.
-func findLeaderGarbage(value reflect.Value) (err error) {
+// findLeaderGarbage inspects every map field of a shard.Leader and of its components, so that a new table is covered too.
+func findLeaderGarbage(value reflect.Value, visited map[uintptr]bool) (err error) {
 	for field, element := range value.Fields() {
-		if element.Kind() == reflect.Struct && field.Type.PkgPath() == value.Type().PkgPath() {
-			err = errors.Join(err, findLeaderGarbage(element))
+		if element.Kind() == reflect.Pointer && !visited[element.Pointer()] {
+			visited[element.Pointer()], element = true, element.Elem()
+		}
+		if element.Kind() == reflect.Struct && element.Type().PkgPath() == value.Type().PkgPath() {
+			err = errors.Join(err, findLeaderGarbage(element, visited))
 		} else if element.Kind() == reflect.Map && element.Len() > 0 && !slices.Contains(lastingTables, field.Name) {
 			err = errors.Join(err, fmt.Errorf("table %s has %d elements", field.Name, element.Len()))
 		}

@@ -43,13 +43,13 @@ check_mutant pointer-epoch-check RandomRuns 'stored pointer|is deleted|stuck tas
 
 check_mutant receive-cursor RandomRuns 'two owners|has no owner|stale or wrong read' \
   protocol/state/handoff.go 'command.Deliver.FirstSequence+uint64(index) != received+1' 'index < 0' \
-  protocol/shard/channel.go 'deliver.FirstSequence+uint64(len(deliver.Transfers)) > leader.view.GetReceived(source)+1' 'true'
+  protocol/shard/channel.go 'deliver.FirstSequence+uint64(len(deliver.Transfers)) > handoffs.view.GetReceived(source)+1' 'true'
 
 check_mutant recall-wait RandomRuns 'stale or wrong read' \
-  protocol/shard/grantor.go 'deadline > leader.env.Now();' 'false;'
+  protocol/shard/grantor.go 'deadline > grantor.env.Now();' 'false;'
 
 check_mutant recovery-wait RandomRuns 'stale or wrong read' \
-  protocol/shard/grantor.go 'waitForRecovery() {' 'waitForRecovery() { return'
+  protocol/shard/registry.go 'waitForRecovery() {' 'waitForRecovery() { return'
 
 # A follower acknowledges entries before its log write is durable.
 check_mutant raft-fsync RandomRuns 'committed command lost' \
@@ -69,29 +69,29 @@ check_mutant pin-revocation RandomRuns 'stale pin' \
   protocol/state/conflict.go '(changesPermissions || operation.GetChangeLink() != nil)' 'changesPermissions'
 
 check_mutant pin-lease-recall PinLeaseEnds 'stale or wrong read' \
-  protocol/shard/pins.go 'defer leader.endPinLeases(revoke.Directory)()' ''
+  protocol/shard/pins.go 'defer pins.grantor.endPinLeases(revoke.Directory)()' ''
 
 check_mutant extent-claim-of-handoff RandomRuns 'missing or detached extent' \
-  protocol/shard/extents.go 'leader.moves[file] != nil || ' ''
+  protocol/shard/audit.go 'auditor.moves[file] != nil || ' ''
 
 check_mutant extent-claim-of-compaction RandomRuns 'missing or detached extent' \
-  protocol/shard/compaction.go 'defer leader.stagingCounts.markExtents(target)()' ''
+  protocol/shard/compaction.go 'defer compactor.stagingCounts.markExtents(target)()' ''
 
 check_mutant recall-outside-stager CommitDoesNotWait 'timeout of' \
-  protocol/shard/handoff.go 'leader.recallBeforeStaging(attempt, inode)' \
-  'leader.recallWriter(inode.Id, inode.Writer); leader.queueStaging(peer, attempt)'
+  protocol/shard/handoff.go 'handoffs.recallBeforeStaging(attempt, inode)' \
+  'handoffs.fencer.recallWriter(inode.Id, inode.Writer); handoffs.queueStaging(peer, attempt)'
 
 check_mutant lease-kept-without-freeze LeavesDuringAForwarded 'stale or wrong read' \
-  protocol/shard/proxy.go '!slices.Equal(affected, leader.listRemoteAffected(original))' 'false'
+  protocol/shard/proxy.go '!slices.Equal(affected, proxy.listRemoteAffected(original))' 'false'
 
 check_mutant mount-recovery-wait RandomRuns 'stale or wrong read' \
-  protocol/shard/proxy.go 'leader.waitForMountRecovery()' ''
+  protocol/shard/proxy.go 'proxy.registry.waitForMountRecovery()' ''
 
 check_mutant pinned-times RandomRuns 'times went back' \
   protocol/lease/cache.go 'cache.recordPinnedTimes(grant)' ''
 
 check_mutant pin-renewal-wait CutRightAfter 'CODE_UNREACHABLE' \
-  protocol/shard/mutation.go 'leader.waitForPinRenewals(run, result)' ''
+  protocol/shard/mutation.go 'server.pinGrantor.waitForPinRenewals(run, result)' ''
 
 check_mutant lease-end-hand-over DelaysNoSystemCall 'the refusal took' \
   protocol/shard/lease_ends.go 'holder.Mount == 0 && end != 0' 'false'
@@ -118,10 +118,10 @@ check_mutant newest-stranded-copy StrandedCopy 'two owners|expected 3' \
   server/fsck/recovery.go 'return !current.isNewestCopy(stored)' 'return current == nil'
 
 check_mutant deletion-before-repair SecondLoss 'gone before the repair|is deleted' \
-  protocol/shard/recovery.go '(leader.removedSites|leader.config.RemovedSites)&^leader.repairedSites != 0' 'false'
+  protocol/shard/peer.go '(peers.removedSites|peers.config.RemovedSites)&^peers.repairedSites != 0' 'false'
 
 check_mutant lost-pin-holder RecoveryFromSiteLoss 'recovery keeps failing' \
-  protocol/shard/pins.go 'range fragment.ListSites(siteMask &^ leader.removedSites)' 'range fragment.ListSites(siteMask)'
+  protocol/shard/pin_grantor.go 'range fragment.ListSites(siteMask &^ pins.peers.removedSites)' 'range fragment.ListSites(siteMask)'
 
 check_mutant freeze RandomSealing 'differs from its source|has been replaced' \
   protocol/state/freeze.go 'return IsFrozen(inode) && inode.Freeze.Draft != operation.Draft && changesTree(operation)' 'return false'
@@ -130,7 +130,7 @@ check_mutant retired-freeze RandomSealing 'has been replaced' \
   protocol/state/freeze.go 'command.IsSealed && inode.Freeze.IsFinal' 'false'
 
 check_mutant extent-reference RandomSealing 'lacks the extent|missing or detached extent' \
-  protocol/shard/holders.go '; !isReleased(verdict) {' '; false {'
+  protocol/shard/audit.go '; !isReleased(verdict) {' '; false {'
 
 check_mutant pin-of-copy CopyOutlives 'the path of the copy fails|timeout of' \
-  protocol/shard/copies.go 'return fragment.IsSealed(directory) && (' 'return false && ('
+  protocol/shard/pins.go 'return fragment.IsSealed(directory) && (' 'return false && ('

@@ -10,17 +10,17 @@ type CacheBudget struct {
 }
 
 // enforceCacheBudget shrinks the cache by the share by which all caches exceed the budget.
-func (leader *Leader) enforceCacheBudget() {
-	budget, usedBytes := leader.config.CacheBudget, leader.cache.GetUsedBytes()
-	if total := leader.reportCacheUsage(usedBytes); total > budget.MaxBytes {
-		leader.cache.Trim(int(float64(usedBytes) * float64(budget.MaxBytes) / float64(total)))
-		leader.reportCacheUsage(leader.cache.GetUsedBytes())
+func (proxy *siteCache) enforceCacheBudget() {
+	budget, usedBytes := proxy.config.CacheBudget, proxy.cache.GetUsedBytes()
+	if total := proxy.reportCacheUsage(usedBytes); total > budget.MaxBytes {
+		proxy.cache.Trim(int(float64(usedBytes) * float64(budget.MaxBytes) / float64(total)))
+		proxy.reportCacheUsage(proxy.cache.GetUsedBytes())
 	}
 }
 
 // reportCacheUsage returns the usage of all leaders.
-func (leader *Leader) reportCacheUsage(usedBytes int) int {
-	total := leader.config.CacheBudget.usedBytes.Add(int64(usedBytes - leader.reportedCacheBytes))
-	leader.reportedCacheBytes = usedBytes
+func (proxy *siteCache) reportCacheUsage(usedBytes int) int {
+	total := proxy.config.CacheBudget.usedBytes.Add(int64(usedBytes - proxy.reportedCacheBytes))
+	proxy.reportedCacheBytes = usedBytes
 	return int(total)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -43,98 +44,132 @@ func getHeartbeatID(term uint64) uint64 { return term << 40 }
 // getPushID returns the request ID of the replies that the leader of term gets without a request.
 func getPushID(term uint64) uint64 { return getHeartbeatID(term) + 1 }
 
-func (leader *Leader) openCall(template *pb.Message) *call {
-	leader.lastCallID++
-	open := &call{id: leader.lastCallID, template: template, lastAnswer: leader.env.Now()}
-	leader.calls[open.id] = open
-	return open
+// rpcClient sends requests to other shards and to mounts, repeats them, and matches the replies.
+type rpcClient struct {
+	*termContext
+	peers *peerSet
+
+	openCalls  map[uint64]*call
+	lastCallID uint64
 }
 
-func (leader *Leader) closeCall(open *call) { delete(leader.calls, open.id) }
+func newRPCClient(term *termContext, peers *peerSet) *rpcClient {
+	return &rpcClient{termContext: term, peers: peers, openCalls: map[uint64]*call{}, lastCallID: getPushID(term.config.Term)}
+}
 
-func (leader *Leader) makeCopy(open *call) *pb.Message {
-	template := open.template
+func (rpc *rpcClient) openCall(template *pb.Message) *call {
+	rpc.lastCallID++
+	call := &call{id: rpc.lastCallID, template: template, lastAnswer: rpc.env.Now()}
+	rpc.openCalls[call.id] = call
+	return call
+}
+
+func (rpc *rpcClient) closeCall(call *call) { delete(rpc.openCalls, call.id) }
+
+func (rpc *rpcClient) makeCopy(call *call) *pb.Message {
+	template := call.template
 	return &pb.Message{
-		RequestId: open.id, SentAtNs: int64(leader.env.Now()), Class: template.Class, Fragment: template.Fragment, Body: template.Body,
+		RequestId: call.id, SentAtNs: int64(rpc.env.Now()), Class: template.Class, Fragment: template.Fragment, Body: template.Body,
 	}
 }
 
 // scheduleRetry sets when to repeat a request that was just sent to site.
-func (leader *Leader) scheduleRetry(open *call, site uint32) {
+func (rpc *rpcClient) scheduleRetry(call *call, site uint32) {
 	interval := baseRetryInterval
-	if peer := leader.getPeer(site); peer != nil {
+	if peer := rpc.peers.getPeer(site); peer != nil {
 		interval += 2 * peer.roundTripTime
 	}
-	interval = min(interval<<min(open.retryCount, 3), maxRetryInterval)
-	if site != leader.config.Site && (open.template.Class >= pb.Class_CLASS_PREFETCH || open.template.GetDeliver() != nil) {
+	interval = min(interval<<min(call.retryCount, 3), maxRetryInterval)
+	if site != rpc.config.Site && (call.template.Class >= pb.Class_CLASS_PREFETCH || call.template.GetDeliver() != nil) {
 		interval *= bulkRetryFactor
 	}
-	open.retryCount++
-	open.retryAt = leader.env.Now().Add(interval)
+	call.retryCount++
+	call.retryAt = rpc.env.Now().Add(interval)
 }
 
 // receiveNext returns the next reply, or nil after livenessPollInterval or when a retry is due.
-func (leader *Leader) receiveNext(open *call) *pb.Message {
-	if len(open.replies) == 0 {
-		leader.scheduler.Wait(&open.signal, min(open.retryAt, leader.env.Now().Add(livenessPollInterval)))
+func (rpc *rpcClient) receiveNext(call *call) *pb.Message {
+	if len(call.replies) == 0 {
+		rpc.scheduler.Wait(&call.signal, min(call.retryAt, rpc.env.Now().Add(livenessPollInterval)))
 	}
-	if len(open.replies) == 0 {
+	if len(call.replies) == 0 {
 		return nil
 	}
-	reply := open.replies[0]
-	open.replies = open.replies[1:]
+	reply := call.replies[0]
+	call.replies = call.replies[1:]
 	return reply
 }
 
-func (leader *Leader) receiveReply(message *pb.Message) {
-	open := leader.calls[message.RequestId]
-	// A mount may answer only its own requests. Any other reply would speak for a shard.
-	if mount := message.From.Mount; mount != 0 && (open == nil || cmp.Or(open.template.GetProbe().GetMount(), open.template.GetFindReferences().GetMount()) != mount) {
-		return
-	}
-	if message.RequestId == getHeartbeatID(leader.config.Term) {
-		leader.receiveHeartbeatReply(message)
-		return
-	}
-	if message.RequestId == getPushID(leader.config.Term) {
-		leader.acceptReply(message.From.Site, message.GetReply())
-		return
-	}
-	switch code := message.GetReply().GetCode(); {
-	case open == nil || code == pb.Code_CODE_NOT_LEADER:
-	case code == pb.Code_CODE_PENDING:
-		open.lastAnswer = leader.env.Now()
-	default:
-		open.replies = append(open.replies, message)
-		open.signal.Notify()
-	}
-}
-
 // retryCalls repeats all open requests now, because a peer has a new leader or is reachable again.
-func (leader *Leader) retryCalls() {
-	for _, id := range slices.Sorted(maps.Keys(leader.calls)) {
-		open := leader.calls[id]
-		open.retryAt, open.retryCount = 0, 0
-		open.signal.Notify()
+func (rpc *rpcClient) retryCalls() {
+	for _, id := range slices.Sorted(maps.Keys(rpc.openCalls)) {
+		call := rpc.openCalls[id]
+		call.retryAt, call.retryCount = 0, 0
+		call.signal.Notify()
 	}
 }
 
 // callShard repeats request until the shard at to answers it or is unreachable.
-func (leader *Leader) callShard(to *pb.Address, request *pb.Message) *pb.Reply {
-	open := leader.openCall(request)
-	defer leader.closeCall(open)
-	hasHeartbeats := to.Site != leader.config.Site && to.Shard == leader.config.Shard
+func (rpc *rpcClient) callShard(to *pb.Address, request *pb.Message) *pb.Reply {
+	call := rpc.openCall(request)
+	defer rpc.closeCall(call)
+	hasHeartbeats := to.Site != rpc.config.Site && to.Shard == rpc.config.Shard
 	for {
-		now := leader.env.Now()
-		if leader.isUnreachable(to.Site) || !hasHeartbeats && now.Sub(open.lastAnswer) > fragment.RefusalTimeout && !leader.isResuming() {
-			return makeRefusal("shard %d of %s does not answer %s", to.Shard, leader.formatSites(to.Site), leader.formatSites(leader.config.Site))
+		now := rpc.env.Now()
+		if rpc.peers.isUnreachable(to.Site) || !hasHeartbeats && now.Sub(call.lastAnswer) > fragment.RefusalTimeout && !rpc.peers.isResuming() {
+			return makeRefusal("shard %d of %s does not answer %s", to.Shard, rpc.formatSites(to.Site), rpc.formatSites(rpc.config.Site))
 		}
-		if now >= open.retryAt {
-			leader.sendOneWay(to, leader.makeCopy(open))
-			leader.scheduleRetry(open, to.Site)
+		if now >= call.retryAt {
+			rpc.sendOneWay(to, rpc.makeCopy(call))
+			rpc.scheduleRetry(call, to.Site)
 		}
-		if reply := leader.receiveNext(open); reply != nil {
+		if reply := rpc.receiveNext(call); reply != nil {
 			return reply.GetReply()
 		}
 	}
+}
+
+// isAuthorizedReply reports whether the sender may answer the request of message. A mount may answer only the
+// requests to itself, because the receiver takes any other reply for that of a shard.
+func (rpc *rpcClient) isAuthorizedReply(message *pb.Message) bool {
+	call, mount := rpc.openCalls[message.RequestId], message.From.Mount
+	return mount == 0 || call != nil && cmp.Or(call.template.GetProbe().GetMount(), call.template.GetFindReferences().GetMount()) == mount
+}
+
+// deliverReply passes message to the task that waits for it, if there is one.
+func (rpc *rpcClient) deliverReply(message *pb.Message) {
+	switch call, code := rpc.openCalls[message.RequestId], message.GetReply().GetCode(); {
+	case call == nil || code == pb.Code_CODE_NOT_LEADER:
+	case code == pb.Code_CODE_PENDING:
+		call.lastAnswer = rpc.env.Now()
+	default:
+		call.replies = append(call.replies, message)
+		call.signal.Notify()
+	}
+}
+
+// sendProbes reports whether a mount of site answers one of at most maxCount copies of probe.
+func (rpc *rpcClient) sendProbes(site uint32, probe *pb.Probe, maxCount int) bool {
+	return rpc.callMount(lease.Holder{Site: site, Mount: probe.Mount}, &pb.Message{Body: &pb.Message_Probe{Probe: probe}}, maxCount) != nil
+}
+
+// callMount returns the answer of mount to one of at most maxCount copies of request, or nil.
+func (rpc *rpcClient) callMount(mount lease.Holder, request *pb.Message, maxCount int) *pb.Reply {
+	call := rpc.openCall(request)
+	defer rpc.closeCall(call)
+	for copyCount := 0; copyCount < maxCount && len(call.replies) == 0 && !rpc.peers.isUnreachable(mount.Site); copyCount++ {
+		rpc.sendOneWay(rpc.getProbeAddress(mount), rpc.makeCopy(call))
+		rpc.scheduler.Wait(&call.signal, rpc.env.Now().Add(probeInterval))
+	}
+	if len(call.replies) == 0 {
+		return nil
+	}
+	return call.replies[0].GetReply()
+}
+
+func (rpc *rpcClient) getProbeAddress(mount lease.Holder) *pb.Address {
+	if mount.Site == rpc.config.Site {
+		return rpc.getHolderAddress(mount)
+	}
+	return rpc.getPeerAddress(mount.Site)
 }

@@ -34,116 +34,116 @@ type channel struct {
 }
 
 // startChannel makes sure that a task releases the staged moves and empties the outbox.
-func (leader *Leader) startChannel(peer *peer) {
+func (handoffs *handoffManager) startChannel(peer *peer) {
 	if peer.isOutboxEmpty && len(peer.staged) == 0 {
 		return
 	}
-	leader.startExclusive(lockKey{lockChannel, uint64(peer.site), 0}, func() {
-		failure := leader.deliverOutbox(peer)
+	handoffs.channelLocks.TryGo(handoffs.scheduler, peer.site, func() {
+		failure := handoffs.deliverOutbox(peer)
 		for failure == nil && len(peer.staged) > 0 {
-			failure = leader.releaseBatch(peer)
+			failure = handoffs.releaseBatch(peer)
 		}
 		for _, attempt := range peer.staged {
-			leader.finishMove(attempt, failure)
+			handoffs.finishMove(attempt, failure)
 		}
 		peer.staged = nil
 	})
 }
 
 // releaseBatch releases the next staged moves and waits until the peer has installed them.
-func (leader *Leader) releaseBatch(peer *peer) (failure *pb.Reply) {
-	batch := peer.staged[:min(leader.getReleaseWindow(peer), len(peer.staged))]
+func (handoffs *handoffManager) releaseBatch(peer *peer) (failure *pb.Reply) {
+	batch := peer.staged[:min(handoffs.getReleaseWindow(peer), len(peer.staged))]
 	peer.staged, peer.batchLength = peer.staged[len(batch):], len(batch)
-	released, failure := leader.releaseMoves(peer, batch)
+	released, failure := handoffs.releaseMoves(peer, batch)
 	if failure == nil {
-		leader.status.MovesInTransfer += released
-		failure = leader.deliverOutbox(peer)
-		leader.status.MovesInTransfer -= released
+		handoffs.status.MovesInTransfer += released
+		failure = handoffs.deliverOutbox(peer)
+		handoffs.status.MovesInTransfer -= released
 	}
 	peer.batchLength = 0
 	for _, attempt := range batch {
-		leader.finishMove(attempt, failure)
+		handoffs.finishMove(attempt, failure)
 	}
 	return failure
 }
 
 // releaseMoves commits the release of those moves that are still possible, and returns their number.
 // The destination keeps its leases: nobody can change the fragments before it installs them.
-func (leader *Leader) releaseMoves(peer *peer, batch []*move) (releasedCount int, failure *pb.Reply) {
-	command := &pb.Release{DestinationSite: peer.site, TimeNs: leader.env.GetWallTime()}
+func (handoffs *handoffManager) releaseMoves(peer *peer, batch []*move) (releasedCount int, failure *pb.Reply) {
+	command := &pb.Release{DestinationSite: peer.site, TimeNs: handoffs.env.GetWallTime()}
 	ids := make([]uint64, len(batch))
 	for index, attempt := range batch {
 		ids[index], command.Candidates = attempt.candidate.Fragment, append(command.Candidates, attempt.candidate)
 	}
 	destination := lease.Holder{Site: peer.site}
-	frozen := leader.freezeForHandoff(ids, peer.site)
+	frozen := handoffs.grantor.freezeForHandoff(ids, peer.site)
 	frozen.recalled = nil // A handoff is not contention.
 	defer frozen.thawFragments()
-	leader.status.MovesRecalling += len(batch)
+	handoffs.status.MovesRecalling += len(batch)
 	frozen.waitForAllHolders()
-	leader.status.MovesRecalling -= len(batch)
-	for leader.getSilence(peer.site) > freshContactAge {
-		if leader.isUnreachable(peer.site) {
-			return 0, makeRefusal("%s", leader.describeSilence(peer.site))
+	handoffs.status.MovesRecalling -= len(batch)
+	for handoffs.peers.getSilence(peer.site) > freshContactAge {
+		if handoffs.peers.isUnreachable(peer.site) {
+			return 0, makeRefusal("%s", handoffs.peers.describeSilence(peer.site))
 		}
-		leader.scheduler.Sleep(livenessPollInterval)
+		handoffs.scheduler.Sleep(livenessPollInterval)
 	}
 	peer.isOutboxEmpty = false
-	result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Release{Release: command}})
+	result := handoffs.proposeCommand(&pb.Command{Kind: &pb.Command_Release{Release: command}})
 	for _, id := range result.Fragments {
-		if session := leader.table.GetSession(destination); session != nil {
-			leader.table.Drop(session, id)
+		if session := handoffs.table.GetSession(destination); session != nil {
+			handoffs.table.Drop(session, id)
 		}
-		leader.orphans.forgetFragment(id)
+		handoffs.orphans.forgetFragment(id)
 	}
-	leader.status.ReleasedCount += uint64(len(result.Fragments))
+	handoffs.status.ReleasedCount += uint64(len(result.Fragments))
 	return len(result.Fragments), nil
 }
 
 // deliverOutbox sends the outbox to peer, in order, and trims what the peer has installed.
-func (leader *Leader) deliverOutbox(peer *peer) (failure *pb.Reply) {
+func (handoffs *handoffManager) deliverOutbox(peer *peer) (failure *pb.Reply) {
 	for !peer.isOutboxEmpty {
-		trimmed, end := leader.view.GetOutboxRange(peer.site)
+		trimmed, end := handoffs.view.GetOutboxRange(peer.site)
 		if peer.isOutboxEmpty = trimmed == end; peer.isOutboxEmpty {
 			break
 		}
 		deliver := &pb.Deliver{FirstSequence: trimmed + 1, MoveCount: uint32(peer.moveCount)}
 		for sequence, byteCount := trimmed+1, 0; sequence <= end && byteCount < maxDeliveryBytes; sequence++ {
-			transfer := leader.view.GetTransfer(peer.site, sequence)
+			transfer := handoffs.view.GetTransfer(peer.site, sequence)
 			deliver.Transfers, byteCount = append(deliver.Transfers, transfer), byteCount+len(transfer)
 		}
-		reply := leader.callShard(leader.getPeerAddress(peer.site), &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Deliver{Deliver: deliver}})
+		reply := handoffs.rpc.callShard(handoffs.getPeerAddress(peer.site), &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Deliver{Deliver: deliver}})
 		if reply.Code != pb.Code_CODE_OK {
 			return reply
 		}
-		peer.lastContact = leader.env.Now()
+		peer.lastContact = handoffs.env.Now()
 		peer.outboundGrant = windowGrant{window: int(reply.ReleaseWindow), unpinnedCount: int(reply.UnpinnedCount), expiresAt: peer.lastContact.Add(grantValidity)}
 		trim := &pb.TrimOutbox{DestinationSite: peer.site, ThroughSequence: reply.Sequence}
-		leader.proposeCommand(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: trim}})
+		handoffs.proposeCommand(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: trim}})
 	}
 	return nil
 }
 
 // serveDeliver installs transfers. The mounts keep their leases, which this leader now backs as owner.
-func (leader *Leader) serveDeliver(source uint32, deliver *pb.Deliver) *pb.Reply {
-	peer := leader.getPeer(source)
+func (handoffs *handoffManager) serveDeliver(source uint32, deliver *pb.Deliver) *pb.Reply {
+	peer := handoffs.peers.getPeer(source)
 	if peer == nil {
 		return makeErrno(syscall.EINVAL)
 	}
-	if deliver.FirstSequence+uint64(len(deliver.Transfers)) > leader.view.GetReceived(source)+1 {
-		result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source, Deliver: deliver, RecordsPartial: true}}})
+	if deliver.FirstSequence+uint64(len(deliver.Transfers)) > handoffs.view.GetReceived(source)+1 {
+		result := handoffs.proposeCommand(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source, Deliver: deliver, RecordsPartial: true}}})
 		for _, id := range result.Fragments {
-			leader.cache.Forget(id)
-			leader.hints.Remove(id)
+			handoffs.cache.Forget(id)
+			handoffs.locator.forgetHint(id)
 		}
-		leader.status.InstalledCount += uint64(len(result.Fragments))
-		leader.startOnce(lockRequestedPins, leader.ensureRequestedPins)
-		leader.startPinningArrivals(peer, result)
+		handoffs.status.InstalledCount += uint64(len(result.Fragments))
+		handoffs.pins.startRequestedPins()
+		handoffs.startPinningArrivals(peer, result)
 		if int(deliver.MoveCount) > len(result.Fragments) {
-			leader.scheduler.Wait(&peer.pinned, leader.env.Now().Add(pinCheckTimeout))
+			handoffs.scheduler.Wait(&peer.pinned, handoffs.env.Now().Add(pinCheckTimeout))
 		}
 	}
 	return &pb.Reply{
-		Sequence: leader.view.GetReceived(source), ReleaseWindow: uint32(leader.grantWindow(peer, int(deliver.MoveCount))), UnpinnedCount: uint32(peer.unpinnedCount),
+		Sequence: handoffs.view.GetReceived(source), ReleaseWindow: uint32(handoffs.grantWindow(peer, int(deliver.MoveCount))), UnpinnedCount: uint32(peer.unpinnedCount),
 	}
 }

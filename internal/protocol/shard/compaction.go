@@ -3,10 +3,13 @@ package shard
 import (
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/placement"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -41,75 +44,95 @@ type compactionRequest struct {
 	hasUnreferenced bool
 }
 
-func (leader *Leader) queueCompaction(file uint64) *compactionRequest {
-	request, isQueued := leader.compactionQueue.Peek(file)
+// compactor rewrites the live bytes of mostly dead or tiny extents.
+type compactor struct {
+	*termContext
+	moves         moveSet
+	stagingCounts extentCounts
+	rpc           *rpcClient
+	executor      *executor
+
+	// compactionQueue is ordered by dueAt.
+	compactionQueue *simplelru.LRU[uint64, *compactionRequest]
+	compactionLocks task.MutexMap[uint64]
+}
+
+func newCompactor(term *termContext, moves moveSet, stagingCounts extentCounts, rpc *rpcClient, executor *executor) *compactor {
+	return &compactor{
+		termContext: term, moves: moves, stagingCounts: stagingCounts, rpc: rpc, executor: executor,
+		compactionQueue: newLRU[uint64, *compactionRequest](maxHintCount),
+	}
+}
+
+func (compactor *compactor) queueCompaction(file uint64) *compactionRequest {
+	request, isQueued := compactor.compactionQueue.Peek(file)
 	if !isQueued {
-		request = &compactionRequest{dueAt: leader.env.Now().Add(compactionDelay)}
-		leader.compactionQueue.Add(file, request)
+		request = &compactionRequest{dueAt: compactor.env.Now().Add(compactionDelay)}
+		compactor.compactionQueue.Add(file, request)
 	}
 	return request
 }
 
 // recordContentChange queues the file in which the operations of a mutation may have left dead bytes.
-func (leader *Leader) recordContentChange(operations []*pb.Operation, result *state.Result) {
+func (compactor *compactor) recordContentChange(operations []*pb.Operation, result *state.Result) {
 	for _, operation := range operations {
 		attributes := operation.GetSetAttributes()
 		if len(operation.GetCommitWrite().GetChange().GetSlices()) > 0 || attributes.GetSize() > 0 {
-			request := leader.queueCompaction(operation.Fragment)
+			request := compactor.queueCompaction(operation.Fragment)
 			request.hasUnreferenced = request.hasUnreferenced || len(result.Unreferenced) > 0
 		}
 	}
 }
 
 // recordAudit queues the file with the header inode, which may be nil, if it may need compaction.
-func (leader *Leader) recordAudit(inode *pb.Inode) {
-	if inode != nil && !leader.compactionQueue.Contains(inode.Id) && (inode.OmittedSliceCount > 0 || len(leader.selectSlices(inode, compactionForSpace)) > 0) {
-		leader.queueCompaction(inode.Id)
+func (compactor *compactor) recordAudit(inode *pb.Inode) {
+	if inode != nil && !compactor.compactionQueue.Contains(inode.Id) && (inode.OmittedSliceCount > 0 || len(compactor.selectSlices(inode, compactionForSpace)) > 0) {
+		compactor.queueCompaction(inode.Id)
 	}
 }
 
 // selectSlices returns the slices of inode, which may be nil, that mode rewrites.
-func (leader *Leader) selectSlices(inode *pb.Inode, mode compactionMode) []*pb.Slice {
+func (compactor *compactor) selectSlices(inode *pb.Inode, mode compactionMode) []*pb.Slice {
 	if inode.GetFreeze() != nil {
 		return nil
 	}
-	return placement.SelectCompaction(inode.GetSlices(), leader.config.Site, mode.minDeadPercent)
+	return placement.SelectCompaction(inode.GetSlices(), compactor.config.Site, mode.minDeadPercent)
 }
 
-func (leader *Leader) compactDueFiles() {
+func (compactor *compactor) compactDueFiles() {
 	for checkCount := 1; ; checkCount++ {
-		file, request, isFound := leader.compactionQueue.GetOldest()
-		if !isFound || leader.env.Now() < request.dueAt {
+		file, request, isFound := compactor.compactionQueue.GetOldest()
+		if !isFound || compactor.env.Now() < request.dueAt {
 			return
 		}
-		leader.compactionQueue.Remove(file)
-		if leader.moves[file] != nil {
-			leader.queueCompaction(file).hasUnreferenced = request.hasUnreferenced // New extents would undo its staging.
-		} else if leader.compactFile(file, compactionForSpace) || request.hasUnreferenced {
-			leader.suggestRelease(file)
+		compactor.compactionQueue.Remove(file)
+		if compactor.moves[file] != nil {
+			compactor.queueCompaction(file).hasUnreferenced = request.hasUnreferenced // New extents would undo its staging.
+		} else if compactor.compactFile(file, compactionForSpace) || request.hasUnreferenced {
+			compactor.suggestRelease(file)
 		}
 		if checkCount%maxCompactionChecks == 0 {
-			leader.scheduler.Yield()
+			compactor.scheduler.Yield()
 		}
 	}
 }
 
 // suggestRelease asks the writer of file, if there is one, to release its write lease, because all extents
 // that were stored under that lease are kept until it ends. Nobody waits for this, so a silent mount is not fenced.
-func (leader *Leader) suggestRelease(file uint64) {
-	if writer := leader.view.GetHeader(file).GetWriter(); writer != nil {
-		leader.scheduler.Go(func() {
-			leader.sendProbes(writer.Site, &pb.Probe{Mount: writer.Mount, Fragment: file, ReleaseFence: writer.Fence}, minProbeCount)
+func (compactor *compactor) suggestRelease(file uint64) {
+	if writer := compactor.view.GetHeader(file).GetWriter(); writer != nil {
+		compactor.scheduler.Go(func() {
+			compactor.rpc.sendProbes(writer.Site, &pb.Probe{Mount: writer.Mount, Fragment: file, ReleaseFence: writer.Fence}, minProbeCount)
 		})
 	}
 }
 
 // compactFile rewrites what mode selects in file, until the first failure, and reports whether it has changed the file.
-func (leader *Leader) compactFile(file uint64, mode compactionMode) (isChanged bool) {
-	defer leader.acquireLock(lockKey{lockCompactFile, file, 0})()
-	inode := leader.view.GetInode(file)
-	for sources := range placement.GroupIntoExtents(leader.selectSlices(inode, mode)) {
-		if !leader.rewriteSlices(inode, sources, mode) {
+func (compactor *compactor) compactFile(file uint64, mode compactionMode) (isChanged bool) {
+	defer compactor.compactionLocks.Lock(compactor.scheduler, file)()
+	inode := compactor.view.GetInode(file)
+	for sources := range placement.GroupIntoExtents(compactor.selectSlices(inode, mode)) {
+		if !compactor.rewriteSlices(inode, sources, mode) {
 			break
 		}
 		isChanged = true
@@ -118,28 +141,28 @@ func (leader *Leader) compactFile(file uint64, mode compactionMode) (isChanged b
 }
 
 // rewriteSlices copies sources of inode into one new extent, and reports whether the file has accepted that.
-func (leader *Leader) rewriteSlices(inode *pb.Inode, sources []*pb.Slice, mode compactionMode) (isReplaced bool) {
+func (compactor *compactor) rewriteSlices(inode *pb.Inode, sources []*pb.Slice, mode compactionMode) (isReplaced bool) {
 	// Mounts have random IDs too, so 128 random bits collide with no extent.
-	target := &pb.Extent{Mount: leader.random.Uint64(), Sequence: leader.random.Uint64(), Site: leader.config.Site}
+	target := &pb.Extent{Mount: compactor.random.Uint64(), Sequence: compactor.random.Uint64(), Site: compactor.config.Site}
 	for _, source := range sources {
 		target.Length += source.Length
 	}
 	claim := &pb.ExtentClaim{Extent: target, File: inode.Id}
-	defer leader.stagingCounts.markExtents(target)()
+	defer compactor.stagingCounts.markExtents(target)()
 	var err error
-	leader.awaitCallback(func(finish func()) {
-		leader.env.CopySlices(sources, claim, mode.headroomPercent, func(copyErr error) {
+	compactor.awaitCallback(func(finish func()) {
+		compactor.env.CopySlices(sources, claim, mode.headroomPercent, func(copyErr error) {
 			err = copyErr
 			finish()
 		})
 	})
 	if err == nil {
 		replace := &pb.ReplaceSlices{Sources: sources, Extent: target, Epoch: inode.Epoch}
-		result, failure := leader.executeOwn(&pb.Operation{Fragment: inode.Id, Kind: &pb.Operation_ReplaceSlices{ReplaceSlices: replace}})
+		result, failure := compactor.executor.executeOwn(&pb.Operation{Fragment: inode.Id, Kind: &pb.Operation_ReplaceSlices{ReplaceSlices: replace}})
 		isReplaced = failure == nil && result.Code == pb.Code_CODE_OK
 	} else {
-		leader.config.Logger.Debug("cannot compact a file", "fragment", fragment.Format(inode.Id), "error", err)
+		compactor.config.Logger.Debug("cannot compact a file", "fragment", fragment.Format(inode.Id), "error", err)
 	}
-	leader.suggestAudits([]*pb.ExtentClaim{claim}) // All sources may have been overwritten meanwhile.
+	compactor.suggestAudits([]*pb.ExtentClaim{claim}) // All sources may have been overwritten meanwhile.
 	return isReplaced
 }

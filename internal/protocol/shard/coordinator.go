@@ -13,29 +13,10 @@ import (
 // maxRecoveredDecisions is the number of decisions that one maintenance round resumes.
 const maxRecoveredDecisions = 1024
 
-// transactions is the state of two-phase commits, as coordinator and as participant.
-//
-// The coordinator prepares the other fragments, then applies its own operations and the decision in
-// one log entry. A transaction that is neither active nor decided is aborted: no earlier term's
-// entry can still be applied.
-type transactions struct {
-	lastTransaction uint64
-	// active has the transactions that a task of this leader is deciding or completing.
-	active map[transactionKey]bool
-	// inDoubtTransactions has the intents that are waited for or old, by serial.
-	inDoubtTransactions map[uint64]*inDoubtTransaction
-	// draining has the directories with a listing that new intents would starve.
-	draining counterMap
-}
-
 type transactionKey struct{ term, sequence uint64 }
 
 func getTransactionKey(id *pb.TransactionID) transactionKey {
 	return transactionKey{id.GetTerm(), id.GetSequence()}
-}
-
-func newTransactions() transactions {
-	return transactions{active: map[transactionKey]bool{}, inDoubtTransactions: map[uint64]*inDoubtTransaction{}, draining: counterMap{}}
 }
 
 // participant is the part of a transaction that is on one fragment of another shard or site.
@@ -45,15 +26,33 @@ type participant struct {
 	reply      *pb.Reply
 }
 
-func (leader *Leader) partitionOperations(run *execution) (local []*pb.Operation, participants []*participant) {
+// coordinator runs two-phase commits. It prepares the other fragments, then applies its own operations and the
+// decision in one log entry. A transaction that is neither active nor decided is aborted: no earlier term's
+// entry can still be applied.
+type coordinator struct {
+	*termContext
+	peers    *peerSet
+	rpc      *rpcClient
+	resolver *intentResolver
+
+	lastTransaction uint64
+	// active has the transactions that a task of this leader is deciding or completing.
+	active map[transactionKey]bool
+}
+
+func newCoordinator(term *termContext, peers *peerSet, rpc *rpcClient, resolver *intentResolver) *coordinator {
+	return &coordinator{termContext: term, peers: peers, rpc: rpc, resolver: resolver, active: map[transactionKey]bool{}}
+}
+
+func (coordinator *coordinator) partitionOperations(run *execution) (local []*pb.Operation, participants []*participant) {
 	var created uint64
 	for _, operation := range run.operations {
 		id, create := operation.Fragment, operation.GetCreateInode()
-		address := leader.getLocalAddress(id)
-		isLocal := address.Shard == leader.config.Shard && (id == created || leader.view.IsOwned(id))
+		address := coordinator.getLocalAddress(id)
+		isLocal := address.Shard == coordinator.config.Shard && (id == created || coordinator.view.IsOwned(id))
 		if create != nil {
-			created, address = id, leader.chooseHome(create.Inode, run.origin)
-			isLocal = address.Site == leader.config.Site && address.Shard == leader.config.Shard
+			created, address = id, coordinator.chooseHome(create.Inode, run.origin)
+			isLocal = address.Site == coordinator.config.Site && address.Shard == coordinator.config.Shard
 		}
 		index := slices.IndexFunc(participants, func(other *participant) bool { return other.operations[0].Fragment == id })
 		switch {
@@ -72,27 +71,27 @@ func (leader *Leader) partitionOperations(run *execution) (local []*pb.Operation
 
 // chooseHome places a file in its directory's shard, and a directory in a pseudo-random shard of
 // the site that creates it.
-func (leader *Leader) chooseHome(template *pb.Inode, origin *pb.Origin) *pb.Address {
+func (coordinator *coordinator) chooseHome(template *pb.Inode, origin *pb.Origin) *pb.Address {
 	if template.Mode&syscall.S_IFMT != syscall.S_IFDIR || origin == nil {
-		return leader.getOwnAddress()
+		return coordinator.getOwnAddress()
 	}
 	const goldenRatio = 0x9e3779b97f4a7c15
 	hash := (origin.Mount + origin.Sequence) * goldenRatio >> 32
 	site := template.HoldSite
-	if site == 0 || leader.isRemoved(site) {
+	if site == 0 || coordinator.peers.isRemoved(site) {
 		site = origin.Site
 	}
-	return &pb.Address{Site: site, Shard: uint32(hash * uint64(leader.config.ShardCount) >> 32)}
+	return &pb.Address{Site: site, Shard: uint32(hash * uint64(coordinator.config.ShardCount) >> 32)}
 }
 
 // coordinateTransaction makes one attempt at a transaction. command holds the local operations.
-func (leader *Leader) coordinateTransaction(run *execution, command *pb.Execute, participants []*participant, frozen *freeze) (*state.Result, *pb.Reply) {
-	leader.lastTransaction++
-	id := &pb.TransactionID{Site: leader.config.Site, Shard: leader.config.Shard, Term: leader.config.Term, Sequence: leader.lastTransaction}
-	leader.active[getTransactionKey(id)] = true
-	leader.scheduler.RunAll(len(participants), func(index int) {
+func (coordinator *coordinator) coordinateTransaction(run *execution, command *pb.Execute, participants []*participant, frozen *freeze) (*state.Result, *pb.Reply) {
+	coordinator.lastTransaction++
+	id := &pb.TransactionID{Site: coordinator.config.Site, Shard: coordinator.config.Shard, Term: coordinator.config.Term, Sequence: coordinator.lastTransaction}
+	coordinator.active[getTransactionKey(id)] = true
+	coordinator.scheduler.RunAll(len(participants), func(index int) {
 		part := participants[index]
-		part.reply = leader.callShard(part.address, &pb.Message{
+		part.reply = coordinator.rpc.callShard(part.address, &pb.Message{
 			Class: pb.Class_CLASS_DEMAND, Fragment: part.operations[0].Fragment,
 			Body: &pb.Message_Prepare{Prepare: &pb.Prepare{Transaction: id, Origin: run.origin, TimeNs: run.timeNs, Operations: part.operations, Kept: run.keptElsewhere}},
 		})
@@ -100,7 +99,7 @@ func (leader *Leader) coordinateTransaction(run *execution, command *pb.Execute,
 	decision := &pb.Decision{Transaction: id}
 	var failure *pb.Reply
 	for _, part := range participants {
-		run.changedPathSites |= leader.getChangedPathSites(part)
+		run.changedPathSites |= coordinator.getChangedPathSites(part)
 		if reply := part.reply; reply.Code == pb.Code_CODE_OK {
 			command.Created = cmp.Or(command.Created, reply.Created)
 			decision.Participants = append(decision.Participants,
@@ -110,22 +109,22 @@ func (leader *Leader) coordinateTransaction(run *execution, command *pb.Execute,
 		}
 	}
 	if failure != nil {
-		return leader.abortTransaction(run, decision, failure)
+		return coordinator.abortTransaction(run, decision, failure)
 	}
 	frozen.waitForAllHolders()
 	command.Decision = decision
-	result := leader.proposeCommand(&pb.Command{Kind: &pb.Command_Execute{Execute: command}})
+	result := coordinator.proposeCommand(&pb.Command{Kind: &pb.Command_Execute{Execute: command}})
 	if result.Code == pb.Code_CODE_OK && !result.IsDuplicate {
-		leader.scheduler.Go(func() { leader.completeTransaction(decision) })
+		coordinator.scheduler.Go(func() { coordinator.completeTransaction(decision) })
 	} else {
-		leader.startAbort(decision)
+		coordinator.startAbort(decision)
 	}
 	return result, nil
 }
 
 // abortTransaction returns the outcome of an attempt in which a participant answered failure.
-func (leader *Leader) abortTransaction(run *execution, prepared *pb.Decision, failure *pb.Reply) (*state.Result, *pb.Reply) {
-	leader.startAbort(prepared)
+func (coordinator *coordinator) abortTransaction(run *execution, prepared *pb.Decision, failure *pb.Reply) (*state.Result, *pb.Reply) {
+	coordinator.startAbort(prepared)
 	switch failure.Code {
 	case pb.Code_CODE_BUSY:
 		return &state.Result{Code: failure.Code}, nil
@@ -138,25 +137,25 @@ func (leader *Leader) abortTransaction(run *execution, prepared *pb.Decision, fa
 		}
 	default:
 	}
-	return leader.recordFailure(run, failure)
+	return coordinator.recordFailure(run, failure)
 }
 
-func (leader *Leader) startAbort(prepared *pb.Decision) {
-	delete(leader.active, getTransactionKey(prepared.Transaction))
-	leader.scheduler.Go(func() { leader.resolveParticipants(prepared, false) })
+func (coordinator *coordinator) startAbort(prepared *pb.Decision) {
+	delete(coordinator.active, getTransactionKey(prepared.Transaction))
+	coordinator.scheduler.Go(func() { coordinator.resolveParticipants(prepared, false) })
 }
 
 // resolveParticipants reports whether all participants have confirmed. The others ask later.
-func (leader *Leader) resolveParticipants(decision *pb.Decision, isCommitted bool) bool {
+func (coordinator *coordinator) resolveParticipants(decision *pb.Decision, isCommitted bool) bool {
 	isConfirmed := true
-	leader.scheduler.RunAll(len(decision.Participants), func(index int) {
+	coordinator.scheduler.RunAll(len(decision.Participants), func(index int) {
 		part := decision.Participants[index]
 		resolve := &pb.Resolve{Transaction: decision.Transaction, Fragment: part.Fragment}
 		if isCommitted {
 			resolve.Serial = part.Serial
 		}
 		address := &pb.Address{Site: part.Site, Shard: fragment.GetShard(part.Fragment)}
-		if leader.callShard(address, &pb.Message{Body: &pb.Message_Resolve{Resolve: resolve}}).Code != pb.Code_CODE_OK && !leader.isRemoved(part.Site) {
+		if coordinator.rpc.callShard(address, &pb.Message{Body: &pb.Message_Resolve{Resolve: resolve}}).Code != pb.Code_CODE_OK && !coordinator.peers.isRemoved(part.Site) {
 			isConfirmed = false
 		}
 	})
@@ -164,48 +163,36 @@ func (leader *Leader) resolveParticipants(decision *pb.Decision, isCommitted boo
 }
 
 // completeTransaction commits the participants of an active, decided transaction.
-func (leader *Leader) completeTransaction(decision *pb.Decision) {
-	if leader.resolveParticipants(decision, true) {
-		leader.proposeCommand(&pb.Command{Kind: &pb.Command_ForgetDecision{ForgetDecision: decision.Transaction}})
+func (coordinator *coordinator) completeTransaction(decision *pb.Decision) {
+	if coordinator.resolveParticipants(decision, true) {
+		coordinator.proposeCommand(&pb.Command{Kind: &pb.Command_ForgetDecision{ForgetDecision: decision.Transaction}})
 	}
-	delete(leader.active, getTransactionKey(decision.Transaction))
+	delete(coordinator.active, getTransactionKey(decision.Transaction))
 }
 
 // recoverTransactions resumes the decisions and the intents that no task is working on.
-func (leader *Leader) recoverTransactions() {
-	for _, decision := range leader.view.ListDecisions(maxRecoveredDecisions) {
+func (coordinator *coordinator) recoverTransactions() {
+	for _, decision := range coordinator.view.ListDecisions(maxRecoveredDecisions) {
 		isReachable := !slices.ContainsFunc(decision.Participants, func(part *pb.Participant) bool {
-			return leader.isUnreachable(part.Site) && !leader.isRemoved(part.Site)
+			return coordinator.peers.isUnreachable(part.Site) && !coordinator.peers.isRemoved(part.Site)
 		})
-		if key := getTransactionKey(decision.Transaction); isReachable && !leader.active[key] {
-			leader.active[key] = true
-			leader.scheduler.Go(func() { leader.completeTransaction(decision) })
+		if key := getTransactionKey(decision.Transaction); isReachable && !coordinator.active[key] {
+			coordinator.active[key] = true
+			coordinator.scheduler.Go(func() { coordinator.completeTransaction(decision) })
 		}
 	}
-	scanBatches(leader.view.ListIntentFragments, func(ids []uint64) {
+	scanBatches(coordinator.view.ListIntentFragments, func(ids []uint64) {
 		for _, id := range ids {
-			for _, intent := range leader.view.GetIntents(id) {
-				leader.getInDoubtTransaction(id, intent)
+			for _, intent := range coordinator.view.GetIntents(id) {
+				coordinator.resolver.getInDoubtTransaction(id, intent)
 			}
 		}
 	})
 }
 
-// scanBatchSize is the number of rows that background work reads at a time.
-const scanBatchSize = 256
-
-// scanBatches calls visit, which may wait, for consecutive batches of the IDs that list returns.
-func scanBatches(list func(after uint64, limit int) []uint64, visit func(ids []uint64)) {
-	for ids := list(0, scanBatchSize); len(ids) > 0; {
-		last := ids[len(ids)-1]
-		visit(ids)
-		ids = list(last, scanBatchSize)
-	}
-}
-
-func (leader *Leader) serveQueryDecision(site uint32, query *pb.QueryDecision) *pb.Reply {
-	decision := leader.view.GetDecision(query.Transaction)
-	if decision == nil && leader.active[getTransactionKey(query.Transaction)] {
+func (coordinator *coordinator) serveQueryDecision(site uint32, query *pb.QueryDecision) *pb.Reply {
+	decision := coordinator.view.GetDecision(query.Transaction)
+	if decision == nil && coordinator.active[getTransactionKey(query.Transaction)] {
 		return makeCode(pb.Code_CODE_BUSY)
 	}
 	for _, part := range decision.GetParticipants() {
@@ -214,4 +201,13 @@ func (leader *Leader) serveQueryDecision(site uint32, query *pb.QueryDecision) *
 		}
 	}
 	return new(pb.Reply)
+}
+
+// getChangedPathSites returns the bit set of the sites whose paths the prepared part of a transaction interrupts.
+func (coordinator *coordinator) getChangedPathSites(part *participant) (siteMask uint32) {
+	// Another site that owns a renamed directory needs the decision, and may need a pin on the new parent.
+	if site := part.reply.Pointer.GetSite(); site != 0 && site != coordinator.config.Site && slices.ContainsFunc(part.operations, state.RevokesPins) {
+		siteMask = 1 << site
+	}
+	return siteMask | part.reply.RevokedPinSites
 }

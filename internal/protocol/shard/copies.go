@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -17,24 +18,49 @@ const (
 	copyRetryInterval = 2 * time.Second
 )
 
+// copyManager stores the references of sealed trees to extents, and completes their copies.
+type copyManager struct {
+	*termContext
+	peers    *peerSet
+	rpc      *rpcClient
+	resolver *intentResolver
+	pins     *pinHolder
+	executor *executor
+	stager   *extentStager
+	auditor  *extentAuditor
+
+	// copyFailures has the last failure of each holder that has pending references.
+	copyFailures map[uint64]*pb.Reply
+	copyLock     task.Mutex
+}
+
+func newCopyManager(
+	term *termContext, peers *peerSet, rpc *rpcClient, resolver *intentResolver, pins *pinHolder, executor *executor,
+	stager *extentStager, auditor *extentAuditor,
+) *copyManager {
+	return &copyManager{
+		termContext: term, peers: peers, rpc: rpc, resolver: resolver, pins: pins, executor: executor, stager: stager, auditor: auditor,
+	}
+}
+
 // copyPendingExtents makes the extents of the pending references durable at this site. The holders take turns.
-func (leader *Leader) copyPendingExtents() {
-	defer func() { leader.copyFailures = nil }()
-	for holders := leader.view.ListPendingHolders(0, math.MaxInt); len(holders) > 0; holders = leader.view.ListPendingHolders(0, math.MaxInt) {
+func (copies *copyManager) copyPendingExtents() {
+	defer func() { copies.copyFailures = nil }()
+	for holders := copies.view.ListPendingHolders(0, math.MaxInt); len(holders) > 0; holders = copies.view.ListPendingHolders(0, math.MaxInt) {
 		failures := map[uint64]*pb.Reply{}
 		for _, holder := range holders {
-			if failure := leader.copyNextExtents(holder); failure != nil {
+			if failure := copies.copyNextExtents(holder); failure != nil {
 				failures[holder] = failure
 			}
 		}
-		if leader.copyFailures = failures; len(failures) == len(holders) {
-			leader.scheduler.Sleep(copyRetryInterval)
+		if copies.copyFailures = failures; len(failures) == len(holders) {
+			copies.scheduler.Sleep(copyRetryInterval)
 		}
 	}
 }
 
-func (leader *Leader) copyNextExtents(holder uint64) (failure *pb.Reply) {
-	references, byteCount := leader.view.ListPendingReferences(holder, maxTreeBatchLength), 0
+func (copies *copyManager) copyNextExtents(holder uint64) (failure *pb.Reply) {
+	references, byteCount := copies.view.ListPendingReferences(holder, maxTreeBatchLength), 0
 	if end := slices.IndexFunc(references, func(reference *pb.Reference) bool {
 		byteCount += int(reference.Extent.Length)
 		return byteCount > maxCopyBytes
@@ -44,39 +70,34 @@ func (leader *Leader) copyNextExtents(holder uint64) (failure *pb.Reply) {
 	if len(references) == 0 {
 		return nil
 	}
-	if failure = leader.stageClaims(makeReferenceClaims(references), pb.Class_CLASS_MIGRATION); failure == nil {
-		leader.changeReferences(&pb.ChangeReferences{Settled: references})
+	if failure = copies.stager.stageClaims(makeReferenceClaims(references), pb.Class_CLASS_MIGRATION); failure == nil {
+		copies.stager.changeReferences(&pb.ChangeReferences{Settled: references})
 	} else {
 		// No audit of a replica would remove a reference of a deleted holder that has none.
-		leader.auditReferences(leader.view.ListHeldReferences(holder, maxTreeBatchLength))
+		copies.auditor.auditReferences(copies.view.ListHeldReferences(holder, maxTreeBatchLength))
 	}
 	return failure
 }
 
-func (leader *Leader) serveCountPending(holder uint64) *pb.Reply {
+func (copies *copyManager) serveCountPending(holder uint64) *pb.Reply {
 	count := new(pb.TreeReply)
-	for _, reference := range leader.view.ListPendingReferences(holder, math.MaxInt) {
+	for _, reference := range copies.view.ListPendingReferences(holder, math.MaxInt) {
 		count.PendingBytes += uint64(reference.Extent.Length)
 	}
-	if failure := leader.copyFailures[holder]; count.PendingBytes > 0 && failure.GetErrno() == uint32(syscall.ENOSPC) {
+	if failure := copies.copyFailures[holder]; count.PendingBytes > 0 && failure.GetErrno() == uint32(syscall.ENOSPC) {
 		return failure.CloneVT()
 	}
 	return &pb.Reply{Tree: count}
 }
 
-// isPinOfCopy reports whether directory is a sealed root whose pin is valid or being renewed. That succeeds while it has a name.
-func (leader *Leader) isPinOfCopy(directory uint64) bool {
-	return fragment.IsSealed(directory) && (leader.view.GetPin(directory).GetInode() != nil || leader.view.GetPinRequestIndex(directory) != 0)
-}
-
-func (leader *Leader) serveEnsureCopy(root uint64) *pb.Reply {
-	if !leader.isValidID(root) {
+func (copies *copyManager) serveEnsureCopy(root uint64) *pb.Reply {
+	if !copies.isValidID(root) {
 		return makeErrno(syscall.EINVAL)
 	}
-	failure, sum := leader.ensurePathPinned(root), new(pb.TreeReply)
+	failure, sum := copies.pins.ensurePathPinned(root), new(pb.TreeReply)
 	count := makeTreeMessage(0, &pb.TreeRequest{Kind: &pb.TreeRequest_CountPending{CountPending: root}})
-	leader.scheduler.RunAll(int(leader.config.ShardCount), func(shard int) {
-		reply := leader.callShard(&pb.Address{Site: leader.config.Site, Shard: uint32(shard)}, count)
+	copies.scheduler.RunAll(int(copies.config.ShardCount), func(shard int) {
+		reply := copies.rpc.callShard(&pb.Address{Site: copies.config.Site, Shard: uint32(shard)}, count)
 		if sum.PendingBytes += reply.Tree.GetPendingBytes(); reply.Code != pb.Code_CODE_OK {
 			failure = reply
 		}
@@ -88,20 +109,20 @@ func (leader *Leader) serveEnsureCopy(root uint64) *pb.Reply {
 }
 
 // advanceCopies records which copies of the owned sealed root are complete, and returns what the others lack.
-func (leader *Leader) advanceCopies(root uint64) *pb.Reply {
-	for _, intent := range leader.view.GetIntents(root) {
-		if failure := leader.waitForIntent(root, intent); failure != nil {
+func (copies *copyManager) advanceCopies(root uint64) *pb.Reply {
+	for _, intent := range copies.view.GetIntents(root) {
+		if failure := copies.resolver.waitForIntent(root, intent); failure != nil {
 			return failure
 		}
 	}
-	seal := leader.view.GetInode(root).GetSeal()
+	seal := copies.view.GetInode(root).GetSeal()
 	if seal == nil {
 		return makeErrno(syscall.EINVAL)
 	}
 	var failure *pb.Reply
 	sites, sum, change := fragment.ListSites(seal.CopySites&^seal.CompleteSites), new(pb.TreeReply), new(pb.SetCopies)
-	leader.scheduler.RunAll(len(sites), func(index int) {
-		reply := leader.callShard(leader.getPeerAddress(sites[index]), makeTreeMessage(0, &pb.TreeRequest{Kind: &pb.TreeRequest_EnsureCopy{EnsureCopy: root}}))
+	copies.scheduler.RunAll(len(sites), func(index int) {
+		reply := copies.rpc.callShard(copies.getPeerAddress(sites[index]), makeTreeMessage(0, &pb.TreeRequest{Kind: &pb.TreeRequest_EnsureCopy{EnsureCopy: root}}))
 		if sum.PendingBytes += reply.Tree.GetPendingBytes(); reply.Code != pb.Code_CODE_OK {
 			failure = reply
 		} else if reply.Tree.GetPendingBytes() == 0 {
@@ -109,7 +130,7 @@ func (leader *Leader) advanceCopies(root uint64) *pb.Reply {
 		}
 	})
 	if change.CompleteSites != 0 {
-		if _, failure := leader.executeOwn(&pb.Operation{Fragment: root, Kind: &pb.Operation_SetCopies{SetCopies: change}}); failure != nil {
+		if _, failure := copies.executor.executeOwn(&pb.Operation{Fragment: root, Kind: &pb.Operation_SetCopies{SetCopies: change}}); failure != nil {
 			return failure
 		}
 	}
@@ -120,11 +141,15 @@ func (leader *Leader) advanceCopies(root uint64) *pb.Reply {
 }
 
 // completeCopies finishes the copies that no command waits for.
-func (leader *Leader) completeCopies() {
-	scanBatches(leader.view.ListIncompleteCopies, func(roots []uint64) {
+func (copies *copyManager) completeCopies() {
+	scanBatches(copies.view.ListIncompleteCopies, func(roots []uint64) {
 		for _, root := range roots {
-			leader.advanceCopies(root)
+			copies.advanceCopies(root)
 		}
-		leader.scheduler.Sleep(copyRetryInterval)
+		copies.scheduler.Sleep(copyRetryInterval)
 	})
+}
+
+func (copies *copyManager) startPendingCopies() {
+	copies.copyLock.TryGo(copies.scheduler, copies.copyPendingExtents)
 }

@@ -1,6 +1,13 @@
 package shard
 
-import "time"
+import (
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/task"
+)
 
 // demandedLeaseDuration is how long writers wait after a read with needs_lease. Its grant then reaches
 // the mount's caller before the next recall does, also on a busy machine. A miss costs it another turn.
@@ -9,48 +16,59 @@ const demandedLeaseDuration = 40 * time.Millisecond
 // maxDemandYield bounds the delay of one writer by a stream of such reads.
 const maxDemandYield = 5 * demandedLeaseDuration
 
+// writerQueue orders the writers of each file, and the reads that need a lease on it.
+type writerQueue struct {
+	*termContext
+	peers *peerSet
+
+	turnLocks task.MutexMap[uint64]
+	// leaseDemands counts, by file, the reads in progress that have needs_lease. Their task holds demandLocks.
+	leaseDemands counterMap
+	demandLocks  task.MutexMap[uint64]
+	// leaseCrossings has, by file, when its write lease was last taken from one site for another's stream of writes.
+	leaseCrossings *simplelru.LRU[uint64, clock.Instant]
+}
+
+func newWriterQueue(term *termContext, peers *peerSet) *writerQueue {
+	return &writerQueue{
+		termContext: term, peers: peers,
+		leaseDemands: counterMap{}, leaseCrossings: newLRU[uint64, clock.Instant](maxRecentCount),
+	}
+}
+
 // demandLease begins a read of file with needs_lease. Such reads share one turn among the file's
 // writers, which lasts until demandedLeaseDuration after all of them have called finish.
-func (leader *Leader) demandLease(file uint64) (finish func()) {
-	unmark := leader.leaseDemands.markFragment(file)
-	leader.startExclusive(lockKey{lockLeaseDemand, file, 0}, func() {
-		defer leader.acquireLock(lockKey{lockAcquire, file, 0})()
-		for leader.leaseDemands[file] > 0 {
-			leader.waitForChange(file, livenessPollInterval)
+func (queue *writerQueue) demandLease(file uint64) (finish func()) {
+	unmark := queue.leaseDemands.markFragment(file)
+	queue.demandLocks.TryGo(queue.scheduler, file, func() {
+		defer queue.waitForTurn(file)()
+		for queue.hasLeaseDemand(file) {
+			queue.waitForChange(file, livenessPollInterval)
 		}
 	})
 	return func() {
-		leader.scheduler.Go(func() {
-			leader.scheduler.Sleep(demandedLeaseDuration)
+		queue.scheduler.Go(func() {
+			queue.scheduler.Sleep(demandedLeaseDuration)
 			unmark()
-			leader.changed.Notify(file)
+			queue.changed.Notify(file)
 		})
 	}
 }
 
 // yieldToLeaseDemands delays the writer whose turn it is. A read with needs_lease is answered as soon as the
 // previous writer has released, and this one's recall would otherwise overtake that grant.
-func (leader *Leader) yieldToLeaseDemands(file uint64) {
-	for deadline := leader.env.Now().Add(maxDemandYield); leader.leaseDemands[file] > 0 && leader.env.Now() < deadline; {
-		leader.waitForChange(file, demandedLeaseDuration)
+func (queue *writerQueue) yieldToLeaseDemands(file uint64) {
+	for deadline := queue.env.Now().Add(maxDemandYield); queue.hasLeaseDemand(file) && queue.env.Now() < deadline; {
+		queue.waitForChange(file, demandedLeaseDuration)
 	}
 }
 
-// waitForLeaseDemands delays a request of a local mount for the write lease on a remote file until that
-// turn has ended. The turn may itself be waiting for that mount, if the request is a repetition of one that succeeded.
-// The owner then keeps asking for the release. An earlier probe was about an earlier lease.
-func (leader *Leader) waitForLeaseDemands(file, mount uint64) {
-	start := leader.env.Now()
-	for turn := leader.locks[lockKey{lockLeaseDemand, file, 0}]; turn != nil && turn == leader.locks[lockKey{lockLeaseDemand, file, 0}]; {
-		if writer, _ := leader.recalledWriters.Peek(file); writer.mount == mount && writer.probedAt > start || leader.view.IsOwned(file) {
-			return
-		}
-		leader.waitForChange(file, demandedLeaseDuration/8)
-	}
+func (queue *writerQueue) hasLeaseDemand(file uint64) bool { return queue.leaseDemands[file] > 0 }
+
+// waitForTurn queues the calling task among the writers of file, and returns the function that ends its turn.
+func (queue *writerQueue) waitForTurn(file uint64) (finish func()) {
+	return queue.turnLocks.Lock(queue.scheduler, file)
 }
 
-func (leader *Leader) waitUntilThawed(id uint64) {
-	for leader.frozen[id] > 0 {
-		leader.waitForChange(id, livenessPollInterval)
-	}
-}
+// getDemandTurn identifies the turn that the reads of file with needs_lease have or wait for. It returns nil if there is none.
+func (queue *writerQueue) getDemandTurn(file uint64) *task.Mutex { return queue.demandLocks.Get(file) }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -17,22 +16,22 @@ type requestKey struct {
 // Receive processes one message and takes ownership of it. Call RunTimers afterwards, at the latest
 // when no further message is waiting.
 func (leader *Leader) Receive(message *pb.Message) {
-	if leader.isStopped || message.From == nil || message.From.Site != leader.config.Site && leader.getPeer(message.From.Site) == nil {
+	if leader.isStopped || message.From == nil || message.From.Site != leader.config.Site && leader.peers.getPeer(message.From.Site) == nil {
 		return
 	}
-	leader.detectPause()
+	leader.peers.detectPause()
 	switch body := message.Body.(type) {
 	case nil:
 	case *pb.Message_Reply:
 		leader.receiveReply(message)
 	case *pb.Message_Heartbeat:
-		leader.serveHeartbeat(message, body.Heartbeat)
+		leader.heartbeats.serveHeartbeat(message, body.Heartbeat)
 	case *pb.Message_Push:
 		leader.servePush(body.Push)
 	case *pb.Message_RecallAck:
-		leader.receiveRecallAck(getHolder(message.From), body.RecallAck)
+		leader.grantor.receiveRecallAck(getHolder(message.From), body.RecallAck)
 	case *pb.Message_Recalls:
-		leader.receiveRecalls(message.From.Site, body.Recalls)
+		leader.siteCache.receiveRecalls(message.From.Site, body.Recalls)
 	default:
 		leader.startRequest(message)
 	}
@@ -76,112 +75,127 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 		if !fragment.IsDirectory(request.Fragment) && (body.Read.GetList() || len(body.Read.GetName()) > 0) {
 			return makeErrno(syscall.ENOTDIR) // No grant would satisfy it.
 		}
-		return leader.serveRouted(request, leader.serveOwnedRead, leader.serveProxyRead)
+		return leader.serveAccess(request, leader.reads.serveOwnedRead, leader.siteCache.serveProxyRead)
 	case *pb.Message_Mutation:
 		return leader.serveMutation(request, body.Mutation)
 	case *pb.Message_Load:
-		return leader.serveLoad(request, body.Load)
+		return leader.reads.serveLoad(request, body.Load)
 	case *pb.Message_WorkingSet:
 		return leader.serveWorkingSet(request, body.WorkingSet)
 	case *pb.Message_Inspect:
-		return leader.serveRouted(request, leader.serveInspect, leader.relayToOwner)
+		return leader.locator.serveRouted(request, leader.inspector.serveInspect, leader.locator.relayToOwner)
 	case *pb.Message_Move:
-		return leader.serveRouted(request, leader.serveMove, leader.relayToOwner)
+		return leader.locator.serveRouted(request, leader.placer.serveMove, leader.locator.relayToOwner)
 	case *pb.Message_AuditExtents:
-		return leader.serveAuditRequest(request)
+		return leader.auditor.serveAuditRequest(request)
 	case *pb.Message_TreeRequest:
 		return leader.serveTreeRequest(request, body.TreeRequest)
 	case *pb.Message_SetPin:
-		return leader.serveRouted(request, leader.serveSetPin, leader.relayToOwner)
+		return leader.locator.serveRouted(request, leader.pinGrantor.serveSetPin, leader.locator.relayToOwner)
 	case *pb.Message_Prepare:
 		if request.Fragment == 0 {
-			return leader.servePrepare(request)
+			return leader.executor.servePrepare(request)
 		}
-		return leader.serveRouted(request, leader.servePrepare, leader.relayToOwner)
+		return leader.locator.serveRouted(request, leader.executor.servePrepare, leader.locator.relayToOwner)
 	case *pb.Message_Resolve:
-		return leader.serveResolve(body.Resolve)
+		return leader.resolver.serveResolve(body.Resolve)
 	case *pb.Message_QueryDecision:
-		return leader.serveQueryDecision(request.From.Site, body.QueryDecision)
+		return leader.coordinator.serveQueryDecision(request.From.Site, body.QueryDecision)
 	case *pb.Message_Stage:
-		return leader.serveStage(body.Stage)
+		return leader.stager.serveStage(body.Stage)
 	case *pb.Message_Deliver:
-		return leader.serveDeliver(request.From.Site, body.Deliver)
+		return leader.handoffs.serveDeliver(request.From.Site, body.Deliver)
 	case *pb.Message_PullMoves:
-		return leader.servePullMoves(body.PullMoves)
+		return leader.pointerRepair.servePullMoves(body.PullMoves)
 	case *pb.Message_RevokePin:
-		return leader.serveRevokePin(body.RevokePin)
+		return leader.pins.serveRevokePin(body.RevokePin)
 	case *pb.Message_EnsurePathPinned:
-		return leader.serveEnsurePathPinned(body.EnsurePathPinned)
+		return leader.pins.serveEnsurePathPinned(body.EnsurePathPinned)
 	case *pb.Message_FindChildren:
-		return leader.serveFindChildren(body.FindChildren)
+		return leader.children.serveFindChildren(body.FindChildren)
 	case *pb.Message_FindReferences:
-		return leader.serveFindReferences(body.FindReferences)
+		return leader.registry.serveFindReferences(body.FindReferences)
 	case *pb.Message_Recover:
-		return leader.serveRecover(body.Recover)
+		return leader.recovery.serveRecover(body.Recover)
 	case *pb.Message_Probe:
-		return leader.relayProbe(body.Probe)
+		return leader.siteCache.relayProbe(body.Probe)
 	}
 	return makeErrno(syscall.ENOSYS)
 }
 
-// isValidID reports whether id can be a fragment of this shard.
-func (leader *Leader) isValidID(id uint64) bool {
-	return fragment.GetShard(id) == leader.config.Shard && fragment.GetHome(id) != 0
+// serveAccess is serveRouted for a read or a mutation.
+func (leader *Leader) serveAccess(request *pb.Message, serveOwned, serveRemote handler) *pb.Reply {
+	return leader.locator.serveRouted(request, func(request *pb.Message) *pb.Reply {
+		reply := serveOwned(request)
+		leader.placer.moveOnAccess(request)
+		return reply
+	}, serveRemote)
 }
 
-func (leader *Leader) getOwnAddress() *pb.Address { return leader.getPeerAddress(leader.config.Site) }
-
-func (leader *Leader) getPeerAddress(site uint32) *pb.Address {
-	return &pb.Address{Site: site, Shard: leader.config.Shard}
-}
-
-// getLocalAddress returns the shard of id at this site.
-func (leader *Leader) getLocalAddress(id uint64) *pb.Address {
-	return &pb.Address{Site: leader.config.Site, Shard: fragment.GetShard(id)}
-}
-
-func (leader *Leader) sendOneWay(to *pb.Address, message *pb.Message) {
-	message.From, message.To = leader.getOwnAddress(), to
-	if message.GetStage() != nil || message.GetDeliver() != nil {
-		leader.status.HandoffBytes += uint64(message.SizeVT())
+func (leader *Leader) receiveReply(message *pb.Message) {
+	switch {
+	case !leader.rpc.isAuthorizedReply(message):
+	case message.RequestId == getHeartbeatID(leader.config.Term):
+		leader.heartbeats.receiveHeartbeatReply(message)
+	case message.RequestId == getPushID(leader.config.Term):
+		leader.siteCache.acceptReply(message.From.Site, message.GetReply())
+	default:
+		leader.rpc.deliverReply(message)
 	}
-	leader.env.Send(message)
 }
 
-func (leader *Leader) sendReply(request *pb.Message, reply *pb.Reply) {
-	if reply.Code == pb.Code_CODE_UNREACHABLE && request.From.Mount != 0 {
-		leader.status.RefusalCount++
+func (leader *Leader) servePush(push *pb.Push) {
+	if push.Site == leader.config.Site {
+		leader.scheduler.Go(func() { leader.siteCache.revalidateTree(push.Directory, int(min(push.ByteBudget, revalidationBudget))) })
+	} else if peer := leader.peers.getPeer(push.Site); peer != nil {
+		leader.prefetch.pushTree(push.Directory, peer, int(push.ByteBudget))
 	}
-	class := request.Class
-	if len(reply.Grants) == 0 && len(reply.Moves) == 0 && reply.WorkingSet == nil {
-		class = pb.Class_CLASS_CONTROL
+}
+
+// requestSet has the requests that a task is serving. Only Leader changes it.
+type requestSet map[requestKey]*pb.Message
+
+func (leader *Leader) serveTreeRequest(request *pb.Message, tree *pb.TreeRequest) *pb.Reply {
+	switch kind := tree.GetKind().(type) {
+	case *pb.TreeRequest_CreateDraft:
+		return leader.sealer.serveCreateDraft(request, kind.CreateDraft)
+	case *pb.TreeRequest_Freeze:
+		return leader.locator.serveRouted(request, leader.sealer.serveFreeze, leader.locator.relayToOwner)
+	case *pb.TreeRequest_Thaw:
+		return leader.locator.serveRouted(request, leader.drafts.serveThaw, leader.locator.relayToOwner)
+	case *pb.TreeRequest_QueryDraft:
+		return leader.locator.serveRouted(request, leader.sealer.serveQueryDraft, leader.locator.relayToOwner)
+	case *pb.TreeRequest_ListWriters:
+		return leader.sealer.serveListWriters()
+	case *pb.TreeRequest_Detach:
+		return leader.locator.serveRouted(request, leader.collector.serveDetach, leader.locator.relayToOwner)
+	case *pb.TreeRequest_AddReferences:
+		return leader.copies.serveAddReferences(request, kind.AddReferences)
+	case *pb.TreeRequest_DropReferences:
+		return leader.copies.serveDropReferences(kind.DropReferences)
+	case *pb.TreeRequest_AdvanceCopies:
+		return leader.locator.serveRouted(request, func(*pb.Message) *pb.Reply { return leader.copies.advanceCopies(request.Fragment) }, leader.locator.relayToOwner)
+	case *pb.TreeRequest_EnsureCopy:
+		return leader.copies.serveEnsureCopy(kind.EnsureCopy)
+	case *pb.TreeRequest_CountPending:
+		return leader.copies.serveCountPending(kind.CountPending)
 	}
-	leader.sendOneWay(request.From, &pb.Message{
-		RequestId: request.RequestId, SentAtNs: request.SentAtNs, Class: class, IsPeriodic: request.IsPeriodic, Body: &pb.Message_Reply{Reply: reply},
-	})
+	return makeErrno(syscall.ENOSYS)
 }
 
-func makeCode(code pb.Code) *pb.Reply { return &pb.Reply{Code: code} }
-
-func makeErrno(errno syscall.Errno) *pb.Reply {
-	return &pb.Reply{Code: pb.Code_CODE_ERRNO, Errno: uint32(errno)}
-}
-
-func makeRefusal(format string, arguments ...any) *pb.Reply {
-	return &pb.Reply{Code: pb.Code_CODE_UNREACHABLE, Detail: fmt.Sprintf(format, arguments...)}
-}
-
-func replyOrSuccess(failure *pb.Reply) *pb.Reply {
-	if failure == nil {
-		return new(pb.Reply)
+func (leader *Leader) serveMutation(request *pb.Message, mutation *pb.Mutation) *pb.Reply {
+	affected := fragment.ListAffected(mutation)
+	if len(affected) == 0 || affected[0] != request.Fragment || mutation.Mount == 0 || mutation.Floor > mutation.Sequence ||
+		mutation.Site != request.From.Site || request.From.Mount != 0 && request.From.Mount != mutation.Mount {
+		return makeErrno(syscall.EINVAL)
 	}
-	return failure
+	leader.registry.enrollHolder(getHolder(request.From))
+	return leader.serveAccess(request, leader.mutations.serveOwnedMutation, leader.siteCache.serveProxyMutation)
 }
 
-// getFailure returns reply unless it is a success.
-func getFailure(reply *pb.Reply) *pb.Reply {
-	if reply.Code == pb.Code_CODE_OK {
-		return nil
+func (leader *Leader) serveWorkingSet(request *pb.Message, set *pb.StoredWorkingSet) *pb.Reply {
+	if !fragment.IsDirectory(request.Fragment) || len(set.GetName()) > fragment.MaxNameLength || len(set.GetContent()) > fragment.MaxWorkingSetLength {
+		return makeErrno(syscall.EINVAL)
 	}
-	return reply
+	return leader.locator.serveRouted(request, leader.reads.serveOwnedWorkingSet, leader.siteCache.serveRemoteWorkingSet)
 }

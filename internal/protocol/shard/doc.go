@@ -5,6 +5,10 @@
 // background activity is a task (see package task), so state changes only while a task waits, and
 // a seed replays a run.
 //
+// The Leader only dispatches. Its components each have one job and their own state, and newLeader
+// creates them in the order of their dependencies. Several of them share a lease.Table, a lease.Cache
+// and the trackers of package placement.
+//
 // Invariants:
 //   - Nothing is read for a caller, granted or acknowledged without the Raft leader lease.
 //   - Before a command changes what a read lease covers, the fragment is frozen, so that nothing is

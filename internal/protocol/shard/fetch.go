@@ -35,32 +35,32 @@ type fetch struct {
 }
 
 // isUsableFor reports whether the fetch exists and is urgent enough for a read of class.
-func (started *fetch) isUsableFor(class pb.Class) bool {
-	return started != nil && started.class <= max(class, pb.Class_CLASS_DEMAND)
+func (request *fetch) isUsableFor(class pb.Class) bool {
+	return request != nil && request.class <= max(class, pb.Class_CLASS_DEMAND)
 }
 
 // isWriterOnly reports whether the reply lacks what the fetch's mount has buffered under a write lease.
-func (started *fetch) isWriterOnly() bool {
-	grants := started.reply.GetGrants()
+func (request *fetch) isWriterOnly() bool {
+	grants := request.reply.GetGrants()
 	return len(grants) > 0 && grants[0].Inode.Writer != nil
 }
 
 // waitForFetchSpacing lets the reads of an unleased directory that arrive close together share one fetch.
-func (leader *Leader) waitForFetchSpacing(subject fetchSubject) {
-	previous, now := leader.subjectFetches[subject], leader.env.Now()
-	if previous != nil && now.Sub(previous.startedAt) < fetchSpacing && leader.unleased.Contains(subject.id, now) {
-		leader.scheduler.Sleep(fetchSpacing - now.Sub(previous.startedAt))
+func (proxy *siteCache) waitForFetchSpacing(subject fetchSubject) {
+	previous, now := proxy.subjectFetches[subject], proxy.env.Now()
+	if previous != nil && now.Sub(previous.startedAt) < fetchSpacing && proxy.unleased.Contains(subject.id, now) {
+		proxy.scheduler.Sleep(fetchSpacing - now.Sub(previous.startedAt))
 	}
 }
 
 // findJoinableFetch returns the fetch that a read of subject should wait for before it starts its own, or
 // nil. Without a lease, waiting only adds latency, but it bounds the listings on the link.
-func (leader *Leader) findJoinableFetch(subject fetchSubject) *fetch {
+func (proxy *siteCache) findJoinableFetch(subject fetchSubject) *fetch {
 	switch {
-	case !leader.unleased.Contains(subject.id, leader.env.Now()):
-		return leader.fetches[subject.id]
+	case !proxy.unleased.Contains(subject.id, proxy.env.Now()):
+		return proxy.fetches[subject.id]
 	case subject.list:
-		return leader.subjectFetches[subject]
+		return proxy.subjectFetches[subject]
 	default:
 		return nil
 	}
@@ -68,53 +68,53 @@ func (leader *Leader) findJoinableFetch(subject fetchSubject) *fetch {
 
 // startFetch sends a read of mount to the owner. The reply that it stores has no lease, and answers
 // only reads of the same subject that began earlier.
-func (leader *Leader) startFetch(id uint64, original *pb.Read, mount uint64, class pb.Class) *fetch {
+func (proxy *siteCache) startFetch(id uint64, original *pb.Read, mount uint64, class pb.Class) *fetch {
 	read := &pb.Read{
 		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, BringsNeighbors: original.BringsNeighbors,
-		KnownDataVersion: leader.cache.GetKnownDataVersion(id), NeedsLease: original.NeedsLease,
+		KnownDataVersion: proxy.cache.GetKnownDataVersion(id), NeedsLease: original.NeedsLease,
 	}
 	read.IsWalk, read.BringsAttributes = original.IsWalk, original.BringsAttributes
-	if leader.loads[id] != nil {
+	if proxy.loads[id] != nil {
 		read.BringsNeighbors = false // A mount is already loading this part of the tree.
 	}
-	leader.fetchCount++
-	started := &fetch{number: leader.fetchCount, mount: mount, class: max(class, pb.Class_CLASS_DEMAND), startedAt: leader.env.Now()}
-	if leader.listingFetches[id].isUsableFor(class) {
+	proxy.fetchCount++
+	started := &fetch{number: proxy.fetchCount, mount: mount, class: max(class, pb.Class_CLASS_DEMAND), startedAt: proxy.env.Now()}
+	if proxy.listingFetches[id].isUsableFor(class) {
 		read.OmitsListing, read.BringsNeighbors = true, false
 	} else if fragment.IsDirectory(id) {
-		leader.listingFetches[id] = started
+		proxy.listingFetches[id] = started
 	}
 	subject := getFetchSubject(id, read)
 	if !read.NeedsLease { // That one waits for mutations, so no other read may join it.
-		leader.subjectFetches[subject], leader.fetches[id] = started, started
+		proxy.subjectFetches[subject], proxy.fetches[id] = started, started
 	}
-	leader.scheduler.Go(func() {
-		started.reply = leader.readOwner(id, read, started)
+	proxy.scheduler.Go(func() {
+		started.reply = proxy.readOwner(id, read, started)
 		started.finished.Notify()
-		if leader.subjectFetches[subject] == started {
-			delete(leader.subjectFetches, subject)
+		if proxy.subjectFetches[subject] == started {
+			delete(proxy.subjectFetches, subject)
 		}
-		if leader.listingFetches[id] == started {
-			delete(leader.listingFetches, id)
+		if proxy.listingFetches[id] == started {
+			delete(proxy.listingFetches, id)
 		}
-		if leader.fetches[id] == started {
-			delete(leader.fetches, id)
+		if proxy.fetches[id] == started {
+			delete(proxy.fetches, id)
 		}
-		leader.changed.Notify(id)
+		proxy.changed.Notify(id)
 	})
 	return started
 }
 
-func (leader *Leader) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Reply {
-	leader.restoreForRead(id, read)
+func (proxy *siteCache) readOwner(id uint64, read *pb.Read, started *fetch) *pb.Reply {
+	proxy.restoreForRead(id, read)
 	for {
-		reply, site := leader.callOwner(&pb.Message{Class: started.class, Fragment: id, Body: &pb.Message_Read{Read: read}})
+		reply, site := proxy.locator.callOwner(&pb.Message{Class: started.class, Fragment: id, Body: &pb.Message_Read{Read: read}})
 		if reply.Code != pb.Code_CODE_OK {
 			return &pb.Reply{Code: reply.Code, Errno: reply.Errno, Detail: reply.Detail}
 		}
-		leader.acceptReply(site, reply)
-		leader.unleased.RecordGrant(reply.Grants[0], leader.env.Now())
-		if grant := reply.Grants[0]; leader.cache.Complete(grant, read) {
+		proxy.acceptReply(site, reply)
+		proxy.unleased.RecordGrant(reply.Grants[0], proxy.env.Now())
+		if grant := reply.Grants[0]; proxy.cache.Complete(grant, read) {
 			grant.Serial, grant.PathSerial, grant.NameSerial = 0, 0, 0
 			return &pb.Reply{Grants: []*pb.Grant{grant}}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -16,29 +17,49 @@ const (
 	expectedEntryBytes = 48
 )
 
+// prefetchServer builds the grants that no read has asked for by name: those of a Load, and pushed directories.
+type prefetchServer struct {
+	*termContext
+	table   *lease.Table
+	cache   *lease.Cache
+	peers   *peerSet
+	sharing *mutatorTracker
+	grantor *grantor
+	orphans *orphanTracker
+
+	delayedPushLocks task.MutexMap[pushKey]
+}
+
+func newPrefetchServer(
+	term *termContext, table *lease.Table, cache *lease.Cache, peers *peerSet, sharing *mutatorTracker, grantor *grantor,
+	orphans *orphanTracker,
+) *prefetchServer {
+	return &prefetchServer{termContext: term, table: table, cache: cache, peers: peers, sharing: sharing, grantor: grantor, orphans: orphans}
+}
+
 // addGrants adds to reply a lease of session, which may be nil, on each fragment of load that is available now. It never waits.
-func (leader *Leader) addGrants(reply *pb.Reply, session *lease.Session, load *pb.Load) {
+func (server *prefetchServer) addGrants(reply *pb.Reply, session *lease.Session, load *pb.Load) {
 	if session == nil {
 		return
 	}
 	budget := maxGrantedBytes
-	for _, grant := range leader.buildGrants(load, session, &budget) {
+	for _, grant := range server.buildGrants(load, session, &budget) {
 		if reply.Grants = append(reply.Grants, grant); budget > 0 {
-			budget -= leader.addListedFiles(reply, session, grant.Entries, load.MaxContent, min(int(load.ListedFileBytes), budget))
+			budget -= server.addListedFiles(reply, session, grant.Entries, load.MaxContent, min(int(load.ListedFileBytes), budget))
 		}
 	}
-	leader.setOutboxEnd(reply, session)
+	server.setOutboxEnd(reply, session)
 }
 
-func (leader *Leader) setOutboxEnd(reply *pb.Reply, session *lease.Session) {
-	if session != nil && session.Holder.Site != leader.config.Site {
-		_, reply.OutboxEnd = leader.view.GetOutboxRange(session.Holder.Site)
+func (server *prefetchServer) setOutboxEnd(reply *pb.Reply, session *lease.Session) {
+	if session != nil && session.Holder.Site != server.config.Site {
+		_, reply.OutboxEnd = server.view.GetOutboxRange(session.Holder.Site)
 	}
 }
 
 // addListedFiles adds about maxBytes of leases on those of entries that are files of this shard, and returns their size.
 // The holder of a lease has the file, or asks for it by name.
-func (leader *Leader) addListedFiles(reply *pb.Reply, session *lease.Session, entries []*pb.Entry, maxContent uint32, maxBytes int) int {
+func (server *prefetchServer) addListedFiles(reply *pb.Reply, session *lease.Session, entries []*pb.Entry, maxContent uint32, maxBytes int) int {
 	budget := maxBytes
 	for batch := range slices.Chunk(entries, fileBatchLength) {
 		if session == nil || budget <= 0 {
@@ -50,25 +71,25 @@ func (leader *Leader) addListedFiles(reply *pb.Reply, session *lease.Session, en
 				load.Fragments = append(load.Fragments, entry.Child)
 			}
 		}
-		reply.Grants = append(reply.Grants, leader.buildGrants(load, session, &budget)...)
+		reply.Grants = append(reply.Grants, server.buildGrants(load, session, &budget)...)
 	}
 	return maxBytes - budget
 }
 
 // buildGrants returns the leases of addGrants without the listed files. Entries and content are included
 // while they fit into budget, which it reduces by the size of the result.
-func (leader *Leader) buildGrants(load *pb.Load, session *lease.Session, budget *int) (grants []*pb.Grant) {
+func (server *prefetchServer) buildGrants(load *pb.Load, session *lease.Session, budget *int) (grants []*pb.Grant) {
 	var stored []*pb.Grant
 	var storedFiles []uint64
-	for index, grant := range leader.loadInodes(load.GetFragments(), session.Holder) {
+	for index, grant := range server.loadInodes(load.GetFragments(), session.Holder) {
 		if grant == nil || grant.Inode.Writer != nil {
 			continue
 		}
 		inode := grant.Inode
-		if leader.leaseGrant(grant, session, session.Holder.Mount); grant.Serial == 0 {
+		if server.grantor.leaseGrant(grant, session, session.Holder.Mount); grant.Serial == 0 {
 			continue
 		}
-		leader.recordRead(inode, session.Holder.Mount)
+		server.orphans.recordRead(inode, session.Holder.Mount)
 		grants = append(grants, grant)
 		*budget -= grant.SizeVT()
 		isKnown := len(load.KnownDataVersions) > 0 && load.KnownDataVersions[index] == inode.DataVersion
@@ -76,21 +97,21 @@ func (leader *Leader) buildGrants(load *pb.Load, session *lease.Session, budget 
 			continue
 		}
 		*budget -= getDataLength(inode)
-		switch isOwned := grant.OwnerSite == leader.config.Site; {
+		switch isOwned := grant.OwnerSite == server.config.Site; {
 		case fragment.IsDirectory(inode.Id) && isOwned:
-			grant.Entries, grant.HasAllEntries = leader.view.ListEntries(inode.Id), true
+			grant.Entries, grant.HasAllEntries = server.view.ListEntries(inode.Id), true
 		case fragment.IsDirectory(inode.Id):
-			entries, expiry := leader.cache.ListEntries(inode.Id, leader.env.Now())
+			entries, expiry := server.cache.ListEntries(inode.Id, server.env.Now())
 			grant.Entries, grant.HasAllEntries = entries, expiry != 0
 		case inode.InlineLength == 0:
 			grant.InlineContent = []byte{}
 		case isOwned:
 			stored, storedFiles = append(stored, grant), append(storedFiles, inode.Id)
 		default:
-			grant.InlineContent, _ = leader.cache.GetContent(inode.Id, inode.DataVersion)
+			grant.InlineContent, _ = server.cache.GetContent(inode.Id, inode.DataVersion)
 		}
 	}
-	for index, content := range leader.view.GetContents(storedFiles) {
+	for index, content := range server.view.GetContents(storedFiles) {
 		stored[index].InlineContent = content
 	}
 	return grants
@@ -98,21 +119,21 @@ func (leader *Leader) buildGrants(load *pb.Load, session *lease.Session, budget 
 
 // loadInodes returns a grant without data for each of ids that is owned or, for a mount, cached. The others,
 // and those with an intent, have nil.
-func (leader *Leader) loadInodes(ids []uint64, holder lease.Holder) []*pb.Grant {
-	grants, now := make([]*pb.Grant, len(ids)), leader.env.Now()
+func (server *prefetchServer) loadInodes(ids []uint64, holder lease.Holder) []*pb.Grant {
+	grants, now := make([]*pb.Grant, len(ids)), server.env.Now()
 	var uncachedIndices []int
 	var uncached []uint64
 	for index, id := range ids {
-		if inode, ownerSite, expiry := leader.cache.GetInode(id, now); expiry != 0 && holder.Mount != 0 {
+		if inode, ownerSite, expiry := server.cache.GetInode(id, now); expiry != 0 && holder.Mount != 0 {
 			grants[index] = &pb.Grant{Inode: inode, OwnerSite: ownerSite}
-		} else if leader.isValidID(id) {
+		} else if server.isValidID(id) {
 			uncachedIndices, uncached = append(uncachedIndices, index), append(uncached, id)
 		}
 	}
-	haveIntents := leader.view.HaveIntents(uncached)
-	for index, inode := range leader.view.GetInodes(uncached) {
-		if inode != nil && !haveIntents[index] && leader.orphans.purging[inode.Id] == 0 {
-			grants[uncachedIndices[index]] = &pb.Grant{Inode: inode, OwnerSite: leader.config.Site}
+	haveIntents := server.view.HaveIntents(uncached)
+	for index, inode := range server.view.GetInodes(uncached) {
+		if inode != nil && !haveIntents[index] && !server.orphans.isPurging(inode.Id) {
+			grants[uncachedIndices[index]] = &pb.Grant{Inode: inode, OwnerSite: server.config.Site}
 		}
 	}
 	return grants

@@ -2,19 +2,11 @@ package shard
 
 import (
 	"log/slog"
-	"maps"
-	"math/rand/v2"
-	"slices"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
-	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
-	"github.com/guhl-pictures/roamfs/internal/protocol/placement"
-	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -26,9 +18,6 @@ const (
 	maxRecentCount  = 1 << 14
 	maxRequestCount = 1 << 14
 )
-
-// leaderLeasePollInterval applies only while the leader lease has lapsed.
-const leaderLeasePollInterval = 5 * time.Millisecond
 
 // Environment is everything outside a Leader. Callbacks must run on the goroutine that drives the
 // Leader, after the call that registered them has returned, and be followed by RunTimers.
@@ -114,120 +103,18 @@ type Status struct {
 	UnreachableSites []uint32
 }
 
-// Leader serves one shard for one Raft term. It is not safe for concurrent use.
-type Leader struct {
-	config    Config
-	env       Environment
-	view      state.View
-	scheduler *task.Scheduler
-	random    *rand.Rand
-	status    Status
-	isStopped bool
-	// lastRun is the latest start of the tasks. No silence counts before resumptionEnd.
-	lastRun, resumptionEnd clock.Instant
-	// isReady is false while the leader creates the root directory.
-	isReady bool
-
-	// changed is notified for a fragment when it is changed, moved, thawed, recalled or cached.
-	changed task.SignalMap[uint64]
-	locks   lockSet
-
-	requests   map[requestKey]*pb.Message
-	calls      map[uint64]*call
-	lastCallID uint64
-	// peers is sorted by site.
-	peers []*peer
-	hints *simplelru.LRU[uint64, *hint]
-
-	grantor
-	proxy
-	transactions
-	pathPins
-	removals
-	sealing
-	demand  *placement.Tracker
-	usage   usageBuffer
-	orphans orphanTracker
-	// moves has the handoffs that this leader has started and not finished.
-	moves map[uint64]*move
-	// moveFailures has the fragments whose last handoff or gathering of extents has failed.
-	moveFailures *simplelru.LRU[uint64, moveFailure]
-	// compactionQueue is ordered by dueAt.
-	compactionQueue *simplelru.LRU[uint64, *compactionRequest]
-	// stagingCounts has the extents that are being stored for a command that will name them.
-	stagingCounts extentCounts
-	// watches has the mounts that are being probed.
-	watches map[watchKey]bool
-	// lockTickets has, by file, the waiters for advisory locks in their order of arrival.
-	lockTickets *simplelru.LRU[uint64, []*lockTicket]
-	// mutators has the recently changed directories.
-	mutators *simplelru.LRU[uint64, mutatorRecord]
-}
-
-func newLRU[Key comparable, Value any](size int) *simplelru.LRU[Key, Value] {
-	cache, _ := simplelru.NewLRU[Key, Value](size, nil) // Fails only for a size below 1.
-	return cache
-}
-
 // NewLeader starts a leader. All entries of earlier terms must have been applied. Call RunTimers next.
 func NewLeader(config Config, env Environment) *Leader {
-	leader := &Leader{
-		config: config, env: env, view: state.NewView(env.GetReader()), scheduler: task.NewScheduler(env.Now),
-		random:  rand.New(rand.NewPCG(config.Seed, config.Term)),
-		changed: task.SignalMap[uint64]{}, locks: lockSet{},
-		requests: map[requestKey]*pb.Message{}, calls: map[uint64]*call{}, lastCallID: getPushID(config.Term),
-		hints:   newLRU[uint64, *hint](maxHintCount),
-		grantor: newGrantor(config.Term), proxy: newProxy(config.CacheBudget.MaxBytes), transactions: newTransactions(), pathPins: newPathPins(),
-		demand: placement.NewTracker(), usage: newUsageBuffer(), orphans: newOrphanTracker(), sealing: newSealing(),
-		moves: map[uint64]*move{}, stagingCounts: extentCounts{}, watches: map[watchKey]bool{},
-		moveFailures: newLRU[uint64, moveFailure](maxRecentCount), compactionQueue: newLRU[uint64, *compactionRequest](maxHintCount),
-		mutators: newLRU[uint64, mutatorRecord](maxRecentCount), lockTickets: newLRU[uint64, []*lockTicket](maxRecentCount),
-	}
-	leader.view.ScanHolderRegistry(func(site uint32, mount uint64) {
-		holder := lease.Holder{Site: site, Mount: mount}
-		leader.holderRegistry[holder], leader.unrecoveredHolders[holder] = true, leader.getEarlierLeaseEnd(holder)
-	})
-	leader.loadRemovals()
+	leader := newLeader(config, env)
+	leader.registry.loadHolders()
+	leader.peers.loadRemovals()
 	leader.SetSites(config.Sites)
 	leader.scheduler.Go(leader.createRoot)
-	leader.scheduler.Go(leader.recoverLeases)
-	leader.scheduler.Go(leader.watchSilentPeers)
-	leader.scheduler.Go(leader.watchInheritedMounts)
+	leader.scheduler.Go(leader.registry.recoverLeases)
+	leader.scheduler.Go(leader.registry.watchSilentPeers)
+	leader.scheduler.Go(leader.registry.watchInheritedMounts)
 	leader.scheduler.Go(leader.runMaintenance)
 	return leader
-}
-
-func (leader *Leader) createRoot() {
-	isHome := leader.config.Site == fragment.GetHome(fragment.RootID) && leader.config.Shard == fragment.GetShard(fragment.RootID)
-	if isHome && !leader.view.IsOwned(fragment.RootID) && leader.view.GetPointer(fragment.RootID) == nil {
-		leader.proposeCommand(&pb.Command{Kind: &pb.Command_CreateRoot{CreateRoot: &pb.CreateRoot{TimeNs: leader.env.GetWallTime()}}})
-	}
-	leader.isReady = true
-}
-
-// runMaintenance starts the periodic work. None of it blocks this task.
-func (leader *Leader) runMaintenance() {
-	leader.scheduler.Sleep(leader.drawDuration(lease.RenewalInterval / 8))
-	for {
-		leader.reportUsage()
-		leader.expireSessions()
-		leader.enforceCacheBudget()
-		leader.startOnce(lockRecoverTransactions, leader.recoverTransactions)
-		leader.startOnce(lockRequestedPins, leader.ensureRequestedPins)
-		leader.startOnce(lockCollectPins, leader.collectPins)
-		leader.startOnce(lockCollectOrphans, leader.collectOrphans)
-		leader.startOnce(lockGatherExtents, leader.gatherExtents)
-		leader.startOnce(lockCompactFiles, leader.compactDueFiles)
-		leader.startSealingTasks()
-		leader.sleepUntilTick(lease.RenewalInterval)
-	}
-}
-
-// sleepUntilTick sleeps for about duration. All shards of a site wake at the same wall times, one
-// lease.RenewalInterval apart, so their periodic work shares wake-ups, system calls and packets.
-func (leader *Leader) sleepUntilTick(duration time.Duration) {
-	tickTime := clock.GetSiteTickTime(leader.env.GetWallTime(), leader.config.Site)
-	leader.scheduler.Sleep((tickTime + duration).Round(lease.RenewalInterval) - tickTime)
 }
 
 // RunTimers does a bounded part of the work that is due and returns when to call it again, which may be now.
@@ -241,7 +128,7 @@ func (leader *Leader) RunTimers() clock.Instant {
 }
 
 func (leader *Leader) runTasks() {
-	leader.detectPause()
+	leader.peers.detectPause()
 	leader.scheduler.Run()
 	leader.table.TakeUnsent(func(holder lease.Holder, recalls *pb.Recalls) {
 		leader.sendOneWay(leader.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: recalls}})
@@ -251,7 +138,7 @@ func (leader *Leader) runTasks() {
 // Stop abandons all requests. Their senders repeat them at the next leader.
 func (leader *Leader) Stop() {
 	leader.isStopped = true
-	leader.reportCacheUsage(0)
+	leader.siteCache.reportCacheUsage(0)
 	leader.scheduler.Stop()
 }
 
@@ -261,77 +148,43 @@ func (leader *Leader) GetStatus() Status {
 	status.SessionCount, status.LeaseCount = leader.table.GetCounts()
 	status.RequestCount, status.MovesInFlight = len(leader.requests), len(leader.moves)
 	status.MoveLogEnd = leader.view.GetMoveLogEnd()
-	for _, peer := range leader.peers {
+	for _, peer := range leader.peers.all {
 		status.PulledMoveCount += peer.pulledMoves
-		if leader.isUnreachable(peer.site) {
+		if leader.peers.isUnreachable(peer.site) {
 			status.UnreachableSites = append(status.UnreachableSites, peer.site)
 		}
 	}
 	return status
 }
 
-// awaitCallback calls start and waits until the function that it gets is called. If the term ends first,
-// the task is unwound.
-func (leader *Leader) awaitCallback(start func(finish func())) {
-	leader.awaitCallbackUntil(task.Never, start)
-}
-
-// awaitCallbackUntil is awaitCallback that also returns at deadline.
-func (leader *Leader) awaitCallbackUntil(deadline clock.Instant, start func(finish func())) {
-	var finished task.Signal
-	start(func() {
-		if !leader.isStopped {
-			finished.Notify()
-			leader.runTasks()
+// SetSites adds the sites that the leader does not know yet.
+func (leader *Leader) SetSites(sites []uint32) {
+	for _, site := range sites {
+		if added := leader.peers.addPeer(site); added != nil {
+			leader.heartbeats.sendHeartbeat(added, nil)
 		}
-	})
-	leader.scheduler.Wait(&finished, deadline)
-}
-
-// proposeCommand returns the result of command once it is applied.
-func (leader *Leader) proposeCommand(command *pb.Command) *state.Result {
-	var result *state.Result
-	leader.awaitCallback(func(finish func()) {
-		leader.env.Propose(state.Encode(command), func(applied any, err error) {
-			if err == nil {
-				result = applied.(*state.Result)
-				finish()
-			}
-		})
-	})
-	for _, id := range result.Fragments {
-		leader.changed.Notify(id)
-	}
-	leader.suggestAudits(result.Unreferenced)
-	return result
-}
-
-func (leader *Leader) suggestAudits(claims []*pb.ExtentClaim) {
-	if len(claims) == 0 {
-		return
-	}
-	bySite := map[uint32][]*pb.ExtentClaim{}
-	for _, claim := range claims {
-		bySite[claim.Extent.Site] = append(bySite[claim.Extent.Site], claim)
-	}
-	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		leader.env.SuggestAudit(site, bySite[site])
 	}
 }
 
-// waitForLeaderLease returns when the applied state is the shard's current state.
-func (leader *Leader) waitForLeaderLease() {
-	for !leader.isReady || !leader.env.HasLeaderLease() {
-		leader.scheduler.Sleep(leaderLeasePollInterval)
+// runMaintenance starts the periodic work. None of it blocks this task.
+func (leader *Leader) runMaintenance() {
+	var transactionLock, pinLock, orphanLock, gatherLock, compactionLock, copyLock task.Mutex
+	leader.scheduler.Sleep(leader.drawDuration(lease.RenewalInterval / 8))
+	for isFirst := true; ; isFirst = false {
+		leader.heartbeats.sendHeartbeats()
+		leader.grantor.expireSessions()
+		leader.siteCache.enforceCacheBudget()
+		transactionLock.TryGo(leader.scheduler, leader.coordinator.recoverTransactions)
+		leader.pins.startRequestedPins()
+		pinLock.TryGo(leader.scheduler, leader.pins.collectPins)
+		orphanLock.TryGo(leader.scheduler, leader.collector.collectOrphans)
+		gatherLock.TryGo(leader.scheduler, leader.placer.gatherExtents)
+		compactionLock.TryGo(leader.scheduler, leader.compactor.compactDueFiles)
+		copyLock.TryGo(leader.scheduler, leader.copies.completeCopies)
+		if isFirst { // The freezes and pending references of this term start their own tasks.
+			leader.drafts.resumeWatches()
+			leader.copies.startPendingCopies()
+		}
+		leader.sleepUntilTick(lease.RenewalInterval)
 	}
-}
-
-// waitForChange waits until id changes, or at most for timeout.
-func (leader *Leader) waitForChange(id uint64, timeout time.Duration) {
-	leader.changed.Wait(leader.scheduler, id, leader.env.Now().Add(timeout))
-}
-
-// drawDuration returns a random duration in [0, limit].
-func (leader *Leader) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(leader.random.Int64N(int64(limit) + 1))
 }

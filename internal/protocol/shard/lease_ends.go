@@ -38,55 +38,50 @@ const (
 	renewalSuspended
 )
 
-// getCutSilence returns for how long neither this shard nor the gateways have had a round trip with site.
-func (leader *Leader) getCutSilence(site uint32) time.Duration {
-	return min(leader.getSilence(site), leader.config.GetSiteSilence(site))
-}
-
 // isRenewable reports whether the log permits a renewal of the session of holder.
-func (leader *Leader) isRenewable(holder lease.Holder) bool {
-	return holder.Mount != 0 || holder.Site == leader.config.Site || leader.renewalStates[holder.Site] == renewalActive
+func (registry *holderRegistry) isRenewable(holder lease.Holder) bool {
+	return holder.Mount != 0 || holder.Site == registry.config.Site || registry.renewalStates[holder.Site] == renewalActive
 }
 
 // isEnrolled is false if holder is not in the holder registry, or is a peer whose renewals should resume.
-func (leader *Leader) isEnrolled(holder lease.Holder) bool {
-	return leader.holderRegistry[holder] && (leader.isRenewable(holder) || leader.getCutSilence(holder.Site) >= suspensionTimeout)
+func (registry *holderRegistry) isEnrolled(holder lease.Holder) bool {
+	return registry.registered[holder] && (registry.isRenewable(holder) || registry.peers.getCutSilence(holder.Site) >= suspensionTimeout)
 }
 
 // watchSilentPeers suspends the renewals of each peer that reaches suspensionTimeout.
-func (leader *Leader) watchSilentPeers() {
+func (registry *holderRegistry) watchSilentPeers() {
 	for {
 		delay := suspensionTimeout
-		for _, peer := range leader.peers {
-			if remaining := suspensionTimeout - leader.getCutSilence(peer.site); remaining > 0 {
+		for _, peer := range registry.peers.all {
+			if remaining := suspensionTimeout - registry.peers.getCutSilence(peer.site); remaining > 0 {
 				delay = min(delay, remaining)
 			} else {
-				leader.startSuspension(lease.Holder{Site: peer.site})
+				registry.startSuspension(lease.Holder{Site: peer.site})
 			}
 		}
-		leader.scheduler.Sleep(delay)
+		registry.scheduler.Sleep(delay)
 	}
 }
 
 // startSuspension stops the renewals of the peer holder, and logs when its leases end.
-func (leader *Leader) startSuspension(holder lease.Holder) {
-	if !leader.holderRegistry[holder] || leader.renewalStates[holder.Site] == renewalSuspended {
+func (registry *holderRegistry) startSuspension(holder lease.Holder) {
+	if !registry.registered[holder] || registry.renewalStates[holder.Site] == renewalSuspended {
 		return
 	}
-	leader.startExclusive(getHolderRegistryLock(holder), func() {
-		leader.renewalStates[holder.Site] = renewalSuspended
-		now := leader.env.Now()
-		remaining := max(leader.table.GetExpiry(holder), leader.unrecoveredHolders[holder], now).Sub(now)
+	registry.holderLocks.TryGo(registry.scheduler, holder, func() {
+		registry.renewalStates[holder.Site] = renewalSuspended
+		now := registry.env.Now()
+		remaining := max(registry.table.GetExpiry(holder), registry.unrecoveredHolders[holder], now).Sub(now)
 		change := &pb.ChangeHolderRegistry{Site: holder.Site, RemainingLeaseNs: new(int64(remaining))}
-		leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
+		registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
 	})
 }
 
 // getEarlierLeaseEnd returns when the leases that holder has from earlier terms end. Those were granted
 // before this term began, so they have expired one lease duration later at the latest.
-func (leader *Leader) getEarlierLeaseEnd(holder lease.Holder) clock.Instant {
-	if end := leader.config.LeaseEnds[holder.Site]; holder.Mount == 0 && end != 0 {
+func (registry *holderRegistry) getEarlierLeaseEnd(holder lease.Holder) clock.Instant {
+	if end := registry.config.LeaseEnds[holder.Site]; holder.Mount == 0 && end != 0 {
 		return end
 	}
-	return leader.env.Now().Add(lease.Duration + lease.DriftMargin)
+	return registry.env.Now().Add(lease.Duration + lease.DriftMargin)
 }

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -28,17 +30,30 @@ type hint struct {
 	searchedAt clock.Instant
 }
 
+// locator finds the owners of fragments, and routes requests to them.
+type locator struct {
+	*termContext
+	peers *peerSet
+	rpc   *rpcClient
+
+	hints *simplelru.LRU[uint64, *hint]
+}
+
+func newLocator(term *termContext, peers *peerSet, rpc *rpcClient) *locator {
+	return &locator{termContext: term, peers: peers, rpc: rpc, hints: newLRU[uint64, *hint](maxHintCount)}
+}
+
 // locateFragment returns the newest known pointer of a fragment that this site does not own.
-func (leader *Leader) locateFragment(id uint64) *pb.Pointer {
-	pointer, home := leader.view.GetPointer(id), fragment.GetHome(id)
+func (locator *locator) locateFragment(id uint64) *pb.Pointer {
+	pointer, home := locator.view.GetPointer(id), fragment.GetHome(id)
 	switch {
-	case pointer == nil && home == leader.config.Site:
+	case pointer == nil && home == locator.config.Site:
 		return &pb.Pointer{Fragment: id}
 	case pointer == nil:
 		pointer = &pb.Pointer{Fragment: id, Site: home, Epoch: 1}
 	}
-	if known, found := leader.hints.Get(id); found && known.pointer.Epoch > pointer.Epoch {
-		if known.pointer.Site == leader.config.Site && leader.isRemoved(known.pointer.SourceSite) {
+	if known, found := locator.hints.Get(id); found && known.pointer.Epoch > pointer.Epoch {
+		if known.pointer.Site == locator.config.Site && locator.peers.isRemoved(known.pointer.SourceSite) {
 			return &pb.Pointer{Fragment: id, Site: known.pointer.SourceSite, Epoch: known.pointer.Epoch + 1} // It will never arrive.
 		}
 		return known.pointer
@@ -46,45 +61,43 @@ func (leader *Leader) locateFragment(id uint64) *pb.Pointer {
 	return pointer
 }
 
-func (leader *Leader) learnPointer(pointer *pb.Pointer) {
+func (locator *locator) learnPointer(pointer *pb.Pointer) {
 	if pointer.GetEpoch() <= 1 {
 		return
 	}
-	if known, found := leader.hints.Peek(pointer.Fragment); !found || known.pointer.Epoch < pointer.Epoch {
-		leader.hints.Add(pointer.Fragment, &hint{pointer: pointer})
+	if known, found := locator.hints.Peek(pointer.Fragment); !found || known.pointer.Epoch < pointer.Epoch {
+		locator.hints.Add(pointer.Fragment, &hint{pointer: pointer})
 	}
 }
 
 // isResponsible reports whether this site answers request: it owns the fragment or is creating it.
-func (leader *Leader) isResponsible(request *pb.Message) bool {
+func (locator *locator) isResponsible(request *pb.Message) bool {
 	id := request.Fragment
-	if leader.view.IsOwned(id) {
+	if locator.view.IsOwned(id) {
 		return true
 	}
-	return fragment.GetHome(id) == leader.config.Site &&
-		(len(leader.view.GetIntents(id)) > 0 || request.GetAuditExtents() != nil && leader.mayBeCreated(id))
+	return fragment.GetHome(id) == locator.config.Site &&
+		(len(locator.view.GetIntents(id)) > 0 || request.GetAuditExtents() != nil && locator.mayBeCreated(id))
 }
 
 type handler func(request *pb.Message) *pb.Reply
 
 // serveRouted serves a request for the owner of request.Fragment. A handler returns CODE_NOT_OWNER
 // when ownership has changed while it waited.
-func (leader *Leader) serveRouted(request *pb.Message, serveOwned, serveRemote handler) *pb.Reply {
-	if !leader.isValidID(request.Fragment) {
+func (locator *locator) serveRouted(request *pb.Message, serveOwned, serveRemote handler) *pb.Reply {
+	if !locator.isValidID(request.Fragment) {
 		return makeErrno(syscall.EINVAL)
 	}
 	for {
-		leader.waitForLeaderLease()
+		locator.waitForLeaderLease()
 		var reply *pb.Reply
 		switch {
-		case leader.isResponsible(request):
-			if reply = serveOwned(request); request.From.Site != leader.config.Site {
-				leader.moveOnAccess(request)
-			}
-		case request.From.Site == leader.config.Site:
+		case locator.isResponsible(request):
+			reply = serveOwned(request)
+		case request.From.Site == locator.config.Site:
 			reply = serveRemote(request)
 		default:
-			if reply, isFinal := leader.redirectRequest(request); isFinal {
+			if reply, isFinal := locator.redirectRequest(request); isFinal {
 				return reply
 			}
 			continue
@@ -97,22 +110,22 @@ func (leader *Leader) serveRouted(request *pb.Message, serveOwned, serveRemote h
 
 // redirectRequest handles a peer's request for a fragment that this site does not own. It forwards the
 // request and returns nil, answers with a pointer, or waits for a transfer and returns false.
-func (leader *Leader) redirectRequest(request *pb.Message) (reply *pb.Reply, isFinal bool) {
-	leader.learnPointer(request.Expected)
-	pointer := leader.locateFragment(request.Fragment)
+func (locator *locator) redirectRequest(request *pb.Message) (reply *pb.Reply, isFinal bool) {
+	locator.learnPointer(request.Expected)
+	pointer := locator.locateFragment(request.Fragment)
 	switch pointer.Site {
 	case 0:
 		return makeCode(pb.Code_CODE_GONE), true
-	case leader.config.Site:
-		failure := leader.waitForInstall(pointer)
+	case locator.config.Site:
+		failure := locator.waitForInstall(pointer)
 		return failure, failure != nil
 	}
-	leader.status.LocationMessageCount++
-	if !request.MayForward || pointer.Site == request.From.Site || leader.isSuspect(pointer.Site) {
+	locator.status.LocationMessageCount++
+	if !request.MayForward || pointer.Site == request.From.Site || locator.peers.isSuspect(pointer.Site) {
 		return &pb.Reply{Code: pb.Code_CODE_NOT_OWNER, Pointer: pointer}, true
 	}
-	leader.env.Send(&pb.Message{
-		From: request.From, To: leader.getPeerAddress(pointer.Site), RequestId: request.RequestId, SentAtNs: request.SentAtNs,
+	locator.env.Send(&pb.Message{
+		From: request.From, To: locator.getPeerAddress(pointer.Site), RequestId: request.RequestId, SentAtNs: request.SentAtNs,
 		Class: request.Class, Fragment: request.Fragment, Expected: pointer, Body: request.Body,
 	})
 	return nil, true
@@ -120,20 +133,20 @@ func (leader *Leader) redirectRequest(request *pb.Message) (reply *pb.Reply, isF
 
 // waitForInstall waits until the fragment that pointer sends here has arrived, or is known to have
 // left again.
-func (leader *Leader) waitForInstall(pointer *pb.Pointer) (failure *pb.Reply) {
-	id, deadline := pointer.Fragment, leader.env.Now().Add(installTimeout)
-	for !leader.view.IsOwned(id) && leader.locateFragment(id).Site == leader.config.Site {
-		if leader.isUnreachable(pointer.SourceSite) || leader.env.Now() > deadline {
-			return makeRefusal("%s is in transfer from %s to %s", fragment.Format(id), leader.formatSites(pointer.SourceSite), leader.formatSites(pointer.Site))
+func (locator *locator) waitForInstall(pointer *pb.Pointer) (failure *pb.Reply) {
+	id, deadline := pointer.Fragment, locator.env.Now().Add(installTimeout)
+	for !locator.view.IsOwned(id) && locator.locateFragment(id).Site == locator.config.Site {
+		if locator.peers.isUnreachable(pointer.SourceSite) || locator.env.Now() > deadline {
+			return makeRefusal("%s is in transfer from %s to %s", fragment.Format(id), locator.formatSites(pointer.SourceSite), locator.formatSites(pointer.Site))
 		}
-		leader.waitForChange(id, livenessPollInterval)
+		locator.waitForChange(id, livenessPollInterval)
 	}
 	return nil
 }
 
 // relayToOwner passes a local request to the owner, for requests that involve no lease.
-func (leader *Leader) relayToOwner(request *pb.Message) *pb.Reply {
-	reply, _ := leader.callOwner(request)
+func (locator *locator) relayToOwner(request *pb.Message) *pb.Reply {
+	reply, _ := locator.callOwner(request)
 	return reply
 }
 
@@ -158,132 +171,131 @@ type search struct {
 //
 // The first copy follows the pointer and may be forwarded once. If that fails, a copy goes to every
 // peer. Any reachable owner therefore answers within 1.5 extra round trips.
-func (leader *Leader) callOwner(request *pb.Message) (reply *pb.Reply, ownerSite uint32) {
+func (locator *locator) callOwner(request *pb.Message) (reply *pb.Reply, ownerSite uint32) {
 	id := request.Fragment
-	open := leader.openCall(&pb.Message{Class: max(request.Class, pb.Class_CLASS_DEMAND), Fragment: id, Body: request.Body})
-	defer leader.closeCall(open)
+	call := locator.rpc.openCall(&pb.Message{Class: max(request.Class, pb.Class_CLASS_DEMAND), Fragment: id, Body: request.Body})
+	defer locator.rpc.closeCall(call)
 	var progress search
-	repairedSites := leader.repairedSites // A site that declined before the repair may own the fragment now.
-	for !leader.view.IsOwned(id) {
-		pointer := leader.locateFragment(id)
+	repairedSites := locator.peers.repairedSites // A site that declined before the repair may own the fragment now.
+	for !locator.view.IsOwned(id) {
+		pointer := locator.locateFragment(id)
 		if pointer.Site == 0 {
-			leader.waitForLeaderLease()
+			locator.waitForLeaderLease()
 			return makeCode(pb.Code_CODE_GONE), 0
 		}
-		if pointer.Site == leader.config.Site {
-			if failure := leader.waitForInstall(pointer); failure != nil {
+		if pointer.Site == locator.config.Site {
+			if failure := locator.waitForInstall(pointer); failure != nil {
 				return failure, 0
 			}
 			continue
 		}
-		if failure := leader.checkSearch(pointer, repairedSites, &progress); failure != nil {
+		if failure := locator.checkSearch(pointer, repairedSites, &progress); failure != nil {
 			return failure, 0
 		}
-		leader.sendCopies(open, pointer, &progress)
-		message := leader.receiveNext(open)
+		locator.sendCopies(call, pointer, &progress)
+		message := locator.rpc.receiveNext(call)
 		if message == nil {
 			continue
 		}
 		reply := message.GetReply()
-		if leader.learnPointer(reply.Pointer); reply.Pointer.GetEpoch() > progress.newest.GetEpoch() {
+		if locator.learnPointer(reply.Pointer); reply.Pointer.GetEpoch() > progress.newest.GetEpoch() {
 			progress.newest = reply.Pointer
 		}
 		hopCount := cmp.Or(progress.replyHopCounts[message.From.Site], directHopCount+1)
 		if reply.Code != pb.Code_CODE_NOT_OWNER {
-			leader.status.RequestsByExtraHops[min(hopCount-directHopCount, maxCountedHops)]++
+			locator.status.RequestsByExtraHops[min(hopCount-directHopCount, maxCountedHops)]++
 			return reply, message.From.Site
 		}
 		progress.hopCount = min(max(progress.hopCount, hopCount), maxCountedHops)
 		progress.isBroadcast = true
 		progress.declined |= 1 << message.From.Site
 	}
-	return makeCode(pb.Code_CODE_NOT_OWNER), leader.config.Site
+	return makeCode(pb.Code_CODE_NOT_OWNER), locator.config.Site
 }
 
 // sendCopies sends the copies of a request that are due.
-func (leader *Leader) sendCopies(open *call, pointer *pb.Pointer, progress *search) {
-	isFirst, isRetry := open.retryCount == 0 && progress.asked == 0, leader.env.Now() >= open.retryAt
-	progress.isBroadcast = progress.isBroadcast || leader.isSuspect(pointer.Site)
+func (locator *locator) sendCopies(call *call, pointer *pb.Pointer, progress *search) {
+	isFirst, isRetry := call.retryCount == 0 && progress.asked == 0, locator.env.Now() >= call.retryAt
+	progress.isBroadcast = progress.isBroadcast || locator.peers.isSuspect(pointer.Site)
 	if isRetry {
 		progress.asked = progress.declined
-		leader.scheduleRetry(open, pointer.Site)
+		locator.rpc.scheduleRetry(call, pointer.Site)
 	}
 	if isRetry || pointer.Epoch > progress.askedEpoch && progress.declined&(1<<pointer.Site) != 0 {
 		progress.asked &^= 1 << pointer.Site
 		progress.declined &^= 1 << pointer.Site
 	}
 	progress.askedEpoch = pointer.Epoch
-	for _, peer := range leader.peers {
+	for _, peer := range locator.peers.all {
 		isExpected := peer.site == pointer.Site
-		if progress.asked&(1<<peer.site) != 0 || !isExpected && !progress.isBroadcast || leader.isUnreachable(peer.site) {
+		if progress.asked&(1<<peer.site) != 0 || !isExpected && !progress.isBroadcast || locator.peers.isUnreachable(peer.site) {
 			continue
 		}
 		if !isExpected {
-			leader.status.LocationMessageCount++
+			locator.status.LocationMessageCount++
 		}
 		progress.asked |= 1 << peer.site
 		progress.replyHopCounts[peer.site] = progress.hopCount + directHopCount
-		message := leader.makeCopy(open)
+		message := locator.rpc.makeCopy(call)
 		message.Expected, message.MayForward = pointer, isFirst && !progress.isBroadcast
-		leader.sendOneWay(leader.getPeerAddress(peer.site), message)
+		locator.sendOneWay(locator.getPeerAddress(peer.site), message)
 	}
 }
 
 // checkSearch fails if no reachable site owns the fragment of pointer.
-func (leader *Leader) checkSearch(pointer *pb.Pointer, repairedSites uint32, progress *search) (failure *pb.Reply) {
+func (locator *locator) checkSearch(pointer *pb.Pointer, repairedSites uint32, progress *search) (failure *pb.Reply) {
 	id := pointer.Fragment
-	switch isRepaired := repairedSites == leader.repairedSites && leader.isRepaired(pointer.Site); {
-	case isRepaired && leader.isLost(id, repairedSites, progress):
+	switch isRepaired := repairedSites == locator.peers.repairedSites && locator.peers.isRepaired(pointer.Site); {
+	case isRepaired && locator.isLost(id, repairedSites, progress):
 		return makeCode(pb.Code_CODE_GONE)
-	case isRepaired && !leader.hasPeer(leader.isUnreachable), !leader.isUnreachable(pointer.Site), !leader.hasSearchFailed(pointer, progress):
+	case isRepaired && !locator.peers.hasPeer(locator.peers.isUnreachable), !locator.peers.isUnreachable(pointer.Site), !locator.hasSearchFailed(pointer, progress):
 		return nil
 	case isRepaired:
-		return makeRefusal("no reachable site owns %s, which %s once owned", fragment.Format(id), leader.formatSites(pointer.Site))
-	case leader.isRemoved(pointer.Site):
-		return makeRefusal("%s owned %s: run \"roamfs fsck --repair\"", leader.formatSites(pointer.Site), fragment.Format(id))
+		return makeRefusal("no reachable site owns %s, which %s once owned", fragment.Format(id), locator.formatSites(pointer.Site))
+	case locator.peers.isRemoved(pointer.Site):
+		return makeRefusal("%s owned %s: run \"roamfs fsck --repair\"", locator.formatSites(pointer.Site), fragment.Format(id))
 	}
-	return makeRefusal("%s owns %s: %s", leader.formatSites(pointer.Site), fragment.Format(id), leader.describeSilence(pointer.Site))
+	return makeRefusal("%s owns %s: %s", locator.formatSites(pointer.Site), fragment.Format(id), locator.peers.describeSilence(pointer.Site))
 }
 
 // hasSearchFailed reports whether every reachable peer has recently declined to own the fragment.
-func (leader *Leader) hasSearchFailed(pointer *pb.Pointer, progress *search) bool {
-	now := leader.env.Now()
-	if known, found := leader.hints.Peek(pointer.Fragment); found && known.pointer.Epoch == pointer.Epoch && now.Sub(known.searchedAt) < searchValidity {
+func (locator *locator) hasSearchFailed(pointer *pb.Pointer, progress *search) bool {
+	now := locator.env.Now()
+	if known, found := locator.hints.Peek(pointer.Fragment); found && known.pointer.Epoch == pointer.Epoch && now.Sub(known.searchedAt) < searchValidity {
 		return true
 	}
-	if slices.ContainsFunc(leader.peers, func(peer *peer) bool {
-		return progress.declined&(1<<peer.site) == 0 && !leader.isUnreachable(peer.site)
+	if slices.ContainsFunc(locator.peers.all, func(peer *peer) bool {
+		return progress.declined&(1<<peer.site) == 0 && !locator.peers.isUnreachable(peer.site)
 	}) {
 		return false
 	}
-	leader.hints.Add(pointer.Fragment, &hint{pointer, now})
+	locator.hints.Add(pointer.Fragment, &hint{pointer, now})
 	return true
 }
 
-func (leader *Leader) serveInspect(request *pb.Message) *pb.Reply {
-	tested := request.GetInspect().GetTestedLock()
-	leader.waitForClosedLocks(request.Fragment, tested, tested.GetMount())
-	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
-		return failure
+func (locator *locator) forgetHint(id uint64) { locator.hints.Remove(id) }
+
+func (locator *locator) forgetAllHints() { locator.hints.Purge() }
+
+// isSuperseded reports whether a hint is newer than pointer.
+func (locator *locator) isSuperseded(pointer *pb.Pointer) bool {
+	known, found := locator.hints.Peek(pointer.Fragment)
+	return found && known.pointer.Epoch > pointer.Epoch
+}
+
+// mayBeCreated reports whether the holder of a directory's write lease can still create file here.
+func (locator *locator) mayBeCreated(file uint64) bool {
+	return fragment.GetHome(file) == locator.config.Site && fragment.GetShard(file) == locator.config.Shard &&
+		locator.view.GetPointer(file) == nil && locator.view.IsReserved(fragment.GetSequence(file))
+}
+
+// isLost reports whether the fragment id belonged to one of the sites in the bit set repairedSites, as all
+// peers have confirmed. A remaining site that ever had it later would have named a newer pointer.
+func (locator *locator) isLost(id uint64, repairedSites uint32, progress *search) bool {
+	if slices.ContainsFunc(locator.peers.all, func(peer *peer) bool { return progress.declined&(1<<peer.site) == 0 }) {
+		return false
 	}
-	if awaited := request.GetInspect().GetAwaitedLock(); awaited != nil {
-		if failure := leader.waitForLockTurn(request.Fragment, awaited, time.Duration(request.GetInspect().WaitedNs), request.From.Site); failure != nil {
-			return failure
-		}
-	}
-	if operation := request.GetInspect().GetTestedOperation(); operation != nil {
-		return replyOrSuccess(leader.checkConflictSites(request.Fragment, operation))
-	}
-	reply := new(pb.Reply)
-	if request.GetInspect().GetExplainPlacement() {
-		if inode := leader.view.GetInode(request.Fragment); inode != nil {
-			reply.Placement = leader.explainPlacement(inode)
-		}
-	}
-	for _, id := range request.GetInspect().Fragments {
-		if inode := leader.view.GetInode(id); inode != nil {
-			reply.Grants = append(reply.Grants, &pb.Grant{Inode: inode, OwnerSite: leader.config.Site})
-		}
-	}
-	return reply
+	locator.waitForLeaderLease()
+	locator.learnPointer(progress.newest) // Its hint may have been evicted.
+	return repairedSites == locator.peers.repairedSites && !locator.view.IsOwned(id) && repairedSites&(1<<locator.locateFragment(id).Site) != 0
 }

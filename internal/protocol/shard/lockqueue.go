@@ -6,7 +6,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -26,18 +29,33 @@ type lockTicket struct {
 	waitingSince, expiresAt clock.Instant
 }
 
+// lockQueue orders the waiters for advisory locks, and checks that the holders are alive.
+type lockQueue struct {
+	*termContext
+	peers  *peerSet
+	rpc    *rpcClient
+	fencer *fencer
+
+	// lockTickets has, by file, the waiters in their order of arrival.
+	lockTickets *simplelru.LRU[uint64, []*lockTicket]
+}
+
+func newLockQueue(term *termContext, peers *peerSet, rpc *rpcClient, fencer *fencer) *lockQueue {
+	return &lockQueue{termContext: term, peers: peers, rpc: rpc, fencer: fencer, lockTickets: newLRU[uint64, []*lockTicket](maxRecentCount)}
+}
+
 // isLockTurn reports whether requested is free, and no earlier waiter could take a conflicting lock now.
 // Waiters that are blocked themselves delay nobody, so the order adds no deadlock.
-func (leader *Leader) isLockTurn(inode *pb.Inode, requested *pb.Lock) bool {
+func (queue *lockQueue) isLockTurn(inode *pb.Inode, requested *pb.Lock) bool {
 	if len(state.ListConflictingLocks(inode.Locks, requested)) > 0 {
 		return false
 	}
-	tickets, _ := leader.lockTickets.Peek(inode.Id)
+	tickets, _ := queue.lockTickets.Peek(inode.Id)
 	for _, ticket := range tickets {
 		if isSameLockRequest(ticket.lock, requested) {
 			break
 		}
-		if ticket.expiresAt > leader.env.Now() && len(state.ListConflictingLocks([]*pb.Lock{ticket.lock}, requested)) > 0 &&
+		if ticket.expiresAt > queue.env.Now() && len(state.ListConflictingLocks([]*pb.Lock{ticket.lock}, requested)) > 0 &&
 			len(state.ListConflictingLocks(inode.Locks, ticket.lock)) == 0 {
 			return false
 		}
@@ -50,46 +68,46 @@ func isSameLockRequest(a, b *pb.Lock) bool {
 }
 
 // removeLockTickets removes the expired tickets of file, and the one of granted, which may be nil.
-func (leader *Leader) removeLockTickets(file uint64, granted *pb.Lock) []*lockTicket {
-	tickets, _ := leader.lockTickets.Peek(file)
+func (queue *lockQueue) removeLockTickets(file uint64, granted *pb.Lock) []*lockTicket {
+	tickets, _ := queue.lockTickets.Peek(file)
 	tickets = slices.DeleteFunc(tickets, func(ticket *lockTicket) bool {
-		return ticket.expiresAt <= leader.env.Now() || granted != nil && isSameLockRequest(ticket.lock, granted)
+		return ticket.expiresAt <= queue.env.Now() || granted != nil && isSameLockRequest(ticket.lock, granted)
 	})
 	if len(tickets) == 0 {
-		leader.lockTickets.Remove(file)
+		queue.lockTickets.Remove(file)
 	} else {
-		leader.lockTickets.Add(file, tickets)
+		queue.lockTickets.Add(file, tickets)
 	}
 	return tickets
 }
 
 // waitForLockTurn serves Inspect.awaited_lock of a mount at site.
-func (leader *Leader) waitForLockTurn(file uint64, requested *pb.Lock, waited time.Duration, site uint32) (failure *pb.Reply) {
-	tickets := leader.removeLockTickets(file, nil)
+func (queue *lockQueue) waitForLockTurn(file uint64, requested *pb.Lock, waited time.Duration, site uint32) (failure *pb.Reply) {
+	tickets := queue.removeLockTickets(file, nil)
 	index := slices.IndexFunc(tickets, func(ticket *lockTicket) bool { return isSameLockRequest(ticket.lock, requested) })
 	if index < 0 {
-		added := &lockTicket{lock: requested.CloneVT(), waitingSince: leader.env.Now().Add(-waited)}
+		added := &lockTicket{lock: requested.CloneVT(), waitingSince: queue.env.Now().Add(-waited)}
 		index = sort.Search(len(tickets), func(index int) bool { return tickets[index].waitingSince > added.waitingSince })
 		tickets = slices.Insert(tickets, index, added)
-		leader.lockTickets.Add(file, tickets)
+		queue.lockTickets.Add(file, tickets)
 	}
-	ticket, grace, deadline := tickets[index], lockTicketTimeout, leader.env.Now().Add(lockPollTimeout)
-	if peer := leader.getPeer(site); peer != nil {
+	ticket, grace, deadline := tickets[index], lockTicketTimeout, queue.env.Now().Add(lockPollTimeout)
+	if peer := queue.peers.getPeer(site); peer != nil {
 		grace += peer.roundTripTime
 	}
 	ticket.expiresAt = deadline.Add(grace)
-	defer func() { ticket.expiresAt = leader.env.Now().Add(grace) }()
-	leader.watchLockHolders(file, requested, requested.Mount)
+	defer func() { ticket.expiresAt = queue.env.Now().Add(grace) }()
+	queue.watchLockHolders(file, requested, requested.Mount)
 	for {
-		switch inode := leader.view.GetHeader(file); {
+		switch inode := queue.view.GetHeader(file); {
 		case inode == nil:
 			return makeCode(pb.Code_CODE_NOT_OWNER)
-		case leader.isLockTurn(inode, requested):
+		case queue.isLockTurn(inode, requested):
 			return nil
-		case leader.env.Now() >= deadline:
+		case queue.env.Now() >= deadline:
 			return makeErrno(syscall.EAGAIN)
 		}
-		leader.waitForChange(file, min(deadline.Sub(leader.env.Now()), probeInterval))
+		queue.waitForChange(file, min(deadline.Sub(queue.env.Now()), probeInterval))
 	}
 }
 
@@ -103,12 +121,47 @@ func getRequestedLock(run *execution) *pb.Lock {
 }
 
 // isLockRequestEarly reports whether run is a blocking lock request that must queue.
-func (leader *Leader) isLockRequestEarly(run *execution) bool {
+func (queue *lockQueue) isLockRequestEarly(run *execution) bool {
 	if !run.operations[0].IsBlocking || run.operations[0].GetSetLock().GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
 		return false
 	}
-	inode := leader.view.GetHeader(run.operations[0].Fragment)
+	inode := queue.view.GetHeader(run.operations[0].Fragment)
 	// A mount that has lost its locks must learn that first.
 	isFenced := run.operations[0].RequireLock && !state.HasLock(inode, run.origin.Mount)
-	return inode != nil && !isFenced && !leader.isLockTurn(inode, getRequestedLock(run))
+	return inode != nil && !isFenced && !queue.isLockTurn(inode, getRequestedLock(run))
+}
+
+// listLockHolders returns the other mounts whose locks on file conflict with the one that mount requests.
+func (queue *lockQueue) listLockHolders(file uint64, requested *pb.Lock, mount uint64) (holders []lease.Holder) {
+	requested = requested.CloneVT()
+	requested.Mount = mount
+	for _, lock := range state.ListConflictingLocks(queue.view.GetHeader(file).GetLocks(), requested) {
+		if holder := (lease.Holder{Site: lock.Site, Mount: lock.Mount}); lock.Mount != mount && !slices.Contains(holders, holder) {
+			holders = append(holders, holder)
+		}
+	}
+	return holders
+}
+
+// watchLockHolders fences the holders of locks that conflict with requested if they are dead.
+func (queue *lockQueue) watchLockHolders(file uint64, requested *pb.Lock, mount uint64) {
+	for _, holder := range queue.listLockHolders(file, requested, mount) {
+		queue.fencer.startWatch(watchKey{file, holder, 0, lease.Duration})
+	}
+}
+
+// waitForClosedLocks has the holders of locks that conflict with requested, which may be nil, release
+// those of closed descriptors. Their kernels report a close only after close(2) has returned.
+func (queue *lockQueue) waitForClosedLocks(file uint64, requested *pb.Lock, mount uint64) {
+	if requested.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
+		return
+	}
+	holders := queue.listLockHolders(file, requested, mount)
+	if len(holders) == 0 {
+		return
+	}
+	queue.scheduler.RunAll(len(holders), func(index int) {
+		queue.rpc.sendProbes(holders[index].Site, &pb.Probe{Mount: holders[index].Mount, Fragment: file, AwaitsCloses: true}, maxCloseProbeCount)
+	})
+	queue.waitForLeaderLease()
 }

@@ -4,26 +4,15 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// executeRepair applies operations of the shard itself atomically, wherever their fragments are.
-func (leader *Leader) executeRepair(operations ...*pb.Operation) (*state.Result, *pb.Reply) {
-	run := &execution{operations: operations, timeNs: leader.env.GetWallTime(), getExempt: exemptNobody, isAtomic: true}
-	result, failure := leader.executeOperations(run)
-	if failure == nil {
-		leader.waitForPinRenewals(run, result)
-	}
-	return result, failure
-}
-
 // repairNames reports which of repairs have taken effect.
-func (leader *Leader) repairNames(repairs []*pb.NameRepair) []bool {
+func (recovery *siteRecovery) repairNames(repairs []*pb.NameRepair) []bool {
 	isRepaired := make([]bool, len(repairs))
-	leader.scheduler.RunAll(len(repairs), func(index int) {
+	recovery.scheduler.RunAll(len(repairs), func(index int) {
 		if operations := planNameRepair(repairs[index]); operations != nil {
-			result, failure := leader.executeRepair(operations...)
+			result, failure := recovery.executor.executeRepair(operations...)
 			isRepaired[index] = failure == nil && result.Code == pb.Code_CODE_OK
 		}
 	})
@@ -54,7 +43,7 @@ func planNameRepair(repair *pb.NameRepair) []*pb.Operation {
 }
 
 // createRecoveryDirectory creates a directory in this shard, which must own its parent. It succeeds if the name exists.
-func (leader *Leader) createRecoveryDirectory(template *pb.Inode) (failure *pb.Reply) {
+func (recovery *siteRecovery) createRecoveryDirectory(template *pb.Inode) (failure *pb.Reply) {
 	if len(template.GetLinks()) != 1 {
 		return makeErrno(syscall.EINVAL)
 	}
@@ -64,7 +53,7 @@ func (leader *Leader) createRecoveryDirectory(template *pb.Inode) (failure *pb.R
 	if errno != 0 {
 		return makeErrno(errno)
 	}
-	result, failure := leader.executeRepair(operations...)
+	result, failure := recovery.executor.executeRepair(operations...)
 	if failure == nil && result.Code != pb.Code_CODE_OK && result.Errno != syscall.EEXIST {
 		return &pb.Reply{Code: result.Code, Errno: uint32(result.Errno)}
 	}

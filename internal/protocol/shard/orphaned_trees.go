@@ -11,35 +11,35 @@ import (
 
 // detachChildren makes orphans of the children of directory, an orphan that no mount refers to, and
 // reports whether none is left. It needs no transaction, because nothing reads or changes the entries any more.
-func (leader *Leader) detachChildren(directory *pb.Inode) (isDone bool) {
+func (collector *orphanCollector) detachChildren(directory *pb.Inode) (isDone bool) {
 	if writer := directory.Writer; directory.IsDraft && writer != nil {
-		leader.executeOwn(&pb.Operation{Fragment: directory.Id, Kind: &pb.Operation_FenceMount{FenceMount: &pb.FenceMount{Mount: writer.Mount}}})
+		collector.executor.executeOwn(&pb.Operation{Fragment: directory.Id, Kind: &pb.Operation_FenceMount{FenceMount: &pb.FenceMount{Mount: writer.Mount}}})
 	}
-	current := leader.view.GetInode(directory.Id)
-	if current == nil || !state.IsOrphan(current) || state.IsUndecided(current, leader.view.GetIntents(directory.Id)) {
+	current := collector.view.GetInode(directory.Id)
+	if current == nil || !state.IsOrphan(current) || state.IsUndecided(current, collector.view.GetIntents(directory.Id)) {
 		return false
 	}
 	childrenByShard := map[uint32][]uint64{}
-	for _, entry := range leader.view.ListEntries(directory.Id) {
+	for _, entry := range collector.view.ListEntries(directory.Id) {
 		shard := fragment.GetShard(entry.Child)
 		childrenByShard[shard] = append(childrenByShard[shard], entry.Child)
 	}
 	shards := slices.Sorted(maps.Keys(childrenByShard))
 	isDone = true
-	leader.scheduler.RunAll(len(shards), func(index int) {
+	collector.scheduler.RunAll(len(shards), func(index int) {
 		children := slices.Compact(slices.Sorted(slices.Values(childrenByShard[shards[index]])))
 		for batch := range slices.Chunk(children, scanBatchSize) {
-			isDone = leader.detachBatch(directory.Id, batch) && isDone
+			isDone = collector.detachBatch(directory.Id, batch) && isDone
 		}
 	})
 	return isDone
 }
 
 // detachBatch takes children of one shard.
-func (leader *Leader) detachBatch(directory uint64, children []uint64) (isDone bool) {
+func (collector *orphanCollector) detachBatch(directory uint64, children []uint64) (isDone bool) {
 	for len(children) > 0 {
 		detach := &pb.TreeRequest_Detach{Detach: &pb.DetachChildren{Directory: directory, Children: children}}
-		switch reply := leader.callShard(leader.getLocalAddress(children[0]), makeTreeMessage(children[0], &pb.TreeRequest{Kind: detach})); reply.Code {
+		switch reply := collector.rpc.callShard(collector.getLocalAddress(children[0]), makeTreeMessage(children[0], &pb.TreeRequest{Kind: detach})); reply.Code {
 		case pb.Code_CODE_OK:
 			children = reply.Fragments
 		case pb.Code_CODE_GONE:
@@ -51,13 +51,13 @@ func (leader *Leader) detachBatch(directory uint64, children []uint64) (isDone b
 	return true
 }
 
-func (leader *Leader) serveDetach(request *pb.Message) *pb.Reply {
-	if failure := leader.waitUntilCreated(request.Fragment); failure != nil {
+func (collector *orphanCollector) serveDetach(request *pb.Message) *pb.Reply {
+	if failure := collector.resolver.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
 	detach, reply := request.GetTreeRequest().GetDetach(), new(pb.Reply)
 	var operations []*pb.Operation
-	for index, inode := range leader.view.GetInodes(detach.GetChildren()) {
+	for index, inode := range collector.view.GetInodes(detach.GetChildren()) {
 		id, operationCount := detach.Children[index], len(operations)
 		for _, link := range inode.GetLinks() {
 			if link.Directory == detach.Directory {
@@ -73,28 +73,28 @@ func (leader *Leader) serveDetach(request *pb.Message) *pb.Reply {
 	if len(operations) == 0 {
 		return reply
 	}
-	if _, failure := leader.executeOwn(operations...); failure != nil {
+	if _, failure := collector.executor.executeOwn(operations...); failure != nil {
 		return failure
 	}
 	for _, operation := range operations {
-		if id := operation.Fragment; fragment.IsDirectory(id) && leader.view.IsOwned(id) {
+		if id := operation.Fragment; fragment.IsDirectory(id) && collector.view.IsOwned(id) {
 			// The wait of its parent has covered the calls in progress. Otherwise each level would add it.
-			leader.orphans.lastUse[id] = leader.env.Now().Add(-fragment.OrphanTimeout)
+			collector.orphans.markIdle(id)
 		}
 	}
 	return reply
 }
 
 // unlinkOrphanedTrees returns those of orphans, which no mount refers to, that have no children left.
-func (leader *Leader) unlinkOrphanedTrees(orphans []uint64) []uint64 {
+func (collector *orphanCollector) unlinkOrphanedTrees(orphans []uint64) []uint64 {
 	var trees []*pb.Inode
-	for _, inode := range leader.view.GetInodes(slices.DeleteFunc(slices.Clone(orphans), func(id uint64) bool { return !fragment.IsDirectory(id) })) {
+	for _, inode := range collector.view.GetInodes(slices.DeleteFunc(slices.Clone(orphans), func(id uint64) bool { return !fragment.IsDirectory(id) })) {
 		if inode.GetEntryCount() > 0 || inode.GetIsDraft() {
 			trees = append(trees, inode)
 		}
 	}
-	leader.scheduler.RunAll(len(trees), func(index int) {
-		if _, isIdle := leader.findIdleOrphan(trees[index].Id); !isIdle || !leader.detachChildren(trees[index]) {
+	collector.scheduler.RunAll(len(trees), func(index int) {
+		if _, isIdle := collector.orphans.findIdleOrphan(trees[index].Id); !isIdle || !collector.detachChildren(trees[index]) {
 			orphans = slices.DeleteFunc(slices.Clone(orphans), func(id uint64) bool { return id == trees[index].Id })
 		}
 	})

@@ -2,12 +2,12 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -46,23 +46,27 @@ type peer struct {
 	channel
 }
 
-// SetSites adds the sites that the leader does not know yet.
-func (leader *Leader) SetSites(sites []uint32) {
-	now := leader.env.Now()
-	for _, site := range sites {
-		if site == leader.config.Site || leader.getPeer(site) != nil || leader.isRemoved(site) {
-			continue
-		}
-		silence := max(electionAllowance, leader.config.GetSiteSilence(site))
-		added := &peer{site: site, lastContact: now.Add(-silence), reachableSince: now, pulledMoves: leader.view.GetPulledMoves(site)}
-		leader.peers = append(leader.peers, added)
-		leader.sendHeartbeat(added, nil)
-	}
-	slices.SortFunc(leader.peers, func(a, b *peer) int { return cmp.Compare(a.site, b.site) })
+// peerSet knows the peers, and decides which of them are suspect, cut off or unreachable.
+type peerSet struct {
+	*termContext
+
+	// all is sorted by site. A removed site is no peer, so it counts as unreachable.
+	all []*peer
+	// removedSites mirrors the bit set state.View.GetRemovedSites.
+	removedSites uint32
+	// repairedSites is state.View.GetRepairedSites, or 0 while any removed site is not in that: a pointer to an
+	// earlier one may be all that is known of a fragment which the next repair restores.
+	repairedSites uint32
+	// lastRun is the latest start of the tasks. No silence counts before resumptionEnd.
+	lastRun, resumptionEnd clock.Instant
 }
 
-func (leader *Leader) getPeer(site uint32) *peer {
-	for _, candidate := range leader.peers {
+func newPeerSet(term *termContext) *peerSet {
+	return &peerSet{termContext: term}
+}
+
+func (peers *peerSet) getPeer(site uint32) *peer {
+	for _, candidate := range peers.all {
 		if candidate.site == site {
 			return candidate
 		}
@@ -71,124 +75,111 @@ func (leader *Leader) getPeer(site uint32) *peer {
 }
 
 // getSilence returns the time since the last round trip with site, which may be this one.
-func (leader *Leader) getSilence(site uint32) time.Duration {
-	if site == leader.config.Site {
+func (peers *peerSet) getSilence(site uint32) time.Duration {
+	if site == peers.config.Site {
 		return 0
 	}
-	if peer := leader.getPeer(site); peer != nil {
-		return leader.env.Now().Sub(peer.lastContact)
+	if peer := peers.getPeer(site); peer != nil {
+		return peers.env.Now().Sub(peer.lastContact)
 	}
 	return fragment.RefusalTimeout
 }
 
-func (leader *Leader) isSuspect(site uint32) bool { return leader.getSilence(site) >= suspicionTimeout }
+func (peers *peerSet) isSuspect(site uint32) bool { return peers.getSilence(site) >= suspicionTimeout }
 
 // isCutOff reports whether path pins answer for site. Their times are old, so a failover, in which only
 // the shard is silent, must not count.
-func (leader *Leader) isCutOff(site uint32) bool {
-	if leader.isRepaired(site) {
-		return leader.hasPeer(leader.isCutOff) // Any of them may own what a pointer places at site.
+func (peers *peerSet) isCutOff(site uint32) bool {
+	if peers.isRepaired(site) {
+		return peers.hasPeer(peers.isCutOff) // Any of them may own what a pointer places at site.
 	}
-	return leader.isUnreachable(site) ||
-		leader.isSuspect(site) && (leader.getPeer(site).wasCutOff || leader.config.GetSiteSilence(site) >= suspicionTimeout)
+	return peers.isUnreachable(site) ||
+		peers.isSuspect(site) && (peers.getPeer(site).wasCutOff || peers.config.GetSiteSilence(site) >= suspicionTimeout)
 }
 
-func (leader *Leader) isRecovering(site uint32) bool {
-	peer := leader.getPeer(site)
-	return peer != nil && leader.env.Now() < peer.recoveryEnd
+func (peers *peerSet) isRecovering(site uint32) bool {
+	peer := peers.getPeer(site)
+	return peer != nil && peers.env.Now() < peer.recoveryEnd
 }
 
 // detectPause notices that this process has not run. The maintenance task wakes it more often than that.
-func (leader *Leader) detectPause() {
-	now := leader.env.Now()
-	if leader.lastRun != 0 && now.Sub(leader.lastRun) > suspicionTimeout {
-		leader.resumptionEnd = now.Add(electionAllowance)
+func (peers *peerSet) detectPause() {
+	now := peers.env.Now()
+	if peers.lastRun != 0 && now.Sub(peers.lastRun) > suspicionTimeout {
+		peers.resumptionEnd = now.Add(electionAllowance)
 	}
-	leader.lastRun = now
+	peers.lastRun = now
 }
 
 // isResuming reports whether a silence may be this process's own pause. By the end of that time
 // the others have answered, or the leader has learned that it is deposed.
-func (leader *Leader) isResuming() bool {
-	return leader.resumptionEnd != 0 && leader.env.Now() < leader.resumptionEnd
+func (peers *peerSet) isResuming() bool {
+	return peers.resumptionEnd != 0 && peers.env.Now() < peers.resumptionEnd
 }
 
-func (leader *Leader) isUnreachable(site uint32) bool {
-	if leader.isResuming() {
+func (peers *peerSet) isUnreachable(site uint32) bool {
+	if peers.isResuming() {
 		return false
 	}
-	silence := leader.getSilence(site)
-	return silence >= fragment.RefusalTimeout || silence >= fragment.CutTimeout && leader.config.GetSiteSilence(site) >= fragment.CutTimeout
+	silence := peers.getSilence(site)
+	return silence >= fragment.RefusalTimeout || silence >= fragment.CutTimeout && peers.config.GetSiteSilence(site) >= fragment.CutTimeout
 }
 
 // addLinkEstimate tells a mount what a miss at site costs.
-func (leader *Leader) addLinkEstimate(reply *pb.Reply, site uint32) *pb.Reply {
-	if peer := leader.getPeer(site); peer != nil && peer.receiveRate > 0 {
+func (peers *peerSet) addLinkEstimate(reply *pb.Reply, site uint32) *pb.Reply {
+	if peer := peers.getPeer(site); peer != nil && peer.receiveRate > 0 {
 		reply.LinkEstimates = append(reply.LinkEstimates, &pb.LinkEstimate{Site: site, RoundTripNs: int64(peer.roundTripTime), BytesPerSecond: peer.receiveRate})
 	}
 	return reply
 }
 
-func (leader *Leader) sendHeartbeat(peer *peer, usage []*pb.Usage) {
-	leader.sendOneWay(leader.getPeerAddress(peer.site), &pb.Message{
-		RequestId: getHeartbeatID(leader.config.Term), SentAtNs: int64(leader.env.Now()), IsPeriodic: true,
-		Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Usage: usage}},
-	})
+// loadRemovals follows each applied pb.Recover, and reports whether that has removed a site.
+func (peers *peerSet) loadRemovals() (hasRemoved bool) {
+	previous := peers.removedSites
+	if peers.removedSites = peers.view.GetRemovedSites(); peers.removedSites != previous {
+		peers.all = slices.DeleteFunc(slices.Clone(peers.all), func(peer *peer) bool { return peers.isRemoved(peer.site) })
+	}
+	if peers.repairedSites = peers.view.GetRepairedSites(); (peers.removedSites|peers.config.RemovedSites)&^peers.repairedSites != 0 {
+		peers.repairedSites = 0
+	}
+	return peers.removedSites != previous
 }
 
-// probeSuspects sends extra heartbeats, and checks the pending requests, for as long as a peer is suspect.
-func (leader *Leader) probeSuspects() {
-	for hasSuspect := true; hasSuspect; {
-		hasSuspect = false
-		for _, peer := range leader.peers {
-			if leader.isSuspect(peer.site) {
-				hasSuspect, peer.wasCutOff = true, leader.isCutOff(peer.site)
-				leader.sendHeartbeat(peer, nil)
-			}
-		}
-		if hasSuspect {
-			leader.startRefusalChecks()
-			leader.scheduler.Sleep(suspectProbeInterval)
-		}
+// addPeer returns nil if site is this one, a peer already, or removed.
+func (peers *peerSet) addPeer(site uint32) *peer {
+	if site == peers.config.Site || peers.getPeer(site) != nil || peers.isRemoved(site) {
+		return nil
 	}
+	now, silence := peers.env.Now(), max(electionAllowance, peers.config.GetSiteSilence(site))
+	added := &peer{site: site, lastContact: now.Add(-silence), reachableSince: now, pulledMoves: peers.view.GetPulledMoves(site)}
+	peers.all = append(peers.all, added)
+	slices.SortFunc(peers.all, func(a, b *peer) int { return cmp.Compare(a.site, b.site) })
+	return added
 }
 
-// recordPeer is called for each heartbeat of a peer. One that was silent is asked at once, so that
-// both directions recover within one round trip.
-func (leader *Leader) recordPeer(peer *peer) {
-	if leader.isSuspect(peer.site) && leader.env.Now().Sub(peer.lastExtraHeartbeat) > lease.RenewalInterval {
-		peer.lastExtraHeartbeat = leader.env.Now()
-		leader.sendHeartbeat(peer, nil)
-	}
+// describeSilence names the shard and the two sites, from which an operator finds the link or the nodes.
+func (peers *peerSet) describeSilence(site uint32) string {
+	return fmt.Sprintf("shard %d of %s has not answered %s for %s", peers.config.Shard,
+		peers.formatSites(site), peers.formatSites(peers.config.Site), peers.getSilence(site).Round(time.Millisecond))
 }
 
-func (leader *Leader) receiveHeartbeatReply(message *pb.Message) {
-	peer, reply, now := leader.getPeer(message.From.Site), message.GetReply(), leader.env.Now()
-	if peer == nil || reply.GetCode() != pb.Code_CODE_OK || leader.detectRollback(peer.site, reply.HandoffCursors) {
-		return
+func (peers *peerSet) listAllSites() []uint32 {
+	sites := []uint32{peers.config.Site}
+	for _, peer := range peers.all {
+		sites = append(sites, peer.site)
 	}
-	wasSuspect := leader.isSuspect(peer.site)
-	if wasSuspect {
-		peer.reachableSince = now
-	}
-	if peer.wasCutOff {
-		peer.wasCutOff, peer.recoveryEnd = false, now.Add(min(recoveryRoundTrips*peer.roundTripTime, suspicionTimeout))
-	}
-	if wasSuspect || reply.Term > peer.term {
-		leader.retryCalls()
-	}
-	peer.lastContact, peer.term, peer.space = now, max(peer.term, reply.Term), reply.Space
-	// A reply that waited for a heal says nothing about the link.
-	if sample := now.Sub(clock.Instant(message.SentAtNs)); sample < suspicionTimeout {
-		peer.roundTripTime = sample
-	}
-	for _, link := range reply.LinkEstimates {
-		peer.receiveRate = link.BytesPerSecond
-	}
-	leader.acceptReply(peer.site, reply)
-	leader.adoptRepairedSites(reply.RepairedSites)
-	leader.startChannel(peer)
-	if reply.Sequence > peer.pulledMoves {
-		leader.startExclusive(lockKey{lockPullMoves, uint64(peer.site), 0}, func() { leader.pullMoves(peer, reply.Sequence) })
-	}
+	return sites
+}
+
+// getCutSilence returns for how long neither this shard nor the gateways have had a round trip with site.
+func (peers *peerSet) getCutSilence(site uint32) time.Duration {
+	return min(peers.getSilence(site), peers.config.GetSiteSilence(site))
+}
+
+func (peers *peerSet) isRemoved(site uint32) bool { return peers.removedSites&(1<<site) != 0 }
+
+func (peers *peerSet) isRepaired(site uint32) bool { return peers.repairedSites&(1<<site) != 0 }
+
+func (peers *peerSet) hasPeer(matches func(site uint32) bool) bool {
+	return slices.ContainsFunc(peers.all, func(peer *peer) bool { return matches(peer.site) })
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -23,52 +24,52 @@ type ancestorWalk struct {
 }
 
 // getOwnedOrPinned returns the inode of a directory that this site owns or pins, or nil.
-func (leader *Leader) getOwnedOrPinned(directory uint64) *pb.Inode {
-	if inode := leader.view.GetHeader(directory); inode != nil {
+func (pins *pinHolder) getOwnedOrPinned(directory uint64) *pb.Inode {
+	if inode := pins.view.GetHeader(directory); inode != nil {
 		return inode
 	}
-	return leader.view.GetPin(directory).GetInode()
+	return pins.view.GetPin(directory).GetInode()
 }
 
 // ensurePathPinned pathPins directory, which is in this shard, and its ancestors. A deleted directory
 // needs no pin.
-func (leader *Leader) ensurePathPinned(directory uint64) (failure *pb.Reply) {
+func (pins *pinHolder) ensurePathPinned(directory uint64) (failure *pb.Reply) {
 	// The parent is read again while waiting, because walks that follow outdated links can form a cycle.
 	for {
-		pin, failure := leader.pinDirectory(directory)
+		pin, failure := pins.pinDirectory(directory)
 		if len(pin.GetLinks()) == 0 {
 			return failure
 		}
-		walk := leader.joinAncestorWalk(directory, pin.Links[0].Directory)
-		if walk.expiresAt != 0 || leader.scheduler.Wait(&walk.finished, leader.env.Now().Add(maxRetryInterval)) {
+		walk := pins.joinAncestorWalk(directory, pin.Links[0].Directory)
+		if walk.expiresAt != 0 || pins.scheduler.Wait(&walk.finished, pins.env.Now().Add(maxRetryInterval)) {
 			return walk.failure
 		}
 	}
 }
 
 // joinAncestorWalk returns a walk from parent that is running or has just succeeded, or starts one.
-func (leader *Leader) joinAncestorWalk(directory, parent uint64) *ancestorWalk {
-	if walk, found := leader.ancestorWalks.Get(directory); found && walk.parent == parent &&
-		(walk.expiresAt == 0 || walk.failure == nil && leader.env.Now() < walk.expiresAt) {
+func (pins *pinHolder) joinAncestorWalk(directory, parent uint64) *ancestorWalk {
+	if walk, found := pins.ancestorWalks.Get(directory); found && walk.parent == parent &&
+		(walk.expiresAt == 0 || walk.failure == nil && pins.env.Now() < walk.expiresAt) {
 		return walk
 	}
 	walk := &ancestorWalk{parent: parent}
-	leader.ancestorWalks.Add(directory, walk)
-	leader.scheduler.Go(func() {
-		_, walk.failure = leader.ensurePathsPinned([]uint64{parent})
-		walk.expiresAt = leader.env.Now().Add(ancestorWalkValidity)
+	pins.ancestorWalks.Add(directory, walk)
+	pins.scheduler.Go(func() {
+		_, walk.failure = pins.ensurePathsPinned([]uint64{parent})
+		walk.expiresAt = pins.env.Now().Add(ancestorWalkValidity)
 		walk.finished.Notify()
 	})
 	return walk
 }
 
 // pinDirectory returns the owned or pinned inode of directory. Both results are nil if it is deleted.
-func (leader *Leader) pinDirectory(directory uint64) (pin *pb.Inode, failure *pb.Reply) {
-	leader.lastEnsured.Add(directory, leader.env.Now())
-	defer leader.acquireLock(lockKey{lockPin, directory, 0})()
-	for pin = leader.getOwnedOrPinned(directory); pin == nil && failure == nil; pin = leader.getOwnedOrPinned(directory) {
-		leader.ancestorWalks.Remove(directory) // Without this child, the pin on its parent may have been dropped.
-		failure = leader.acquirePin(directory)
+func (pins *pinHolder) pinDirectory(directory uint64) (pin *pb.Inode, failure *pb.Reply) {
+	pins.lastEnsured.Add(directory, pins.env.Now())
+	defer pins.pinLocks.Lock(pins.scheduler, directory)()
+	for pin = pins.getOwnedOrPinned(directory); pin == nil && failure == nil; pin = pins.getOwnedOrPinned(directory) {
+		pins.ancestorWalks.Remove(directory) // Without this child, the pin on its parent may have been dropped.
+		failure = pins.acquirePin(directory)
 	}
 	if pin != nil {
 		return pin, nil
@@ -76,19 +77,19 @@ func (leader *Leader) pinDirectory(directory uint64) (pin *pb.Inode, failure *pb
 	if failure.Code != pb.Code_CODE_GONE && failure.Code != pb.Code_CODE_ERRNO {
 		return nil, failure
 	}
-	if leader.view.GetPin(directory) != nil {
-		leader.dropPins([]uint64{directory}) // The record of a revocation would keep the pin request.
+	if pins.view.GetPin(directory) != nil {
+		pins.dropPins([]uint64{directory}) // The record of a revocation would keep the pin request.
 	}
 	return nil, nil
 }
 
-func (leader *Leader) acquirePin(directory uint64) (failure *pb.Reply) {
-	if failure := leader.waitUntilCreated(directory); failure.GetCode() != pb.Code_CODE_NOT_OWNER {
+func (pins *pinHolder) acquirePin(directory uint64) (failure *pb.Reply) {
+	if failure := pins.resolver.waitUntilCreated(directory); failure.GetCode() != pb.Code_CODE_NOT_OWNER {
 		return failure
 	}
-	reply, _ := leader.callOwner(&pb.Message{Fragment: directory, Body: &pb.Message_SetPin{SetPin: new(pb.SetPin)}})
+	reply, _ := pins.locator.callOwner(&pb.Message{Fragment: directory, Body: &pb.Message_SetPin{SetPin: new(pb.SetPin)}})
 	if reply.Code == pb.Code_CODE_OK && len(reply.Grants) > 0 {
-		leader.proposeCommand(&pb.Command{Kind: &pb.Command_StorePin{StorePin: reply.Grants[0].Inode}})
+		pins.proposeCommand(&pb.Command{Kind: &pb.Command_StorePin{StorePin: reply.Grants[0].Inode}})
 	}
 	if reply.Code == pb.Code_CODE_NOT_OWNER {
 		return nil
@@ -97,11 +98,11 @@ func (leader *Leader) acquirePin(directory uint64) (failure *pb.Reply) {
 }
 
 // ensurePathsPinned pathPins directories, which may be in any shard, and returns those that succeeded.
-func (leader *Leader) ensurePathsPinned(directories []uint64) (pinned []uint64, failure *pb.Reply) {
-	leader.scheduler.RunAll(len(directories), func(index int) {
+func (pins *pinHolder) ensurePathsPinned(directories []uint64) (pinned []uint64, failure *pb.Reply) {
+	pins.scheduler.RunAll(len(directories), func(index int) {
 		directory := directories[index]
 		request := &pb.Message{Body: &pb.Message_EnsurePathPinned{EnsurePathPinned: &pb.EnsurePathPinned{Directory: directory}}}
-		if reply := leader.callShard(leader.getLocalAddress(directory), request); reply.Code == pb.Code_CODE_OK {
+		if reply := pins.rpc.callShard(pins.getLocalAddress(directory), request); reply.Code == pb.Code_CODE_OK {
 			pinned = append(pinned, directory)
 		} else {
 			failure = reply
@@ -110,17 +111,43 @@ func (leader *Leader) ensurePathsPinned(directories []uint64) (pinned []uint64, 
 	return pinned, failure
 }
 
-func (leader *Leader) ensureRequestedPins() {
-	scanBatches(leader.view.ListPinRequests, func(directories []uint64) {
+func (pins *pinHolder) ensureRequestedPins() {
+	scanBatches(pins.view.ListPinRequests, func(directories []uint64) {
 		// A pin can be dropped, and a new child arrive, while the batch waits for its slowest pin.
 		satisfied := new(pb.ClearPinRequests)
 		for _, directory := range directories {
-			satisfied.ThroughIndex = max(satisfied.ThroughIndex, leader.view.GetPinRequestIndex(directory))
+			satisfied.ThroughIndex = max(satisfied.ThroughIndex, pins.view.GetPinRequestIndex(directory))
 		}
-		dropped := leader.dropUnusedRevocations(directories)
+		dropped := pins.dropUnusedRevocations(directories)
 		directories = slices.DeleteFunc(directories, func(directory uint64) bool { return slices.Contains(dropped, directory) })
-		if satisfied.Directories, _ = leader.ensurePathsPinned(directories); len(satisfied.Directories) > 0 {
-			leader.proposeCommand(&pb.Command{Kind: &pb.Command_ClearPinRequests{ClearPinRequests: satisfied}})
+		if satisfied.Directories, _ = pins.ensurePathsPinned(directories); len(satisfied.Directories) > 0 {
+			pins.proposeCommand(&pb.Command{Kind: &pb.Command_ClearPinRequests{ClearPinRequests: satisfied}})
 		}
 	})
+}
+
+// startRequestedPins makes sure that a task serves the stored pin requests.
+func (pins *pinHolder) startRequestedPins() {
+	pins.requestLock.TryGo(pins.scheduler, pins.ensureRequestedPins)
+}
+
+// renewPin is ensurePathPinned for a changed directory, unless this site needs no pin on it.
+func (pins *pinHolder) renewPin(directory uint64) (failure *pb.Reply) {
+	if intent := state.FindReadConflict(pins.view.GetIntents(directory), new(pb.Read)); intent != nil {
+		if failure := pins.resolver.waitForIntent(directory, intent); failure != nil {
+			return failure
+		}
+	}
+	pins.dropUnusedRevocations([]uint64{directory})
+	if !pins.view.IsOwned(directory) && pins.view.GetPin(directory) == nil {
+		return nil
+	}
+	return pins.ensurePathPinned(directory)
+}
+
+func (pins *pinHolder) serveEnsurePathPinned(request *pb.EnsurePathPinned) *pb.Reply {
+	if request.IsRenewal {
+		return replyOrSuccess(pins.renewPin(request.Directory))
+	}
+	return replyOrSuccess(pins.ensurePathPinned(request.Directory))
 }

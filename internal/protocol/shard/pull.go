@@ -45,42 +45,42 @@ func getUsageDirectory(inode *pb.Inode) uint64 {
 
 // followWrite is called after mutation of the fragment id has been executed, and hands its directory to a
 // remote writer once that is cheaper than serving it. See journal/placement.md.
-func (leader *Leader) followWrite(id uint64, mutation *pb.Mutation, result *state.Result) {
+func (placer *placer) followWrite(id uint64, mutation *pb.Mutation, result *state.Result) {
 	// The end of a write lease can come seconds after its last write.
 	commit := mutation.GetUpdate().GetCommitWrite()
 	if result.Code != pb.Code_CODE_OK || !changesLeasedState(mutation) || commit != nil && commit.Change == nil {
 		return
 	}
-	directory, peer, now := id, leader.getPeer(mutation.Site), leader.env.Now()
+	directory, peer, now := id, placer.peers.getPeer(mutation.Site), placer.env.Now()
 	if !fragment.IsDirectory(id) {
-		directory = getUsageDirectory(leader.view.GetHeader(id))
+		directory = getUsageDirectory(placer.view.GetHeader(id))
 	}
 	roundTripCount := 0
 	if peer != nil {
 		roundTripCount = countWriteRoundTrips(mutation)
 	}
-	leader.usage.writes.RecordWrite(directory, mutation.Site, roundTripCount, now)
+	placer.writes.RecordWrite(directory, mutation.Site, roundTripCount, now)
 	if roundTripCount == 0 || directory == 0 || directory == fragment.RootID {
 		return
 	}
-	if pull, isDue := leader.usage.writes.DecidePull(directory, !leader.demand.IsUnusedByOthers(directory, peer.site, now), now); isDue {
-		leader.pullFragments(peer, pull, slices.Concat([]uint64{directory, result.Created}, fragment.ListAffected(mutation)))
+	if pull, isDue := placer.writes.DecidePull(directory, !placer.demand.IsUnusedByOthers(directory, peer.site, now), now); isDue {
+		placer.pullFragments(peer, pull, slices.Concat([]uint64{directory, result.Created}, fragment.ListAffected(mutation)))
 	}
 }
 
 // pullFragments moves members, of which the first is the written directory, and its other files, as far
 // as the budget of pull allows. Those without extents go first, so that they wait for no copy.
-func (leader *Leader) pullFragments(peer *peer, pull placement.Pull, members []uint64) {
-	directory, wallTime := members[0], leader.env.GetWallTime()
+func (placer *placer) pullFragments(peer *peer, pull placement.Pull, members []uint64) {
+	directory, wallTime := members[0], placer.env.GetWallTime()
 	if pull.IncludesSiblings {
-		members = leader.appendFiles(members, directory, siblingsPerRoundTrip*pull.PaidCount)
+		members = appendFiles(placer.view, members, directory, siblingsPerRoundTrip*pull.PaidCount)
 	}
 	var immediate, withExtents []*pb.ReleaseCandidate
 	var movedBytes uint64
 	budget, reason := pull.GetByteBudget(peer.roundTripTime), fmt.Sprintf("the site's writes in its directory had cost %d round trips", pull.PaidCount)
 	for _, id := range members {
-		inode := leader.view.GetInode(id)
-		if inode == nil || getUsageDirectory(inode) != directory || inode.HoldSite != 0 || leader.moves[id] != nil || leader.isBackingOff(id) ||
+		inode := placer.view.GetInode(id)
+		if inode == nil || getUsageDirectory(inode) != directory || inode.HoldSite != 0 || placer.moves[id] != nil || placer.backoff.isBackingOff(id) ||
 			getLender(inode) != peer.site && !placement.IsPullable(inode.LastMove, wallTime) {
 			continue
 		}
@@ -96,21 +96,21 @@ func (leader *Leader) pullFragments(peer *peer, pull placement.Pull, members []u
 			withExtents = append(withExtents, candidate)
 		}
 	}
-	if leader.checkSpace(peer.site, movedBytes) != nil {
+	if placer.peers.checkSpace(peer.site, movedBytes) != nil {
 		return
 	}
-	if moves := leader.startMoves(peer, immediate); len(withExtents) > 0 {
-		leader.scheduler.Go(func() {
-			if leader.waitForMoves(moves) == nil {
-				leader.startMoves(peer, withExtents)
+	if moves := placer.handoffs.startMoves(peer, immediate); len(withExtents) > 0 {
+		placer.scheduler.Go(func() {
+			if placer.handoffs.waitForMoves(moves) == nil {
+				placer.handoffs.startMoves(peer, withExtents)
 			}
 		})
 	}
 }
 
 // appendFiles appends to ids the files of directory that this shard owns, among its first maxCount children here.
-func (leader *Leader) appendFiles(ids []uint64, directory uint64, maxCount int) []uint64 {
-	leader.view.ScanChildren(&pb.ParentLink{Directory: directory}, func(entry *pb.Entry) bool {
+func appendFiles(view state.View, ids []uint64, directory uint64, maxCount int) []uint64 {
+	view.ScanChildren(&pb.ParentLink{Directory: directory}, func(entry *pb.Entry) bool {
 		if !fragment.IsDirectory(entry.Child) {
 			ids = append(ids, entry.Child)
 		}

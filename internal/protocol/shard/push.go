@@ -25,21 +25,21 @@ const (
 
 // addNeighbors adds what the peer at site would otherwise spend its next round trips on: the file that a lookup names,
 // the first files of a directory, and the directories below it, which this site walks at LAN speed.
-func (leader *Leader) addNeighbors(reply *pb.Reply, read *pb.Read, session *lease.Session, site uint32) {
-	missed, stallBytes := reply.Grants[0], int(leader.getPeer(site).roundTripTime.Seconds()*float64(leader.config.GetSendRate(site)))
-	leader.setOutboxEnd(reply, session)
+func (server *prefetchServer) addNeighbors(reply *pb.Reply, read *pb.Read, session *lease.Session, site uint32) {
+	missed, stallBytes := reply.Grants[0], int(server.peers.getPeer(site).roundTripTime.Seconds()*float64(server.config.GetSendRate(site)))
+	server.setOutboxEnd(reply, session)
 	switch {
 	case !missed.HasAllEntries:
-		leader.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, fragment.MaxInlineLength)
-	case read.BringsNeighbors && !leader.isShared(missed.Inode.Id):
-		leader.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, min(max(stallBytes/fileDivisor, pushedFileBytes), maxGrantedBytes))
+		server.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, fragment.MaxInlineLength)
+	case read.BringsNeighbors && !server.sharing.isShared(missed.Inode.Id):
+		server.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, min(max(stallBytes/fileDivisor, pushedFileBytes), maxGrantedBytes))
 	case read.BringsAttributes:
-		leader.addListedFiles(reply, session, missed.Entries, 0, max(stallBytes/fileDivisor, pushedFileBytes))
+		server.addListedFiles(reply, session, missed.Entries, 0, max(stallBytes/fileDivisor, pushedFileBytes))
 	}
 	if !read.BringsNeighbors {
 		return
 	}
-	leader.pushSubdirectories(selectNeighbors(missed.Inode.Id, missed.Entries, read), site, min(max(stallBytes/pushDivisor, pushedFileBytes), maxPushBytes))
+	server.pushSubdirectories(selectNeighbors(missed.Inode.Id, missed.Entries, read), site, min(max(stallBytes/pushDivisor, pushedFileBytes), maxPushBytes))
 }
 
 // selectNeighbors returns those entries of directory that its read may lead to. The subtrees of the root belong to unrelated users.
@@ -50,22 +50,12 @@ func selectNeighbors(directory uint64, entries []*pb.Entry, read *pb.Read) []*pb
 	return slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool { return !bytes.Equal(entry.Name, read.Name) })
 }
 
-func (leader *Leader) pushSubdirectories(entries []*pb.Entry, site uint32, budget int) {
+func (server *prefetchServer) pushSubdirectories(entries []*pb.Entry, site uint32, budget int) {
 	subdirectories := slices.DeleteFunc(slices.Clone(entries), func(entry *pb.Entry) bool { return !fragment.IsDirectory(entry.Child) })
 	subdirectories = subdirectories[:min(len(subdirectories), max(budget, 0)/minPushBytes)]
 	for _, entry := range subdirectories {
 		push := &pb.Push{Directory: entry.Child, Site: site, ByteBudget: uint32(budget / len(subdirectories))}
-		leader.sendOneWay(leader.getLocalAddress(entry.Child), &pb.Message{Body: &pb.Message_Push{Push: push}})
-	}
-}
-
-func (leader *Leader) servePush(push *pb.Push) {
-	if push.Site == leader.config.Site {
-		leader.scheduler.Go(func() { leader.revalidateTree(push.Directory, int(min(push.ByteBudget, revalidationBudget))) })
-	} else if peer := leader.getPeer(push.Site); peer != nil {
-		budget := int(push.ByteBudget)
-		entries, byteCount := leader.pushDirectory(push.Directory, peer, min(budget/2, pushedFileBytes), budget)
-		leader.pushSubdirectories(entries, peer.site, budget-byteCount)
+		server.sendOneWay(server.getLocalAddress(entry.Child), &pb.Message{Body: &pb.Message_Push{Push: push}})
 	}
 }
 
@@ -75,39 +65,54 @@ func (leader *Leader) servePush(push *pb.Push) {
 //
 // The reply is addressed to the peer's current term. A later leader there has not seen the recalls
 // that may overtake it, and drops it.
-func (leader *Leader) pushDirectory(id uint64, peer *peer, fileBytes, budget int) (entries []*pb.Entry, byteCount int) {
-	session := leader.table.GetSession(lease.Holder{Site: peer.site})
-	if session == nil || session.GetSerial(id) != 0 || !leader.env.HasLeaderLease() {
+func (server *prefetchServer) pushDirectory(id uint64, peer *peer, fileBytes, budget int) (entries []*pb.Entry, byteCount int) {
+	session := server.table.GetSession(lease.Holder{Site: peer.site})
+	if session == nil || session.GetSerial(id) != 0 || !server.env.HasLeaderLease() {
 		return nil, 0
 	}
-	inode := leader.view.GetInode(id)
-	if inode == nil || int(inode.EntryCount)*expectedEntryBytes > budget || len(leader.view.GetIntents(id)) > 0 {
+	inode := server.view.GetInode(id)
+	if inode == nil || int(inode.EntryCount)*expectedEntryBytes > budget || len(server.view.GetIntents(id)) > 0 {
 		return nil, 0
 	}
-	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site, Entries: leader.view.ListEntries(id), HasAllEntries: true}
-	if leader.leaseGrant(grant, session, 0); grant.Serial == 0 {
+	grant := &pb.Grant{Inode: inode, OwnerSite: server.config.Site, Entries: server.view.ListEntries(id), HasAllEntries: true}
+	if server.grantor.leaseGrant(grant, session, 0); grant.Serial == 0 {
 		return grant.Entries, 0
 	}
 	reply := &pb.Reply{Session: session.Number, Grants: []*pb.Grant{grant}}
-	leader.addListedFiles(reply, session, grant.Entries, maxPushedContent, fileBytes)
-	leader.setOutboxEnd(reply, session)
-	leader.sendOneWay(leader.getPeerAddress(peer.site), &pb.Message{RequestId: getPushID(peer.term), Class: pb.Class_CLASS_SPECULATIVE, Body: &pb.Message_Reply{Reply: reply}})
+	server.addListedFiles(reply, session, grant.Entries, maxPushedContent, fileBytes)
+	server.setOutboxEnd(reply, session)
+	server.sendOneWay(server.getPeerAddress(peer.site), &pb.Message{RequestId: getPushID(peer.term), Class: pb.Class_CLASS_SPECULATIVE, Body: &pb.Message_Reply{Reply: reply}})
 	return grant.Entries, reply.SizeVT()
 }
 
 // pushAfterMutations gives peer the lease that a read of it missed because directory was being changed.
 // Its readers would otherwise wait for another round trip. The next mutation must recall that lease, so
 // the previous pause between mutations must have been longer than a recall. See journal/prefetch.md.
-func (leader *Leader) pushAfterMutations(directory uint64, peer *peer) {
-	for deadline := leader.env.Now().Add(peer.roundTripTime); leader.env.Now() < deadline; {
-		leader.scheduler.Sleep(mutationGap / 4)
-		recent, found := leader.contention.Peek(directory)
-		if !found || leader.frozen[directory] > 0 || leader.env.Now().Sub(recent.lastMutation) < mutationGap {
+func (server *prefetchServer) pushAfterMutations(directory uint64, peer *peer) {
+	for deadline := server.env.Now().Add(peer.roundTripTime); server.env.Now() < deadline; {
+		server.scheduler.Sleep(mutationGap / 4)
+		recent, found := server.grantor.getContention(directory)
+		if !found || server.grantor.isFrozen(directory) || server.env.Now().Sub(recent.lastMutation) < mutationGap {
 			continue
 		}
 		if recent.pauseBeforeRecall > peer.roundTripTime {
-			leader.pushDirectory(directory, peer, 0, maxDelayedPushBytes)
+			server.pushDirectory(directory, peer, 0, maxDelayedPushBytes)
 		}
 		return
 	}
+}
+
+// pushTree pushes directory to peer, and passes what is left of budget to the shards of its subdirectories.
+func (server *prefetchServer) pushTree(directory uint64, peer *peer, budget int) {
+	entries, byteCount := server.pushDirectory(directory, peer, min(budget/2, pushedFileBytes), budget)
+	server.pushSubdirectories(entries, peer.site, budget-byteCount)
+}
+
+type pushKey struct {
+	directory uint64
+	site      uint32
+}
+
+func (server *prefetchServer) startDelayedPush(directory uint64, peer *peer) {
+	server.delayedPushLocks.TryGo(server.scheduler, pushKey{directory, peer.site}, func() { server.pushAfterMutations(directory, peer) })
 }

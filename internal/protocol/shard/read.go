@@ -2,11 +2,11 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -25,46 +25,72 @@ func getReader(request *pb.Message) uint64 {
 	return cmp.Or(request.From.Mount, request.GetRead().GetMount(), request.GetMutation().GetMount())
 }
 
-func (leader *Leader) serveOwnedRead(request *pb.Message) *pb.Reply {
-	id, read, mount, holder := request.Fragment, request.GetRead(), getReader(request), getHolder(request.From)
-	leader.enrollReader(holder)
-	if read.NeedsLease {
-		defer leader.demandLease(id)()
+// readServer answers the reads of owned fragments, and loads.
+type readServer struct {
+	*termContext
+	peers     *peerSet
+	locator   *locator
+	resolver  *intentResolver
+	registry  *holderRegistry
+	writers   *writerQueue
+	grantor   *grantor
+	fencer    *fencer
+	orphans   *orphanTracker
+	prefetch  *prefetchServer
+	siteCache *siteCache
+}
+
+func newReadServer(
+	term *termContext, peers *peerSet, locator *locator, resolver *intentResolver, registry *holderRegistry,
+	writers *writerQueue, grantor *grantor, fencer *fencer, orphans *orphanTracker, prefetch *prefetchServer,
+	siteCache *siteCache,
+) *readServer {
+	return &readServer{
+		termContext: term, peers: peers, locator: locator, resolver: resolver, registry: registry, writers: writers, grantor: grantor,
+		fencer: fencer, orphans: orphans, prefetch: prefetch, siteCache: siteCache,
 	}
-	inode, intents, failure := leader.waitUntilReadable(request)
+}
+
+func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
+	id, read, mount, holder := request.Fragment, request.GetRead(), getReader(request), getHolder(request.From)
+	server.registry.enrollReader(holder)
+	if read.NeedsLease {
+		defer server.writers.demandLease(id)()
+	}
+	inode, intents, failure := server.waitUntilReadable(request)
 	if failure != nil {
 		return failure
 	}
-	leader.recordRead(inode, mount)
-	session := leader.getSession(holder)
-	grant := &pb.Grant{Inode: inode, OwnerSite: leader.config.Site}
-	isEarly := leader.isEarlyRefresh(request)
+	server.orphans.recordRead(inode, mount)
+	session := server.registry.getSession(holder)
+	grant := &pb.Grant{Inode: inode, OwnerSite: server.config.Site}
+	isEarly := server.grantor.isEarlyRefresh(request)
 	if state.FindLeaseConflict(intents) == nil && !isEarly {
-		leader.leaseGrant(grant, session, mount)
+		server.grantor.leaseGrant(grant, session, mount)
 	}
-	leader.serialParts(grant, session, read.Name, intents)
+	server.grantor.serialParts(grant, session, read.Name, intents)
 	isKnown := read.KnownDataVersion == inode.DataVersion
 	switch {
 	case !fragment.IsDirectory(id):
 		if read.Content && !isKnown {
-			grant.InlineContent = leader.getOwnedContent(inode)
+			grant.InlineContent = server.getOwnedContent(inode)
 		}
 	case !isKnown && (read.List || grant.Serial != 0 && inode.EntryCount <= getMaxListing(request)):
-		grant.Entries, grant.HasAllEntries = leader.view.ListEntries(id), true
+		grant.Entries, grant.HasAllEntries = server.view.ListEntries(id), true
 	case len(read.Name) > 0:
-		grant.Entries = []*pb.Entry{leader.view.GetEntry(id, read.Name)}
+		grant.Entries = []*pb.Entry{server.view.GetEntry(id, read.Name)}
 	}
 	reply := &pb.Reply{Grants: []*pb.Grant{grant}}
 	if holder.Mount == 0 {
-		reply.Pointer = &pb.Pointer{Fragment: id, Site: leader.config.Site, Epoch: inode.Epoch, SourceSite: inode.LastMove.GetSourceSite()}
+		reply.Pointer = &pb.Pointer{Fragment: id, Site: server.config.Site, Epoch: inode.Epoch, SourceSite: inode.LastMove.GetSourceSite()}
 	}
 	if holder.Mount == 0 {
-		leader.addNeighbors(reply, read, session, holder.Site)
+		server.prefetch.addNeighbors(reply, read, session, holder.Site)
 	}
-	if peer := leader.getPeer(holder.Site); peer != nil && grant.Serial == 0 && !isEarly && fragment.IsDirectory(id) && request.Class < pb.Class_CLASS_PREFETCH {
-		leader.startExclusive(lockKey{lockDelayedPush, id, uint64(holder.Site)}, func() { leader.pushAfterMutations(id, peer) })
+	if peer := server.peers.getPeer(holder.Site); peer != nil && grant.Serial == 0 && !isEarly && fragment.IsDirectory(id) && request.Class < pb.Class_CLASS_PREFETCH {
+		server.prefetch.startDelayedPush(id, peer)
 	}
-	return leader.attachSession(reply, session, request)
+	return server.grantor.attachSession(reply, session, request)
 }
 
 func getMaxListing(request *pb.Message) uint64 {
@@ -77,50 +103,70 @@ func getMaxListing(request *pb.Message) uint64 {
 	return maxMountListing
 }
 
-func (leader *Leader) getOwnedContent(inode *pb.Inode) []byte {
+func (server *readServer) getOwnedContent(inode *pb.Inode) []byte {
 	if inode.InlineLength == 0 {
 		return []byte{}
 	}
-	return leader.view.GetContent(inode.Id)
-}
-
-// leaseGrant makes grant a lease of session if that is possible now.
-func (leader *Leader) leaseGrant(grant *pb.Grant, session *lease.Session, mount uint64) {
-	if grant.Serial = 0; session != nil && leader.isGrantable(grant.Inode, mount) {
-		grant.Serial = leader.table.Grant(session, grant.Inode.Id, grant.OwnerSite)
-	}
+	return server.view.GetContent(inode.Id)
 }
 
 // waitUntilReadable returns the owned fragment once its stored state is current for the read: no
 // other mount may have buffered changes, and no intent may have been committed elsewhere.
-func (leader *Leader) waitUntilReadable(request *pb.Message) (inode *pb.Inode, intents []*pb.Intent, failure *pb.Reply) {
-	id, read, startedAt := request.Fragment, request.GetRead(), leader.env.Now()
+func (server *readServer) waitUntilReadable(request *pb.Message) (inode *pb.Inode, intents []*pb.Intent, failure *pb.Reply) {
+	id, read, startedAt := request.Fragment, request.GetRead(), server.env.Now()
 	if fragment.IsDirectory(id) && len(read.Name) == 0 && !read.List {
-		leader.waitForEntryIntents(id)
+		server.resolver.waitForEntryIntents(id)
 	}
 	for isDraining := false; ; {
-		leader.waitForLeaderLease()
-		inode, intents = leader.view.GetHeader(id), leader.view.GetIntents(id)
+		server.waitForLeaderLease()
+		inode, intents = server.view.GetHeader(id), server.view.GetIntents(id)
 		intent := state.FindReadConflict(intents, read)
 		switch {
 		case intent != nil:
-			if read.List && !isDraining && leader.env.Now().Sub(startedAt) > listingStarvationDelay {
+			if read.List && !isDraining && server.env.Now().Sub(startedAt) > listingStarvationDelay {
 				isDraining = true
-				defer leader.draining.markFragment(id)()
+				defer server.resolver.markDraining(id)()
 			}
-			if failure := leader.waitForIntent(id, intent); failure != nil {
+			if failure := server.resolver.waitForIntent(id, intent); failure != nil {
 				return nil, nil, failure
 			}
 		case inode == nil:
 			return nil, nil, makeCode(pb.Code_CODE_NOT_OWNER)
-		case leader.orphans.purging[id] > 0, read.NeedsLease && leader.frozen[id] > 0:
-			leader.waitForChange(id, livenessPollInterval)
+		case server.orphans.isPurging(id), read.NeedsLease && server.grantor.isFrozen(id):
+			server.waitForChange(id, livenessPollInterval)
 		case inode.Writer == nil || inode.Writer.Mount == getReader(request):
-			return leader.view.AddSlices(inode), intents, nil
+			return server.view.AddSlices(inode), intents, nil
 		case request.Class >= pb.Class_CLASS_PREFETCH:
 			return nil, nil, makeErrno(syscall.EBUSY) // A guess must not interrupt a writer.
 		default:
-			leader.recallWriter(id, inode.Writer)
+			server.fencer.recallWriter(id, inode.Writer)
 		}
 	}
+}
+
+// serveLoad grants what is available. Failures are left to the read that needs the data.
+func (server *readServer) serveLoad(request *pb.Message, load *pb.Load) *pb.Reply {
+	if len(load.GetFragments()) > maxLoadCount || len(load.GetKnownDataVersions()) != 0 && len(load.KnownDataVersions) != len(load.Fragments) {
+		return makeErrno(syscall.EINVAL)
+	}
+	reply, holder := new(pb.Reply), getHolder(request.From)
+	if request.From.Site == server.config.Site && !load.GetAvoidsWan() {
+		reply.WanBytes = uint64(server.siteCache.loadFromOwners(load, request.Class, maxRestoredBytes, false))
+	}
+	if load.GetIsForSite() {
+		return reply
+	}
+	server.registry.enrollReader(holder)
+	server.waitForLeaderLease()
+	session := server.registry.getSession(holder)
+	if server.prefetch.addGrants(reply, session, load); holder.Mount != 0 {
+		for _, peer := range server.peers.all {
+			server.peers.addLinkEstimate(reply, peer.site)
+		}
+	} else {
+		for _, id := range server.view.ListUnowned(slices.DeleteFunc(slices.Clone(load.Fragments), func(id uint64) bool { return !server.isValidID(id) })) {
+			reply.Moves = append(reply.Moves, server.locator.locateFragment(id))
+		}
+	}
+	return server.grantor.attachSession(reply, session, request)
 }

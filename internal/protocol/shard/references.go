@@ -9,6 +9,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+// maxWriterQueryCount bounds the wait for a silent mount, whose writes a freeze stops anyway.
+const maxWriterQueryCount = 6
+
 // A mount is registered, in the replicated state, from its first lease until it unmounts or has been
 // silent for fragment.MountTimeout. Only a registered mount can refer to the shard's fragments.
 
@@ -19,103 +22,83 @@ const (
 	maxReferenceQueryLength = 4096
 )
 
-// removeReferenced returns those of orphans that no mount of any site refers to. It returns none if a site
-// cannot be asked, unless that has been silent for maxOrphanOutage.
-func (leader *Leader) removeReferenced(orphans []uint64) []uint64 {
-	peers := slices.DeleteFunc(slices.Clone(leader.peers), func(peer *peer) bool { return leader.getSilence(peer.site) >= maxOrphanOutage })
-	unreferenced := orphans
-	// The sites are asked at once, so that the waits for their silent mounts do not add up.
-	leader.scheduler.RunAll(len(peers)+1, func(index int) {
-		var reply *pb.Reply
-		if query := (&pb.FindReferences{Orphans: orphans}); index == len(peers) {
-			reply = leader.serveFindReferences(query)
-		} else {
-			request := &pb.Message{Class: pb.Class_CLASS_MIGRATION, Body: &pb.Message_FindReferences{FindReferences: query}}
-			reply = leader.callShard(leader.getPeerAddress(peers[index].site), request)
-		}
-		unreferenced = subtractReferences(unreferenced, reply)
-	})
-	return unreferenced
-}
-
-// subtractReferences returns the elements of orphans that reply, an answer to FindReferences, shows to be unreferenced.
-func subtractReferences(orphans []uint64, reply *pb.Reply) []uint64 {
-	if reply.Code != pb.Code_CODE_OK {
-		return nil
-	}
-	referenced := slices.Sorted(slices.Values(reply.Fragments))
-	return slices.DeleteFunc(slices.Clone(orphans), func(id uint64) bool {
-		_, isReferenced := slices.BinarySearch(referenced, id)
-		return isReferenced
-	})
-}
-
-func (leader *Leader) serveFindReferences(query *pb.FindReferences) *pb.Reply {
+func (registry *holderRegistry) serveFindReferences(query *pb.FindReferences) *pb.Reply {
 	if query.GetListsWriters() {
-		return leader.listLocalWriters()
+		return registry.listLocalWriters()
 	}
-	return leader.askMounts(leader.view.ListMounts(), query.GetOrphans())
+	return registry.askMounts(registry.view.ListMounts(), query.GetOrphans())
 }
 
 // askMounts answers FindReferences for mounts of this site. It unregisters those that stay silent.
-func (leader *Leader) askMounts(mounts, orphans []uint64) *pb.Reply {
+func (registry *holderRegistry) askMounts(mounts, orphans []uint64) *pb.Reply {
 	pending := make([]*call, len(mounts))
 	for index, mount := range mounts {
-		pending[index] = leader.openCall(&pb.Message{Body: &pb.Message_FindReferences{FindReferences: &pb.FindReferences{Mount: mount, Orphans: orphans}}})
-		defer leader.closeCall(pending[index])
+		pending[index] = registry.rpc.openCall(&pb.Message{Body: &pb.Message_FindReferences{FindReferences: &pb.FindReferences{Mount: mount, Orphans: orphans}}})
+		defer registry.rpc.closeCall(pending[index])
 	}
-	getHolder := func(open *call) lease.Holder {
-		return lease.Holder{Site: leader.config.Site, Mount: open.template.GetFindReferences().Mount}
+	getHolder := func(call *call) lease.Holder {
+		return lease.Holder{Site: registry.config.Site, Mount: call.template.GetFindReferences().Mount}
 	}
 	reply := new(pb.Reply)
 	// Counting copies, not time, keeps a pause of this process from unregistering a live mount.
 	for copyCount := 0; len(pending) > 0 && copyCount < int(fragment.MountTimeout/referenceRetryInterval); copyCount++ {
-		for _, open := range pending {
-			leader.sendOneWay(leader.getHolderAddress(getHolder(open)), leader.makeCopy(open))
+		for _, call := range pending {
+			registry.sendOneWay(registry.getHolderAddress(getHolder(call)), registry.rpc.makeCopy(call))
 		}
-		deadline := leader.env.Now().Add(referenceRetryInterval)
-		pending = slices.DeleteFunc(pending, func(open *call) bool {
-			if len(open.replies) == 0 && leader.env.Now() < deadline {
-				leader.scheduler.Wait(&open.signal, deadline)
+		deadline := registry.env.Now().Add(referenceRetryInterval)
+		pending = slices.DeleteFunc(pending, func(call *call) bool {
+			if len(call.replies) == 0 && registry.env.Now() < deadline {
+				registry.scheduler.Wait(&call.signal, deadline)
 			}
-			if len(open.replies) == 0 {
-				return !leader.view.IsRegistered(getHolder(open).Mount)
+			if len(call.replies) == 0 {
+				return !registry.view.IsRegistered(getHolder(call).Mount)
 			}
-			reply.Fragments = append(reply.Fragments, open.replies[0].GetReply().Fragments...)
+			reply.Fragments = append(reply.Fragments, call.replies[0].GetReply().Fragments...)
 			return true
 		})
 		slices.Sort(reply.Fragments)
 		reply.Fragments = slices.Compact(reply.Fragments)
 	}
-	for _, open := range pending {
-		if !leader.unregisterMount(getHolder(open)) {
+	for _, call := range pending {
+		if !registry.unregisterMount(getHolder(call)) {
 			reply.Fragments = orphans // It renews its leases, so it is alive.
 		}
 	}
-	leader.waitForLeaderLease() // A later leader may have registered other mounts.
+	registry.waitForLeaderLease() // A later leader may have registered other mounts.
 	return reply
 }
 
 // watchExpiredMount unregisters a mount whose session has expired, unless it is only idle.
-func (leader *Leader) watchExpiredMount(holder lease.Holder) {
-	leader.startExclusive(lockKey{lockWatchMount, holder.Mount, 0}, func() { leader.askMounts([]uint64{holder.Mount}, nil) })
+func (registry *holderRegistry) watchExpiredMount(holder lease.Holder) {
+	registry.mountWatchLocks.TryGo(registry.scheduler, holder.Mount, func() { registry.askMounts([]uint64{holder.Mount}, nil) })
 }
 
 // watchInheritedMounts is watchExpiredMount for the mounts that an earlier leader may have been watching.
-func (leader *Leader) watchInheritedMounts() {
+func (registry *holderRegistry) watchInheritedMounts() {
 	isRegistered := func(mount uint64) bool {
-		return leader.holderRegistry[lease.Holder{Site: leader.config.Site, Mount: mount}]
+		return registry.registered[lease.Holder{Site: registry.config.Site, Mount: mount}]
 	}
-	mounts := slices.DeleteFunc(leader.view.ListMounts(), isRegistered)
-	leader.askMounts(mounts, nil)
+	mounts := slices.DeleteFunc(registry.view.ListMounts(), isRegistered)
+	registry.askMounts(mounts, nil)
 }
 
 // unregisterMount fails if holder may have leases.
-func (leader *Leader) unregisterMount(holder lease.Holder) (isUnregistered bool) {
-	defer leader.acquireLock(getHolderRegistryLock(holder))()
-	if !leader.holderRegistry[holder] && leader.view.IsRegistered(holder.Mount) {
+func (registry *holderRegistry) unregisterMount(holder lease.Holder) (isUnregistered bool) {
+	defer registry.holderLocks.Lock(registry.scheduler, holder)()
+	if !registry.registered[holder] && registry.view.IsRegistered(holder.Mount) {
 		change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: true, ChangesRegistration: true}
-		leader.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
+		registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
 	}
-	return !leader.holderRegistry[holder]
+	return !registry.registered[holder]
+}
+
+// listLocalWriters returns the files that the mounts of this site have open for writing.
+func (registry *holderRegistry) listLocalWriters() *pb.Reply {
+	reply, mounts := new(pb.Reply), registry.view.ListMounts()
+	registry.scheduler.RunAll(len(mounts), func(index int) {
+		query := &pb.Message{Body: &pb.Message_FindReferences{FindReferences: &pb.FindReferences{Mount: mounts[index], ListsWriters: true}}}
+		files := registry.rpc.callMount(lease.Holder{Site: registry.config.Site, Mount: mounts[index]}, query, maxWriterQueryCount).GetFragments()
+		reply.Fragments = append(reply.Fragments, files...)
+	})
+	return reply
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -20,28 +21,44 @@ const (
 	updatePause       = 12 * time.Millisecond
 )
 
+// pointerRepairer updates the stored pointers from the peers' move logs, and serves this shard's log.
+type pointerRepairer struct {
+	*termContext
+	peers   *peerSet
+	rpc     *rpcClient
+	locator *locator
+
+	// pullLocks is indexed by site.
+	pullLocks  task.MutexMap[uint32]
+	updateLock task.Mutex
+}
+
+func newPointerRepairer(term *termContext, peers *peerSet, rpc *rpcClient, locator *locator) *pointerRepairer {
+	return &pointerRepairer{termContext: term, peers: peers, rpc: rpc, locator: locator}
+}
+
 // pullMoves repairs pointers from the move log of peer, up to at least the sequence number end.
-func (leader *Leader) pullMoves(peer *peer, end uint64) {
+func (repairer *pointerRepairer) pullMoves(peer *peer, end uint64) {
 	for peer.pulledMoves < end {
-		leader.status.LocationMessageCount++
-		reply := leader.callShard(leader.getPeerAddress(peer.site), &pb.Message{
+		repairer.status.LocationMessageCount++
+		reply := repairer.rpc.callShard(repairer.getPeerAddress(peer.site), &pb.Message{
 			Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_PullMoves{PullMoves: &pb.PullMoves{AfterSequence: peer.pulledMoves}},
 		})
 		if reply.Code != pb.Code_CODE_OK || len(reply.Moves) == 0 {
 			return
 		}
 		for index, move := range reply.Moves {
-			if leader.isRemoved(peer.site) {
+			if repairer.peers.isRemoved(peer.site) {
 				return
 			}
-			if leader.learnPointer(move); (index+1)%maxMovesPerStep == 0 {
-				leader.scheduler.Sleep(stepPause)
+			if repairer.locator.learnPointer(move); (index+1)%maxMovesPerStep == 0 {
+				repairer.scheduler.Sleep(stepPause)
 			}
 		}
 		sequence := reply.Sequence - uint64(len(reply.Moves))
 		for moves := range slices.Chunk(reply.Moves, maxMovesPerUpdate) {
 			sequence += uint64(len(moves))
-			leader.repairPointers(peer.site, moves, sequence)
+			repairer.repairPointers(peer.site, moves, sequence)
 			peer.pulledMoves = sequence
 		}
 	}
@@ -49,34 +66,31 @@ func (leader *Leader) pullMoves(peer *peer, end uint64) {
 
 // repairPointers stores a part of the move log of site, which ends at sequence. It skips a move that
 // a hint has superseded, because the later move is in a log too.
-func (leader *Leader) repairPointers(site uint32, moves []*pb.Pointer, sequence uint64) {
-	moves = slices.DeleteFunc(slices.Clone(moves), func(move *pb.Pointer) bool {
-		known, found := leader.hints.Peek(move.Fragment)
-		return found && known.pointer.Epoch > move.Epoch
-	})
+func (repairer *pointerRepairer) repairPointers(site uint32, moves []*pb.Pointer, sequence uint64) {
+	moves = slices.DeleteFunc(slices.Clone(moves), repairer.locator.isSuperseded)
 	update := &pb.UpdatePointers{PeerSite: site, Sequence: sequence}
-	for index, stored := range leader.view.GetPointers(moves) {
+	for index, stored := range repairer.view.GetPointers(moves) {
 		if move := moves[index]; stored != nil && stored.Epoch < move.Epoch {
 			update.Moves = append(update.Moves, move)
 		}
 	}
 	if len(update.Moves) == 0 {
-		leader.scheduler.Sleep(stepPause)
+		repairer.scheduler.Sleep(stepPause)
 		return
 	}
-	defer leader.acquireLock(lockKey{kind: lockUpdatePointers})()
+	defer repairer.updateLock.Lock(repairer.scheduler)()
 	// The commit counts towards the pause, so a slow log does not slow the repair twice.
-	resumeAt := leader.env.Now().Add(updatePause)
-	leader.proposeCommand(&pb.Command{Kind: &pb.Command_UpdatePointers{UpdatePointers: update}})
-	leader.scheduler.Sleep(resumeAt.Sub(leader.env.Now()))
+	resumeAt := repairer.env.Now().Add(updatePause)
+	repairer.proposeCommand(&pb.Command{Kind: &pb.Command_UpdatePointers{UpdatePointers: update}})
+	repairer.scheduler.Sleep(resumeAt.Sub(repairer.env.Now()))
 }
 
 // servePullMoves returns consecutive elements of the move log.
-func (leader *Leader) servePullMoves(pull *pb.PullMoves) *pb.Reply {
-	leader.status.LocationMessageCount++
+func (repairer *pointerRepairer) servePullMoves(pull *pb.PullMoves) *pb.Reply {
+	repairer.status.LocationMessageCount++
 	reply := &pb.Reply{Sequence: pull.AfterSequence}
 	for {
-		moves, last := leader.view.ListMoves(reply.Sequence, maxMovesPerStep)
+		moves, last := repairer.view.ListMoves(reply.Sequence, maxMovesPerStep)
 		if len(reply.Moves) > 0 && last != reply.Sequence+uint64(len(moves)) {
 			return reply // The following elements were trimmed during the pause.
 		}
@@ -84,6 +98,13 @@ func (leader *Leader) servePullMoves(pull *pb.PullMoves) *pb.Reply {
 		if len(moves) < maxMovesPerStep || len(reply.Moves) >= maxMovesPerPull {
 			return reply
 		}
-		leader.scheduler.Sleep(stepPause)
+		repairer.scheduler.Sleep(stepPause)
+	}
+}
+
+// startPull makes sure that a task pulls the move log of peer, if the pointers reflect less of it than end.
+func (repairer *pointerRepairer) startPull(peer *peer, end uint64) {
+	if end > peer.pulledMoves {
+		repairer.pullLocks.TryGo(repairer.scheduler, peer.site, func() { repairer.pullMoves(peer, end) })
 	}
 }

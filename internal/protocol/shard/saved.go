@@ -24,78 +24,78 @@ const (
 )
 
 // saveGrants keeps the listings and the inline content of an owner's grants for later leaders. It precedes their Accept.
-func (leader *Leader) saveGrants(grants []*pb.Grant) {
+func (proxy *siteCache) saveGrants(grants []*pb.Grant) {
 	var saved []*pb.Grant
 	for _, grant := range grants {
-		leader.cache.CheckRestoredData(grant.Inode)
+		proxy.cache.CheckRestoredData(grant.Inode)
 		if data := lease.ExtractData(grant); data != nil {
 			saved = append(saved, data)
 		}
 	}
 	if len(saved) > 0 {
-		leader.env.SaveGrants(saved)
+		proxy.env.SaveGrants(saved)
 	}
 }
 
 // restoreData fills the cache with up to maxBytes of the saved data that it lacks of ids, and returns that.
 // The owner then omits it from its grants if it is current.
-func (leader *Leader) restoreData(ids []uint64, maxBytes int, timeout time.Duration) (restored []*pb.Grant) {
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return leader.cache.GetKnownDataVersion(id) != 0 })
+func (proxy *siteCache) restoreData(ids []uint64, maxBytes int, timeout time.Duration) (restored []*pb.Grant) {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return proxy.cache.GetKnownDataVersion(id) != 0 })
 	if len(ids) == 0 {
 		return nil
 	}
-	leader.awaitCallbackUntil(leader.env.Now().Add(timeout), func(finish func()) {
-		leader.env.RestoreGrants(ids, min(maxBytes, leader.config.CacheBudget.MaxBytes/4), func(grants []*pb.Grant) {
+	proxy.awaitCallbackUntil(proxy.env.Now().Add(timeout), func(finish func()) {
+		proxy.env.RestoreGrants(ids, min(maxBytes, proxy.config.CacheBudget.MaxBytes/4), func(grants []*pb.Grant) {
 			restored = grants
 			finish()
 		})
 	})
 	for _, grant := range restored {
-		leader.cache.RestoreData(grant)
+		proxy.cache.RestoreData(grant)
 	}
 	return restored
 }
 
 // restoreForRead prepares a read of id for its owner. An owner that omits a listing neither adds its files nor pushes
 // its subdirectories, so this site revalidates them meanwhile, in the same round trip.
-func (leader *Leader) restoreForRead(id uint64, read *pb.Read) {
-	restored := leader.restoreData([]uint64{id}, maxRestoredBytes, restoreTimeout)
-	read.KnownDataVersion = leader.cache.GetKnownDataVersion(id)
+func (proxy *siteCache) restoreForRead(id uint64, read *pb.Read) {
+	restored := proxy.restoreData([]uint64{id}, maxRestoredBytes, restoreTimeout)
+	read.KnownDataVersion = proxy.cache.GetKnownDataVersion(id)
 	if len(restored) > 0 && read.BringsNeighbors {
 		entries := restored[0].Entries
-		leader.pushSubdirectories(selectNeighbors(id, entries, read), leader.config.Site, revalidationBudget)
-		leader.scheduler.Go(func() {
-			leader.revalidateFragments(leader.listShardFiles(entries, revalidationBudget), revalidationBudget)
+		proxy.prefetch.pushSubdirectories(selectNeighbors(id, entries, read), proxy.config.Site, revalidationBudget)
+		proxy.scheduler.Go(func() {
+			proxy.revalidateFragments(proxy.listShardFiles(entries, revalidationBudget), revalidationBudget)
 		})
 	}
 }
 
 // revalidateTree serves a Push for this site itself: it walks the saved listings as the owner would walk its own.
-func (leader *Leader) revalidateTree(directory uint64, budget int) {
-	if !leader.isValidID(directory) || leader.view.IsOwned(directory) {
+func (proxy *siteCache) revalidateTree(directory uint64, budget int) {
+	if !proxy.isValidID(directory) || proxy.view.IsOwned(directory) {
 		return
 	}
 	ids := []uint64{directory}
-	if restored := leader.restoreData(ids, restoreFactor*budget, bulkRestoreTimeout); len(restored) > 0 {
-		ids = append(ids, leader.listShardFiles(restored[0].Entries, budget/2)...)
-		leader.pushSubdirectories(restored[0].Entries, leader.config.Site, budget-len(ids)*revalidationBytes)
+	if restored := proxy.restoreData(ids, restoreFactor*budget, bulkRestoreTimeout); len(restored) > 0 {
+		ids = append(ids, proxy.listShardFiles(restored[0].Entries, budget/2)...)
+		proxy.prefetch.pushSubdirectories(restored[0].Entries, proxy.config.Site, budget-len(ids)*revalidationBytes)
 	}
-	leader.revalidateFragments(ids, budget)
+	proxy.revalidateFragments(ids, budget)
 }
 
 // listShardFiles returns the first files of entries that are in this shard, as many as budget can revalidate.
-func (leader *Leader) listShardFiles(entries []*pb.Entry, budget int) (files []uint64) {
+func (proxy *siteCache) listShardFiles(entries []*pb.Entry, budget int) (files []uint64) {
 	for _, entry := range entries {
 		if len(files) >= min(budget/revalidationBytes, maxLoadCount-1) {
 			break
 		}
-		if !fragment.IsDirectory(entry.Child) && fragment.GetShard(entry.Child) == leader.config.Shard {
+		if !fragment.IsDirectory(entry.Child) && fragment.GetShard(entry.Child) == proxy.config.Shard {
 			files = append(files, entry.Child)
 		}
 	}
 	return files
 }
 
-func (leader *Leader) revalidateFragments(ids []uint64, budget int) {
-	leader.loadFromOwners(&pb.Load{Fragments: ids, MaxEntries: uint32(budget / expectedEntryBytes)}, pb.Class_CLASS_PREFETCH, restoreFactor*budget, false)
+func (proxy *siteCache) revalidateFragments(ids []uint64, budget int) {
+	proxy.loadFromOwners(&pb.Load{Fragments: ids, MaxEntries: uint32(budget / expectedEntryBytes)}, pb.Class_CLASS_PREFETCH, restoreFactor*budget, false)
 }

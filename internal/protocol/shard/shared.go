@@ -3,6 +3,8 @@ package shard
 import (
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -23,25 +25,37 @@ type mutatorRecord struct {
 	switchCount int
 }
 
+// mutatorTracker detects the directories that several mounts are changing.
+type mutatorTracker struct {
+	*termContext
+
+	// mutators has the recently changed directories.
+	mutators *simplelru.LRU[uint64, mutatorRecord]
+}
+
+func newMutatorTracker(term *termContext) *mutatorTracker {
+	return &mutatorTracker{termContext: term, mutators: newLRU[uint64, mutatorRecord](maxRecentCount)}
+}
+
 // recordMutator is called when a mutation that id coordinates arrives, and when it ends. The second
 // call keeps a backlog from looking like a pause.
-func (leader *Leader) recordMutator(id, mount uint64) {
+func (tracker *mutatorTracker) recordMutator(id, mount uint64) {
 	if !fragment.IsDirectory(id) {
 		return
 	}
-	record, _ := leader.mutators.Get(id)
+	record, _ := tracker.mutators.Get(id)
 	if record.lastMount == mount {
 		return
 	}
-	now := leader.env.Now()
+	now := tracker.env.Now()
 	if now.Sub(record.lastSwitch) > maxSwitchGap {
 		record.switchCount = 0
 	}
-	leader.mutators.Add(id, mutatorRecord{mount, now, record.switchCount + 1})
+	tracker.mutators.Add(id, mutatorRecord{mount, now, record.switchCount + 1})
 }
 
 // isShared reports whether several mounts are changing the directory id.
-func (leader *Leader) isShared(id uint64) bool {
-	record, _ := leader.mutators.Peek(id)
-	return record.switchCount >= minSwitchCount && leader.env.Now().Sub(record.lastSwitch) <= maxSwitchGap
+func (tracker *mutatorTracker) isShared(id uint64) bool {
+	record, _ := tracker.mutators.Peek(id)
+	return record.switchCount >= minSwitchCount && tracker.env.Now().Sub(record.lastSwitch) <= maxSwitchGap
 }

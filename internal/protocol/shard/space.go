@@ -4,6 +4,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/placement"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -26,28 +28,28 @@ type moveFailure struct {
 }
 
 // getSpace returns what site, which may be this one, can receive, or nil if that is unknown.
-func (leader *Leader) getSpace(site uint32) *pb.SiteSpace {
-	if site == leader.config.Site {
-		return &pb.SiteSpace{MoveCapacityBytes: leader.env.GetMoveCapacity(), IsFull: !leader.env.HasFreeSpace()}
+func (peers *peerSet) getSpace(site uint32) *pb.SiteSpace {
+	if site == peers.config.Site {
+		return &pb.SiteSpace{MoveCapacityBytes: peers.env.GetMoveCapacity(), IsFull: !peers.env.HasFreeSpace()}
 	}
-	if leader.isUnreachable(site) {
+	if peers.isUnreachable(site) {
 		return nil
 	}
-	return leader.getPeer(site).space
+	return peers.getPeer(site).space
 }
 
 // checkSpace fails with ENOSPC if site is known to lack the space for moved fragments with byteCount
 // bytes. It reserves nothing: each node also checks each extent that it stores.
-func (leader *Leader) checkSpace(site uint32, byteCount uint64) (failure *pb.Reply) {
-	if cause := placement.ExplainLackOfSpace(leader.getSpace(site), byteCount); cause != "" {
-		return leader.makeNoSpace(site, cause)
+func (peers *peerSet) checkSpace(site uint32, byteCount uint64) (failure *pb.Reply) {
+	if cause := placement.ExplainLackOfSpace(peers.getSpace(site), byteCount); cause != "" {
+		return peers.makeNoSpace(site, cause)
 	}
 	return nil
 }
 
-func (leader *Leader) makeNoSpace(site uint32, cause string) *pb.Reply {
+func (peers *peerSet) makeNoSpace(site uint32, cause string) *pb.Reply {
 	failure := makeErrno(syscall.ENOSPC)
-	failure.Detail = leader.formatSites(site) + " lacks space: " + cause
+	failure.Detail = peers.formatSites(site) + " lacks space: " + cause
 	return failure
 }
 
@@ -65,28 +67,41 @@ func countForeignBytes(slices []*pb.Slice, site uint32) (byteCount uint64) {
 	return byteCount
 }
 
+// moveBackoff delays the next attempt after a failed handoff or gathering of extents.
+type moveBackoff struct {
+	*termContext
+
+	moveFailures *simplelru.LRU[uint64, moveFailure]
+}
+
+func newMoveBackoff(term *termContext) *moveBackoff {
+	return &moveBackoff{termContext: term, moveFailures: newLRU[uint64, moveFailure](maxRecentCount)}
+}
+
 // recordMoveFailure records that the extents of id could not be copied.
-func (leader *Leader) recordMoveFailure(id uint64, failure *pb.Reply) {
-	previous, _ := leader.moveFailures.Peek(id)
+func (delays *moveBackoff) recordMoveFailure(id uint64, failure *pb.Reply) {
+	previous, _ := delays.moveFailures.Peek(id)
 	backoff := min(max(2*previous.backoff, baseMoveBackoff), maxMoveBackoff)
-	leader.moveFailures.Add(id, moveFailure{failure.Detail, leader.env.Now().Add(backoff), backoff})
+	delays.moveFailures.Add(id, moveFailure{failure.Detail, delays.env.Now().Add(backoff), backoff})
 }
 
 // recordLackOfSpace records a failure of checkSpace for id.
-func (leader *Leader) recordLackOfSpace(id uint64, failure *pb.Reply) {
-	previous, _ := leader.moveFailures.Peek(id)
-	leader.moveFailures.Add(id, moveFailure{failure.Detail, leader.env.Now().Add(spaceRecheckInterval), previous.backoff})
+func (delays *moveBackoff) recordLackOfSpace(id uint64, failure *pb.Reply) {
+	previous, _ := delays.moveFailures.Peek(id)
+	delays.moveFailures.Add(id, moveFailure{failure.Detail, delays.env.Now().Add(spaceRecheckInterval), previous.backoff})
 }
 
-func (leader *Leader) isBackingOff(id uint64) bool {
-	failure, isFound := leader.moveFailures.Peek(id)
-	return isFound && leader.env.Now() < failure.retryAt
+func (delays *moveBackoff) isBackingOff(id uint64) bool {
+	failure, isFound := delays.moveFailures.Peek(id)
+	return isFound && delays.env.Now() < failure.retryAt
 }
 
 // explainMoveFailure reports a failure until an attempt that was due would have replaced it.
-func (leader *Leader) explainMoveFailure(id uint64) string {
-	if failure, isFound := leader.moveFailures.Peek(id); isFound && leader.env.Now() < failure.retryAt.Add(spaceRecheckInterval) {
+func (delays *moveBackoff) explainMoveFailure(id uint64) string {
+	if failure, isFound := delays.moveFailures.Peek(id); isFound && delays.env.Now() < failure.retryAt.Add(spaceRecheckInterval) {
 		return "; its last move failed: " + failure.detail
 	}
 	return ""
 }
+
+func (delays *moveBackoff) clearMoveFailure(id uint64) { delays.moveFailures.Remove(id) }

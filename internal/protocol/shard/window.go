@@ -45,38 +45,38 @@ func (grant windowGrant) getCurrent(now clock.Instant) windowGrant {
 
 // computeWindow returns the share of this shard's limit for a direction of a link that has moveCount
 // handoffs and no reservation. It is at least 1, so that no link starves.
-func (leader *Leader) computeWindow(moveCount int) int {
-	now, totalCount, reservedCount := leader.env.Now(), 0, 0
-	for _, peer := range leader.peers {
+func (handoffs *handoffManager) computeWindow(moveCount int) int {
+	now, totalCount, reservedCount := handoffs.env.Now(), 0, 0
+	for _, peer := range handoffs.peers.all {
 		inbound := peer.inboundGrant.getCurrent(now)
 		totalCount += peer.moveCount + inbound.moveCount
 		reservedCount += peer.batchLength + peer.outboundGrant.getCurrent(now).unpinnedCount + inbound.window + peer.unpinnedCount
 	}
-	limit := max(siteReleaseWindow/int(leader.config.ShardCount), totalCount/releaseWindowDivisor)
+	limit := max(siteReleaseWindow/int(handoffs.config.ShardCount), totalCount/releaseWindowDivisor)
 	share := (limit*moveCount + totalCount - 1) / max(totalCount, 1)
 	return max(min(share, limit-reservedCount, moveCount, maxReleaseCount), 1)
 }
 
 // grantWindow replaces the grant of a source that has reported moveCount handoffs.
-func (leader *Leader) grantWindow(source *peer, moveCount int) int {
-	source.inboundGrant = windowGrant{moveCount: min(moveCount, maxMoveCount), expiresAt: leader.env.Now().Add(reservationValidity)}
-	source.inboundGrant.window = leader.computeWindow(source.inboundGrant.moveCount)
+func (handoffs *handoffManager) grantWindow(source *peer, moveCount int) int {
+	source.inboundGrant = windowGrant{moveCount: min(moveCount, maxMoveCount), expiresAt: handoffs.env.Now().Add(reservationValidity)}
+	source.inboundGrant.window = handoffs.computeWindow(source.inboundGrant.moveCount)
 	return source.inboundGrant.window
 }
 
 // getReleaseWindow returns how many fragments both ends admit to the next release to destination.
-func (leader *Leader) getReleaseWindow(destination *peer) int {
-	granted := destination.outboundGrant.getCurrent(leader.env.Now()).window
-	return min(max(granted, 1), leader.computeWindow(destination.moveCount))
+func (handoffs *handoffManager) getReleaseWindow(destination *peer) int {
+	granted := destination.outboundGrant.getCurrent(handoffs.env.Now()).window
+	return min(max(granted, 1), handoffs.computeWindow(destination.moveCount))
 }
 
 // startPinningArrivals counts the fragments that were installed from source until their paths are pinned.
 // After a failure, their pin requests remain.
-func (leader *Leader) startPinningArrivals(source *peer, installed *state.Result) {
+func (handoffs *handoffManager) startPinningArrivals(source *peer, installed *state.Result) {
 	source.unpinnedCount += len(installed.Fragments)
-	leader.scheduler.Go(func() {
+	handoffs.scheduler.Go(func() {
 		slices.Sort(installed.Parents)
-		leader.ensurePathsPinned(slices.Compact(installed.Parents))
+		handoffs.pins.ensurePathsPinned(slices.Compact(installed.Parents))
 		source.unpinnedCount -= len(installed.Fragments)
 		source.pinned.Notify()
 	})

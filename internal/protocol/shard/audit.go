@@ -1,0 +1,154 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// extentAuditor decides which extents the nodes may free.
+type extentAuditor struct {
+	*termContext
+	moves         moveSet
+	stagingCounts extentCounts
+	peers         *peerSet
+	rpc           *rpcClient
+	locator       *locator
+	fencer        *fencer
+	stager        *extentStager
+	compactor     *compactor
+}
+
+func newExtentAuditor(
+	term *termContext, moves moveSet, stagingCounts extentCounts, peers *peerSet, rpc *rpcClient, locator *locator,
+	fencer *fencer, stager *extentStager, compactor *compactor,
+) *extentAuditor {
+	return &extentAuditor{
+		termContext: term, moves: moves, stagingCounts: stagingCounts, peers: peers, rpc: rpc, locator: locator, fencer: fencer,
+		stager: stager, compactor: compactor,
+	}
+}
+
+func (auditor *extentAuditor) serveAudit(request *pb.Message) *pb.Reply {
+	audit := request.GetAuditExtents()
+	reply := &pb.Reply{Verdicts: make([]pb.ExtentVerdict, len(audit.Claims))}
+	inodes := map[uint64]*pb.Inode{}
+	for index, claim := range audit.Claims {
+		if inodes[claim.File] == nil {
+			inodes[claim.File] = auditor.view.GetHeader(claim.File)
+			auditor.compactor.recordAudit(inodes[claim.File])
+		}
+		reply.Verdicts[index] = auditor.decideVerdict(inodes[claim.File], claim, audit.Site)
+	}
+	return reply
+}
+
+// decideVerdict decides what site does with an extent of the header inode, which is nil if it is not owned here.
+// An extent is kept if a command may still make site its owner. A sealed root keeps what it has references
+// to, whose claims have no fence.
+func (auditor *extentAuditor) decideVerdict(inode *pb.Inode, claim *pb.ExtentClaim, site uint32) pb.ExtentVerdict {
+	file, id := claim.File, fragment.GetExtentID(claim.Extent)
+	switch {
+	case inode == nil && auditor.locator.mayBeCreated(file):
+		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+	case inode == nil && fragment.GetShard(file) == auditor.config.Shard && auditor.locator.locateFragment(file).Site == 0:
+		return pb.ExtentVerdict_EXTENT_VERDICT_FREE
+	case inode == nil:
+		return pb.ExtentVerdict_EXTENT_VERDICT_UNKNOWN
+	case auditor.moves[file] != nil || auditor.stagingCounts[id] > 0 || fragment.IsSealed(file) && claim.Fence == 0:
+		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+	case inode.Writer != nil && inode.Writer.Fence == claim.Fence:
+		auditor.fencer.watchIdleHolders(inode)
+		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+	case !auditor.view.MayUseExtent(inode, id):
+		return pb.ExtentVerdict_EXTENT_VERDICT_FREE
+	}
+	verdict := pb.ExtentVerdict_EXTENT_VERDICT_FREE
+	for _, slice := range auditor.view.AddSlices(inode).Slices {
+		if fragment.GetExtentID(slice.Extent) != id {
+			continue
+		}
+		if slice.Extent.Site == site || auditor.peers.isRemoved(slice.Extent.Site) {
+			return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+		}
+		verdict = pb.ExtentVerdict_EXTENT_VERDICT_CACHE
+	}
+	return verdict
+}
+
+func isReleased(verdict pb.ExtentVerdict) bool {
+	return verdict == pb.ExtentVerdict_EXTENT_VERDICT_FREE || verdict == pb.ExtentVerdict_EXTENT_VERDICT_CACHE
+}
+
+// listVerdicts returns what reply, from the owner of routingFile, says about each of claims.
+func listVerdicts(reply *pb.Reply, routingFile uint64, claims []*pb.ExtentClaim) []pb.ExtentVerdict {
+	if reply.Code == pb.Code_CODE_OK && len(reply.Verdicts) == len(claims) {
+		return reply.Verdicts
+	}
+	verdicts := make([]pb.ExtentVerdict, len(claims))
+	for index, claim := range claims {
+		if reply.Code == pb.Code_CODE_GONE && claim.GetFile() == routingFile {
+			verdicts[index] = pb.ExtentVerdict_EXTENT_VERDICT_FREE
+		}
+	}
+	return verdicts
+}
+
+// serveAuditRequest gives a node of this site the verdicts of the files' owners, except that an extent
+// is kept unless the holders of its references release it too.
+func (auditor *extentAuditor) serveAuditRequest(request *pb.Message) *pb.Reply {
+	reply := auditor.locator.serveRouted(request, auditor.serveAudit, auditor.locator.relayToOwner)
+	if request.From.Node == 0 || reply == nil {
+		return reply
+	}
+	auditor.waitForLeaderLease()
+	claims := request.GetAuditExtents().GetClaims()
+	verdicts := listVerdicts(reply, request.Fragment, claims)
+	var references []*pb.Reference
+	var claimIndices []int
+	for index, claim := range claims {
+		if isReleased(verdicts[index]) {
+			for _, reference := range auditor.view.ListExtentReferences(claim.Extent) {
+				references, claimIndices = append(references, reference), append(claimIndices, index)
+			}
+		}
+	}
+	for index, verdict := range auditor.auditReferences(references) {
+		if combined := &verdicts[claimIndices[index]]; !isReleased(verdict) {
+			*combined = pb.ExtentVerdict_EXTENT_VERDICT_KEEP
+		} else if *combined == pb.ExtentVerdict_EXTENT_VERDICT_FREE {
+			*combined = verdict
+		}
+	}
+	return &pb.Reply{Verdicts: verdicts}
+}
+
+// auditReferences returns the verdict of each holder, and removes the references that it releases.
+func (auditor *extentAuditor) auditReferences(references []*pb.Reference) []pb.ExtentVerdict {
+	verdicts, indicesByHolder := make([]pb.ExtentVerdict, len(references)), map[uint64][]int{}
+	for index, reference := range references {
+		indicesByHolder[reference.Holder] = append(indicesByHolder[reference.Holder], index)
+	}
+	holders, change := slices.Sorted(maps.Keys(indicesByHolder)), new(pb.ChangeReferences)
+	auditor.scheduler.RunAll(len(holders), func(holderIndex int) {
+		holder := holders[holderIndex]
+		indices, audit := indicesByHolder[holder], &pb.AuditExtents{Site: auditor.config.Site}
+		for _, index := range indices {
+			audit.Claims = append(audit.Claims, &pb.ExtentClaim{Extent: references[index].Extent, File: holder})
+		}
+		reply := auditor.rpc.callShard(auditor.getLocalAddress(holder), &pb.Message{
+			Class: pb.Class_CLASS_MIGRATION, Fragment: holder, Body: &pb.Message_AuditExtents{AuditExtents: audit},
+		})
+		for position, verdict := range listVerdicts(reply, holder, audit.Claims) {
+			if verdicts[indices[position]] = verdict; isReleased(verdict) {
+				change.Removed = append(change.Removed, references[indices[position]])
+			}
+		}
+	})
+	if len(change.Removed) > 0 {
+		auditor.stager.changeReferences(change)
+	}
+	return verdicts
+}

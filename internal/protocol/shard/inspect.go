@@ -1,0 +1,48 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// inspector answers the queries about owned fragments that involve no lease.
+type inspector struct {
+	*termContext
+	resolver *intentResolver
+	locks    *lockQueue
+	executor *executor
+	placer   *placer
+}
+
+func newInspector(term *termContext, resolver *intentResolver, locks *lockQueue, executor *executor, placer *placer) *inspector {
+	return &inspector{termContext: term, resolver: resolver, locks: locks, executor: executor, placer: placer}
+}
+
+func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
+	tested := request.GetInspect().GetTestedLock()
+	inspector.locks.waitForClosedLocks(request.Fragment, tested, tested.GetMount())
+	if failure := inspector.resolver.waitUntilCreated(request.Fragment); failure != nil {
+		return failure
+	}
+	if awaited := request.GetInspect().GetAwaitedLock(); awaited != nil {
+		if failure := inspector.locks.waitForLockTurn(request.Fragment, awaited, time.Duration(request.GetInspect().WaitedNs), request.From.Site); failure != nil {
+			return failure
+		}
+	}
+	if operation := request.GetInspect().GetTestedOperation(); operation != nil {
+		return replyOrSuccess(inspector.executor.checkConflictSites(request.Fragment, operation))
+	}
+	reply := new(pb.Reply)
+	if request.GetInspect().GetExplainPlacement() {
+		if inode := inspector.view.GetInode(request.Fragment); inode != nil {
+			reply.Placement = inspector.placer.explainPlacement(inode)
+		}
+	}
+	for _, id := range request.GetInspect().Fragments {
+		if inode := inspector.view.GetInode(id); inode != nil {
+			reply.Grants = append(reply.Grants, &pb.Grant{Inode: inode, OwnerSite: inspector.config.Site})
+		}
+	}
+	return reply
+}

@@ -1,0 +1,148 @@
+package shard
+
+import (
+	"math"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// pinGrantor grants path pins on owned directories, revokes them before a change, and waits for their renewal.
+type pinGrantor struct {
+	*termContext
+	executeOwn executeFunc
+	peers      *peerSet
+	rpc        *rpcClient
+	resolver   *intentResolver
+	grantor    *grantor
+
+	// revoking has the owned directories on which no pin is granted.
+	revoking counterMap
+}
+
+func newPinGrantor(term *termContext, executeOwn executeFunc, peers *peerSet, rpc *rpcClient, resolver *intentResolver, grantor *grantor) *pinGrantor {
+	return &pinGrantor{
+		termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc, resolver: resolver, grantor: grantor,
+		revoking: counterMap{},
+	}
+}
+
+// getPinSites returns the bit set of the sites whose pins operations on owned fragments revoke.
+func (pins *pinGrantor) getPinSites(operations []*pb.Operation) (siteMask uint32) {
+	for _, operation := range operations {
+		if state.RevokesPins(operation) {
+			siteMask |= pins.view.GetHeader(operation.Fragment).GetPinSites()
+		}
+	}
+	return siteMask
+}
+
+// waitForPinRenewals returns when the sites whose paths run interrupted have pinned them again, or are
+// unreachable. A cut that begins after the mutation has returned therefore takes no path from its owner.
+func (pins *pinGrantor) waitForPinRenewals(run *execution, result *state.Result) {
+	var directories []uint64
+	for _, operation := range run.operations {
+		isRemoved := operation.GetChangeLink() != nil && operation.GetChangeLink().Added == nil && result.Code == pb.Code_CODE_OK
+		if state.RevokesPins(operation) && !isRemoved {
+			directories = append(directories, operation.Fragment)
+		}
+	}
+	if len(directories) == 0 {
+		return
+	}
+	siteMask := run.changedPathSites
+	if result.IsDuplicate {
+		siteMask = math.MaxUint32 // An earlier leader revoked the pins.
+	} else if len(directories) > 1 {
+		siteMask |= 1 << pins.config.Site // An exchange can move a directory of this site below a remote one.
+	}
+	sites := slices.DeleteFunc(fragment.ListSites(siteMask), pins.peers.isUnreachable)
+	pins.scheduler.RunAll(len(sites)*len(directories), func(index int) {
+		directory := directories[index/len(sites)]
+		address := pins.getLocalAddress(directory)
+		address.Site = sites[index%len(sites)]
+		pins.rpc.callShard(address, &pb.Message{Body: &pb.Message_EnsurePathPinned{EnsurePathPinned: &pb.EnsurePathPinned{Directory: directory, IsRenewal: true}}})
+	})
+}
+
+// revokePins invalidates the pins that operations would outdate, and records that in them. No new
+// pin is granted until unmark is called.
+func (pins *pinGrantor) revokePins(operations []*pb.Operation) (unmark func(), failure *pb.Reply) {
+	var unmarks []func()
+	unmark = func() {
+		for _, function := range unmarks {
+			function()
+		}
+	}
+	for _, operation := range operations {
+		if !state.RevokesPins(operation) {
+			continue
+		}
+		unmarks = append(unmarks, pins.revoking.markFragment(operation.Fragment))
+		// This site's own pin may have been leased before the directory moved here.
+		unmarks = append(unmarks, pins.grantor.endPinLeases(operation.Fragment))
+		if inode := pins.view.GetHeader(operation.Fragment); inode.GetPinSites() != 0 {
+			if failure := pins.revokeSitePins(inode, inode.PinSites); failure != nil {
+				return unmark, failure
+			}
+			operation.RevokedPinClock = inode.PinClock
+		}
+	}
+	return unmark, nil
+}
+
+// checkPinSites fails if one of the sites in the bit set siteMask, which pin directory, is unreachable.
+func (pins *pinGrantor) checkPinSites(directory uint64, siteMask uint32) (failure *pb.Reply) {
+	for _, site := range fragment.ListSites(siteMask &^ pins.peers.removedSites) {
+		if pins.peers.isUnreachable(site) {
+			return makeRefusal("%s owns fragments below %s: %s", pins.formatSites(site), fragment.Format(directory), pins.peers.describeSilence(site))
+		}
+	}
+	return nil
+}
+
+// revokeSitePins revokes the pins on directory of the sites in the bit set siteMask.
+func (pins *pinGrantor) revokeSitePins(directory *pb.Inode, siteMask uint32) (failure *pb.Reply) {
+	if failure := pins.checkPinSites(directory.Id, siteMask); failure != nil {
+		return failure
+	}
+	sites := fragment.ListSites(siteMask &^ pins.peers.removedSites)
+	revoke := &pb.RevokePin{Directory: directory.Id, PinClock: directory.PinClock}
+	pins.scheduler.RunAll(len(sites), func(index int) {
+		if reply := pins.rpc.callShard(pins.getPeerAddress(sites[index]), &pb.Message{Body: &pb.Message_RevokePin{RevokePin: revoke}}); reply.Code != pb.Code_CODE_OK {
+			failure = reply
+		}
+	})
+	return failure
+}
+
+// serveSetPin grants or removes a peer's pin on an owned directory.
+func (pins *pinGrantor) serveSetPin(request *pb.Message) *pb.Reply {
+	id, site := request.Fragment, request.From.Site
+	for pins.revoking[id] > 0 {
+		pins.waitForChange(id, livenessPollInterval)
+	}
+	if failure := pins.resolver.waitUntilCreated(id); failure != nil {
+		return failure
+	}
+	change := &pb.SetPin{Site: site, Remove: request.GetSetPin().Remove}
+	if change.Remove {
+		// The request may be older than the site's current pin, so that is revoked first.
+		inode := pins.view.GetHeader(id)
+		if failure := pins.revokeSitePins(inode, inode.PinSites&(1<<site)); failure != nil {
+			return failure
+		}
+		change.PinClock = inode.PinClock
+	}
+	result, failure := pins.executeOwn(&pb.Operation{Fragment: id, Kind: &pb.Operation_SetPin{SetPin: change}})
+	if failure != nil {
+		return failure
+	}
+	reply := &pb.Reply{Code: result.Code, Errno: uint32(result.Errno)}
+	if inode := pins.view.GetHeader(id); inode.GetPinSites()&(1<<site) != 0 && state.FindReadConflict(pins.view.GetIntents(id), new(pb.Read)) == nil {
+		reply.Grants = []*pb.Grant{{Inode: inode, OwnerSite: pins.config.Site}}
+	}
+	return reply
+}

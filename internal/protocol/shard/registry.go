@@ -1,0 +1,167 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/task"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+const (
+	resetInterval = 100 * time.Millisecond
+	// resetSpacing stretches that interval for many holders, whose acknowledgements the repetitions would delay.
+	resetSpacing = time.Millisecond
+)
+
+// holderRegistry keeps the replicated list of lease holders and mounts, and ends the leases of earlier terms.
+type holderRegistry struct {
+	*termContext
+	table *lease.Table
+	peers *peerSet
+	rpc   *rpcClient
+
+	// registered mirrors the replicated registry. A holder is added before its first lease.
+	registered  map[lease.Holder]bool
+	holderLocks task.MutexMap[lease.Holder]
+	// renewalStates is indexed by the site of a peer.
+	renewalStates [fragment.MaxSite + 1]renewalState
+	// unrecoveredHolders has the holders that may still use leases of an earlier term, with the end of those leases.
+	unrecoveredHolders map[lease.Holder]clock.Instant
+	// recovered is notified when the last holder leaves unrecoveredHolders, and mountsRecovered when the last mount does.
+	recovered, mountsRecovered task.Signal
+	mountWatchLocks            task.MutexMap[uint64]
+}
+
+func newHolderRegistry(term *termContext, table *lease.Table, peers *peerSet, rpc *rpcClient) *holderRegistry {
+	return &holderRegistry{
+		termContext: term, table: table, peers: peers, rpc: rpc,
+		registered: map[lease.Holder]bool{}, unrecoveredHolders: map[lease.Holder]clock.Instant{},
+	}
+}
+
+// recoverLeases ends the leases of earlier terms, by a reset or by their expiry.
+func (registry *holderRegistry) recoverLeases() {
+	for len(registry.unrecoveredHolders) > 0 {
+		now := registry.env.Now()
+		deadline := now.Add(max(resetInterval, time.Duration(len(registry.unrecoveredHolders))*resetSpacing))
+		for _, holder := range slices.SortedFunc(maps.Keys(registry.unrecoveredHolders), lease.Holder.Compare) {
+			if end := registry.unrecoveredHolders[holder]; end <= now {
+				registry.markReset(holder)
+			} else {
+				deadline = min(deadline, end)
+				reset := &pb.Recalls{Session: lease.GetFirstSession(registry.config.Term)}
+				registry.sendOneWay(registry.getHolderAddress(holder), &pb.Message{Body: &pb.Message_Recalls{Recalls: reset}})
+			}
+		}
+		if len(registry.unrecoveredHolders) > 0 {
+			registry.scheduler.Wait(&registry.recovered, deadline)
+		}
+	}
+
+	registry.scheduler.Sleep(lease.Duration) // Most holders return, and then need no log entry.
+	for _, holder := range slices.SortedFunc(maps.Keys(registry.registered), lease.Holder.Compare) {
+		registry.startRemoval(holder)
+	}
+}
+
+func (registry *holderRegistry) waitForRecovery() {
+	for len(registry.unrecoveredHolders) > 0 {
+		registry.scheduler.Wait(&registry.recovered, task.Never)
+	}
+}
+
+// waitForMountRecovery returns when the mounts' leases of earlier terms have ended.
+func (registry *holderRegistry) waitForMountRecovery() {
+	for registry.hasUnrecoveredMount() {
+		registry.scheduler.Wait(&registry.mountsRecovered, task.Never)
+	}
+}
+
+func (registry *holderRegistry) hasUnrecoveredMount() bool {
+	for holder := range registry.unrecoveredHolders {
+		if holder.Mount != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (registry *holderRegistry) markReset(holder lease.Holder) {
+	if registry.unrecoveredHolders[holder] == 0 {
+		return
+	}
+	if delete(registry.unrecoveredHolders, holder); len(registry.unrecoveredHolders) == 0 {
+		registry.recovered.Notify()
+	}
+	if !registry.hasUnrecoveredMount() {
+		registry.mountsRecovered.Notify()
+	}
+}
+
+func (registry *holderRegistry) proposeChange(holder lease.Holder, remove bool) {
+	change := &pb.ChangeHolderRegistry{Site: holder.Site, Mount: holder.Mount, Remove: remove, ChangesRegistration: holder.Mount != 0 && !remove}
+	registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
+}
+
+// enrollHolder adds holder to the holder registry, so that getSession succeeds, and resumes the renewals of a peer.
+func (registry *holderRegistry) enrollHolder(holder lease.Holder) {
+	if registry.isEnrolled(holder) {
+		return
+	}
+	defer registry.holderLocks.Lock(registry.scheduler, holder)()
+	if !registry.isEnrolled(holder) {
+		if registry.proposeChange(holder, false); holder.Mount == 0 {
+			registry.renewalStates[holder.Site] = renewalActive
+		}
+		registry.registered[holder] = true
+		registry.getSession(holder)
+		registry.waitForLeaderLease()
+	}
+}
+
+// enrollReader is enrollHolder for a read, which must then wait for the leader lease. One batch of the
+// log can enroll hundreds of mounts.
+func (registry *holderRegistry) enrollReader(holder lease.Holder) {
+	if !registry.isEnrolled(holder) {
+		registry.enrollHolder(holder)
+		registry.scheduler.Yield()
+	}
+}
+
+func (registry *holderRegistry) startRemoval(holder lease.Holder) {
+	registry.holderLocks.TryGo(registry.scheduler, holder, func() {
+		if registry.registered[holder] && registry.table.GetSession(holder) == nil && registry.unrecoveredHolders[holder] == 0 {
+			delete(registry.registered, holder)
+			registry.proposeChange(holder, true)
+			if holder.Mount != 0 {
+				registry.watchExpiredMount(holder)
+			}
+		}
+	})
+}
+
+// getSession returns the session of holder, or nil if holder is not in the holder registry.
+func (registry *holderRegistry) getSession(holder lease.Holder) *lease.Session {
+	if !registry.registered[holder] {
+		return nil
+	}
+	return registry.table.OpenSession(holder, registry.env.Now())
+}
+
+// isChanging reports whether a task is adding, suspending or removing holder.
+func (registry *holderRegistry) isChanging(holder lease.Holder) bool {
+	return registry.holderLocks.IsLocked(holder)
+}
+
+// loadHolders reads the holders of earlier terms.
+func (registry *holderRegistry) loadHolders() {
+	registry.view.ScanHolderRegistry(func(site uint32, mount uint64) {
+		holder := lease.Holder{Site: site, Mount: mount}
+		registry.registered[holder], registry.unrecoveredHolders[holder] = true, registry.getEarlierLeaseEnd(holder)
+	})
+}
