@@ -112,7 +112,7 @@ func (plan *planner) collectCandidates(dir *directory, inherited float64) {
 			plan.addCandidate(files)
 		}
 	}
-	isExhausted := dir.isListed && len(dir.pending) == 0
+	isExhausted := dir.isListed && dir.pending.isEmpty()
 	for _, child := range dir.subdirectories {
 		if dir.mayEnter(child) {
 			plan.collectCandidates(child, children.subdirectory)
@@ -150,14 +150,10 @@ func (plan *planner) getFileCost(target *file) int64 {
 // scoreFiles sets the score of the cheapest pending file, and reports whether that is worth fetching.
 func (plan *planner) scoreFiles(files *candidate) bool {
 	dir := files.dir
-	dir.sortPending(plan.getFileCost)
-	for len(dir.pending) > 0 && plan.getFileCost(dir.pending[len(dir.pending)-1]) == 0 {
-		dir.pending[len(dir.pending)-1].isPending, dir.pending = false, dir.pending[:len(dir.pending)-1]
-	}
-	if len(dir.pending) == 0 {
+	next := dir.pending.findCheapest(plan.getFileCost)
+	if next == nil {
 		return false
 	}
-	next := dir.pending[len(dir.pending)-1]
 	probability, cost := files.probability, plan.getFileCost(next)
 	if next.inode != nil {
 		probability *= plan.getReadShare()
@@ -182,7 +178,7 @@ func (plan *planner) requestCandidate(best *candidate) bool {
 	if best.mayFetchContent {
 		maxContent = fragment.MaxInlineLength
 	}
-	return plan.requestFile(best.dir.pending[len(best.dir.pending)-1], best.probability, maxContent, false)
+	return plan.requestFile(best.dir.pending.findCheapest(plan.getFileCost), best.probability, maxContent, false)
 }
 
 // getLoadOptions returns the options for a guess about a fragment at site, or false if it must wait.

@@ -2,7 +2,6 @@ package prefetch
 
 import (
 	"math"
-	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -33,9 +32,8 @@ type directory struct {
 	parent         *directory
 	subdirectories []*directory
 	files          []*file
-	// pending has the files of which something remains to be fetched. If isSorted, the cheapest is last.
-	pending  []*file
-	isSorted bool
+	// pending has the files of which something remains to be fetched.
+	pending  pendingFiles
 	isListed bool
 	// hasFailed ends the attempts to list it. isAbsent states that the site lacks some of it.
 	hasFailed, isAbsent bool
@@ -63,8 +61,9 @@ type file struct {
 	hasContent bool
 	fetchedEnd uint64
 	// window is what the latest stall of a sequential reader has requested.
-	window              uint64
-	isOpened, isPending bool
+	window   uint64
+	isOpened bool
+	pendingState
 	// segments has the parts of the file that have been requested because of a miss in them.
 	segments map[uint64]struct{}
 }
@@ -136,12 +135,8 @@ func (dir *directory) markUnexhausted() {
 }
 
 func (candidate *file) markPending() {
-	parent := candidate.parent
-	if !candidate.isPending {
-		candidate.isPending, parent.pending = true, append(parent.pending, candidate)
-	}
-	parent.isSorted = false
-	parent.markUnexhausted()
+	candidate.parent.pending.addFile(candidate)
+	candidate.parent.markUnexhausted()
 }
 
 // refreshNode takes over what the mount has of target, and returns that.
@@ -245,12 +240,4 @@ func (known *tree) estimateChildren(dir *directory, inherited float64, now clock
 // another site has created is probably its work in progress, whose next saves would have to recall a guess's leases.
 func (dir *directory) mayEnter(child *directory) bool {
 	return child.isVisited || dir.id != fragment.RootID && (dir.visitedHomes == 0 || dir.visitedHomes&(1<<fragment.GetHome(child.id)) != 0)
-}
-
-// sortPending puts the file that getCost rates lowest last.
-func (dir *directory) sortPending(getCost func(*file) int64) {
-	if !dir.isSorted {
-		slices.SortStableFunc(dir.pending, func(a, b *file) int { return int(getCost(b) - getCost(a)) })
-		dir.isSorted = true
-	}
 }
