@@ -30,7 +30,17 @@ func newBenchShapesCommand() *cobra.Command {
 func newBenchToolsCommand() *cobra.Command {
 	return newSuiteCommand("tools", "Time standard programs and saves at the owner and from another site",
 		`Write a tree of 100,000 small files at vancouver, and run each program on it at vancouver and
-at tokyo. The programs must be installed. chmod, rm-large, rm-read, save and tiles use small trees of their own.`, bench.ListToolNames(), bench.Launcher.RunTools)
+at tokyo. The programs must be installed. These cases use small trees of their own:
+
+  chmod, rm-large
+             chmod -R and rm -r of 2,441 entries
+  rm-read    rm -r of 300 files that the other site has read
+  save       four saves by temporary file and rename
+  tiles      two mounts write alternate blocks of one file
+  own-tree   tar x, chmod -R and rm -r of 3,000 files that the running site creates
+  fsync      overwrites with fsync, in files of 100 and of 100,000 ranges
+  locks      32 callers take one flock, one after another and then all at once`,
+		bench.ListToolNames(), bench.Launcher.RunTools)
 }
 
 type suiteFunction func(bench.Launcher, context.Context, bench.SuiteOptions) (*bench.SuiteReport, error)

@@ -47,6 +47,7 @@ var changeCases = []changeCase{
 	{"tiles", sceneLayout, (*toolRun).measureTiles},
 	{"own-tree", smallFileLayout, (*toolRun).measureOwnTree},
 	{"fsync", sceneLayout, (*toolRun).measureSyncs},
+	{"locks", sceneLayout, (*toolRun).measureLockWaiters},
 }
 
 func (r *toolRun) measureChanges(ctx context.Context, site string) error {
