@@ -69,6 +69,9 @@ func formatShardHealth(site admin.SiteStatus) string {
 	health := "healthy"
 	if count := len(site.UnderReplicatedShards); count > 0 {
 		health = fmt.Sprintf("%d under-replicated", count)
+		if extentsOnlyCount := count - len(site.ShardsLackingVoters); extentsOnlyCount > 0 {
+			health += fmt.Sprintf(" (%d only in file data)", extentsOnlyCount)
+		}
 	}
 	for _, node := range site.Nodes {
 		if node.Degradation != nil {
@@ -79,7 +82,10 @@ func formatShardHealth(site admin.SiteStatus) string {
 		health += fmt.Sprintf(", no leader for %v", site.LeaderlessShards)
 	}
 	if site.RebalancingShardCount > 0 {
-		health += fmt.Sprintf(", %d copying to another node", site.RebalancingShardCount)
+		health += fmt.Sprintf(", %d moving to another node", site.RebalancingShardCount)
+	}
+	if count := len(site.ShardsCopyingExtents); count > 0 {
+		health += fmt.Sprintf(", %d copying file data", count)
 	}
 	return health
 }

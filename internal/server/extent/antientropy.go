@@ -58,31 +58,48 @@ func (service *Service) CatchUp(ctx context.Context, shard uint32) error {
 	})
 }
 
-// copyShard copies the logs of the other voters. A majority of them intersects every write quorum.
+// LoadCatchUps returns the last value of StoreCatchUps, or nil. It is lost if the replicas are.
+func (service *Service) LoadCatchUps() (*pb.ExtentCatchUps, error) {
+	return service.store.GetCatchUps()
+}
+
+// StoreCatchUps makes catchUps durable. It must return before Close is called.
+func (service *Service) StoreCatchUps(catchUps *pb.ExtentCatchUps) error {
+	return service.store.SetCatchUps(catchUps)
+}
+
+// copyShard copies the logs of the other voters. A majority that has caught up intersects every write
+// quorum. If fewer have, the logs of all voters together still have each extent that any voter has.
 func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 	set := service.config.Shards.GetReplicas(shard)
 	if !extentrpc.IsMember(set, service.config.Node) {
 		return fmt.Errorf("node %d is no replica in site map version %d", service.config.Node, set.Version)
 	}
-	sources := slices.DeleteFunc(slices.Clone(set.Voters), func(node uint32) bool { return node == service.config.Node })
 	var failures []error
-	for _, node := range sources {
+	caughtUpCount, newestVersion := 0, set.Version
+	for _, node := range set.Voters {
+		if node == service.config.Node {
+			continue
+		}
 		isCaughtUp := true
 		err := service.copyLogs(ctx, node, []uint32{shard}, true, func(page *pb.ExtentLogPage) error {
 			if page.MapVersion < set.Version {
 				return fmt.Errorf("node %d has site map version %d, not yet %d", node, page.MapVersion, set.Version)
 			}
-			isCaughtUp = isCaughtUp && page.IsCaughtUp
+			isCaughtUp, newestVersion = isCaughtUp && page.IsCaughtUp, max(newestVersion, page.MapVersion)
 			return nil
 		})
-		if err == nil && !isCaughtUp {
-			err = fmt.Errorf("node %d has not caught up itself", node)
-		}
 		if err != nil {
 			failures = append(failures, err)
+		} else if isCaughtUp {
+			caughtUpCount++
 		}
 	}
-	if len(sources)-len(failures) >= len(set.Voters)/2+1 {
+	// A node with an empty or outdated disk may have read the logs of former voters.
+	if current := service.config.Shards.GetReplicas(shard); current.Version < newestVersion || !extentrpc.HasSameRoles(current, set) {
+		return fmt.Errorf("the extent set of site map version %d may be outdated in version %d", set.Version, max(newestVersion, current.Version))
+	}
+	if caughtUpCount > len(set.Voters)/2 {
 		return nil
 	}
 	return errors.Join(failures...)

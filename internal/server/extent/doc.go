@@ -1,7 +1,8 @@
 // Package extent stores the immutable bytes of files, copies them between sites and collects them.
 //
 // A client, in a mount or a node, talks only to the Service of nodes at its own site. An extent's
-// replicas at a site are the replica nodes of the shard that its ID hashes to. Rendezvous hashing
+// replicas at a site are the extent set of the shard that its ID hashes to, which the site map
+// assigns independently of that shard's Raft group. Rendezvous hashing
 // orders them per extent; the first one that answers serves reads and is the extent's cache node.
 // No Raft record describes an extent: its file's slices name the site that must keep it.
 //

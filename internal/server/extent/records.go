@@ -15,9 +15,9 @@ import (
 // maxUnsavedRecordBytes bounds the records that are on their way to one node. Further ones are not saved there.
 const maxUnsavedRecordBytes = 64 << 20
 
-// SaveGrants copies grants on other sites' fragments into the cache of each node of shard, so that its next
-// leader has them. It does not block, and any copy may be lost. Nobody may modify grants.
-func (service *Service) SaveGrants(shard uint32, grants []*pb.Grant) {
+// SaveGrants copies grants on other sites' fragments into the cache of each of nodes, so that the next
+// leader of their shard has them. It does not block, and any copy may be lost. Nobody may modify grants.
+func (service *Service) SaveGrants(nodes []uint32, grants []*pb.Grant) {
 	go service.runUnlessClosed(service.ctx, func(context.Context) error { //nolint:errcheck // A closed service saves nothing.
 		batch := &pb.CacheRecords{}
 		for _, grant := range grants {
@@ -25,7 +25,7 @@ func (service *Service) SaveGrants(shard uint32, grants []*pb.Grant) {
 		}
 		request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_CacheRecords{CacheRecords: batch}}
 		parts := extentrpc.EncodeMessage(request, nil)
-		for _, node := range extentrpc.ListMembers(service.config.Shards.GetReplicas(shard)) {
+		for _, node := range nodes {
 			service.startRecordTransfer(node, request, parts)
 		}
 		return nil

@@ -14,7 +14,7 @@ func TestSavedGrantsReachEachVoterAndOutlastScanAndRestart(t *testing.T) {
 	site := cluster.sites[2]
 	for version, length := range []int{10, 2*block.Size + 1} {
 		saved := &pb.Grant{Inode: &pb.Inode{Id: 2, DataVersion: uint64(version)}, InlineContent: site.newExtent(length).data}
-		site.getService(1).SaveGrants(0, []*pb.Grant{saved})
+		site.getService(1).SaveGrants([]uint32{1, 2, 3}, []*pb.Grant{saved})
 		for node := uint32(1); node <= 3; node++ {
 			waitUntil(t, "the voter has the grant", func() bool {
 				grants := site.getService(node).RestoreGrants([]uint64{4, 2}, 1<<20)

@@ -76,6 +76,30 @@ func TestCatchUpWaitsForUsableVoters(t *testing.T) {
 	}
 }
 
+func TestTwoWipedVotersCatchUpOnlyTogetherWithTheThird(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, nil).sites[1]
+	extent := site.putExtent(100)
+	site.nodes[1].wipeDisk()
+	site.nodes[2].wipeDisk()
+	site.nodes[3].stopService()
+	service := site.getService(1)
+	shard := service.getShard(extent.claim.Extent)
+	requireEqual(t, "catches up without node 3", service.copyShard(t.Context(), shard) == nil, false)
+	site.nodes[3].startService()
+	requireError(t, service.copyShard(t.Context(), shard), nil)
+	requireEqual(t, "node 1 has the extent", site.nodes[1].hasReplicas(extent), true)
+}
+
+func TestNodeWithOutdatedMapDoesNotCatchUp(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, nil).sites[1]
+	outdated := site.shards.set.Load()
+	site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{1, 2, 4}})
+	site.nodes[1].shards.set.Store(outdated)
+	requireEqual(t, "catches up from former voters", site.getService(1).copyShard(t.Context(), 0) == nil, false)
+}
+
 func TestReplacedNodeDropsOnlyWhatAllVotersHave(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, nil).sites[1]

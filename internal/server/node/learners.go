@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -14,91 +14,158 @@ import (
 
 const catchUpRetryInterval = time.Second
 
-// catchUp is the copying of one group's extents for one assignment as a learner.
+// catchUp is the copying of one shard's extents for one assignment.
 type catchUp struct {
 	// learnerVersion is 0 if the site map names this node as a voter, and it lost its disk.
 	learnerVersion uint64
 	cancel         context.CancelFunc
-	hasExtents     bool
+	isCopied       atomic.Bool
 }
 
-// learners copies the extents of the groups that this node is joining. A replica is promoted in
-// two steps: in its Raft group once it has the extents, and then in the site map.
+// learners supervises the Raft groups and the extent sets that this node is joining. The site map
+// promotes it in a group after the group has, and in an extent set after it has copied the extents.
+// Neither waits for the other. See journal/extent-sets.md.
 type learners struct {
 	node *Node
-
-	mutex    sync.Mutex
+	// hadSharedSets means that the site map at the node's start had no separate extent sets. A Raft
+	// voter then had its shard's extents.
+	hadSharedSets bool
+	// stored is the durable list of the shards whose extents the node has. It is nil until the first is written.
+	stored atomic.Pointer[pb.ExtentCatchUps]
+	// incarnation is that of the disk, or 0 while the peers have not confirmed it.
+	incarnation atomic.Uint64
+	// catchUps is used only by the maintenance goroutine, which also publishes ready.
 	catchUps map[uint32]*catchUp
-	// isVoter has the groups in whose Raft configuration the local replica votes.
-	isVoter map[uint32]bool
+	ready    atomic.Pointer[[]*pb.ReadyLearner]
+}
+
+func newLearners(node *Node) *learners {
+	created := &learners{node: node, hadSharedSets: len(node.watcher.GetMap().ExtentSets) == 0, catchUps: map[uint32]*catchUp{}}
+	created.ready.Store(new([]*pb.ReadyLearner))
+	return created
+}
+
+func (learners *learners) loadCatchUps() error {
+	stored, err := learners.node.extents.LoadCatchUps()
+	learners.stored.Store(stored)
+	return err
+}
+
+// listCopiedShards returns the shards whose extents the current disk has copied at some time.
+func (learners *learners) listCopiedShards() []uint32 {
+	if stored := learners.stored.Load(); stored.GetDiskIncarnation() == learners.incarnation.Load() {
+		return stored.GetShards()
+	}
+	return nil
 }
 
 // isCaughtUp is extent.ServiceConfig.IsCaughtUp.
 func (learners *learners) isCaughtUp(shard uint32) bool {
-	learners.mutex.Lock()
-	defer learners.mutex.Unlock()
-	return learners.isVoter[shard] && slices.Contains(learners.node.watcher.GetMap().Shards[shard].Voters, learners.node.number)
+	return slices.Contains(learners.listCopiedShards(), shard) &&
+		slices.Contains(sitemap.GetExtentSet(learners.node.watcher.GetMap(), shard).GetVoters(), learners.node.number)
 }
 
-// isReadyToVote is multiraft.Config.IsReadyToVote.
-func (learners *learners) isReadyToVote(group uint32) bool {
-	learners.mutex.Lock()
-	defer learners.mutex.Unlock()
-	current := learners.catchUps[group]
-	return current != nil && current.hasExtents
+func (learners *learners) listCaughtUpShards() []uint32 {
+	return slices.DeleteFunc(slices.Clone(learners.listCopiedShards()), func(shard uint32) bool { return !learners.isCaughtUp(shard) })
 }
 
-func (learners *learners) listReady() (ready []*pb.ReadyLearner) {
-	learners.mutex.Lock()
-	defer learners.mutex.Unlock()
-	for group, current := range learners.catchUps {
-		if current.hasExtents && learners.isVoter[group] {
-			ready = append(ready, &pb.ReadyLearner{Group: group, LearnerVersion: current.learnerVersion})
+// isReadyToVote is multiraft.Config.IsReadyToVote. A promotion before the first list is stored would
+// count as proof of the extents.
+func (learners *learners) isReadyToVote(uint32) bool { return learners.stored.Load() != nil }
+
+func (learners *learners) listReady() []*pb.ReadyLearner { return *learners.ready.Load() }
+
+// updateCatchUps starts, cancels and records catch-ups to match siteMap and the local replicas.
+func (learners *learners) updateCatchUps(ctx context.Context, siteMap *pb.SiteMap, status multiraft.Status) {
+	if !status.IsVerified {
+		status.Incarnation = 0
+	}
+	if learners.incarnation.Swap(status.Incarnation) != status.Incarnation {
+		for shard := range learners.catchUps {
+			learners.cancelCatchUp(shard)
+		}
+	}
+	var ready []*pb.ReadyLearner
+	if status.IsVerified {
+		if err := learners.storeCopiedShards(status); err != nil {
+			learners.node.logger.Warn("cannot record which extents the node has", "error", err)
+			return
+		}
+		ready = learners.listPromotedReplicas(siteMap, status)
+		for shard := range uint32(len(siteMap.Shards)) {
+			if version := learners.updateCatchUp(ctx, shard, sitemap.GetExtentSet(siteMap, shard)); version != 0 {
+				ready = append(ready, &pb.ReadyLearner{Group: shard, LearnerVersion: version, IsExtentSet: true})
+			}
+		}
+	}
+	learners.ready.Store(&ready)
+}
+
+// listPromotedReplicas returns the groups in which the node votes, while siteMap has it as their learner.
+func (learners *learners) listPromotedReplicas(siteMap *pb.SiteMap, status multiraft.Status) (ready []*pb.ReadyLearner) {
+	for _, replica := range status.Groups {
+		if set := sitemap.GetReplicaSet(siteMap, replica.Group); !replica.IsLearner && set.GetLearner() == learners.node.number {
+			ready = append(ready, &pb.ReadyLearner{Group: replica.Group, LearnerVersion: set.LearnerVersion})
 		}
 	}
 	return ready
 }
 
-// updateCatchUps starts and cancels catch-ups to match siteMap and the local replicas.
-func (learners *learners) updateCatchUps(ctx context.Context, siteMap *pb.SiteMap, status multiraft.Status) {
-	learners.mutex.Lock()
-	defer learners.mutex.Unlock()
-	isLearner := map[uint32]bool{}
-	clear(learners.isVoter)
-	for _, replica := range status.Groups {
-		isLearner[replica.Group] = replica.HasReplica && replica.IsLearner
-		learners.isVoter[replica.Group] = status.IsVerified && replica.HasReplica && !replica.IsLearner
-	}
-	for _, group := range sitemap.ListGroups(siteMap) {
-		var learnerVersion uint64
-		if set := sitemap.GetReplicaSet(siteMap, group); set.Learner == learners.node.number {
-			learnerVersion = set.LearnerVersion
-		}
-		isJoining := learnerVersion != 0 || isLearner[group]
-		current := learners.catchUps[group]
-		if current != nil && (!isJoining || current.learnerVersion != learnerVersion) {
-			current.cancel()
-			delete(learners.catchUps, group)
-			current = nil
-		}
-		if isJoining && current == nil {
-			learners.startCatchUpLocked(ctx, group, learnerVersion)
+// storeCopiedShards adds the finished catch-ups to the durable list.
+func (learners *learners) storeCopiedShards(status multiraft.Status) error {
+	previous := learners.stored.Load()
+	next := &pb.ExtentCatchUps{DiskIncarnation: status.Incarnation, Shards: slices.Clone(learners.listCopiedShards())}
+	if previous == nil && learners.hadSharedSets {
+		for _, replica := range status.Groups {
+			if !replica.IsLearner && replica.Group != sitemap.MapGroup {
+				next.Shards = append(next.Shards, replica.Group)
+			}
 		}
 	}
+	for shard, current := range learners.catchUps {
+		if current.isCopied.Load() && !slices.Contains(next.Shards, shard) {
+			next.Shards = append(next.Shards, shard)
+		}
+	}
+	if previous.GetDiskIncarnation() == next.DiskIncarnation && len(previous.GetShards()) == len(next.Shards) {
+		return nil
+	}
+	if err := learners.node.extents.StoreCatchUps(next); err != nil {
+		return err
+	}
+	learners.stored.Store(next)
+	return nil
 }
 
-func (learners *learners) startCatchUpLocked(ctx context.Context, group uint32, learnerVersion uint64) {
-	ctx, cancel := context.WithCancel(ctx)
-	started := &catchUp{learnerVersion: learnerVersion, cancel: cancel, hasExtents: group == sitemap.MapGroup}
-	learners.catchUps[group] = started
-	if !started.hasExtents {
-		learners.node.services.Go(func() {
-			hasExtents := learners.copyExtents(ctx, group)
-			learners.mutex.Lock()
-			defer learners.mutex.Unlock()
-			started.hasExtents = hasExtents
-		})
+// updateCatchUp returns the map version that made this node the learner of set, once it has all extents, and otherwise 0.
+func (learners *learners) updateCatchUp(ctx context.Context, shard uint32, set *pb.ReplicaSet) (readyVersion uint64) {
+	var learnerVersion uint64
+	if set.Learner == learners.node.number {
+		learnerVersion = set.LearnerVersion
 	}
+	isRecorded := slices.Contains(learners.listCopiedShards(), shard)
+	isJoining := learnerVersion != 0 || !isRecorded && slices.Contains(set.Voters, learners.node.number)
+	if current := learners.catchUps[shard]; current != nil && (!isJoining || current.learnerVersion != learnerVersion) {
+		learners.cancelCatchUp(shard)
+	}
+	if !isJoining {
+		return 0
+	}
+	if learners.catchUps[shard] == nil {
+		ctx, cancel := context.WithCancel(ctx)
+		started := &catchUp{learnerVersion: learnerVersion, cancel: cancel}
+		learners.catchUps[shard] = started
+		learners.node.services.Go(func() { started.isCopied.Store(learners.copyExtents(ctx, shard)) })
+	}
+	if isRecorded && learners.catchUps[shard].isCopied.Load() {
+		return learnerVersion
+	}
+	return 0
+}
+
+func (learners *learners) cancelCatchUp(shard uint32) {
+	learners.catchUps[shard].cancel()
+	delete(learners.catchUps, shard)
 }
 
 // copyExtents retries until this node has every extent of shard, and returns false if ctx ends first.

@@ -148,12 +148,14 @@ func (mount *testMount) getInode(id uint64) (*pb.Inode, error) {
 	return reply.Grants[0].Inode, nil
 }
 
-func buildContent(file uint64) []byte {
-	return bytes.Repeat(fmt.Appendf(nil, "%016x", file), testFileLength/16)
+func buildContent(file uint64, length int) []byte {
+	return bytes.Repeat(fmt.Appendf(nil, "%016x", file), length/16)
 }
 
 // saveFile creates a file with one extent in a new directory, which may be in any shard.
-func (mount *testMount) saveFile() (uint64, error) {
+func (mount *testMount) saveFile() (uint64, error) { return mount.saveFileOfLength(testFileLength) }
+
+func (mount *testMount) saveFileOfLength(length uint32) (uint64, error) {
 	directory, err := mount.createNode(fragment.RootID, fmt.Sprintf("%x-%d", mount.address.Mount, mount.lastID.Add(1)), syscall.S_IFDIR)
 	if err != nil {
 		return 0, err
@@ -162,11 +164,11 @@ func (mount *testMount) saveFile() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	stored := &pb.Extent{Mount: mount.address.Mount, Sequence: mount.lastID.Add(1), Length: testFileLength, Site: mount.address.Site}
-	if _, err := mount.extents.Put(context.Background(), &pb.ExtentClaim{Extent: stored, File: file, Fence: 1}, buildContent(file)); err != nil {
+	stored := &pb.Extent{Mount: mount.address.Mount, Sequence: mount.lastID.Add(1), Length: length, Site: mount.address.Site}
+	if _, err := mount.extents.Put(context.Background(), &pb.ExtentClaim{Extent: stored, File: file, Fence: 1}, buildContent(file, int(length))); err != nil {
 		return 0, err
 	}
-	change := &pb.ContentChange{Size: testFileLength, Slices: []*pb.Slice{{Length: testFileLength, Extent: stored}}}
+	change := &pb.ContentChange{Size: uint64(length), Slices: []*pb.Slice{{Length: length, Extent: stored}}}
 	_, err = mount.sendMutation(&pb.Mutation{Kind: &pb.Mutation_Update{Update: &pb.Operation{
 		Fragment: file, Kind: &pb.Operation_CommitWrite{CommitWrite: &pb.CommitWrite{Fence: 1, Change: change, Release: true}},
 	}}})
@@ -186,7 +188,7 @@ func (mount *testMount) verifyFile(file uint64) error {
 	if err := mount.extents.ReadRange(context.Background(), claim.Extent, 0, len(content), pb.Class_CLASS_DEMAND, func(position int, part []byte) { copy(content[position:], part) }); err != nil {
 		return fmt.Errorf("read %s: %w", fragment.Format(file), err)
 	}
-	if !bytes.Equal(content, buildContent(file)) {
+	if !bytes.Equal(content, buildContent(file, testFileLength)) {
 		return fmt.Errorf("%s has wrong content", fragment.Format(file))
 	}
 	return nil

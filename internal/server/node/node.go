@@ -180,7 +180,7 @@ func (node *Node) openNetwork(config *Config) (err error) {
 	node.metrics = newCounters(node, config.Credentials)
 	node.announcer = newAnnouncer(node)
 	node.auditor = newAuditor(node.site, node.number, node.router.sendMessage)
-	node.learners = &learners{node: node, catchUps: map[uint32]*catchUp{}, isVoter: map[uint32]bool{}}
+	node.learners = newLearners(node)
 	node.endpoint = transport.NewEndpoint(config.Credentials, node.logger)
 	node.addCloser(node.endpoint.Close)
 	node.lan = &lan{node: node, pool: node.endpoint.NewPool(func(conn *transport.Conn, lane transport.Lane) {
@@ -205,10 +205,11 @@ func (node *Node) openExtents(config *Config) (err error) {
 		CapacityBytes: config.CapacityBytes, CacheBytes: config.CacheBytes, Logger: node.logger, OnFatalError: node.reportFailure,
 		OnWriteFailure: node.health.handleWriteFailure,
 	})
-	if err == nil {
-		node.closers = append(node.closers, node.extents.Close)
+	if err != nil {
+		return err
 	}
-	return err
+	node.closers = append(node.closers, node.extents.Close)
+	return node.learners.loadCatchUps()
 }
 
 func (node *Node) openHost(config *Config) (err error) {

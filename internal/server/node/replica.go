@@ -20,6 +20,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 const (
@@ -295,7 +296,8 @@ func (environment *leaderEnvironment) SuggestAudit(site uint32, claims []*pb.Ext
 }
 
 func (environment *leaderEnvironment) SaveGrants(grants []*pb.Grant) {
-	environment.replica.node.extents.SaveGrants(environment.replica.number, grants)
+	node := environment.replica.node
+	node.extents.SaveGrants(sitemap.ListTargetVoters(node.watcher.GetMap().Shards[environment.replica.number]), grants)
 }
 
 func (environment *leaderEnvironment) RestoreGrants(ids []uint64, maxBytes int, done func([]*pb.Grant)) {

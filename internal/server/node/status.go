@@ -76,7 +76,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 	status := &pb.NodeStatus{
 		Node: node.number, IsVerified: host.IsVerified, Capacity: node.getCapacity(), MountCount: uint32(node.router.mounts.getCount()),
 		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
-		Degradation: host.Degradation, Mobility: sumMobilityCounters(shards),
+		Degradation: host.Degradation, CompleteExtentSets: node.learners.listCaughtUpShards(), Mobility: sumMobilityCounters(shards),
 	}
 	status.Suspension, status.IsOutdated = node.admission.describeSuspension(), node.admission.isOutdated()
 	ledGroups := node.announcer.listLedGroups()

@@ -9,6 +9,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/server/extent"
 	"github.com/guhl-pictures/roamfs/internal/server/fsck"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 // readShard reads a snapshot off the shard's goroutine, so an audit delays no request.
@@ -63,7 +64,7 @@ func (node *Node) inspectAtVoters(ctx context.Context, inspect *pb.FsckInspect) 
 	for _, claim := range inspect.GetClaims() {
 		total := &pb.FsckReplicaCounts{}
 		response.ReplicaCounts = append(response.ReplicaCounts, total)
-		for _, voter := range siteMap.Shards[extentrpc.GetShard(claim.Extent, uint32(len(siteMap.Shards)))].Voters {
+		for _, voter := range sitemap.GetExtentSet(siteMap, extentrpc.GetShard(claim.Extent, uint32(len(siteMap.Shards)))).Voters {
 			if requests[voter] == nil {
 				requests[voter] = &pb.FsckInspect{Verify: inspect.Verify}
 			}

@@ -35,9 +35,13 @@ type SiteStatus struct {
 	AvailableBytes uint64   `json:"available_bytes"`
 	MovesInFlight  uint64   `json:"moves_in_flight"`
 	Mobility       Mobility `json:"mobility"`
-	// UnderReplicatedShards have a voter that is silent or behind. They include LeaderlessShards.
+	// UnderReplicatedShards have a replica of their metadata or of their extents that is silent or behind.
 	UnderReplicatedShards []uint32 `json:"under_replicated_shards"`
-	LeaderlessShards      []uint32 `json:"leaderless_shards"`
+	// ShardsLackingVoters are those of them whose metadata has such a replica. They include LeaderlessShards.
+	ShardsLackingVoters []uint32 `json:"shards_lacking_voters"`
+	// ShardsCopyingExtents have a node that is still receiving their extents.
+	ShardsCopyingExtents []uint32 `json:"shards_copying_extents"`
+	LeaderlessShards     []uint32 `json:"leaderless_shards"`
 	// RebalancingShardCount counts the shards with a replica on its way to another node.
 	RebalancingShardCount int          `json:"rebalancing_shards"`
 	Nodes                 []NodeStatus `json:"nodes"`
@@ -58,7 +62,7 @@ type NodeStatus struct {
 	Degradation *Degradation `json:"degraded,omitempty"`
 	// Membership is "active", "draining", or "dead" once the node's replicas are being replaced.
 	Membership string `json:"membership"`
-	// ReplicaCount counts the groups that the site map assigns to the node, or that still include it.
+	// ReplicaCount counts the groups whose state or extents the site map assigns to the node, or that still include it.
 	ReplicaCount   int    `json:"replicas"`
 	LeaderCount    int    `json:"leaders"`
 	MountCount     uint32 `json:"mounts"`
@@ -106,7 +110,8 @@ func (client *Client) GetStatus(ctx context.Context) *Status {
 func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus {
 	status := SiteStatus{
 		Name: client.GetSiteName(site), Number: site,
-		UnderReplicatedShards: []uint32{}, LeaderlessShards: []uint32{}, Nodes: []NodeStatus{},
+		UnderReplicatedShards: []uint32{}, ShardsLackingVoters: []uint32{}, ShardsCopyingExtents: []uint32{},
+		LeaderlessShards: []uint32{}, Nodes: []NodeStatus{},
 	}
 	response, err := client.sendQuery(ctx, site, pb.AdminQuery_ADMIN_QUERY_SITE_STATUS)
 	if err != nil {
@@ -172,13 +177,37 @@ func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus, n
 		if leader == nil {
 			status.LeaderlessShards = append(status.LeaderlessShards, shard)
 		}
-		if countHealthyVoters(leader, nodes) < len(set.Voters) {
+		extentSet := sitemap.GetExtentSet(status.Map, shard)
+		completeCount, incompleteCount := countExtentVoters(shard, extentSet, nodes)
+		lacksVoter := countHealthyVoters(leader, nodes) < len(set.Voters)
+		if lacksVoter {
+			status.ShardsLackingVoters = append(status.ShardsLackingVoters, shard)
+		}
+		if lacksVoter || completeCount < len(extentSet.Voters) {
 			status.UnderReplicatedShards = append(status.UnderReplicatedShards, shard)
 		}
-		if set.Learner != 0 {
+		if extentSet.Learner != 0 || incompleteCount > 0 {
+			status.ShardsCopyingExtents = append(status.ShardsCopyingExtents, shard)
+		}
+		if set.Learner != 0 || extentSet.Learner != 0 {
 			status.RebalancingShardCount++
 		}
 	}
+}
+
+// countExtentVoters counts the running voters of set that have all extents of shard, and those that have not.
+func countExtentVoters(shard uint32, set *pb.ReplicaSet, nodes []*pb.NodeStatus) (completeCount, incompleteCount int) {
+	for _, node := range nodes {
+		if !node.IsVerified || !slices.Contains(set.Voters, node.Node) {
+			continue
+		}
+		if slices.Contains(node.CompleteExtentSets, shard) {
+			completeCount++
+		} else {
+			incompleteCount++
+		}
+	}
+	return completeCount, incompleteCount
 }
 
 // countHealthyVoters counts a voter only if it has itself applied a membership with all healthy
@@ -216,7 +245,7 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, siteMap *pb.SiteMap, le
 		status.State = "degraded"
 	}
 	for _, group := range sitemap.ListGroups(siteMap) {
-		if sitemap.HasReplica(sitemap.GetReplicaSet(siteMap, group), node.Node) || slices.Contains(leaders[group].GetMembers(), node.Node) {
+		if sitemap.StoresGroup(siteMap, group, node.Node) || slices.Contains(leaders[group].GetMembers(), node.Node) {
 			status.ReplicaCount++
 		}
 	}

@@ -7,7 +7,7 @@ import (
 
 // ShardMap is a process's view of the site map of its own site.
 type ShardMap interface {
-	// GetReplicas returns the newest known replica set of shard, which nobody modifies. It must be cheap.
+	// GetReplicas returns the newest known extent set of shard, which nobody modifies. It must be cheap.
 	GetReplicas(shard uint32) *pb.ExtentReplicaSet
 	// RequestRefresh reports that a newer site map may exist. It must not block.
 	RequestRefresh()
@@ -27,7 +27,7 @@ type watchedShardMap struct {
 
 func (shards watchedShardMap) GetReplicas(shard uint32) *pb.ExtentReplicaSet {
 	siteMap := shards.watcher.GetMap()
-	stored := sitemap.GetReplicaSet(siteMap, shard)
+	stored := sitemap.GetExtentSet(siteMap, shard)
 	set := &pb.ExtentReplicaSet{Version: siteMap.Version, Voters: stored.GetVoters()}
 	if learner := stored.GetLearner(); learner != 0 {
 		set.Learners = []uint32{learner}

@@ -121,10 +121,10 @@ func removeNode(siteMap *pb.SiteMap, number uint32) error {
 	return nil
 }
 
-// CountReplicas returns the number of groups, the map group included, that have a replica on node.
+// CountReplicas returns the number of groups, the map group included, that have their state or their extents on node.
 func CountReplicas(siteMap *pb.SiteMap, node uint32) (replicaCount int) {
 	for _, group := range ListGroups(siteMap) {
-		if HasReplica(GetReplicaSet(siteMap, group), node) {
+		if StoresGroup(siteMap, group, node) {
 			replicaCount++
 		}
 	}

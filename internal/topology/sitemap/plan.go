@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// MaxLearnersPerNode limits the shards that one node copies at a time.
+	// MaxLearnersPerNode limits the Raft groups, and separately the extent sets, that one node copies at a time.
 	MaxLearnersPerNode = 4
 	// LivenessTimeout is how long a node may be silent and still be given new replicas.
 	LivenessTimeout = 5 * time.Second
@@ -28,28 +28,37 @@ type NodeReport struct {
 // Plan returns the next version of current, or nil if nothing needs to change. reports has an
 // element for each node of current. Plan marks nodes that were silent for replacementTimeout as
 // dead, promotes ready learners, replaces the voters on dead and draining nodes, and evens out
-// replicas and preferred leaders.
+// replicas and preferred leaders. It does so separately for the Raft groups and for the extent
+// sets, so that no group waits for a copy of extents.
 func Plan(current *pb.SiteMap, reports map[uint32]NodeReport, replacementTimeout time.Duration) *pb.SiteMap {
-	plan := &planner{next: current.CloneVT(), reports: reports}
-	plan.next.Version++
-	plan.updateNodeStates(replacementTimeout)
-	plan.finishLearners()
-	plan.countReplicas()
-	plan.repairSets()
-	plan.balanceReplicas()
-	plan.balanceLeaders()
+	next := current.CloneVT()
+	next.Version++
+	if len(next.ExtentSets) == 0 {
+		next.ExtentSets = current.CloneVT().Shards
+	}
+	groups := &planner{next: next, reports: reports, shardSets: next.Shards}
+	groups.updateNodeStates(replacementTimeout)
+	groups.finishLearner(MapGroup, next.MapGroup)
+	groups.planSets()
+	groups.balanceLeaders()
+	extents := &planner{next: next, reports: reports, shardSets: next.ExtentSets, isForExtents: true}
+	extents.planSets()
 
-	plan.next.Version = current.Version
-	if current.Version > 0 && proto.Equal(plan.next, current) {
+	next.Version = current.Version
+	if current.Version > 0 && proto.Equal(next, current) {
 		return nil
 	}
-	plan.next.Version++
-	return plan.next
+	next.Version++
+	return next
 }
 
+// planner changes either the Raft groups or the extent sets of next.
 type planner struct {
 	next    *pb.SiteMap
 	reports map[uint32]NodeReport
+	// shardSets is next.ExtentSets if isForExtents, and otherwise next.Shards.
+	shardSets    []*pb.ReplicaSet
+	isForExtents bool
 	// replicaCounts counts the shard replicas that each node has once all learners are promoted.
 	replicaCounts map[uint32]int
 	learnerCounts map[uint32]int
@@ -67,33 +76,50 @@ func (plan *planner) updateNodeStates(replacementTimeout time.Duration) {
 	}
 }
 
-// finishLearners promotes the learners that are ready and cancels those on inactive nodes.
-func (plan *planner) finishLearners() {
-	for _, group := range ListGroups(plan.next) {
-		set := GetReplicaSet(plan.next, group)
-		if set.Learner == 0 {
-			continue
-		}
-		if plan.isActive(set.Learner) {
-			if !plan.isLearnerReady(group, set) {
-				continue
-			}
-			set.Voters = ListTargetVoters(set)
-		}
-		set.Learner, set.ReplacedVoter, set.LearnerVersion = 0, 0, 0
+func (plan *planner) planSets() {
+	for shard, set := range plan.shardSets {
+		plan.finishLearner(uint32(shard), set)
 	}
+	plan.countReplicas()
+	if !plan.isForExtents {
+		// The map group is first, because every other repair depends on its quorum.
+		plan.repairSet(plan.next.MapGroup)
+	}
+	for _, set := range plan.shardSets {
+		plan.repairSet(set)
+	}
+	plan.balanceReplicas()
+}
+
+// finishLearner promotes the learner of set if it is ready, and cancels it if its node is inactive.
+func (plan *planner) finishLearner(group uint32, set *pb.ReplicaSet) {
+	if set.Learner == 0 {
+		return
+	}
+	if plan.isActive(set.Learner) {
+		// A copy of extents takes hours, and can replace any voter. One that has failed meanwhile is more urgent.
+		failedVoter := plan.chooseInactiveVoter(set)
+		if plan.isForExtents && set.ReplacedVoter != 0 && failedVoter != 0 && plan.isLive(set.ReplacedVoter) && !plan.isLive(failedVoter) {
+			set.ReplacedVoter = failedVoter
+		}
+		if !plan.isLearnerReady(group, set) {
+			return
+		}
+		set.Voters = ListTargetVoters(set)
+	}
+	set.Learner, set.ReplacedVoter, set.LearnerVersion = 0, 0, 0
 }
 
 func (plan *planner) isLearnerReady(group uint32, set *pb.ReplicaSet) bool {
 	return plan.isEligible(set.Learner) &&
 		slices.ContainsFunc(plan.reports[set.Learner].ReadyLearners, func(ready *pb.ReadyLearner) bool {
-			return ready.Group == group && ready.LearnerVersion == set.LearnerVersion
+			return ready.Group == group && ready.IsExtentSet == plan.isForExtents && ready.LearnerVersion == set.LearnerVersion
 		})
 }
 
 func (plan *planner) countReplicas() {
 	plan.replicaCounts, plan.learnerCounts = map[uint32]int{}, map[uint32]int{}
-	for _, set := range plan.next.Shards {
+	for _, set := range plan.shardSets {
 		for _, voter := range set.Voters {
 			plan.replicaCounts[voter]++
 		}
@@ -109,17 +135,14 @@ func (plan *planner) countLearner(set *pb.ReplicaSet) {
 	}
 }
 
-// repairSets assigns a learner to each set that has an inactive voter or too few voters. The map
-// group is first, because every other repair depends on its quorum.
-func (plan *planner) repairSets() {
-	for _, set := range append([]*pb.ReplicaSet{plan.next.MapGroup}, plan.next.Shards...) {
-		replacedVoter := plan.chooseInactiveVoter(set)
-		if set.Learner != 0 || replacedVoter == 0 && len(set.Voters) >= ReplicaCount {
-			continue
-		}
-		if learner := plan.chooseLearner(set); learner != 0 {
-			plan.assignLearner(set, learner, replacedVoter)
-		}
+// repairSet assigns a learner to set if it has an inactive voter or too few voters.
+func (plan *planner) repairSet(set *pb.ReplicaSet) {
+	replacedVoter := plan.chooseInactiveVoter(set)
+	if set.Learner != 0 || replacedVoter == 0 && len(set.Voters) >= ReplicaCount {
+		return
+	}
+	if learner := plan.chooseLearner(set); learner != 0 {
+		plan.assignLearner(set, learner, replacedVoter)
 	}
 }
 
@@ -155,7 +178,7 @@ func (plan *planner) assignLearner(set *pb.ReplicaSet, learner, replacedVoter ui
 // balanceReplicas moves a replica if that narrows the difference between two nodes. It leaves sets
 // with a silent voter alone.
 func (plan *planner) balanceReplicas() {
-	for _, set := range plan.next.Shards {
+	for _, set := range plan.shardSets {
 		if set.Learner != 0 || slices.ContainsFunc(set.Voters, func(voter uint32) bool { return !plan.isEligible(voter) }) {
 			continue
 		}

@@ -6,13 +6,15 @@
 //
 // Invariants:
 //   - A pb.SiteMap is immutable once it is shared. A change makes a copy with the next version.
+//   - A shard has two independent replica sets: its Raft group, and its extent set.
 //   - A replica set changes by one node at a time, and a voter is replaced only by a learner that
-//     has reported that it holds the group's state and every extent of the shard.
+//     has reported that it holds the group's state, or every extent of the shard.
 //   - Leader hints are not part of the map and never decide safety.
 package sitemap
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -134,6 +136,23 @@ func GetReplicaSet(siteMap *pb.SiteMap, group uint32) *pb.ReplicaSet {
 	return siteMap.Shards[group]
 }
 
+// GetExtentSet returns the nodes that store the extents of shard, or nil if siteMap has no such shard.
+func GetExtentSet(siteMap *pb.SiteMap, shard uint32) *pb.ReplicaSet {
+	switch {
+	case shard >= uint32(len(siteMap.Shards)):
+		return nil
+	case len(siteMap.ExtentSets) == 0:
+		return siteMap.Shards[shard]
+	default:
+		return siteMap.ExtentSets[shard]
+	}
+}
+
+// StoresGroup reports whether siteMap assigns the state or the extents of group to node.
+func StoresGroup(siteMap *pb.SiteMap, group, node uint32) bool {
+	return HasReplica(GetReplicaSet(siteMap, group), node) || group != MapGroup && HasReplica(GetExtentSet(siteMap, group), node)
+}
+
 // HasReplica reports whether node is a voter or the learner of set.
 func HasReplica(set *pb.ReplicaSet, node uint32) bool {
 	return set.Learner == node || slices.Contains(set.Voters, node)
@@ -153,19 +172,33 @@ func ListTargetVoters(set *pb.ReplicaSet) []uint32 {
 
 // Validate checks that every replica set of siteMap names distinct nodes of the site.
 func Validate(siteMap *pb.SiteMap) error {
+	if setCount := len(siteMap.ExtentSets); setCount != 0 && setCount != len(siteMap.Shards) {
+		return fmt.Errorf("site map version %d has %d extent sets for %d shards", siteMap.Version, setCount, len(siteMap.Shards))
+	}
 	for _, group := range ListGroups(siteMap) {
-		set := GetReplicaSet(siteMap, group)
-		if len(set.GetVoters()) == 0 {
-			return fmt.Errorf("site map version %d: group %d has no voters", siteMap.Version, group)
+		if err := validateSet(siteMap, GetReplicaSet(siteMap, group)); err != nil {
+			return fmt.Errorf("site map version %d: group %d %w", siteMap.Version, group, err)
 		}
-		members := slices.Clone(set.Voters)
-		if set.Learner != 0 {
-			members = append(members, set.Learner)
+	}
+	for shard, set := range siteMap.ExtentSets {
+		if err := validateSet(siteMap, set); err != nil {
+			return fmt.Errorf("site map version %d: extent set %d %w", siteMap.Version, shard, err)
 		}
-		for index, member := range members {
-			if FindNode(siteMap, member) == nil || slices.Contains(members[:index], member) {
-				return fmt.Errorf("site map version %d: group %d names node %d, which is unknown or repeated", siteMap.Version, group, member)
-			}
+	}
+	return nil
+}
+
+func validateSet(siteMap *pb.SiteMap, set *pb.ReplicaSet) error {
+	if len(set.GetVoters()) == 0 {
+		return errors.New("has no voters")
+	}
+	members := slices.Clone(set.Voters)
+	if set.Learner != 0 {
+		members = append(members, set.Learner)
+	}
+	for index, member := range members {
+		if FindNode(siteMap, member) == nil || slices.Contains(members[:index], member) {
+			return fmt.Errorf("names node %d, which is unknown or repeated", member)
 		}
 	}
 	return nil

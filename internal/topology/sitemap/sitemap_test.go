@@ -27,16 +27,27 @@ func buildConfig(nodeCount int, shardCount uint32) *cluster.Config {
 
 // runPlanner plans until nothing changes. Each learner is ready in the round after its assignment.
 func runPlanner(t rapid.TB, siteMap *pb.SiteMap, silentNodes map[uint32]bool) *pb.SiteMap {
+	return runPlannerWithCopies(t, siteMap, silentNodes, true)
+}
+
+// runPlannerWithCopies is runPlanner, but no learner of an extent set is ready unless finishesCopies.
+func runPlannerWithCopies(t rapid.TB, siteMap *pb.SiteMap, silentNodes map[uint32]bool, finishesCopies bool) *pb.SiteMap {
 	for range 2000 {
 		reports := map[uint32]NodeReport{}
 		for node := range silentNodes {
 			reports[node] = NodeReport{SilentFor: testReplacementTimeout}
 		}
-		for _, group := range ListGroups(siteMap) {
-			if set := GetReplicaSet(siteMap, group); set.Learner != 0 {
+		addReady := func(group uint32, set *pb.ReplicaSet, isExtentSet bool) {
+			if set.GetLearner() != 0 {
 				report := reports[set.Learner]
-				report.ReadyLearners = append(report.ReadyLearners, &pb.ReadyLearner{Group: group, LearnerVersion: set.LearnerVersion})
+				report.ReadyLearners = append(report.ReadyLearners, &pb.ReadyLearner{Group: group, LearnerVersion: set.LearnerVersion, IsExtentSet: isExtentSet})
 				reports[set.Learner] = report
+			}
+		}
+		for _, group := range ListGroups(siteMap) {
+			addReady(group, GetReplicaSet(siteMap, group), false)
+			if finishesCopies {
+				addReady(group, GetExtentSet(siteMap, group), true)
 			}
 		}
 		next := Plan(siteMap, reports, testReplacementTimeout)
@@ -54,14 +65,16 @@ func checkStep(t rapid.TB, previous, next *pb.SiteMap) {
 	if err := Validate(next); err != nil {
 		t.Fatal(err)
 	}
-	for _, group := range ListGroups(next) {
-		before, after := GetReplicaSet(previous, group), GetReplicaSet(next, group)
-		if len(after.Voters) < len(before.Voters) {
-			t.Fatalf("group %d lost a voter: %v, then %v", group, before, after)
-		}
-		for _, voter := range after.Voters {
-			if !HasReplica(before, voter) {
-				t.Fatalf("node %d became a voter of group %d without being its learner", voter, group)
+	for _, getSet := range []func(*pb.SiteMap, uint32) *pb.ReplicaSet{GetReplicaSet, GetExtentSet} {
+		for _, group := range ListGroups(next) {
+			before, after := getSet(previous, group), getSet(next, group)
+			if len(after.GetVoters()) < len(before.GetVoters()) {
+				t.Fatalf("group %d lost a voter: %v, then %v", group, before, after)
+			}
+			for _, voter := range after.GetVoters() {
+				if !HasReplica(before, voter) {
+					t.Fatalf("node %d became a voter of group %d without being its learner", voter, group)
+				}
 			}
 		}
 	}
@@ -86,13 +99,14 @@ func TestPlanRepairsAndBalances(t *testing.T) {
 			t.Fatalf("dead node %d has %d replicas", deadNode, count)
 		}
 		siteMap = runPlanner(t, siteMap, nil)
-		checkBalance(t, siteMap)
+		checkBalance(t, siteMap, siteMap.Shards)
+		checkBalance(t, siteMap, siteMap.ExtentSets)
 	})
 }
 
-func checkBalance(t rapid.TB, siteMap *pb.SiteMap) {
+func checkBalance(t rapid.TB, siteMap *pb.SiteMap, sets []*pb.ReplicaSet) {
 	counts := make([]int, len(siteMap.Nodes))
-	for shard, set := range siteMap.Shards {
+	for shard, set := range sets {
 		if len(set.Voters) != ReplicaCount || set.Learner != 0 {
 			t.Fatalf("shard %d has replica set %v", shard, set)
 		}

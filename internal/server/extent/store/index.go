@@ -19,6 +19,7 @@ const (
 	prefixReused      = 'u' // sequence -> ExtentLogEntry
 	prefixRepair      = 'p' // extent ID -> ExtentClaim
 	prefixCursor      = 'c' // shard, node -> ExtentLogCursor
+	prefixCatchUps    = 'a' // -> ExtentCatchUps
 	prefixScan        = 'w' // Scan -> the next Extent to visit
 	prefixLiveCount   = 's' // segment -> number of replicas in it
 	prefixOpenSegment = 'o' // segment -> indexed length

@@ -73,6 +73,23 @@ func (store *Store) ResetCursors(shard uint32) error {
 	})
 }
 
+// GetCatchUps returns the last value of SetCatchUps, or nil.
+func (store *Store) GetCatchUps() (*pb.ExtentCatchUps, error) {
+	catchUps := &pb.ExtentCatchUps{}
+	if isFound, err := rows.Get(store.index, []byte{prefixCatchUps}, catchUps); !isFound {
+		return nil, err
+	}
+	return catchUps, nil
+}
+
+// SetCatchUps makes catchUps and all earlier updates durable.
+func (store *Store) SetCatchUps(catchUps *pb.ExtentCatchUps) error {
+	if err := store.updateIndex(func(update *indexUpdate) { update.SetRow([]byte{prefixCatchUps}, catchUps) }); err != nil {
+		return err
+	}
+	return store.SyncIndex()
+}
+
 // QueueRepair records that the store lacks a good replica of claim.
 func (store *Store) QueueRepair(claim *pb.ExtentClaim) error {
 	return store.updateIndex(func(update *indexUpdate) {

@@ -105,9 +105,12 @@ func (node *Node) iterateGroupPeers(yield func(*peer) bool) {
 }
 
 // sendStatus reports the disk generation to the nodes that share a group with this one, which are
-// the witnesses that matter. Other peers are contacted only if there is something to ask.
+// the witnesses that matter. Other peers are contacted only if there is something to ask, or if there
+// is no such witness: a node without replicas may still store extents.
 func (node *Node) sendStatus() {
+	hasWitness := false
 	for remote := range node.iterateGroupPeers {
+		hasWitness = true
 		if node.now.Sub(remote.lastSend) >= statusInterval/2 {
 			node.getEnvelope(remote, LaneControl)
 		}
@@ -115,7 +118,7 @@ func (node *Node) sendStatus() {
 	queries := node.buildMembershipQueries()
 	for _, remote := range node.peers {
 		// A learner can be added only on a node whose incarnation is known. The verdict carries it.
-		if isUnknown := remote.incarnation == emptyIncarnation; remote.isListed && (isUnknown || len(queries) > 0) {
+		if isUnknown := remote.incarnation == emptyIncarnation; remote.isListed && (isUnknown || len(queries) > 0 || !hasWitness) {
 			envelope := node.getEnvelope(remote, LaneControl)
 			envelope.MembershipQueries, envelope.NeedsVerdict = queries, isUnknown
 		}

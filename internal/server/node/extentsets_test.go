@@ -1,0 +1,161 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/server/node"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
+)
+
+// copyTest is a site with one shard and nodes 1 to 3, on which a node can be kept from copying extents.
+type copyTest struct {
+	*testcluster.Cluster
+	t     *testing.T
+	mount *testMount
+	files []uint64
+	// blockedNode, if not 0, has no space for extents after its next start.
+	blockedNode uint32
+}
+
+func startCopyTest(t *testing.T) *copyTest {
+	test := &copyTest{t: t}
+	test.Cluster = testcluster.Start(t, testcluster.Options{ShardCount: 1, ConfigureNode: func(_ uint32, config *node.Config) {
+		if config.Credentials.GetIdentity().Node == test.blockedNode {
+			config.CapacityBytes = 1
+		}
+	}})
+	test.mount = newTestMount(test.Cluster, 1)
+	test.files = test.mount.saveFiles(t, 10)
+	waitUntilFullyReplicated(t, test.Cluster, len(test.files))
+	return test
+}
+
+// waitUntilOnlyExtentsAreCopied returns the first status in which all voters are healthy, with voter among them, during a copy.
+func (test *copyTest) waitUntilOnlyExtentsAreCopied(voter uint32) (status admin.SiteStatus) {
+	test.t.Helper()
+	test.WaitUntil(fmt.Sprintf("node %d votes while extents are copied", voter), func() bool {
+		status = test.Admin.GetSiteStatus(test.t.Context(), 1)
+		return status.IsReachable && slices.Contains(status.Map.Shards[0].Voters, voter) &&
+			len(status.ShardsLackingVoters) == 0 && len(status.ShardsCopyingExtents) == 1
+	})
+	return status
+}
+
+// verifyMetadataAndFiles commits a change, which needs a majority of the shard's voters, and reads all files.
+func (test *copyTest) verifyMetadataAndFiles() {
+	test.t.Helper()
+	update := &pb.Operation{Fragment: fragment.RootID, Kind: &pb.Operation_SetAttributes{SetAttributes: &pb.SetAttributes{Mode: new(uint32(0o777))}}}
+	if _, err := test.mount.sendMutation(&pb.Mutation{Kind: &pb.Mutation_Update{Update: update}}); err != nil {
+		test.t.Fatal(err)
+	}
+	test.mount.verifyFiles(test.t, test.files)
+}
+
+func (test *copyTest) restartNode(number, blockedNode uint32) {
+	test.StopNode(number)
+	test.blockedNode = blockedNode
+	test.StartNode(number)
+}
+
+func (test *copyTest) wipeNode(number uint32) {
+	test.StopNode(number)
+	if err := os.RemoveAll(test.GetDataDirectory(number)); err != nil {
+		test.t.Fatal(err)
+	}
+}
+
+func TestWipedNodeVotesBeforeItHasExtentsAndASecondDiskIsLost(t *testing.T) {
+	t.Parallel()
+	test := startCopyTest(t)
+	test.wipeNode(1)
+	test.blockedNode = 1
+	test.StartNode(1)
+	test.waitUntilOnlyExtentsAreCopied(1)
+	// After a restart its Raft replica is a voter, which must not count as proof of the extents.
+	test.restartNode(1, 1)
+	if status := test.waitUntilOnlyExtentsAreCopied(1); len(status.UnderReplicatedShards) != 1 || status.GetNode(1).ExtentBytes != 0 {
+		t.Fatalf("status is %+v, expected an under-replicated shard and no extent on node 1", status)
+	}
+
+	test.wipeNode(2)
+	test.verifyMetadataAndFiles()
+	test.StartNode(2)
+	test.waitUntilOnlyExtentsAreCopied(2)
+	test.restartNode(1, 0)
+	test.WaitUntilHealthy()
+	test.StopNode(3)
+	test.verifyMetadataAndFiles()
+}
+
+func TestDrainedNodeKeepsItsExtentsUntilTheyAreCopied(t *testing.T) {
+	t.Parallel()
+	test := startCopyTest(t)
+	if err := test.Admin.AddNode(t.Context(), test.GetConfig(0).GetSite(1), test.DeclareNode(1, true)); err != nil {
+		t.Fatal(err)
+	}
+	test.blockedNode = 4
+	test.StartNode(4)
+	drained := make(chan error, 1)
+	go func() { drained <- test.Admin.DrainNode(t.Context(), 1, 1, func(int) {}) }()
+	test.waitUntilOnlyExtentsAreCopied(4)
+	test.WaitUntil("node 1 has only its extents left", func() bool { return getNodeStatus(t, test.Cluster, 1).ReplicaCount == 1 })
+	if err := test.Admin.RemoveNode(t.Context(), 1, 1); err == nil {
+		t.Fatal("node 1 was removed before its extents were copied")
+	}
+
+	test.StopNode(2)
+	test.verifyMetadataAndFiles()
+	select {
+	case err := <-drained:
+		t.Fatalf("the drain ended with %v before the copy", err)
+	default:
+	}
+	test.restartNode(4, 0)
+	test.WaitUntil("node 1 has no replica", func() bool {
+		status := getNodeStatus(t, test.Cluster, 1)
+		return status.Number == 1 && status.ReplicaCount == 0
+	})
+	test.StopNode(1)
+	test.StartNode(2)
+	test.WaitUntilHealthy()
+	waitUntilFullyReplicated(t, test.Cluster, len(test.files))
+	test.verifyMetadataAndFiles()
+}
+
+// BenchmarkRebuild wipes one of three nodes that store 2 GiB, and measures the time from its start
+// until all shards have three voters, and until they have three copies of their extents.
+func BenchmarkRebuild(b *testing.B) {
+	c := testcluster.Start(b, testcluster.Options{ShardCount: 16})
+	mount := newTestMount(c, 1)
+	for range 128 {
+		if _, err := mount.saveFileOfLength(fragment.MaxExtentLength); err != nil {
+			b.Fatal(err)
+		}
+	}
+	var votersDuration, extentsDuration time.Duration
+	for b.Loop() {
+		c.StopNode(1)
+		if err := os.RemoveAll(c.GetDataDirectory(1)); err != nil {
+			b.Fatal(err)
+		}
+		c.WaitUntil("all shards lack a voter", func() bool { return len(c.Admin.GetSiteStatus(b.Context(), 1).ShardsLackingVoters) == 16 })
+		start := time.Now()
+		c.StartNode(1)
+		c.WaitUntil("all shards have three voters", func() bool {
+			status := c.Admin.GetSiteStatus(b.Context(), 1)
+			return status.IsReachable && len(status.ShardsLackingVoters) == 0
+		})
+		votersDuration += time.Since(start)
+		c.WaitUntilHealthy()
+		extentsDuration += time.Since(start)
+	}
+	b.ReportMetric(votersDuration.Seconds()/float64(b.N), "s-to-voters")
+	b.ReportMetric(extentsDuration.Seconds()/float64(b.N), "s-to-extents")
+}
