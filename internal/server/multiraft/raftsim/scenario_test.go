@@ -194,6 +194,21 @@ func TestLostDiskNeverFormsMajorityWithLaggingNode(t *testing.T) {
 	}
 }
 
+// A node without replicas may still store extents.
+func TestOutdatedDiskOfNodeWithoutReplicasIsDetected(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 4, 1)
+		machine := site.GetMachine(4)
+		site.loop.RunFor(3 * time.Second)
+		oldDisk, oldIncarnation := machine.Disk.Clone(), machine.Process.Raft.GetStatus().Incarnation
+		site.loop.RunFor(5 * time.Second)
+		machine.Crash()
+		machine.Disk = oldDisk
+		site.startNodes(4)
+		site.waitUntil("node 4 has a new incarnation", 10*time.Second, func() bool { return machine.Process.Raft.GetStatus().Incarnation > oldIncarnation })
+	})
+}
+
 func TestEmptyMajorityDoesNotBootstrapSiteAgain(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 3, 1)
