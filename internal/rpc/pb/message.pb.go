@@ -318,6 +318,7 @@ type Message struct {
 	//	*Message_Move
 	//	*Message_Load
 	//	*Message_WorkingSet
+	//	*Message_ReadPage
 	//	*Message_Recalls
 	//	*Message_Probe
 	//	*Message_AuditExtents
@@ -334,6 +335,8 @@ type Message struct {
 	//	*Message_Push
 	//	*Message_FindReferences
 	//	*Message_TreeRequest
+	//	*Message_CopyEntries
+	//	*Message_QueryEntryCopy
 	//	*Message_CheckLoans
 	//	*Message_Recover
 	Body          isMessage_Body `protobuf_oneof:"body"`
@@ -522,6 +525,15 @@ func (x *Message) GetWorkingSet() *StoredWorkingSet {
 	return nil
 }
 
+func (x *Message) GetReadPage() *ReadPage {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ReadPage); ok {
+			return x.ReadPage
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRecalls() *Recalls {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Recalls); ok {
@@ -666,6 +678,24 @@ func (x *Message) GetTreeRequest() *TreeRequest {
 	return nil
 }
 
+func (x *Message) GetCopyEntries() *CopyEntries {
+	if x != nil {
+		if x, ok := x.Body.(*Message_CopyEntries); ok {
+			return x.CopyEntries
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetQueryEntryCopy() *EntryCopy {
+	if x != nil {
+		if x, ok := x.Body.(*Message_QueryEntryCopy); ok {
+			return x.QueryEntryCopy
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetCheckLoans() *CheckLoans {
 	if x != nil {
 		if x, ok := x.Body.(*Message_CheckLoans); ok {
@@ -723,6 +753,10 @@ type Message_Load struct {
 
 type Message_WorkingSet struct {
 	WorkingSet *StoredWorkingSet `protobuf:"bytes,91,opt,name=working_set,json=workingSet,proto3,oneof"`
+}
+
+type Message_ReadPage struct {
+	ReadPage *ReadPage `protobuf:"bytes,120,opt,name=read_page,json=readPage,proto3,oneof"`
 }
 
 type Message_Recalls struct {
@@ -792,6 +826,16 @@ type Message_TreeRequest struct {
 	TreeRequest *TreeRequest `protobuf:"bytes,60,opt,name=tree_request,json=treeRequest,proto3,oneof"`
 }
 
+type Message_CopyEntries struct {
+	CopyEntries *CopyEntries `protobuf:"bytes,121,opt,name=copy_entries,json=copyEntries,proto3,oneof"`
+}
+
+type Message_QueryEntryCopy struct {
+	// query_entry_copy gives CODE_BUSY while the receiver may still release the directory with that copy, and
+	// otherwise the end of its outbox for the sender in Reply.sequence.
+	QueryEntryCopy *EntryCopy `protobuf:"bytes,122,opt,name=query_entry_copy,json=queryEntryCopy,proto3,oneof"`
+}
+
 type Message_CheckLoans struct {
 	CheckLoans *CheckLoans `protobuf:"bytes,55,opt,name=check_loans,json=checkLoans,proto3,oneof"`
 }
@@ -818,6 +862,8 @@ func (*Message_Move) isMessage_Body() {}
 func (*Message_Load) isMessage_Body() {}
 
 func (*Message_WorkingSet) isMessage_Body() {}
+
+func (*Message_ReadPage) isMessage_Body() {}
 
 func (*Message_Recalls) isMessage_Body() {}
 
@@ -850,6 +896,10 @@ func (*Message_Push) isMessage_Body() {}
 func (*Message_FindReferences) isMessage_Body() {}
 
 func (*Message_TreeRequest) isMessage_Body() {}
+
+func (*Message_CopyEntries) isMessage_Body() {}
+
+func (*Message_QueryEntryCopy) isMessage_Body() {}
 
 func (*Message_CheckLoans) isMessage_Body() {}
 
@@ -910,8 +960,10 @@ type Reply struct {
 	// repaired_sites answers the Heartbeat of a peer. It has the sites of each finished Recover.
 	RepairedSites uint32 `protobuf:"fixed32,71,opt,name=repaired_sites,json=repairedSites,proto3" json:"repaired_sites,omitempty"`
 	// These answer WriteThrough: the offset of its bytes, and whether the next write should be one too.
-	WriteOffset   uint64 `protobuf:"varint,110,opt,name=write_offset,json=writeOffset,proto3" json:"write_offset,omitempty"`
-	IsContended   bool   `protobuf:"varint,111,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	WriteOffset uint64 `protobuf:"varint,110,opt,name=write_offset,json=writeOffset,proto3" json:"write_offset,omitempty"`
+	IsContended bool   `protobuf:"varint,111,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	// entries answers ReadPage.
+	Entries       []*Entry `protobuf:"bytes,120,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,6 +1206,13 @@ func (x *Reply) GetIsContended() bool {
 		return x.IsContended
 	}
 	return false
+}
+
+func (x *Reply) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
 }
 
 // HandoffCursors are the sender's durable positions in its handoffs with the receiver.
@@ -1458,9 +1517,13 @@ type Grant struct {
 	// child has the link.
 	IsPathOnly bool `protobuf:"varint,72,opt,name=is_path_only,json=isPathOnly,proto3" json:"is_path_only,omitempty"`
 	// slice_patch is present exactly if inode omits its slices, which only the reply to a mutation may do.
-	SlicePatch    *SlicePatch `protobuf:"bytes,80,opt,name=slice_patch,json=slicePatch,proto3" json:"slice_patch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlicePatch *SlicePatch `protobuf:"bytes,80,opt,name=slice_patch,json=slicePatch,proto3" json:"slice_patch,omitempty"`
+	// paged_entry_count, if not 0, is the length of a listing that entries omits. The receiver gets it with
+	// one ReadPage for each page_length entries, and only then uses the reply.
+	PagedEntryCount uint32 `protobuf:"varint,120,opt,name=paged_entry_count,json=pagedEntryCount,proto3" json:"paged_entry_count,omitempty"`
+	PageLength      uint32 `protobuf:"varint,121,opt,name=page_length,json=pageLength,proto3" json:"page_length,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -1591,6 +1654,90 @@ func (x *Grant) GetSlicePatch() *SlicePatch {
 	return nil
 }
 
+func (x *Grant) GetPagedEntryCount() uint32 {
+	if x != nil {
+		return x.PagedEntryCount
+	}
+	return 0
+}
+
+func (x *Grant) GetPageLength() uint32 {
+	if x != nil {
+		return x.PageLength
+	}
+	return 0
+}
+
+// ReadPage asks the sender of a grant for a part of its listing. It is not routed. It fails with ESTALE if that
+// shard no longer has the listing, and the request for the grant must then be repeated.
+type ReadPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	DataVersion   uint64                 `protobuf:"varint,2,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
+	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPage) Reset() {
+	*x = ReadPage{}
+	mi := &file_message_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPage) ProtoMessage() {}
+
+func (x *ReadPage) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPage.ProtoReflect.Descriptor instead.
+func (*ReadPage) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReadPage) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *ReadPage) GetDataVersion() uint64 {
+	if x != nil {
+		return x.DataVersion
+	}
+	return 0
+}
+
+func (x *ReadPage) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReadPage) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 // Mutation is applied at most once per (mount, sequence). Message.fragment must be the first
 // result of fragment.ListAffected. The reply has a grant for each affected fragment that the same
 // shard owns, and for the created one.
@@ -1628,7 +1775,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_message_proto_msgTypes[7]
+	mi := &file_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1787,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[7]
+	mi := &file_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1800,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{7}
+	return file_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mutation) GetMount() uint64 {
@@ -1836,7 +1983,7 @@ type Abandoned struct {
 
 func (x *Abandoned) Reset() {
 	*x = Abandoned{}
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1995,7 @@ func (x *Abandoned) String() string {
 func (*Abandoned) ProtoMessage() {}
 
 func (x *Abandoned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[8]
+	mi := &file_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2008,7 @@ func (x *Abandoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abandoned.ProtoReflect.Descriptor instead.
 func (*Abandoned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{8}
+	return file_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Abandoned) GetThroughSequence() uint64 {
@@ -1901,7 +2048,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2060,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[9]
+	mi := &file_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2073,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{9}
+	return file_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Credentials) GetUid() uint32 {
@@ -1994,7 +2141,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2153,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[10]
+	mi := &file_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2166,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{10}
+	return file_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -2128,7 +2275,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2287,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2300,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{11}
+	return file_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Publish) GetDirectory() uint64 {
@@ -2215,7 +2362,7 @@ type TreeRequest struct {
 
 func (x *TreeRequest) Reset() {
 	*x = TreeRequest{}
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2374,7 @@ func (x *TreeRequest) String() string {
 func (*TreeRequest) ProtoMessage() {}
 
 func (x *TreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2387,7 @@ func (x *TreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeRequest.ProtoReflect.Descriptor instead.
 func (*TreeRequest) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{12}
+	return file_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TreeRequest) GetCredentials() *Credentials {
@@ -2448,7 +2595,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2607,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2620,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{13}
+	return file_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -2502,7 +2649,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2661,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2674,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{14}
+	return file_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Remove) GetDirectory() uint64 {
@@ -2566,7 +2713,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2725,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2738,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{15}
+	return file_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rename) GetSourceDirectory() uint64 {
@@ -2662,7 +2809,7 @@ type LeaseSerial struct {
 
 func (x *LeaseSerial) Reset() {
 	*x = LeaseSerial{}
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2821,7 @@ func (x *LeaseSerial) String() string {
 func (*LeaseSerial) ProtoMessage() {}
 
 func (x *LeaseSerial) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2834,7 @@ func (x *LeaseSerial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseSerial.ProtoReflect.Descriptor instead.
 func (*LeaseSerial) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{16}
+	return file_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LeaseSerial) GetFragment() uint64 {
@@ -2723,7 +2870,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2882,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2895,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{17}
+	return file_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Heartbeat) GetUsage() []*Usage {
@@ -2786,7 +2933,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2945,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2958,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{18}
+	return file_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Usage) GetDirectory() uint64 {
@@ -2871,7 +3018,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3030,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3043,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{19}
+	return file_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Renewal) GetSentAtNs() int64 {
@@ -2930,7 +3077,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3089,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3102,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{20}
+	return file_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Expiry) GetOwnerSite() uint32 {
@@ -2984,7 +3131,7 @@ type Recalls struct {
 
 func (x *Recalls) Reset() {
 	*x = Recalls{}
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3143,7 @@ func (x *Recalls) String() string {
 func (*Recalls) ProtoMessage() {}
 
 func (x *Recalls) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3156,7 @@ func (x *Recalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalls.ProtoReflect.Descriptor instead.
 func (*Recalls) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{21}
+	return file_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recalls) GetSession() uint64 {
@@ -3036,7 +3183,7 @@ type RecallAck struct {
 
 func (x *RecallAck) Reset() {
 	*x = RecallAck{}
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3195,7 @@ func (x *RecallAck) String() string {
 func (*RecallAck) ProtoMessage() {}
 
 func (x *RecallAck) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3208,7 @@ func (x *RecallAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallAck.ProtoReflect.Descriptor instead.
 func (*RecallAck) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{22}
+	return file_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecallAck) GetSession() uint64 {
@@ -3096,7 +3243,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3255,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3268,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{23}
+	return file_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Probe) GetMount() uint64 {
@@ -3167,7 +3314,7 @@ type FindReferences struct {
 
 func (x *FindReferences) Reset() {
 	*x = FindReferences{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3326,7 @@ func (x *FindReferences) String() string {
 func (*FindReferences) ProtoMessage() {}
 
 func (x *FindReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3339,7 @@ func (x *FindReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferences.ProtoReflect.Descriptor instead.
 func (*FindReferences) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindReferences) GetOrphans() []uint64 {
@@ -3238,7 +3385,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3397,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3410,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -3328,7 +3475,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3487,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3500,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -3408,7 +3555,7 @@ type CheckLoans struct {
 
 func (x *CheckLoans) Reset() {
 	*x = CheckLoans{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3567,7 @@ func (x *CheckLoans) String() string {
 func (*CheckLoans) ProtoMessage() {}
 
 func (x *CheckLoans) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3580,7 @@ func (x *CheckLoans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoans.ProtoReflect.Descriptor instead.
 func (*CheckLoans) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckLoans) GetFragments() []uint64 {
@@ -3455,7 +3602,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3614,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3627,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -3509,7 +3656,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3668,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3681,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -3571,7 +3718,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3730,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3743,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -3642,7 +3789,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3801,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3814,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -3727,7 +3874,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3886,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3899,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -3804,7 +3951,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3963,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +3976,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -3864,7 +4011,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +4023,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +4036,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -3916,7 +4063,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4075,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4088,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -3949,6 +4096,194 @@ func (x *Stage) GetClaims() []*ExtentClaim {
 		return x.Claims
 	}
 	return nil
+}
+
+// CopyEntries copies entries of a large directory to the receiver, ahead of the directory's release.
+type CopyEntries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batches       []*EntryBatch          `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyEntries) Reset() {
+	*x = CopyEntries{}
+	mi := &file_message_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyEntries) ProtoMessage() {}
+
+func (x *CopyEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyEntries.ProtoReflect.Descriptor instead.
+func (*CopyEntries) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *CopyEntries) GetBatches() []*EntryBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+// EntryBatch sets entries of a copy, and deletes those whose child is 0. Sequence 1 starts the copy.
+type EntryBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// copy.sequence numbers the batch.
+	Copy          *EntryCopy `protobuf:"bytes,1,opt,name=copy,proto3" json:"copy,omitempty"`
+	Entries       []*Entry   `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryBatch) Reset() {
+	*x = EntryBatch{}
+	mi := &file_message_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryBatch) ProtoMessage() {}
+
+func (x *EntryBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
+func (*EntryBatch) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *EntryBatch) GetCopy() *EntryCopy {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *EntryBatch) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// EntryCopy describes the entry rows that a site has of a directory which it does not own. They have no authority.
+type EntryCopy struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// site owns the directory at epoch.
+	Site  uint32 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// term and attempt identify the copy among those that the leaders of site have started. Both are 0 for
+	// the rows that a release has left at its source.
+	Term    uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Attempt uint64 `protobuf:"varint,5,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// sequence is the last stored batch or, at the source, the outbox element with the Inode row.
+	Sequence      uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryCopy) Reset() {
+	*x = EntryCopy{}
+	mi := &file_message_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryCopy) ProtoMessage() {}
+
+func (x *EntryCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryCopy.ProtoReflect.Descriptor instead.
+func (*EntryCopy) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *EntryCopy) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *EntryCopy) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *EntryCopy) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EntryCopy) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EntryCopy) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *EntryCopy) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // Deliver carries consecutive elements of the sender's outbox.
@@ -3965,7 +4300,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4312,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4325,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -4025,7 +4360,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +4372,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,7 +4385,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -4070,7 +4405,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4417,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4430,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Row) GetKey() []byte {
@@ -4121,7 +4456,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4133,7 +4468,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4146,7 +4481,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -4167,7 +4502,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +4514,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4527,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -4221,7 +4556,7 @@ type EnsurePathPinned struct {
 
 func (x *EnsurePathPinned) Reset() {
 	*x = EnsurePathPinned{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4568,7 @@ func (x *EnsurePathPinned) String() string {
 func (*EnsurePathPinned) ProtoMessage() {}
 
 func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4581,7 @@ func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsurePathPinned.ProtoReflect.Descriptor instead.
 func (*EnsurePathPinned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EnsurePathPinned) GetDirectory() uint64 {
@@ -4276,7 +4611,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4288,7 +4623,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4301,7 +4636,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -4328,7 +4663,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4675,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4688,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{43}
+	return file_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -4380,7 +4715,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\x82\r\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xac\x0e\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -4405,7 +4740,8 @@ const file_message_proto_rawDesc = "" +
 	"\x04move\x18\x16 \x01(\v2\f.roamfs.MoveH\x00R\x04move\x12\"\n" +
 	"\x04load\x18Z \x01(\v2\f.roamfs.LoadH\x00R\x04load\x12;\n" +
 	"\vworking_set\x18[ \x01(\v2\x18.roamfs.StoredWorkingSetH\x00R\n" +
-	"workingSet\x12+\n" +
+	"workingSet\x12/\n" +
+	"\tread_page\x18x \x01(\v2\x10.roamfs.ReadPageH\x00R\breadPage\x12+\n" +
 	"\arecalls\x18\x17 \x01(\v2\x0f.roamfs.RecallsH\x00R\arecalls\x12%\n" +
 	"\x05probe\x18\x18 \x01(\v2\r.roamfs.ProbeH\x00R\x05probe\x12;\n" +
 	"\raudit_extents\x18\x19 \x01(\v2\x14.roamfs.AuditExtentsH\x00R\fauditExtents\x12+\n" +
@@ -4423,11 +4759,13 @@ const file_message_proto_rawDesc = "" +
 	"\aset_pin\x18) \x01(\v2\x0e.roamfs.SetPinH\x00R\x06setPin\x12\"\n" +
 	"\x04push\x18* \x01(\v2\f.roamfs.PushH\x00R\x04push\x12A\n" +
 	"\x0ffind_references\x180 \x01(\v2\x16.roamfs.FindReferencesH\x00R\x0efindReferences\x128\n" +
-	"\ftree_request\x18< \x01(\v2\x13.roamfs.TreeRequestH\x00R\vtreeRequest\x125\n" +
+	"\ftree_request\x18< \x01(\v2\x13.roamfs.TreeRequestH\x00R\vtreeRequest\x128\n" +
+	"\fcopy_entries\x18y \x01(\v2\x13.roamfs.CopyEntriesH\x00R\vcopyEntries\x12=\n" +
+	"\x10query_entry_copy\x18z \x01(\v2\x11.roamfs.EntryCopyH\x00R\x0equeryEntryCopy\x125\n" +
 	"\vcheck_loans\x187 \x01(\v2\x12.roamfs.CheckLoansH\x00R\n" +
 	"checkLoans\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xf7\b\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xa0\t\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -4462,7 +4800,8 @@ const file_message_proto_rawDesc = "" +
 	"\brecovery\x18F \x01(\v2\x15.roamfs.RecoveryReplyR\brecovery\x12%\n" +
 	"\x0erepaired_sites\x18G \x01(\aR\rrepairedSites\x12!\n" +
 	"\fwrite_offset\x18n \x01(\x04R\vwriteOffset\x12!\n" +
-	"\fis_contended\x18o \x01(\bR\visContended\"F\n" +
+	"\fis_contended\x18o \x01(\bR\visContended\x12'\n" +
+	"\aentries\x18x \x03(\v2\r.roamfs.EntryR\aentries\"F\n" +
 	"\x0eHandoffCursors\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
@@ -4485,7 +4824,7 @@ const file_message_proto_rawDesc = "" +
 	"\ris_local_only\x18G \x01(\bR\visLocalOnly\x12+\n" +
 	"\x11brings_attributes\x18H \x01(\bR\x10bringsAttributesJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\x86\x04\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xd3\x04\n" +
 	"\x05Grant\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1d\n" +
@@ -4506,8 +4845,16 @@ const file_message_proto_rawDesc = "" +
 	"\fis_path_only\x18H \x01(\bR\n" +
 	"isPathOnly\x123\n" +
 	"\vslice_patch\x18P \x01(\v2\x12.roamfs.SlicePatchR\n" +
-	"slicePatchB\x11\n" +
-	"\x0f_inline_content\"\xe8\x04\n" +
+	"slicePatch\x12*\n" +
+	"\x11paged_entry_count\x18x \x01(\rR\x0fpagedEntryCount\x12\x1f\n" +
+	"\vpage_length\x18y \x01(\rR\n" +
+	"pageLengthB\x11\n" +
+	"\x0f_inline_content\"{\n" +
+	"\bReadPage\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12!\n" +
+	"\fdata_version\x18\x02 \x01(\x04R\vdataVersion\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\rR\x06length\"\xe8\x04\n" +
 	"\bMutation\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -4689,7 +5036,20 @@ const file_message_proto_rawDesc = "" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\"4\n" +
 	"\x05Stage\x12+\n" +
-	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\"m\n" +
+	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\";\n" +
+	"\vCopyEntries\x12,\n" +
+	"\abatches\x18\x01 \x03(\v2\x12.roamfs.EntryBatchR\abatches\"\\\n" +
+	"\n" +
+	"EntryBatch\x12%\n" +
+	"\x04copy\x18\x01 \x01(\v2\x11.roamfs.EntryCopyR\x04copy\x12'\n" +
+	"\aentries\x18\x02 \x03(\v2\r.roamfs.EntryR\aentries\"\x9d\x01\n" +
+	"\tEntryCopy\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
+	"\aattempt\x18\x05 \x01(\x04R\aattempt\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\"m\n" +
 	"\aDeliver\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1c\n" +
 	"\ttransfers\x18\x02 \x03(\fR\ttransfers\x12\x1d\n" +
@@ -4752,7 +5112,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_message_proto_goTypes = []any{
 	(Class)(0),               // 0: roamfs.Class
 	(Code)(0),                // 1: roamfs.Code
@@ -4764,165 +5124,176 @@ var file_message_proto_goTypes = []any{
 	(*SiteSpace)(nil),        // 7: roamfs.SiteSpace
 	(*Read)(nil),             // 8: roamfs.Read
 	(*Grant)(nil),            // 9: roamfs.Grant
-	(*Mutation)(nil),         // 10: roamfs.Mutation
-	(*Abandoned)(nil),        // 11: roamfs.Abandoned
-	(*Credentials)(nil),      // 12: roamfs.Credentials
-	(*Create)(nil),           // 13: roamfs.Create
-	(*Publish)(nil),          // 14: roamfs.Publish
-	(*TreeRequest)(nil),      // 15: roamfs.TreeRequest
-	(*Link)(nil),             // 16: roamfs.Link
-	(*Remove)(nil),           // 17: roamfs.Remove
-	(*Rename)(nil),           // 18: roamfs.Rename
-	(*LeaseSerial)(nil),      // 19: roamfs.LeaseSerial
-	(*Heartbeat)(nil),        // 20: roamfs.Heartbeat
-	(*Usage)(nil),            // 21: roamfs.Usage
-	(*Renewal)(nil),          // 22: roamfs.Renewal
-	(*Expiry)(nil),           // 23: roamfs.Expiry
-	(*Recalls)(nil),          // 24: roamfs.Recalls
-	(*RecallAck)(nil),        // 25: roamfs.RecallAck
-	(*Probe)(nil),            // 26: roamfs.Probe
-	(*FindReferences)(nil),   // 27: roamfs.FindReferences
-	(*Inspect)(nil),          // 28: roamfs.Inspect
-	(*Move)(nil),             // 29: roamfs.Move
-	(*CheckLoans)(nil),       // 30: roamfs.CheckLoans
-	(*AuditExtents)(nil),     // 31: roamfs.AuditExtents
-	(*ExtentClaim)(nil),      // 32: roamfs.ExtentClaim
-	(*TransactionID)(nil),    // 33: roamfs.TransactionID
-	(*Origin)(nil),           // 34: roamfs.Origin
-	(*Prepare)(nil),          // 35: roamfs.Prepare
-	(*Resolve)(nil),          // 36: roamfs.Resolve
-	(*QueryDecision)(nil),    // 37: roamfs.QueryDecision
-	(*Stage)(nil),            // 38: roamfs.Stage
-	(*Deliver)(nil),          // 39: roamfs.Deliver
-	(*Transfer)(nil),         // 40: roamfs.Transfer
-	(*Row)(nil),              // 41: roamfs.Row
-	(*PullMoves)(nil),        // 42: roamfs.PullMoves
-	(*RevokePin)(nil),        // 43: roamfs.RevokePin
-	(*EnsurePathPinned)(nil), // 44: roamfs.EnsurePathPinned
-	(*FindChildren)(nil),     // 45: roamfs.FindChildren
-	(*ChildLink)(nil),        // 46: roamfs.ChildLink
-	(*Pointer)(nil),          // 47: roamfs.Pointer
-	(*Load)(nil),             // 48: roamfs.Load
-	(*StoredWorkingSet)(nil), // 49: roamfs.StoredWorkingSet
-	(*SetPin)(nil),           // 50: roamfs.SetPin
-	(*Push)(nil),             // 51: roamfs.Push
-	(*Recover)(nil),          // 52: roamfs.Recover
-	(*LinkEstimate)(nil),     // 53: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 54: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 55: roamfs.RecoveryReply
-	(*Inode)(nil),            // 56: roamfs.Inode
-	(*Entry)(nil),            // 57: roamfs.Entry
-	(*SlicePatch)(nil),       // 58: roamfs.SlicePatch
-	(*Operation)(nil),        // 59: roamfs.Operation
-	(*CommitWrite)(nil),      // 60: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 61: roamfs.SetAttributes
-	(*Seal)(nil),             // 62: roamfs.Seal
-	(*FreezeTree)(nil),       // 63: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 64: roamfs.AddReferences
-	(*DetachChildren)(nil),   // 65: roamfs.DetachChildren
-	(*Lock)(nil),             // 66: roamfs.Lock
-	(*Extent)(nil),           // 67: roamfs.Extent
-	(*ParentLink)(nil),       // 68: roamfs.ParentLink
+	(*ReadPage)(nil),         // 10: roamfs.ReadPage
+	(*Mutation)(nil),         // 11: roamfs.Mutation
+	(*Abandoned)(nil),        // 12: roamfs.Abandoned
+	(*Credentials)(nil),      // 13: roamfs.Credentials
+	(*Create)(nil),           // 14: roamfs.Create
+	(*Publish)(nil),          // 15: roamfs.Publish
+	(*TreeRequest)(nil),      // 16: roamfs.TreeRequest
+	(*Link)(nil),             // 17: roamfs.Link
+	(*Remove)(nil),           // 18: roamfs.Remove
+	(*Rename)(nil),           // 19: roamfs.Rename
+	(*LeaseSerial)(nil),      // 20: roamfs.LeaseSerial
+	(*Heartbeat)(nil),        // 21: roamfs.Heartbeat
+	(*Usage)(nil),            // 22: roamfs.Usage
+	(*Renewal)(nil),          // 23: roamfs.Renewal
+	(*Expiry)(nil),           // 24: roamfs.Expiry
+	(*Recalls)(nil),          // 25: roamfs.Recalls
+	(*RecallAck)(nil),        // 26: roamfs.RecallAck
+	(*Probe)(nil),            // 27: roamfs.Probe
+	(*FindReferences)(nil),   // 28: roamfs.FindReferences
+	(*Inspect)(nil),          // 29: roamfs.Inspect
+	(*Move)(nil),             // 30: roamfs.Move
+	(*CheckLoans)(nil),       // 31: roamfs.CheckLoans
+	(*AuditExtents)(nil),     // 32: roamfs.AuditExtents
+	(*ExtentClaim)(nil),      // 33: roamfs.ExtentClaim
+	(*TransactionID)(nil),    // 34: roamfs.TransactionID
+	(*Origin)(nil),           // 35: roamfs.Origin
+	(*Prepare)(nil),          // 36: roamfs.Prepare
+	(*Resolve)(nil),          // 37: roamfs.Resolve
+	(*QueryDecision)(nil),    // 38: roamfs.QueryDecision
+	(*Stage)(nil),            // 39: roamfs.Stage
+	(*CopyEntries)(nil),      // 40: roamfs.CopyEntries
+	(*EntryBatch)(nil),       // 41: roamfs.EntryBatch
+	(*EntryCopy)(nil),        // 42: roamfs.EntryCopy
+	(*Deliver)(nil),          // 43: roamfs.Deliver
+	(*Transfer)(nil),         // 44: roamfs.Transfer
+	(*Row)(nil),              // 45: roamfs.Row
+	(*PullMoves)(nil),        // 46: roamfs.PullMoves
+	(*RevokePin)(nil),        // 47: roamfs.RevokePin
+	(*EnsurePathPinned)(nil), // 48: roamfs.EnsurePathPinned
+	(*FindChildren)(nil),     // 49: roamfs.FindChildren
+	(*ChildLink)(nil),        // 50: roamfs.ChildLink
+	(*Pointer)(nil),          // 51: roamfs.Pointer
+	(*Load)(nil),             // 52: roamfs.Load
+	(*StoredWorkingSet)(nil), // 53: roamfs.StoredWorkingSet
+	(*SetPin)(nil),           // 54: roamfs.SetPin
+	(*Push)(nil),             // 55: roamfs.Push
+	(*Recover)(nil),          // 56: roamfs.Recover
+	(*LinkEstimate)(nil),     // 57: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 58: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 59: roamfs.RecoveryReply
+	(*Entry)(nil),            // 60: roamfs.Entry
+	(*Inode)(nil),            // 61: roamfs.Inode
+	(*SlicePatch)(nil),       // 62: roamfs.SlicePatch
+	(*Operation)(nil),        // 63: roamfs.Operation
+	(*CommitWrite)(nil),      // 64: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 65: roamfs.SetAttributes
+	(*Seal)(nil),             // 66: roamfs.Seal
+	(*FreezeTree)(nil),       // 67: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 68: roamfs.AddReferences
+	(*DetachChildren)(nil),   // 69: roamfs.DetachChildren
+	(*Lock)(nil),             // 70: roamfs.Lock
+	(*Extent)(nil),           // 71: roamfs.Extent
+	(*ParentLink)(nil),       // 72: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
-	3,  // 0: roamfs.Message.from:type_name -> roamfs.Address
-	3,  // 1: roamfs.Message.to:type_name -> roamfs.Address
-	0,  // 2: roamfs.Message.class:type_name -> roamfs.Class
-	47, // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
-	5,  // 4: roamfs.Message.reply:type_name -> roamfs.Reply
-	8,  // 5: roamfs.Message.read:type_name -> roamfs.Read
-	10, // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
-	20, // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	25, // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	28, // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	29, // 10: roamfs.Message.move:type_name -> roamfs.Move
-	48, // 11: roamfs.Message.load:type_name -> roamfs.Load
-	49, // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
-	24, // 13: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	26, // 14: roamfs.Message.probe:type_name -> roamfs.Probe
-	31, // 15: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	35, // 16: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	36, // 17: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	37, // 18: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	38, // 19: roamfs.Message.stage:type_name -> roamfs.Stage
-	39, // 20: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	42, // 21: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	43, // 22: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	44, // 23: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	45, // 24: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	50, // 25: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	51, // 26: roamfs.Message.push:type_name -> roamfs.Push
-	27, // 27: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	15, // 28: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	30, // 29: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	52, // 30: roamfs.Message.recover:type_name -> roamfs.Recover
-	1,  // 31: roamfs.Reply.code:type_name -> roamfs.Code
-	47, // 32: roamfs.Reply.pointer:type_name -> roamfs.Pointer
-	9,  // 33: roamfs.Reply.grants:type_name -> roamfs.Grant
-	22, // 34: roamfs.Reply.renewal:type_name -> roamfs.Renewal
-	2,  // 35: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	47, // 36: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	46, // 37: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	53, // 38: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	49, // 39: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
-	7,  // 40: roamfs.Reply.space:type_name -> roamfs.SiteSpace
-	6,  // 41: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	54, // 42: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	55, // 43: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	56, // 44: roamfs.Grant.inode:type_name -> roamfs.Inode
-	57, // 45: roamfs.Grant.entries:type_name -> roamfs.Entry
-	58, // 46: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	12, // 47: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	19, // 48: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	11, // 49: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	19, // 50: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	19, // 51: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	13, // 52: roamfs.Mutation.create:type_name -> roamfs.Create
-	16, // 53: roamfs.Mutation.link:type_name -> roamfs.Link
-	17, // 54: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	18, // 55: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	59, // 56: roamfs.Mutation.update:type_name -> roamfs.Operation
-	14, // 57: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	60, // 58: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	61, // 59: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	56, // 60: roamfs.Create.template:type_name -> roamfs.Inode
-	62, // 61: roamfs.Publish.seal:type_name -> roamfs.Seal
-	12, // 62: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	56, // 63: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	63, // 64: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	64, // 65: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	65, // 66: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	57, // 67: roamfs.Link.entry:type_name -> roamfs.Entry
-	57, // 68: roamfs.Remove.entry:type_name -> roamfs.Entry
-	57, // 69: roamfs.Rename.source:type_name -> roamfs.Entry
-	57, // 70: roamfs.Rename.target:type_name -> roamfs.Entry
-	21, // 71: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	23, // 72: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	19, // 73: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	19, // 74: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	19, // 75: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	66, // 76: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	59, // 77: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	66, // 78: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	32, // 79: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	67, // 80: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	12, // 81: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	11, // 82: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	33, // 83: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	34, // 84: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	59, // 85: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	19, // 86: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	33, // 87: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	33, // 88: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	32, // 89: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	41, // 90: roamfs.Transfer.rows:type_name -> roamfs.Row
-	68, // 91: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	57, // 92: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	3,   // 0: roamfs.Message.from:type_name -> roamfs.Address
+	3,   // 1: roamfs.Message.to:type_name -> roamfs.Address
+	0,   // 2: roamfs.Message.class:type_name -> roamfs.Class
+	51,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	5,   // 4: roamfs.Message.reply:type_name -> roamfs.Reply
+	8,   // 5: roamfs.Message.read:type_name -> roamfs.Read
+	11,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
+	21,  // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
+	26,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	29,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	30,  // 10: roamfs.Message.move:type_name -> roamfs.Move
+	52,  // 11: roamfs.Message.load:type_name -> roamfs.Load
+	53,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	10,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
+	25,  // 14: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	27,  // 15: roamfs.Message.probe:type_name -> roamfs.Probe
+	32,  // 16: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	36,  // 17: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	37,  // 18: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	38,  // 19: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	39,  // 20: roamfs.Message.stage:type_name -> roamfs.Stage
+	43,  // 21: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	46,  // 22: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	47,  // 23: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	48,  // 24: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	49,  // 25: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	54,  // 26: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	55,  // 27: roamfs.Message.push:type_name -> roamfs.Push
+	28,  // 28: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	16,  // 29: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	40,  // 30: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	42,  // 31: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	31,  // 32: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	56,  // 33: roamfs.Message.recover:type_name -> roamfs.Recover
+	1,   // 34: roamfs.Reply.code:type_name -> roamfs.Code
+	51,  // 35: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	9,   // 36: roamfs.Reply.grants:type_name -> roamfs.Grant
+	23,  // 37: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	2,   // 38: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
+	51,  // 39: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	50,  // 40: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	57,  // 41: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	53,  // 42: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	7,   // 43: roamfs.Reply.space:type_name -> roamfs.SiteSpace
+	6,   // 44: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
+	58,  // 45: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	59,  // 46: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	60,  // 47: roamfs.Reply.entries:type_name -> roamfs.Entry
+	61,  // 48: roamfs.Grant.inode:type_name -> roamfs.Inode
+	60,  // 49: roamfs.Grant.entries:type_name -> roamfs.Entry
+	62,  // 50: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	13,  // 51: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	20,  // 52: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	12,  // 53: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	20,  // 54: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	20,  // 55: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	14,  // 56: roamfs.Mutation.create:type_name -> roamfs.Create
+	17,  // 57: roamfs.Mutation.link:type_name -> roamfs.Link
+	18,  // 58: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	19,  // 59: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	63,  // 60: roamfs.Mutation.update:type_name -> roamfs.Operation
+	15,  // 61: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	64,  // 62: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	65,  // 63: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	61,  // 64: roamfs.Create.template:type_name -> roamfs.Inode
+	66,  // 65: roamfs.Publish.seal:type_name -> roamfs.Seal
+	13,  // 66: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	61,  // 67: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	67,  // 68: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	68,  // 69: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	69,  // 70: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	60,  // 71: roamfs.Link.entry:type_name -> roamfs.Entry
+	60,  // 72: roamfs.Remove.entry:type_name -> roamfs.Entry
+	60,  // 73: roamfs.Rename.source:type_name -> roamfs.Entry
+	60,  // 74: roamfs.Rename.target:type_name -> roamfs.Entry
+	22,  // 75: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	24,  // 76: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	20,  // 77: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	20,  // 78: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	20,  // 79: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	70,  // 80: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	63,  // 81: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	70,  // 82: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	33,  // 83: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	71,  // 84: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	13,  // 85: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	12,  // 86: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	34,  // 87: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	35,  // 88: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	63,  // 89: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	20,  // 90: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	34,  // 91: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	34,  // 92: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	33,  // 93: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	41,  // 94: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	42,  // 95: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	60,  // 96: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	45,  // 97: roamfs.Transfer.rows:type_name -> roamfs.Row
+	72,  // 98: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	60,  // 99: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	100, // [100:100] is the sub-list for method output_type
+	100, // [100:100] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -4944,6 +5315,7 @@ func file_message_proto_init() {
 		(*Message_Move)(nil),
 		(*Message_Load)(nil),
 		(*Message_WorkingSet)(nil),
+		(*Message_ReadPage)(nil),
 		(*Message_Recalls)(nil),
 		(*Message_Probe)(nil),
 		(*Message_AuditExtents)(nil),
@@ -4960,11 +5332,13 @@ func file_message_proto_init() {
 		(*Message_Push)(nil),
 		(*Message_FindReferences)(nil),
 		(*Message_TreeRequest)(nil),
+		(*Message_CopyEntries)(nil),
+		(*Message_QueryEntryCopy)(nil),
 		(*Message_CheckLoans)(nil),
 		(*Message_Recover)(nil),
 	}
 	file_message_proto_msgTypes[6].OneofWrappers = []any{}
-	file_message_proto_msgTypes[7].OneofWrappers = []any{
+	file_message_proto_msgTypes[8].OneofWrappers = []any{
 		(*Mutation_Create)(nil),
 		(*Mutation_Link)(nil),
 		(*Mutation_Remove)(nil),
@@ -4972,7 +5346,7 @@ func file_message_proto_init() {
 		(*Mutation_Update)(nil),
 		(*Mutation_Publish)(nil),
 	}
-	file_message_proto_msgTypes[12].OneofWrappers = []any{
+	file_message_proto_msgTypes[13].OneofWrappers = []any{
 		(*TreeRequest_CreateDraft)(nil),
 		(*TreeRequest_Freeze)(nil),
 		(*TreeRequest_Thaw)(nil),
@@ -4991,7 +5365,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

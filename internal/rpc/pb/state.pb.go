@@ -47,6 +47,8 @@ type Command struct {
 	//	*Command_ThawFragments
 	//	*Command_ChangeReferences
 	//	*Command_Recover
+	//	*Command_StoreEntries
+	//	*Command_DiscardEntryCopy
 	//	*Command_DropLoanBackups
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -270,6 +272,24 @@ func (x *Command) GetRecover() *Recover {
 	return nil
 }
 
+func (x *Command) GetStoreEntries() *EntryBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StoreEntries); ok {
+			return x.StoreEntries
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDiscardEntryCopy() *EntryCopy {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DiscardEntryCopy); ok {
+			return x.DiscardEntryCopy
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDropLoanBackups() *DropLoanBackups {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_DropLoanBackups); ok {
@@ -364,6 +384,14 @@ type Command_Recover struct {
 	Recover *Recover `protobuf:"bytes,70,opt,name=recover,proto3,oneof"`
 }
 
+type Command_StoreEntries struct {
+	StoreEntries *EntryBatch `protobuf:"bytes,120,opt,name=store_entries,json=storeEntries,proto3,oneof"`
+}
+
+type Command_DiscardEntryCopy struct {
+	DiscardEntryCopy *EntryCopy `protobuf:"bytes,121,opt,name=discard_entry_copy,json=discardEntryCopy,proto3,oneof"`
+}
+
 type Command_DropLoanBackups struct {
 	DropLoanBackups *DropLoanBackups `protobuf:"bytes,55,opt,name=drop_loan_backups,json=dropLoanBackups,proto3,oneof"`
 }
@@ -407,6 +435,10 @@ func (*Command_ThawFragments) isCommand_Kind() {}
 func (*Command_ChangeReferences) isCommand_Kind() {}
 
 func (*Command_Recover) isCommand_Kind() {}
+
+func (*Command_StoreEntries) isCommand_Kind() {}
+
+func (*Command_DiscardEntryCopy) isCommand_Kind() {}
 
 func (*Command_DropLoanBackups) isCommand_Kind() {}
 
@@ -1426,7 +1458,9 @@ type ReleaseCandidate struct {
 	StartsLoan bool `protobuf:"varint,6,opt,name=starts_loan,json=startsLoan,proto3" json:"starts_loan,omitempty"`
 	EndsLoan   bool `protobuf:"varint,7,opt,name=ends_loan,json=endsLoan,proto3" json:"ends_loan,omitempty"`
 	// loan_id is Move.loan_id.
-	LoanId        uint64 `protobuf:"fixed64,8,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
+	LoanId uint64 `protobuf:"fixed64,8,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
+	// entry_delta, if present, states that the destination has a copy of the directory's entries.
+	EntryDelta    *EntryDelta `protobuf:"bytes,120,opt,name=entry_delta,json=entryDelta,proto3" json:"entry_delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1551,66 @@ func (x *ReleaseCandidate) GetLoanId() uint64 {
 	return 0
 }
 
+func (x *ReleaseCandidate) GetEntryDelta() *EntryDelta {
+	if x != nil {
+		return x.EntryDelta
+	}
+	return nil
+}
+
+// EntryDelta has the entries that differ between a copy and the directory at data_version. A removed one has the child 0.
+type EntryDelta struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DataVersion   uint64                 `protobuf:"varint,1,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
+	Entries       []*Entry               `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryDelta) Reset() {
+	*x = EntryDelta{}
+	mi := &file_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryDelta) ProtoMessage() {}
+
+func (x *EntryDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryDelta.ProtoReflect.Descriptor instead.
+func (*EntryDelta) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *EntryDelta) GetDataVersion() uint64 {
+	if x != nil {
+		return x.DataVersion
+	}
+	return 0
+}
+
+func (x *EntryDelta) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type Install struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SourceSite uint32                 `protobuf:"varint,1,opt,name=source_site,json=sourceSite,proto3" json:"source_site,omitempty"`
@@ -1529,7 +1623,7 @@ type Install struct {
 
 func (x *Install) Reset() {
 	*x = Install{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1635,7 @@ func (x *Install) String() string {
 func (*Install) ProtoMessage() {}
 
 func (x *Install) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1648,7 @@ func (x *Install) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Install.ProtoReflect.Descriptor instead.
 func (*Install) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Install) GetSourceSite() uint32 {
@@ -1588,7 +1682,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1694,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1707,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TrimOutbox) GetDestinationSite() uint32 {
@@ -1642,7 +1736,7 @@ type UpdatePointers struct {
 
 func (x *UpdatePointers) Reset() {
 	*x = UpdatePointers{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1748,7 @@ func (x *UpdatePointers) String() string {
 func (*UpdatePointers) ProtoMessage() {}
 
 func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1761,7 @@ func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePointers.ProtoReflect.Descriptor instead.
 func (*UpdatePointers) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdatePointers) GetPeerSite() uint32 {
@@ -1708,7 +1802,7 @@ type ChangeHolderRegistry struct {
 
 func (x *ChangeHolderRegistry) Reset() {
 	*x = ChangeHolderRegistry{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1814,7 @@ func (x *ChangeHolderRegistry) String() string {
 func (*ChangeHolderRegistry) ProtoMessage() {}
 
 func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1827,7 @@ func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolderRegistry.ProtoReflect.Descriptor instead.
 func (*ChangeHolderRegistry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangeHolderRegistry) GetSite() uint32 {
@@ -1785,7 +1879,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1891,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1904,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23}
+	return file_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -1832,7 +1926,8 @@ var File_state_proto protoreflect.FileDescriptor
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\"\xe1\t\n" +
+	"seal.proto\"\xdf\n" +
+	"\n" +
 	"\aCommand\x125\n" +
 	"\vcreate_root\x18\x01 \x01(\v2\x12.roamfs.CreateRootH\x00R\n" +
 	"createRoot\x12+\n" +
@@ -1857,7 +1952,9 @@ const file_state_proto_rawDesc = "" +
 	"\x10freeze_fragments\x18\x1f \x01(\v2\x17.roamfs.FreezeFragmentsH\x00R\x0ffreezeFragments\x12>\n" +
 	"\x0ethaw_fragments\x18  \x01(\v2\x15.roamfs.ThawFragmentsH\x00R\rthawFragments\x12G\n" +
 	"\x11change_references\x18! \x01(\v2\x18.roamfs.ChangeReferencesH\x00R\x10changeReferences\x12+\n" +
-	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecover\x12E\n" +
+	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecover\x129\n" +
+	"\rstore_entries\x18x \x01(\v2\x12.roamfs.EntryBatchH\x00R\fstoreEntries\x12A\n" +
+	"\x12discard_entry_copy\x18y \x01(\v2\x11.roamfs.EntryCopyH\x00R\x10discardEntryCopy\x12E\n" +
 	"\x11drop_loan_backups\x187 \x01(\v2\x17.roamfs.DropLoanBackupsH\x00R\x0fdropLoanBackupsB\x06\n" +
 	"\x04kind\"8\n" +
 	"\x0fDropLoanBackups\x12%\n" +
@@ -1929,7 +2026,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x18.roamfs.ReleaseCandidateR\n" +
 	"candidates\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\x82\x02\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xb7\x02\n" +
 	"\x10ReleaseCandidate\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -1939,7 +2036,13 @@ const file_state_proto_rawDesc = "" +
 	"\vstarts_loan\x18\x06 \x01(\bR\n" +
 	"startsLoan\x12\x1b\n" +
 	"\tends_loan\x18\a \x01(\bR\bendsLoan\x12\x17\n" +
-	"\aloan_id\x18\b \x01(\x06R\x06loanId\"~\n" +
+	"\aloan_id\x18\b \x01(\x06R\x06loanId\x123\n" +
+	"\ventry_delta\x18x \x01(\v2\x12.roamfs.EntryDeltaR\n" +
+	"entryDelta\"X\n" +
+	"\n" +
+	"EntryDelta\x12!\n" +
+	"\fdata_version\x18\x01 \x01(\x04R\vdataVersion\x12'\n" +
+	"\aentries\x18\x02 \x03(\v2\r.roamfs.EntryR\aentries\"~\n" +
 	"\aInstall\x12\x1f\n" +
 	"\vsource_site\x18\x01 \x01(\rR\n" +
 	"sourceSite\x12)\n" +
@@ -1976,7 +2079,7 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),              // 0: roamfs.Command
 	(*DropLoanBackups)(nil),      // 1: roamfs.DropLoanBackups
@@ -1997,82 +2100,90 @@ var file_state_proto_goTypes = []any{
 	(*Outcome)(nil),              // 16: roamfs.Outcome
 	(*Release)(nil),              // 17: roamfs.Release
 	(*ReleaseCandidate)(nil),     // 18: roamfs.ReleaseCandidate
-	(*Install)(nil),              // 19: roamfs.Install
-	(*TrimOutbox)(nil),           // 20: roamfs.TrimOutbox
-	(*UpdatePointers)(nil),       // 21: roamfs.UpdatePointers
-	(*ChangeHolderRegistry)(nil), // 22: roamfs.ChangeHolderRegistry
-	(*Pin)(nil),                  // 23: roamfs.Pin
-	(*Prepare)(nil),              // 24: roamfs.Prepare
-	(*Resolve)(nil),              // 25: roamfs.Resolve
-	(*TransactionID)(nil),        // 26: roamfs.TransactionID
-	(*Inode)(nil),                // 27: roamfs.Inode
-	(*RevokePin)(nil),            // 28: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),     // 29: roamfs.StoredWorkingSet
-	(*Recover)(nil),              // 30: roamfs.Recover
-	(*Pointer)(nil),              // 31: roamfs.Pointer
-	(*Origin)(nil),               // 32: roamfs.Origin
-	(*FreezeTree)(nil),           // 33: roamfs.FreezeTree
-	(*Credentials)(nil),          // 34: roamfs.Credentials
-	(*Reference)(nil),            // 35: roamfs.Reference
-	(*Operation)(nil),            // 36: roamfs.Operation
-	(*Slice)(nil),                // 37: roamfs.Slice
-	(*Abandoned)(nil),            // 38: roamfs.Abandoned
-	(Code)(0),                    // 39: roamfs.Code
-	(*Extent)(nil),               // 40: roamfs.Extent
-	(*Deliver)(nil),              // 41: roamfs.Deliver
+	(*EntryDelta)(nil),           // 19: roamfs.EntryDelta
+	(*Install)(nil),              // 20: roamfs.Install
+	(*TrimOutbox)(nil),           // 21: roamfs.TrimOutbox
+	(*UpdatePointers)(nil),       // 22: roamfs.UpdatePointers
+	(*ChangeHolderRegistry)(nil), // 23: roamfs.ChangeHolderRegistry
+	(*Pin)(nil),                  // 24: roamfs.Pin
+	(*Prepare)(nil),              // 25: roamfs.Prepare
+	(*Resolve)(nil),              // 26: roamfs.Resolve
+	(*TransactionID)(nil),        // 27: roamfs.TransactionID
+	(*Inode)(nil),                // 28: roamfs.Inode
+	(*RevokePin)(nil),            // 29: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),     // 30: roamfs.StoredWorkingSet
+	(*Recover)(nil),              // 31: roamfs.Recover
+	(*EntryBatch)(nil),           // 32: roamfs.EntryBatch
+	(*EntryCopy)(nil),            // 33: roamfs.EntryCopy
+	(*Pointer)(nil),              // 34: roamfs.Pointer
+	(*Origin)(nil),               // 35: roamfs.Origin
+	(*FreezeTree)(nil),           // 36: roamfs.FreezeTree
+	(*Credentials)(nil),          // 37: roamfs.Credentials
+	(*Reference)(nil),            // 38: roamfs.Reference
+	(*Operation)(nil),            // 39: roamfs.Operation
+	(*Slice)(nil),                // 40: roamfs.Slice
+	(*Abandoned)(nil),            // 41: roamfs.Abandoned
+	(Code)(0),                    // 42: roamfs.Code
+	(*Extent)(nil),               // 43: roamfs.Extent
+	(*Entry)(nil),                // 44: roamfs.Entry
+	(*Deliver)(nil),              // 45: roamfs.Deliver
 }
 var file_state_proto_depIdxs = []int32{
 	8,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
 	9,  // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	24, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	25, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	26, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	25, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	26, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	27, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
 	17, // 5: roamfs.Command.release:type_name -> roamfs.Release
-	19, // 6: roamfs.Command.install:type_name -> roamfs.Install
-	20, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
-	21, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
-	22, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
-	27, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	28, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	20, // 6: roamfs.Command.install:type_name -> roamfs.Install
+	21, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
+	22, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
+	23, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
+	28, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	29, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
 	6,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
 	7,  // 13: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
-	29, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	30, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
 	2,  // 15: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
 	3,  // 16: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
 	4,  // 17: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
 	5,  // 18: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	30, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
-	1,  // 20: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
-	31, // 21: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
-	32, // 22: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	27, // 23: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	33, // 24: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	34, // 25: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	35, // 26: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	35, // 27: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	35, // 28: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	32, // 29: roamfs.Execute.origin:type_name -> roamfs.Origin
-	36, // 30: roamfs.Execute.operations:type_name -> roamfs.Operation
-	11, // 31: roamfs.Execute.decision:type_name -> roamfs.Decision
-	16, // 32: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	37, // 33: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	26, // 34: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
-	12, // 35: roamfs.Decision.participants:type_name -> roamfs.Participant
-	24, // 36: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	13, // 37: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	16, // 38: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	38, // 39: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	39, // 40: roamfs.Outcome.code:type_name -> roamfs.Code
-	18, // 41: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	40, // 42: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	41, // 43: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	31, // 44: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	27, // 45: roamfs.Pin.inode:type_name -> roamfs.Inode
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	31, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
+	32, // 20: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
+	33, // 21: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
+	1,  // 22: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
+	34, // 23: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	35, // 24: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	28, // 25: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	36, // 26: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	37, // 27: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	38, // 28: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	38, // 29: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	38, // 30: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	35, // 31: roamfs.Execute.origin:type_name -> roamfs.Origin
+	39, // 32: roamfs.Execute.operations:type_name -> roamfs.Operation
+	11, // 33: roamfs.Execute.decision:type_name -> roamfs.Decision
+	16, // 34: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	40, // 35: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	27, // 36: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
+	12, // 37: roamfs.Decision.participants:type_name -> roamfs.Participant
+	25, // 38: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	13, // 39: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	16, // 40: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	41, // 41: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	42, // 42: roamfs.Outcome.code:type_name -> roamfs.Code
+	18, // 43: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	43, // 44: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	19, // 45: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
+	44, // 46: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	45, // 47: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	34, // 48: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	28, // 49: roamfs.Pin.inode:type_name -> roamfs.Inode
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2106,16 +2217,18 @@ func file_state_proto_init() {
 		(*Command_ThawFragments)(nil),
 		(*Command_ChangeReferences)(nil),
 		(*Command_Recover)(nil),
+		(*Command_StoreEntries)(nil),
+		(*Command_DiscardEntryCopy)(nil),
 		(*Command_DropLoanBackups)(nil),
 	}
-	file_state_proto_msgTypes[22].OneofWrappers = []any{}
+	file_state_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
