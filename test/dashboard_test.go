@@ -68,10 +68,11 @@ func renderPage(t *testing.T, address string) string {
 	return runBrowser(t, address, "--virtual-time-budget=1500")
 }
 
-func runBrowser(t *testing.T, address, waitFlag string) string {
+func runBrowser(t *testing.T, address string, flags ...string) string {
 	browser := exec.CommandContext(t.Context(), "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
 		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--user-data-dir="+t.TempDir(), waitFlag, "--dump-dom", address)
+		"--user-data-dir="+t.TempDir(), "--dump-dom", address)
+	browser.Args = append(browser.Args, flags...)
 	if os.Geteuid() == 0 {
 		browser.Args = append(browser.Args, "--no-sandbox") // Chromium does not start as root otherwise.
 	}
@@ -80,30 +81,41 @@ func runBrowser(t *testing.T, address, waitFlag string) string {
 	return string(page)
 }
 
-// renderWithHungServer is renderPage through a proxy that answers only the first request for the status.
-func renderWithHungServer(t *testing.T, address string) string {
+// startPageProxy returns the address of a proxy that appends markup to the page. intercept reports whether it
+// has answered the request for a name below the page.
+func startPageProxy(t *testing.T, address, markup string, intercept func(http.ResponseWriter, *http.Request, string) bool) string {
 	target, err := url.Parse(address)
 	harness.RequireNoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: target.Scheme, Host: target.Host})
 	proxy.ModifyResponse = func(response *http.Response) error {
-		if response.Request.URL.Path == target.Path { // A pending image makes the browser wait for its timeout.
+		if response.Request.URL.Path == target.Path {
 			page, err := io.ReadAll(response.Body)
-			response.Body = io.NopCloser(strings.NewReader(string(page) + `<img src="pending">`))
+			response.Body = io.NopCloser(strings.NewReader(string(page) + markup))
 			response.Header.Del("Content-Length")
 			return err
 		}
 		return nil
 	}
-	var statusCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if name := strings.TrimPrefix(request.URL.Path, target.Path); name == "pending" || name == "status.json" && statusCount.Add(1) > 1 {
-			<-request.Context().Done()
-			return
+		if !intercept(response, request, strings.TrimPrefix(request.URL.Path, target.Path)) {
+			proxy.ServeHTTP(response, request)
 		}
-		proxy.ServeHTTP(response, request)
 	}))
-	defer server.Close()
-	return runBrowser(t, server.URL+target.Path, "--timeout=12000")
+	t.Cleanup(server.Close)
+	return server.URL + target.Path
+}
+
+// renderWithHungServer is renderPage through a proxy that answers only the first request for the status.
+// A pending image makes the browser wait for its timeout.
+func renderWithHungServer(t *testing.T, address string) string {
+	var statusCount atomic.Int32
+	return runBrowser(t, startPageProxy(t, address, `<img src="pending">`, func(_ http.ResponseWriter, request *http.Request, name string) bool {
+		isHung := name == "pending" || name == "status.json" && statusCount.Add(1) > 1
+		if isHung {
+			<-request.Context().Done()
+		}
+		return isHung
+	}), "--timeout=12000")
 }
 
 func TestDashboard(t *testing.T) {
@@ -145,7 +157,7 @@ func TestDashboard(t *testing.T) {
 		cluster.RunSimCommand("node", "kill", "tokyo-3")
 		harness.WaitUntil(t, "status shows the killed node", func() error { return checkOutput(cluster, "down: ", "status", root) })
 		page := renderPage(t, address)
-		expectTexts(t, page, "5 of 6</strong>nodes up", "tokyo-3 is down", "vancouver → tokyo", " ms</td>", "held at tokyo", ">301</td>", "tokyo 85%", "vancouver 15%", "vancouver 90%", "tokyo 10%",
+		expectTexts(t, page, "5 of 6</strong>nodes up", "tokyo-3 is down", "vancouver → tokyo", " ms</td>", "held at tokyo", "All of this directory", "This directory is at ", ">301</td>", "tokyo 85%", "vancouver 15%", "vancouver 90%", "tokyo 10%",
 			">&lt;img src=x onerror=alert(1)&gt; \uFFFD#?%41</a>")
 		_, link, _ := strings.Cut(page, `href="#%3c`)
 		link, _, _ = strings.Cut(link, `"`)

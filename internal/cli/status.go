@@ -14,6 +14,7 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	var options adminOptions
+	var showsTraffic bool
 	command := &cobra.Command{
 		Use:   "status PATH",
 		Short: "Show sites, nodes, links, capacity, moves in flight and under-replicated shards",
@@ -24,6 +25,10 @@ site directly. The command fails only if no site answers.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return options.runWithClient(command, arguments, func(client *admin.Client) (err error) {
+				if showsTraffic {
+					traffic, err := client.GetTraffic(command.Context())
+					return errors.Join(err, printTableOrJSON(command, traffic, writeTraffic))
+				}
 				status := client.GetStatus(command.Context())
 				if !slices.ContainsFunc(status.Sites, func(site admin.SiteStatus) bool { return site.IsReachable }) {
 					err = errors.New("no site answers")
@@ -33,6 +38,7 @@ site directly. The command fails only if no site answers.`,
 		},
 	}
 	options.addFlags(command)
+	command.Flags().BoolVar(&showsTraffic, "traffic", false, "show the directories and mounts whose file data crossed each link in the last minute")
 	addJSONFlag(command)
 	return command
 }
@@ -55,11 +61,24 @@ func writeStatus(table io.Writer, status *admin.Status) {
 		}
 	}
 	if len(status.Links) > 0 {
-		fmt.Fprintln(table, "\nFROM\tTO\tGATEWAY\tSENT\tSTATE")
+		fmt.Fprintln(table, "\nFROM\tTO\tGATEWAY\tSENT\tFOR MOVES\tSTATE")
 	}
 	for _, link := range status.Links {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", link.From, link.To, link.Gateway, humanize.IBytes(link.SentBytes), formatLinkState(link))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", link.From, link.To, link.Gateway,
+			humanize.IBytes(link.SentBytes), humanize.IBytes(link.MigrationBytes), formatLinkState(link))
 	}
+}
+
+func writeTraffic(table io.Writer, traffic admin.Traffic) {
+	writeShares := func(heading string, shares []admin.TrafficShare) {
+		fmt.Fprintf(table, "FROM\tTO\tLAST MINUTE\t%s\n", heading)
+		for _, share := range shares {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%q\n", share.From, share.To, humanize.IBytes(share.ByteCount), share.Name)
+		}
+	}
+	writeShares("DIRECTORY", traffic.Directories)
+	fmt.Fprintln(table)
+	writeShares("MOUNT", traffic.Mounts)
 }
 
 func formatShardHealth(site admin.SiteStatus) string {

@@ -36,7 +36,7 @@ const (
 
 // Source reads extents. *extent.Client implements it.
 type Source interface {
-	ReadRange(ctx context.Context, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error
+	ReadRange(ctx context.Context, file uint64, extent *pb.Extent, offset uint32, length int, class pb.Class, consume func(position int, data []byte)) error
 }
 
 // Cache is safe for concurrent use.
@@ -171,9 +171,9 @@ func (cached *run) storeBytes(position int, data []byte) {
 	}
 }
 
-func (cache *Cache) fetchRun(ctx context.Context, added *run) {
+func (cache *Cache) fetchRun(file uint64, added *run) {
 	if added.frames, added.err = cache.frames.allocateFrames(added.getLength()); added.err == nil {
-		added.err = cache.source.ReadRange(ctx, added.extent, added.offset, added.getLength(), pb.Class_CLASS_DEMAND, added.storeBytes)
+		added.err = cache.source.ReadRange(cache.background, file, added.extent, added.offset, added.getLength(), pb.Class_CLASS_DEMAND, added.storeBytes)
 	}
 	if added.err != nil {
 		cache.removeRun(added)

@@ -36,7 +36,7 @@ func newTestSource() *testSource {
 	return source
 }
 
-func (source *testSource) ReadRange(_ context.Context, read *pb.Extent, offset uint32, length int, _ pb.Class, consume func(int, []byte)) error {
+func (source *testSource) ReadRange(_ context.Context, _ uint64, read *pb.Extent, offset uint32, length int, _ pb.Class, consume func(int, []byte)) error {
 	if time.Sleep(source.delay); source.isFailing.Load() {
 		return extentrpc.ErrUnreachable
 	}
@@ -58,7 +58,7 @@ func buildSlices(extentCount int) (slices []*pb.Slice) {
 
 func readAndVerify(ctx context.Context, cache *Cache, file []*pb.Slice, offset uint64, length int) (isMiss bool, err error) {
 	output, slices := make([]byte, length), fragment.ClipSlices(file, offset, offset+uint64(length))
-	if isMiss, err = cache.Read(ctx, slices, output, offset, nil); err != nil {
+	if isMiss, err = cache.Read(ctx, 0, slices, output, offset, nil); err != nil {
 		return isMiss, err
 	}
 	for _, slice := range slices {
@@ -82,7 +82,7 @@ func TestConcurrentReadsDuringEviction(t *testing.T) {
 					offset = random.Uint64N(4 * testExtentLength)
 				}
 				length := 1 + random.IntN(1<<random.IntN(22))
-				cache.ReadAhead(fragment.ClipSlices(file, offset, offset+2*uint64(length)), step%2 == 0)
+				cache.ReadAhead(0, fragment.ClipSlices(file, offset, offset+2*uint64(length)), step%2 == 0)
 				if _, err := readAndVerify(context.Background(), cache, file, offset, length); err != nil {
 					return err
 				}
@@ -112,7 +112,7 @@ func TestVectorKeepsItsBytesDuringEviction(t *testing.T) {
 		copy(expected[position:], source.content[index:][slice.ExtentOffset:][:sliceLength])
 	}
 	var vector Vector
-	if _, err := cache.Read(t.Context(), file, output, fileOffset, &vector); err != nil {
+	if _, err := cache.Read(t.Context(), 0, file, output, fileOffset, &vector); err != nil {
 		t.Fatal(err)
 	}
 	if bytes.Equal(output, expected) {
@@ -136,7 +136,7 @@ func TestLongStreamIsKeptFromItsSecondPass(t *testing.T) {
 	cache, file := New(t.Context(), newTestSource(), 64<<30), buildSlices(extentCount)
 	readFile := func() (cachedBytes int) {
 		for offset := uint64(0); offset < fileLength; offset += readLength {
-			cache.ReadAhead(fragment.ClipSlices(file, offset, offset+maxMemoryWindow), offset >= longStreamLength)
+			cache.ReadAhead(0, fragment.ClipSlices(file, offset, offset+maxMemoryWindow), offset >= longStreamLength)
 			if _, err := readAndVerify(t.Context(), cache, file, offset, readLength); err != nil {
 				t.Fatal(err)
 			}

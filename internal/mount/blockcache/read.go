@@ -27,10 +27,10 @@ func (current piece) iterateParts() iter.Seq[[]byte] {
 	return iterateFrameRange(current.source.frames, int(current.offset-current.source.offset), current.length)
 }
 
-// Read copies slices, which are sorted, into output, whose first byte has the file offset outputOffset.
+// Read copies slices of file, which are sorted, into output, whose first byte has the file offset outputOffset.
 // If vector is not nil, it must be empty, and takes the place of output for the bytes that it can
 // reference. isMiss reports that the call waited for a fetch. Errors are those of the Source.
-func (cache *Cache) Read(ctx context.Context, slices []*pb.Slice, output []byte, outputOffset uint64, vector *Vector) (isMiss bool, err error) {
+func (cache *Cache) Read(ctx context.Context, file uint64, slices []*pb.Slice, output []byte, outputOffset uint64, vector *Vector) (isMiss bool, err error) {
 	var storage [4]piece
 	pieces := storage[:0]
 	for _, slice := range slices {
@@ -44,11 +44,11 @@ func (cache *Cache) Read(ctx context.Context, slices []*pb.Slice, output []byte,
 			pieces = append(pieces, piece{source, isNew, offset, position, int(length)})
 			offset, position = offset+length, position+int(length)
 			if len(pieces) == maxBatchRuns {
-				err, pieces = cache.deliverPieces(ctx, pieces, output, vector, &isMiss), pieces[:0]
+				err, pieces = cache.deliverPieces(ctx, file, pieces, output, vector, &isMiss), pieces[:0]
 			}
 		}
 	}
-	err = cmp.Or(err, cache.deliverPieces(ctx, pieces, output, vector, &isMiss))
+	err = cmp.Or(err, cache.deliverPieces(ctx, file, pieces, output, vector, &isMiss))
 	if isMiss {
 		cache.missCount.Add(1)
 	} else if len(slices) > 0 {
@@ -63,16 +63,16 @@ func (cache *Cache) GetCounts() (hitCount, missCount uint64) {
 }
 
 // deliverPieces fetches the new runs concurrently, adds each piece to vector or output, and releases the runs.
-func (cache *Cache) deliverPieces(ctx context.Context, pieces []piece, output []byte, vector *Vector, isMiss *bool) (err error) {
+func (cache *Cache) deliverPieces(ctx context.Context, file uint64, pieces []piece, output []byte, vector *Vector, isMiss *bool) (err error) {
 	for index, current := range pieces {
 		switch {
 		case !current.isNew:
 		case index == len(pieces)-1 && ctx.Done() == nil:
 			*isMiss = true
-			cache.fetchRun(cache.background, current.source)
+			cache.fetchRun(file, current.source)
 		default:
 			// Other readers may join the fetch, so it must outlive ctx.
-			go cache.fetchRun(cache.background, current.source)
+			go cache.fetchRun(file, current.source)
 		}
 	}
 	for _, current := range pieces {

@@ -7,7 +7,7 @@ const maxRunLength = maxRunBlocks * blockLength
 
 // ReadAhead starts to fetch slices, as far as the limit of concurrent read-ahead allows. It never blocks.
 // With isLongStream, bytes that are read for the first time leave the cache once they have been read.
-func (cache *Cache) ReadAhead(slices []*pb.Slice, isLongStream bool) {
+func (cache *Cache) ReadAhead(file uint64, slices []*pb.Slice, isLongStream bool) {
 	for _, slice := range slices {
 		end := min(slice.ExtentOffset+slice.Length, slice.Extent.Length)
 		for offset := slice.ExtentOffset; offset < end && cache.readAheadBytes.TryAcquire(maxRunLength); {
@@ -21,20 +21,20 @@ func (cache *Cache) ReadAhead(slices []*pb.Slice, isLongStream bool) {
 			source.isTransient.Store(isLongStream && !cache.history.recordRun(source))
 			go func() {
 				defer cache.readAheadBytes.Release(maxRunLength)
-				cache.fetchRun(cache.background, source)
+				cache.fetchRun(file, source)
 			}()
 		}
 	}
 }
 
 // Load fetches the blocks of slice that are neither cached nor on their way. The read that needs them reports a failure.
-func (cache *Cache) Load(slice *pb.Slice) {
+func (cache *Cache) Load(file uint64, slice *pb.Slice) {
 	end := min(slice.ExtentOffset+slice.Length, slice.Extent.Length)
 	for offset := slice.ExtentOffset; offset < end; {
 		source, isNew := cache.acquireRun(slice.Extent, offset, end)
 		offset = source.end
 		if source.dropReference(); isNew {
-			cache.fetchRun(cache.background, source)
+			cache.fetchRun(file, source)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -33,7 +34,13 @@ func (call *Call) ResolvePath(ctx context.Context) (volume.Attributes, error) {
 	if err != nil {
 		return volume.Attributes{}, err
 	}
+	call.resolvedID, call.resolvedPath = steps[len(steps)-1].inode.ID, formatSteps(steps)
 	return steps[len(steps)-1].inode, nil
+}
+
+// nameResolvedPath replaces the ID of the result of ResolvePath in err by its path.
+func (call *Call) nameResolvedPath(err error) error {
+	return volume.NameFragments(err, map[uint64]string{call.resolvedID: call.resolvedPath}, "")
 }
 
 // step is one component of a resolved path. That of the root has no name.
@@ -42,11 +49,19 @@ type step struct {
 	inode volume.Attributes
 }
 
+func formatSteps(steps []step) string {
+	names := []string{"/"}
+	for _, step := range steps {
+		names = append(names, step.name)
+	}
+	return filepath.Join(names...)
+}
+
 // resolveSteps is ResolvePath that returns the inode with all its ancestors, from the root of the file system on.
 func (call *Call) resolveSteps(ctx context.Context) ([]step, error) {
 	root, err := call.namespace.GetAttributes(ctx, fragment.RootID)
 	if err != nil {
-		return nil, err
+		return nil, volume.NameFragments(err, nil, "/")
 	}
 	steps, err := call.walkPath(ctx, []step{{inode: root}}, call.root)
 	if err != nil {
@@ -80,7 +95,8 @@ func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) (
 		}
 		child, target, err := call.lookUpChild(ctx, directory.ID, name)
 		if err != nil {
-			return nil, err
+			directoryPath := formatSteps(ancestors)
+			return nil, volume.NameFragments(err, map[uint64]string{directory.ID: directoryPath}, filepath.Join(directoryPath, name))
 		}
 		names = slices.Concat(splitPath(target), names[1:])
 		switch {

@@ -49,7 +49,10 @@ type Call struct {
 
 	namespace  Namespace
 	root, path string
-	progress   atomic.Pointer[volume.Progress]
+	// resolvedID and resolvedPath are set by ResolvePath. The path starts at the root of the file system.
+	resolvedID   uint64
+	resolvedPath string
+	progress     atomic.Pointer[volume.Progress]
 }
 
 // ReportProgress does not block. The command receives the latest value a few times a second.
@@ -77,7 +80,8 @@ func Register[Parameters, Result any](server *Server, method Method[Parameters, 
 		if err := json.Unmarshal(encoded, &parameters); err != nil {
 			return nil, fmt.Errorf("parameters of method %q: %w", method, err)
 		}
-		return handler(ctx, call, parameters)
+		result, err := handler(ctx, call, parameters)
+		return result, call.nameResolvedPath(err)
 	}
 }
 

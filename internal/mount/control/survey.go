@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
@@ -31,6 +32,11 @@ type SurveyPage struct {
 	Subdirectories [][]byte `json:"subdirectories"`
 	Count          int      `json:"count"`
 	PageSize       int      `json:"page_size"`
+	// Owner and Placement are those of the directory itself, as in Location.
+	Owner     string `json:"owner,omitempty"`
+	Placement string `json:"placement,omitempty"`
+	// Refusal is why the directory cannot be listed. Subdirectories then has only those that lead to this site's files.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 // TreeCount is the result of Count.
@@ -43,9 +49,22 @@ type TreeCount struct {
 	// CopiesBySite and PendingCopiesBySite count those trees by the sites in SealInfo.
 	CopiesBySite        map[string]int `json:"copies_by_site"`
 	PendingCopiesBySite map[string]int `json:"pending_copies_by_site"`
+	Moves               []TreeMove     `json:"moves"`
+	// Refusals has the causes for some of the RefusalCount fragments that were unreachable.
+	Refusals     []string `json:"refusals,omitempty"`
+	RefusalCount int      `json:"refusal_count"`
 	// IsPartial reports that fragments were left out, so the values are only lower bounds.
 	IsPartial bool   `json:"partial"`
 	Error     string `json:"error,omitempty"`
+}
+
+// TreeMove is volume.TreeMove with the names of its sites.
+type TreeMove struct {
+	From        string   `json:"from"`
+	To          string   `json:"to"`
+	Directory   [][]byte `json:"directory"`
+	MovingCount int      `json:"moving"`
+	MovedCount  int      `json:"moved"`
 }
 
 func (methods *placement) surveyDirectory(ctx context.Context, call *Call, parameters SurveyParameters) (SurveyPage, error) {
@@ -59,7 +78,14 @@ func (methods *placement) surveyDirectory(ctx context.Context, call *Call, param
 		return SurveyPage{}, err
 	}
 	entries, err := methods.volume.ListSubdirectories(ctx, directory.ID)
-	page := SurveyPage{Subdirectories: [][]byte{}, Count: len(entries), PageSize: surveyPageSize}
+	page := SurveyPage{Subdirectories: [][]byte{}, PageSize: surveyPageSize}
+	if errors.Is(err, syscall.EHOSTUNREACH) {
+		page.Refusal = call.nameResolvedPath(err).Error()
+		entries, err = methods.volume.ListReachableSubdirectories(ctx, directory.ID)
+	} else if location, err := methods.volume.Locate(ctx, directory.ID); err == nil {
+		page.Owner, page.Placement = methods.names.GetSiteName(location.OwnerSite), location.Placement
+	}
+	page.Count = len(entries)
 	entries = entries[min(int(parameters.Offset), len(entries)):]
 	for _, entry := range entries[:min(len(entries), surveyPageSize)] {
 		page.Subdirectories = append(page.Subdirectories, entry.Name)
@@ -72,11 +98,12 @@ func (methods *placement) countTree(ctx context.Context, call *Call, _ struct{})
 	if err != nil {
 		return TreeCount{}, err
 	}
-	count, err := methods.volume.CountTree(ctx, root.ID, maxCountedFragments, func(mode, uid, gid uint32) bool {
+	count, err := methods.volume.CountTree(ctx, root.ID, call.resolvedPath, maxCountedFragments, func(mode, uid, gid uint32) bool {
 		return permission.IsGranted(call.Caller, permission.Read|permission.Search, mode, uid, gid)
 	})
 	result := TreeCount{
 		Distribution: methods.nameDistribution(count.Distribution), IsPartial: count.IsPartial,
+		Moves: []TreeMove{}, Refusals: count.Refusals, RefusalCount: count.RefusalCount,
 		IsSealed: root.IsSealed, SealedTreeCount: len(count.Seals), CopiesBySite: map[string]int{}, PendingCopiesBySite: map[string]int{},
 	}
 	for seal := range count.Seals {
@@ -88,11 +115,17 @@ func (methods *placement) countTree(ctx context.Context, call *Call, _ struct{})
 			result.PendingCopiesBySite[site]++
 		}
 	}
+	for _, move := range count.Moves {
+		result.Moves = append(result.Moves, TreeMove{
+			From: methods.names.GetSiteName(move.SourceSite), To: methods.names.GetSiteName(move.DestinationSite),
+			Directory: move.ListNames(), MovingCount: move.MovingCount, MovedCount: move.MovedCount,
+		})
+	}
 	if count.HoldSite != 0 {
 		result.HeldAt = methods.names.GetSiteName(count.HoldSite)
 	}
 	if err != nil {
-		result.Error = err.Error()
+		result.Error = call.nameResolvedPath(err).Error()
 	}
 	return result, ctx.Err()
 }

@@ -116,9 +116,9 @@ func (source prefetchSource) LoadRanges(ctx context.Context, file *pb.Inode, ran
 	for _, slice := range mergeSlices(file.Slices, ranges) {
 		group.Go(func() error {
 			claim := &pb.ExtentClaim{Extent: slice.Extent, File: file.Id}
-			byteCount, err := source.volume.config.Connection.GetExtentClient().Warm(ctx, claim, slice.ExtentOffset, slice.Length, class)
+			byteCount, err := source.volume.config.Connection.GetExtentClient().Warm(source.volume.countTraffic(ctx, file.Id), claim, slice.ExtentOffset, slice.Length, class)
 			if wanBytes.Add(byteCount); err == nil && isForMount {
-				source.volume.blocks.Load(slice)
+				source.volume.blocks.Load(file.Id, slice)
 			}
 			return err
 		})

@@ -99,6 +99,9 @@ func (run *treePrefetch) warmMetadata(ctx context.Context, files []uint64) (wanB
 }
 
 func (run *treePrefetch) warmExtents(ctx context.Context, inode *pb.Inode) error {
+	if len(inode.Links) > 0 && len(inode.Slices) > 0 {
+		ctx = run.volume.countTraffic(ctx, inode.Links[0].Directory)
+	}
 	unslicedBytes := inode.Size
 	for _, slice := range inode.Slices {
 		unslicedBytes -= uint64(slice.Length)

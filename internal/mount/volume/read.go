@@ -44,10 +44,10 @@ func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, 
 		}
 		if stream != nil {
 			result.ahead = volume.prefetcher.PlanReadAhead(stream, result.view.Inode, offset, result.length)
-			volume.blocks.ReadAhead(fragment.ClipSlices(result.view.Inode.Slices, result.ahead.Memory.Start, result.ahead.Memory.End), result.ahead.IsLong)
+			volume.blocks.ReadAhead(file, fragment.ClipSlices(result.view.Inode.Slices, result.ahead.Memory.Start, result.ahead.Memory.End), result.ahead.IsLong)
 		}
 		start := clock.Now()
-		isMiss, err := volume.blocks.Read(ctx, stored, output, offset, vector)
+		isMiss, err := volume.blocks.Read(ctx, file, stored, output, offset, vector)
 		if isMiss {
 			result.missedAt = start
 		}

@@ -155,7 +155,7 @@ func (cluster *treeCluster) PutExtent(claim *pb.ExtentClaim, data []byte) error 
 
 func (cluster *treeCluster) ReadSlice(slice *pb.Slice) ([]byte, error) {
 	data := make([]byte, slice.Length)
-	_, err := cluster.volume.blocks.Read(cluster.ctx, []*pb.Slice{slice}, data, slice.FileOffset, nil)
+	_, err := cluster.volume.blocks.Read(cluster.ctx, 0, []*pb.Slice{slice}, data, slice.FileOffset, nil)
 	return data, cluster.volume.convertExtentError(cluster.ctx, slice.Extent.ClaimFile, err)
 }
 

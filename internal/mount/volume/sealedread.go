@@ -89,7 +89,7 @@ func (volume *Volume) readExtents(id uint64, extents []*pb.Extent) ([]byte, erro
 	for index, extent := range extents {
 		group.Go(func() error {
 			parts[index] = make([]byte, min(extent.GetLength(), fragment.MaxExtentLength))
-			return volume.config.Connection.GetExtentClient().ReadRange(ctx, extent, 0, len(parts[index]), pb.Class_CLASS_DEMAND,
+			return extentSource{volume}.ReadRange(ctx, id, extent, 0, len(parts[index]), pb.Class_CLASS_DEMAND,
 				func(position int, data []byte) { copy(parts[index][position:], data) })
 		})
 	}

@@ -1,18 +1,27 @@
 package volume
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"path"
+	"slices"
 	"sync"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// maxListedDirectoryLength bounds the entries of the directory of ListSubdirectories.
-const maxListedDirectoryLength = 100_000
+const (
+	// maxListedDirectoryLength bounds the entries of the directory of ListSubdirectories.
+	maxListedDirectoryLength = 100_000
+	maxReportedRefusalCount  = 3
+)
 
 // TreeCount is the distribution of a subtree.
 type TreeCount struct {
@@ -21,6 +30,11 @@ type TreeCount struct {
 	HoldSite uint32
 	// Seals has the seal of each counted sealed tree, including one that contains the subtree's root.
 	Seals map[*pb.Seal]struct{}
+	// Moves has an element for each pair of sites between which fragments are moving or have just moved.
+	Moves []*TreeMove
+	// Refusals has up to maxReportedRefusalCount causes, with paths, of the RefusalCount fragments that were unreachable.
+	Refusals     []string
+	RefusalCount int
 	// IsPartial reports that fragments were left out. The values are then lower bounds, and their ratios mean nothing.
 	IsPartial bool
 }
@@ -40,12 +54,36 @@ func (volume *Volume) ListSubdirectories(ctx context.Context, directory uint64) 
 }
 
 // CountTree is LocateTree for at most maxEntryCount fragments below root. It does not list directories that
-// mayList refuses, or that a mount is creating files in. After an error, the count has what was found before.
-func (volume *Volume) CountTree(ctx context.Context, root, maxEntryCount uint64, mayList func(mode, uid, gid uint32) bool) (TreeCount, error) {
+// mayList refuses, or that a mount is creating files in, and it skips what is unreachable. After an error, the count
+// has what was found before. rootPath is for Refusals.
+func (volume *Volume) CountTree(ctx context.Context, root uint64, rootPath string, maxEntryCount uint64, mayList func(mode, uid, gid uint32) bool) (TreeCount, error) {
 	count := TreeCount{Distribution: newDistribution(), Seals: map[*pb.Seal]struct{}{}}
 	var mutex sync.Mutex
 	var entryCount uint64
 	walk := &walk{volume: volume, subtree: Subtree{Root: root}, listingQuery: session.Query{IsExact: true}}
+	names, since := treeNames{root: {}}, clock.GetWallTime().Add(-recentMoveDuration)
+	walk.visitListing = func(directory uint64, entries []*pb.Entry) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		names.addEntries(directory, entries)
+	}
+	walk.skipUnreachable = func(ctx context.Context, id uint64, refusal error) error {
+		mutex.Lock()
+		if count.RefusalCount++; len(count.Refusals) < maxReportedRefusalCount {
+			childPath := path.Join(rootPath, string(bytes.Join(names[id].listNames(), []byte("/"))))
+			count.Refusals = append(count.Refusals, NameFragments(refusal, nil, childPath).Error())
+		}
+		mutex.Unlock()
+		if !fragment.IsDirectory(id) {
+			return nil
+		}
+		// A directory that leads to this site's files is pinned here, with its permissions.
+		if pinned, err := volume.GetAttributes(ctx, id); err == nil && mayList(pinned.Mode, pinned.UID, pinned.GID) {
+			entries, _ := volume.ListReachableSubdirectories(ctx, id) // The count is partial in any case.
+			return walk.processEntries(ctx, id, entries)
+		}
+		return nil
+	}
 	walk.isListed = func(directory *pb.Inode) bool {
 		if !fragment.IsDirectory(directory.Id) {
 			return false // The walk of a sealed tree also asks for its files.
@@ -63,6 +101,7 @@ func (volume *Volume) CountTree(ctx context.Context, root, maxEntryCount uint64,
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, grant := range grants {
+			count.addMove(grant, names, since)
 			if count.addFragment(grant); grant.Inode.Id == root {
 				count.HoldSite = grant.Inode.HoldSite
 			}
@@ -79,8 +118,31 @@ func (volume *Volume) CountTree(ctx context.Context, root, maxEntryCount uint64,
 		return nil
 	}
 	err := walk.visitAll(ctx)
-	count.IsPartial = count.IsPartial || err != nil
+	count.IsPartial = count.IsPartial || count.RefusalCount > 0 || err != nil
 	return count, err
+}
+
+// ListReachableSubdirectories returns the subdirectories of directory that the mount's site owns or has pinned.
+// It does not need the owner of directory, and its result may be incomplete.
+func (volume *Volume) ListReachableSubdirectories(ctx context.Context, directory uint64) ([]*pb.Entry, error) {
+	byShard := make([][]*pb.Entry, volume.config.Connection.GetConfig().ShardCount)
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range byShard {
+		group.Go(func() error {
+			reply, err := volume.session.Call(ctx, &pb.Message{
+				Fragment: fragment.NewID(volume.config.Connection.GetIdentity().Site, uint32(shard), 1, true), // It selects the shard.
+				Body:     &pb.Message_FindChildren{FindChildren: &pb.FindChildren{SubdirectoriesOf: directory}},
+			})
+			for _, link := range reply.GetLinks() {
+				byShard[shard] = append(byShard[shard], link.Entry)
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	entries := slices.Concat(byShard...)
+	slices.SortFunc(entries, func(a, b *pb.Entry) int { return bytes.Compare(a.Name, b.Name) })
+	return entries, err
 }
 
 func partitionEntries(entries []*pb.Entry) (directories, files []*pb.Entry) {

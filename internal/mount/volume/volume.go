@@ -42,6 +42,8 @@ type Config struct {
 	// Connection may be shared by many volumes. The caller closes it after them.
 	Connection  *session.Connection
 	Invalidator Invalidator
+	// MountPoint names the mount in "roamfs status --traffic". Without it, the process does.
+	MountPoint string
 	// WaitForCloses returns once Release has returned for each handle of file that the application has closed.
 	WaitForCloses func(file uint64)
 	// ListReferenced returns those of orphans that the application refers to without a handle.
@@ -71,6 +73,7 @@ type Volume struct {
 	states      stateTable
 	names       nameLocks
 	usage       usageCounter
+	traffic     trafficCounter
 	creates     createHistory
 	changes     changeRun
 	lostCreates lostCreates
@@ -97,7 +100,7 @@ func New(config Config) *Volume {
 	volume := &Volume{config: config, logger: config.Connection.GetLogger()}
 	volume.background, volume.stopBackground = context.WithCancel(context.Background())
 	volume.usage.recentFiles = make([]atomic.Uint64, max(config.MetadataCacheBytes/cacheBytesPerRecentFile, 1))
-	volume.blocks = blockcache.New(volume.background, config.Connection.GetExtentClient(), config.BlockCacheBytes)
+	volume.blocks = blockcache.New(volume.background, extentSource{volume}, config.BlockCacheBytes)
 	volume.session = config.Connection.NewSession(sessionHandler{config.Invalidator, volume}, config.MetadataCacheBytes)
 	volume.prefetcher = prefetch.New(prefetchSource{volume}, prefetch.Config{
 		Site: volume.GetSite(), MetadataCacheBytes: config.MetadataCacheBytes, BlockCacheBytes: config.BlockCacheBytes,

@@ -21,6 +21,8 @@ const (
 	maxWalkConcurrency = 256
 	// maxBatchSize bounds the fragments of one Inspect or Move.
 	maxBatchSize = 1024
+	// After maxRefusalCount refusals, a walk skips the remaining files of a batch, because each could cost a request.
+	maxRefusalCount = 8
 )
 
 // Subtree selects the fragments of an administrative operation: Root and everything below it.
@@ -60,6 +62,10 @@ type walk struct {
 	visit func(ctx context.Context, grants []*pb.Grant) error
 	// visitSealed is visit for one node of a sealed tree. If it is nil, the walk skips those trees.
 	visitSealed func(ctx context.Context, node *pb.Grant, seal *pb.Seal) error
+	// visitListing, if not nil, gets the entries of each directory before they are inspected.
+	visitListing func(directory uint64, entries []*pb.Entry)
+	// skipUnreachable, if not nil, gets each fragment that is refused with EHOSTUNREACH, and the walk goes on.
+	skipUnreachable func(ctx context.Context, id uint64, refusal error) error
 	// maxTaskCount, if not 0, replaces maxWalkConcurrency.
 	maxTaskCount int
 
@@ -73,10 +79,10 @@ type walk struct {
 
 func (walk *walk) visitAll(ctx context.Context) error {
 	root, err := walk.volume.inspectFragment(ctx, fragment.GetFragmentID(walk.subtree.Root))
-	if err != nil {
-		return err
-	}
 	return walk.runTasks(ctx, func(ctx context.Context) error {
+		if err != nil {
+			return walk.handleFailure(ctx, walk.subtree.Root, err)
+		}
 		if fragment.IsSealed(walk.subtree.Root) {
 			return walk.processSealed(ctx, root, walk.subtree.Root)
 		}
@@ -130,7 +136,9 @@ func (walk *walk) processBatch(ctx context.Context, grants []*pb.Grant) error {
 	isSealed := func(grant *pb.Grant) bool { return fragment.IsSealed(grant.Inode.Id) }
 	for _, grant := range grants {
 		if isSealed(grant) {
-			if err := walk.startTask(func() error { return walk.processSealed(ctx, grant, grant.Inode.Id) }); err != nil {
+			if err := walk.startTask(func() error {
+				return walk.handleFailure(ctx, grant.Inode.Id, walk.processSealed(ctx, grant, grant.Inode.Id))
+			}); err != nil {
 				return err
 			}
 		}
@@ -162,13 +170,28 @@ func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) err
 	}
 	listing, err := walk.volume.readListing(ctx, directory.Inode.Id, walk.listingQuery)
 	if err != nil {
-		return err
+		return walk.handleFailure(ctx, directory.Inode.Id, err)
 	}
-	children := make([]uint64, len(listing.Entries))
-	for index, entry := range listing.Entries {
+	return walk.processEntries(ctx, directory.Inode.Id, listing.Entries)
+}
+
+func (walk *walk) processEntries(ctx context.Context, directory uint64, entries []*pb.Entry) error {
+	if walk.visitListing != nil {
+		walk.visitListing(directory, entries)
+	}
+	children := make([]uint64, len(entries))
+	for index, entry := range entries {
 		children[index] = entry.Child
 	}
 	return walk.processFragments(ctx, children)
+}
+
+// handleFailure returns nil if the walk goes on without the fragment id.
+func (walk *walk) handleFailure(ctx context.Context, id uint64, err error) error {
+	if walk.skipUnreachable == nil || !errors.Is(err, syscall.EHOSTUNREACH) {
+		return err
+	}
+	return walk.skipUnreachable(ctx, id, err)
 }
 
 // processFragments starts a task for each batch of ids.
@@ -190,10 +213,15 @@ func (walk *walk) processFragments(ctx context.Context, ids []uint64) error {
 
 // processChildren inspects fragments of one shard, with one request per owner.
 func (walk *walk) processChildren(ctx context.Context, remaining []uint64) error {
-	for len(remaining) > 0 {
+	for refusalCount := 0; len(remaining) > 0; {
 		reply, err := walk.volume.inspectBatch(ctx, &pb.Inspect{Fragments: remaining})
 		if err != nil && !errors.Is(err, syscall.ESTALE) {
-			return err
+			if err := walk.handleFailure(ctx, remaining[0], err); err != nil {
+				return err
+			}
+			if refusalCount++; refusalCount >= maxRefusalCount {
+				remaining = append(remaining[:1:1], slices.DeleteFunc(remaining[1:], func(id uint64) bool { return !fragment.IsDirectory(id) })...)
+			}
 		}
 		grants, isCovered := reply.GetGrants(), map[uint64]bool{remaining[0]: true}
 		for _, grant := range grants {

@@ -2,7 +2,10 @@
 // fragments that mounts and shards share.
 package fragment
 
-import "fmt"
+import (
+	"fmt"
+	"regexp"
+)
 
 // An ID is a uint64 that never changes and is never reused. From the lowest bit, it holds whether
 // the fragment is a directory, its shard, its home site and a sequence number of that home shard.
@@ -56,4 +59,11 @@ func Format(id uint64) string {
 		return fmt.Sprintf("sealed-%s:%d.%d.%d.%d", kind, GetHome(id), GetShard(id), id>>treeShift&MaxSealedTreeNumber, GetSealedIndex(id))
 	}
 	return fmt.Sprintf("%s:%d.%d.%d", kind, GetHome(id), GetShard(id), GetSequence(id))
+}
+
+var formattedID = regexp.MustCompile(`\b(sealed-)?(file|directory):\d+(\.\d+){2,3}`)
+
+// ReplaceFormatted applies replace to each result of Format in text.
+func ReplaceFormatted(text string, replace func(formatted string) string) string {
+	return formattedID.ReplaceAllStringFunc(text, replace)
 }

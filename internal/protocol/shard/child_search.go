@@ -104,9 +104,22 @@ func (finder *childFinder) findChildren(shards []uint32, find *pb.FindChildren) 
 	return children, isComplete
 }
 
+// maxScannedChildCount bounds the work for FindChildren.subdirectories_of.
+const maxScannedChildCount = 4096
+
 func (finder *childFinder) serveFindChildren(find *pb.FindChildren) *pb.Reply {
 	reply := new(pb.Reply)
-	for _, link := range find.Links {
+	if directory := find.GetSubdirectoriesOf(); directory != 0 {
+		scannedCount := 0
+		finder.view.ScanChildren(&pb.ParentLink{Directory: directory}, func(entry *pb.Entry) bool {
+			if fragment.IsDirectory(entry.Child) {
+				reply.Links = append(reply.Links, &pb.ChildLink{Directory: directory, Entry: entry})
+			}
+			scannedCount++
+			return scannedCount < maxScannedChildCount
+		})
+	}
+	for _, link := range find.GetLinks() {
 		entry, failure := finder.findChild(link, find.IgnoresIntents)
 		if failure != nil {
 			return failure

@@ -41,7 +41,11 @@ func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
 	}
 	for _, id := range request.GetInspect().Fragments {
 		if inode := inspector.view.GetInode(id); inode != nil {
-			reply.Grants = append(reply.Grants, &pb.Grant{Inode: inode, OwnerSite: inspector.config.Site})
+			grant := &pb.Grant{Inode: inode, OwnerSite: inspector.config.Site}
+			if attempt := inspector.placer.moves[id]; attempt != nil {
+				grant.DestinationSite = attempt.peer.site
+			}
+			reply.Grants = append(reply.Grants, grant)
 		}
 	}
 	return reply

@@ -96,6 +96,8 @@ type AdminRequest struct {
 	//	*AdminRequest_DigestShard
 	//	*AdminRequest_ReportHistory
 	//	*AdminRequest_RecoverShard
+	//	*AdminRequest_ReportTraffic
+	//	*AdminRequest_SummarizeTraffic
 	Kind          isAdminRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -215,6 +217,24 @@ func (x *AdminRequest) GetRecoverShard() *ShardRecovery {
 	return nil
 }
 
+func (x *AdminRequest) GetReportTraffic() *TrafficReport {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_ReportTraffic); ok {
+			return x.ReportTraffic
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetSummarizeTraffic() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_SummarizeTraffic); ok {
+			return x.SummarizeTraffic
+		}
+	}
+	return false
+}
+
 type isAdminRequest_Kind interface {
 	isAdminRequest_Kind()
 }
@@ -249,6 +269,16 @@ type AdminRequest_RecoverShard struct {
 	RecoverShard *ShardRecovery `protobuf:"bytes,17,opt,name=recover_shard,json=recoverShard,proto3,oneof"`
 }
 
+type AdminRequest_ReportTraffic struct {
+	// report_traffic replaces the previous report of its mount at the leader of the site map.
+	ReportTraffic *TrafficReport `protobuf:"bytes,30,opt,name=report_traffic,json=reportTraffic,proto3,oneof"`
+}
+
+type AdminRequest_SummarizeTraffic struct {
+	// summarize_traffic asks that leader for AdminResponse.traffic_by_path and traffic_by_mount.
+	SummarizeTraffic bool `protobuf:"varint,31,opt,name=summarize_traffic,json=summarizeTraffic,proto3,oneof"`
+}
+
 func (*AdminRequest_Query) isAdminRequest_Kind() {}
 
 func (*AdminRequest_ChangeMembership) isAdminRequest_Kind() {}
@@ -262,6 +292,10 @@ func (*AdminRequest_DigestShard) isAdminRequest_Kind() {}
 func (*AdminRequest_ReportHistory) isAdminRequest_Kind() {}
 
 func (*AdminRequest_RecoverShard) isAdminRequest_Kind() {}
+
+func (*AdminRequest_ReportTraffic) isAdminRequest_Kind() {}
+
+func (*AdminRequest_SummarizeTraffic) isAdminRequest_Kind() {}
 
 // ShardRecovery is refused unless the site map has the removed sites that recover names.
 type ShardRecovery struct {
@@ -331,7 +365,9 @@ type AdminResponse struct {
 	RecordedPosition *SitePosition  `protobuf:"bytes,16,opt,name=recorded_position,json=recordedPosition,proto3" json:"recorded_position,omitempty"`
 	Recovery         *RecoveryReply `protobuf:"bytes,17,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// is_caller_removed is the only answer to a certificate of a removed site.
-	IsCallerRemoved bool `protobuf:"varint,18,opt,name=is_caller_removed,json=isCallerRemoved,proto3" json:"is_caller_removed,omitempty"`
+	IsCallerRemoved bool            `protobuf:"varint,18,opt,name=is_caller_removed,json=isCallerRemoved,proto3" json:"is_caller_removed,omitempty"`
+	TrafficByPath   []*TrafficShare `protobuf:"bytes,30,rep,name=traffic_by_path,json=trafficByPath,proto3" json:"traffic_by_path,omitempty"`
+	TrafficByMount  []*TrafficShare `protobuf:"bytes,31,rep,name=traffic_by_mount,json=trafficByMount,proto3" json:"traffic_by_mount,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -436,6 +472,142 @@ func (x *AdminResponse) GetIsCallerRemoved() bool {
 	return false
 }
 
+func (x *AdminResponse) GetTrafficByPath() []*TrafficShare {
+	if x != nil {
+		return x.TrafficByPath
+	}
+	return nil
+}
+
+func (x *AdminResponse) GetTrafficByMount() []*TrafficShare {
+	if x != nil {
+		return x.TrafficByMount
+	}
+	return nil
+}
+
+// TrafficReport has the file data that one mount has made its site fetch in the last minute, by path.
+type TrafficReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mount         uint64                 `protobuf:"fixed64,1,opt,name=mount,proto3" json:"mount,omitempty"`
+	MountName     []byte                 `protobuf:"bytes,2,opt,name=mount_name,json=mountName,proto3" json:"mount_name,omitempty"`
+	Shares        []*TrafficShare        `protobuf:"bytes,3,rep,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficReport) Reset() {
+	*x = TrafficReport{}
+	mi := &file_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficReport) ProtoMessage() {}
+
+func (x *TrafficReport) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
+func (*TrafficReport) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TrafficReport) GetMount() uint64 {
+	if x != nil {
+		return x.Mount
+	}
+	return 0
+}
+
+func (x *TrafficReport) GetMountName() []byte {
+	if x != nil {
+		return x.MountName
+	}
+	return nil
+}
+
+func (x *TrafficReport) GetShares() []*TrafficShare {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+// TrafficShare is the data from source_site that a directory or a mount accounts for.
+type TrafficShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SourceSite    uint32                 `protobuf:"varint,1,opt,name=source_site,json=sourceSite,proto3" json:"source_site,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	ByteCount     uint64                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficShare) Reset() {
+	*x = TrafficShare{}
+	mi := &file_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficShare) ProtoMessage() {}
+
+func (x *TrafficShare) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficShare.ProtoReflect.Descriptor instead.
+func (*TrafficShare) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TrafficShare) GetSourceSite() uint32 {
+	if x != nil {
+		return x.SourceSite
+	}
+	return 0
+}
+
+func (x *TrafficShare) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *TrafficShare) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -467,7 +639,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +651,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +664,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetNode() uint32 {
@@ -618,7 +790,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +802,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +815,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -677,7 +849,7 @@ type LeaderStatus struct {
 
 func (x *LeaderStatus) Reset() {
 	*x = LeaderStatus{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +861,7 @@ func (x *LeaderStatus) String() string {
 func (*LeaderStatus) ProtoMessage() {}
 
 func (x *LeaderStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +874,7 @@ func (x *LeaderStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderStatus.ProtoReflect.Descriptor instead.
 func (*LeaderStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaderStatus) GetGroup() uint32 {
@@ -761,7 +933,7 @@ type MobilityStatus struct {
 
 func (x *MobilityStatus) Reset() {
 	*x = MobilityStatus{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +945,7 @@ func (x *MobilityStatus) String() string {
 func (*MobilityStatus) ProtoMessage() {}
 
 func (x *MobilityStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +958,7 @@ func (x *MobilityStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MobilityStatus.ProtoReflect.Descriptor instead.
 func (*MobilityStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MobilityStatus) GetMovesStaging() uint64 {
@@ -838,7 +1010,7 @@ type MobilityCounters struct {
 
 func (x *MobilityCounters) Reset() {
 	*x = MobilityCounters{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1022,7 @@ func (x *MobilityCounters) String() string {
 func (*MobilityCounters) ProtoMessage() {}
 
 func (x *MobilityCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1035,7 @@ func (x *MobilityCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MobilityCounters.ProtoReflect.Descriptor instead.
 func (*MobilityCounters) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MobilityCounters) GetReleasedCount() uint64 {
@@ -919,7 +1091,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1103,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1116,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkStatus) GetPeerSite() uint32 {
@@ -1001,7 +1173,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x06roamfs\x1a\n" +
-	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xc6\x03\n" +
+	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xb5\x04\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
@@ -1012,11 +1184,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x0finspect_extents\x18\x06 \x01(\v2\x13.roamfs.FsckInspectH\x00R\x0einspectExtents\x12#\n" +
 	"\fdigest_shard\x18\a \x01(\rH\x00R\vdigestShard\x12;\n" +
 	"\x0ereport_history\x18\x10 \x01(\v2\x12.roamfs.SiteReportH\x00R\rreportHistory\x12<\n" +
-	"\rrecover_shard\x18\x11 \x01(\v2\x15.roamfs.ShardRecoveryH\x00R\frecoverShardB\x06\n" +
+	"\rrecover_shard\x18\x11 \x01(\v2\x15.roamfs.ShardRecoveryH\x00R\frecoverShard\x12>\n" +
+	"\x0ereport_traffic\x18\x1e \x01(\v2\x15.roamfs.TrafficReportH\x00R\rreportTraffic\x12-\n" +
+	"\x11summarize_traffic\x18\x1f \x01(\bH\x00R\x10summarizeTrafficB\x06\n" +
 	"\x04kind\"P\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12)\n" +
-	"\arecover\x18\x02 \x01(\v2\x0f.roamfs.RecoverR\arecover\"\xe4\x03\n" +
+	"\arecover\x18\x02 \x01(\v2\x0f.roamfs.RecoverR\arecover\"\xe2\x04\n" +
 	"\rAdminResponse\x12,\n" +
 	"\bcapacity\x18\x01 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x12!\n" +
 	"\x03map\x18\x02 \x01(\v2\x0f.roamfs.SiteMapR\x03map\x12(\n" +
@@ -1027,7 +1201,20 @@ const file_admin_proto_rawDesc = "" +
 	"\x06digest\x18\a \x01(\v2\x12.roamfs.FsckDigestR\x06digest\x12A\n" +
 	"\x11recorded_position\x18\x10 \x01(\v2\x14.roamfs.SitePositionR\x10recordedPosition\x121\n" +
 	"\brecovery\x18\x11 \x01(\v2\x15.roamfs.RecoveryReplyR\brecovery\x12*\n" +
-	"\x11is_caller_removed\x18\x12 \x01(\bR\x0fisCallerRemoved\"\xfc\x04\n" +
+	"\x11is_caller_removed\x18\x12 \x01(\bR\x0fisCallerRemoved\x12<\n" +
+	"\x0ftraffic_by_path\x18\x1e \x03(\v2\x14.roamfs.TrafficShareR\rtrafficByPath\x12>\n" +
+	"\x10traffic_by_mount\x18\x1f \x03(\v2\x14.roamfs.TrafficShareR\x0etrafficByMount\"r\n" +
+	"\rTrafficReport\x12\x14\n" +
+	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1d\n" +
+	"\n" +
+	"mount_name\x18\x02 \x01(\fR\tmountName\x12,\n" +
+	"\x06shares\x18\x03 \x03(\v2\x14.roamfs.TrafficShareR\x06shares\"b\n" +
+	"\fTrafficShare\x12\x1f\n" +
+	"\vsource_site\x18\x01 \x01(\rR\n" +
+	"sourceSite\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xfc\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -1108,60 +1295,66 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_admin_proto_goTypes = []any{
 	(AdminQuery)(0),           // 0: roamfs.AdminQuery
 	(*AdminRequest)(nil),      // 1: roamfs.AdminRequest
 	(*ShardRecovery)(nil),     // 2: roamfs.ShardRecovery
 	(*AdminResponse)(nil),     // 3: roamfs.AdminResponse
-	(*NodeStatus)(nil),        // 4: roamfs.NodeStatus
-	(*ReplicaStatus)(nil),     // 5: roamfs.ReplicaStatus
-	(*LeaderStatus)(nil),      // 6: roamfs.LeaderStatus
-	(*MobilityStatus)(nil),    // 7: roamfs.MobilityStatus
-	(*MobilityCounters)(nil),  // 8: roamfs.MobilityCounters
-	(*LinkStatus)(nil),        // 9: roamfs.LinkStatus
-	(*MembershipChange)(nil),  // 10: roamfs.MembershipChange
-	(*FsckRead)(nil),          // 11: roamfs.FsckRead
-	(*FsckInspect)(nil),       // 12: roamfs.FsckInspect
-	(*SiteReport)(nil),        // 13: roamfs.SiteReport
-	(*Recover)(nil),           // 14: roamfs.Recover
-	(*Capacity)(nil),          // 15: roamfs.Capacity
-	(*SiteMap)(nil),           // 16: roamfs.SiteMap
-	(*FsckPage)(nil),          // 17: roamfs.FsckPage
-	(*FsckReplicaCounts)(nil), // 18: roamfs.FsckReplicaCounts
-	(*FsckDigest)(nil),        // 19: roamfs.FsckDigest
-	(*SitePosition)(nil),      // 20: roamfs.SitePosition
-	(*RecoveryReply)(nil),     // 21: roamfs.RecoveryReply
-	(*Degradation)(nil),       // 22: roamfs.Degradation
+	(*TrafficReport)(nil),     // 4: roamfs.TrafficReport
+	(*TrafficShare)(nil),      // 5: roamfs.TrafficShare
+	(*NodeStatus)(nil),        // 6: roamfs.NodeStatus
+	(*ReplicaStatus)(nil),     // 7: roamfs.ReplicaStatus
+	(*LeaderStatus)(nil),      // 8: roamfs.LeaderStatus
+	(*MobilityStatus)(nil),    // 9: roamfs.MobilityStatus
+	(*MobilityCounters)(nil),  // 10: roamfs.MobilityCounters
+	(*LinkStatus)(nil),        // 11: roamfs.LinkStatus
+	(*MembershipChange)(nil),  // 12: roamfs.MembershipChange
+	(*FsckRead)(nil),          // 13: roamfs.FsckRead
+	(*FsckInspect)(nil),       // 14: roamfs.FsckInspect
+	(*SiteReport)(nil),        // 15: roamfs.SiteReport
+	(*Recover)(nil),           // 16: roamfs.Recover
+	(*Capacity)(nil),          // 17: roamfs.Capacity
+	(*SiteMap)(nil),           // 18: roamfs.SiteMap
+	(*FsckPage)(nil),          // 19: roamfs.FsckPage
+	(*FsckReplicaCounts)(nil), // 20: roamfs.FsckReplicaCounts
+	(*FsckDigest)(nil),        // 21: roamfs.FsckDigest
+	(*SitePosition)(nil),      // 22: roamfs.SitePosition
+	(*RecoveryReply)(nil),     // 23: roamfs.RecoveryReply
+	(*Degradation)(nil),       // 24: roamfs.Degradation
 }
 var file_admin_proto_depIdxs = []int32{
 	0,  // 0: roamfs.AdminRequest.query:type_name -> roamfs.AdminQuery
-	10, // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
-	11, // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
-	12, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
-	13, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
+	12, // 1: roamfs.AdminRequest.change_membership:type_name -> roamfs.MembershipChange
+	13, // 2: roamfs.AdminRequest.read_shard:type_name -> roamfs.FsckRead
+	14, // 3: roamfs.AdminRequest.inspect_extents:type_name -> roamfs.FsckInspect
+	15, // 4: roamfs.AdminRequest.report_history:type_name -> roamfs.SiteReport
 	2,  // 5: roamfs.AdminRequest.recover_shard:type_name -> roamfs.ShardRecovery
-	14, // 6: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
-	15, // 7: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
-	16, // 8: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
-	4,  // 9: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
-	17, // 10: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
-	18, // 11: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
-	19, // 12: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
-	20, // 13: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
-	21, // 14: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
-	15, // 15: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
-	6,  // 16: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
-	9,  // 17: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
-	5,  // 18: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
-	22, // 19: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
-	8,  // 20: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
-	7,  // 21: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	4,  // 6: roamfs.AdminRequest.report_traffic:type_name -> roamfs.TrafficReport
+	16, // 7: roamfs.ShardRecovery.recover:type_name -> roamfs.Recover
+	17, // 8: roamfs.AdminResponse.capacity:type_name -> roamfs.Capacity
+	18, // 9: roamfs.AdminResponse.map:type_name -> roamfs.SiteMap
+	6,  // 10: roamfs.AdminResponse.nodes:type_name -> roamfs.NodeStatus
+	19, // 11: roamfs.AdminResponse.page:type_name -> roamfs.FsckPage
+	20, // 12: roamfs.AdminResponse.replica_counts:type_name -> roamfs.FsckReplicaCounts
+	21, // 13: roamfs.AdminResponse.digest:type_name -> roamfs.FsckDigest
+	22, // 14: roamfs.AdminResponse.recorded_position:type_name -> roamfs.SitePosition
+	23, // 15: roamfs.AdminResponse.recovery:type_name -> roamfs.RecoveryReply
+	5,  // 16: roamfs.AdminResponse.traffic_by_path:type_name -> roamfs.TrafficShare
+	5,  // 17: roamfs.AdminResponse.traffic_by_mount:type_name -> roamfs.TrafficShare
+	5,  // 18: roamfs.TrafficReport.shares:type_name -> roamfs.TrafficShare
+	17, // 19: roamfs.NodeStatus.capacity:type_name -> roamfs.Capacity
+	8,  // 20: roamfs.NodeStatus.leaders:type_name -> roamfs.LeaderStatus
+	11, // 21: roamfs.NodeStatus.links:type_name -> roamfs.LinkStatus
+	7,  // 22: roamfs.NodeStatus.replicas:type_name -> roamfs.ReplicaStatus
+	24, // 23: roamfs.NodeStatus.degradation:type_name -> roamfs.Degradation
+	10, // 24: roamfs.NodeStatus.mobility:type_name -> roamfs.MobilityCounters
+	9,  // 25: roamfs.LeaderStatus.mobility:type_name -> roamfs.MobilityStatus
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1181,6 +1374,8 @@ func file_admin_proto_init() {
 		(*AdminRequest_DigestShard)(nil),
 		(*AdminRequest_ReportHistory)(nil),
 		(*AdminRequest_RecoverShard)(nil),
+		(*AdminRequest_ReportTraffic)(nil),
+		(*AdminRequest_SummarizeTraffic)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1188,7 +1383,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -847,7 +847,7 @@ type ExtentResponse struct {
 	Code       ExtentCode             `protobuf:"varint,1,opt,name=code,proto3,enum=roamfs.ExtentCode" json:"code,omitempty"`
 	Error      string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	ReplicaSet *ExtentReplicaSet      `protobuf:"bytes,3,opt,name=replica_set,json=replicaSet,proto3" json:"replica_set,omitempty"`
-	// wan_bytes answers warm.
+	// wan_bytes answers read and warm.
 	WanBytes int64 `protobuf:"varint,4,opt,name=wan_bytes,json=wanBytes,proto3" json:"wan_bytes,omitempty"`
 	// is_durable answers touch and inspect, with one value per claim.
 	IsDurable []bool `protobuf:"varint,5,rep,packed,name=is_durable,json=isDurable,proto3" json:"is_durable,omitempty"`

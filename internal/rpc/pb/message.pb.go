@@ -1518,6 +1518,8 @@ type Grant struct {
 	IsPathOnly bool `protobuf:"varint,72,opt,name=is_path_only,json=isPathOnly,proto3" json:"is_path_only,omitempty"`
 	// slice_patch is present exactly if inode omits its slices, which only the reply to a mutation may do.
 	SlicePatch *SlicePatch `protobuf:"bytes,80,opt,name=slice_patch,json=slicePatch,proto3" json:"slice_patch,omitempty"`
+	// destination_site, in the reply to Inspect, is where a handoff in progress is taking the fragment.
+	DestinationSite uint32 `protobuf:"varint,110,opt,name=destination_site,json=destinationSite,proto3" json:"destination_site,omitempty"`
 	// paged_entry_count, if not 0, is the length of a listing that entries omits. The receiver gets it with
 	// one ReadPage for each page_length entries, and only then uses the reply.
 	PagedEntryCount uint32 `protobuf:"varint,120,opt,name=paged_entry_count,json=pagedEntryCount,proto3" json:"paged_entry_count,omitempty"`
@@ -1652,6 +1654,13 @@ func (x *Grant) GetSlicePatch() *SlicePatch {
 		return x.SlicePatch
 	}
 	return nil
+}
+
+func (x *Grant) GetDestinationSite() uint32 {
+	if x != nil {
+		return x.DestinationSite
+	}
+	return 0
 }
 
 func (x *Grant) GetPagedEntryCount() uint32 {
@@ -4605,8 +4614,10 @@ type FindChildren struct {
 	Links []*ParentLink          `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
 	// ignores_intents asks only where the children are, so that no transaction delays the reply.
 	IgnoresIntents bool `protobuf:"varint,2,opt,name=ignores_intents,json=ignoresIntents,proto3" json:"ignores_intents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// subdirectories_of asks for the subdirectories among that directory's first children in the shard.
+	SubdirectoriesOf uint64 `protobuf:"fixed64,3,opt,name=subdirectories_of,json=subdirectoriesOf,proto3" json:"subdirectories_of,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FindChildren) Reset() {
@@ -4651,6 +4662,13 @@ func (x *FindChildren) GetIgnoresIntents() bool {
 		return x.IgnoresIntents
 	}
 	return false
+}
+
+func (x *FindChildren) GetSubdirectoriesOf() uint64 {
+	if x != nil {
+		return x.SubdirectoriesOf
+	}
+	return 0
 }
 
 type ChildLink struct {
@@ -4824,7 +4842,7 @@ const file_message_proto_rawDesc = "" +
 	"\ris_local_only\x18G \x01(\bR\visLocalOnly\x12+\n" +
 	"\x11brings_attributes\x18H \x01(\bR\x10bringsAttributesJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xd3\x04\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xfe\x04\n" +
 	"\x05Grant\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1d\n" +
@@ -4845,7 +4863,8 @@ const file_message_proto_rawDesc = "" +
 	"\fis_path_only\x18H \x01(\bR\n" +
 	"isPathOnly\x123\n" +
 	"\vslice_patch\x18P \x01(\v2\x12.roamfs.SlicePatchR\n" +
-	"slicePatch\x12*\n" +
+	"slicePatch\x12)\n" +
+	"\x10destination_site\x18n \x01(\rR\x0fdestinationSite\x12*\n" +
 	"\x11paged_entry_count\x18x \x01(\rR\x0fpagedEntryCount\x12\x1f\n" +
 	"\vpage_length\x18y \x01(\rR\n" +
 	"pageLengthB\x11\n" +
@@ -5068,10 +5087,11 @@ const file_message_proto_rawDesc = "" +
 	"\x10EnsurePathPinned\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\x02 \x01(\bR\tisRenewal\"a\n" +
+	"is_renewal\x18\x02 \x01(\bR\tisRenewal\"\x8e\x01\n" +
 	"\fFindChildren\x12(\n" +
 	"\x05links\x18\x01 \x03(\v2\x12.roamfs.ParentLinkR\x05links\x12'\n" +
-	"\x0fignores_intents\x18\x02 \x01(\bR\x0eignoresIntents\"N\n" +
+	"\x0fignores_intents\x18\x02 \x01(\bR\x0eignoresIntents\x12+\n" +
+	"\x11subdirectories_of\x18\x03 \x01(\x06R\x10subdirectoriesOf\"N\n" +
 	"\tChildLink\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry*l\n" +

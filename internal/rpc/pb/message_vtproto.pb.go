@@ -509,6 +509,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.NameSerial = m.NameSerial
 	r.IsPathOnly = m.IsPathOnly
 	r.SlicePatch = m.SlicePatch.CloneVT()
+	r.DestinationSite = m.DestinationSite
 	r.PagedEntryCount = m.PagedEntryCount
 	r.PageLength = m.PageLength
 	if rhs := m.InlineContent; rhs != nil {
@@ -1628,6 +1629,7 @@ func (m *FindChildren) CloneVT() *FindChildren {
 	}
 	r := new(FindChildren)
 	r.IgnoresIntents = m.IgnoresIntents
+	r.SubdirectoriesOf = m.SubdirectoriesOf
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*ParentLink, len(rhs))
 		for k, v := range rhs {
@@ -3257,6 +3259,13 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.DestinationSite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DestinationSite))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.SlicePatch != nil {
 		size, err := m.SlicePatch.MarshalToSizedBufferVT(dAtA[:i])
@@ -6152,6 +6161,12 @@ func (m *FindChildren) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SubdirectoriesOf != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SubdirectoriesOf))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.IgnoresIntents {
 		i--
 		if m.IgnoresIntents {
@@ -6978,6 +6993,9 @@ func (m *Grant) SizeVT() (n int) {
 	if m.SlicePatch != nil {
 		l = m.SlicePatch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DestinationSite != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DestinationSite))
 	}
 	if m.PagedEntryCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PagedEntryCount))
@@ -8104,6 +8122,9 @@ func (m *FindChildren) SizeVT() (n int) {
 	}
 	if m.IgnoresIntents {
 		n += 2
+	}
+	if m.SubdirectoriesOf != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11537,6 +11558,25 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DestinationSite", wireType)
+			}
+			m.DestinationSite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DestinationSite |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PagedEntryCount", wireType)
@@ -17690,6 +17730,16 @@ func (m *FindChildren) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IgnoresIntents = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubdirectoriesOf", wireType)
+			}
+			m.SubdirectoriesOf = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SubdirectoriesOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21219,6 +21269,25 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DestinationSite", wireType)
+			}
+			m.DestinationSite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DestinationSite |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PagedEntryCount", wireType)
@@ -27353,6 +27422,16 @@ func (m *FindChildren) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IgnoresIntents = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubdirectoriesOf", wireType)
+			}
+			m.SubdirectoriesOf = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SubdirectoriesOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -89,14 +89,15 @@ func newFetcher(service *Service) *fetcher {
 	return created
 }
 
-// readBlocks fills run. It returns as soon as the bytes have arrived, before they are cached.
-func (fetcher *fetcher) readBlocks(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class) error {
+// readBlocks fills run. It returns as soon as the bytes have arrived, before they are cached. It adds the
+// bytes of the fetches that it has started to wanBytes.
+func (fetcher *fetcher) readBlocks(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class, wanBytes *atomic.Int64) error {
 	fetcher.lastRead.Store(int64(clock.Now()))
 	if fetcher.readCache(extent, run) {
 		return nil
 	}
 	return fetcher.runWithBudget(ctx, extent, run.GetRange(), class, func() error {
-		return fetcher.fillRun(ctx, extent, run, class, true)
+		return fetcher.fillRun(ctx, extent, run, class, true, wanBytes)
 	})
 }
 
@@ -109,7 +110,7 @@ func (fetcher *fetcher) readCache(extent *pb.Extent, run block.Run) (isHit bool)
 	return isHit
 }
 
-func (fetcher *fetcher) fillRun(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class, useCache bool) error {
+func (fetcher *fetcher) fillRun(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class, useCache bool, wanBytes *atomic.Int64) error {
 	return fetcher.visitPieces(ctx, fetcher.planPieces(extent, run.GetRange(), class, cache.Read, useCache), func(ctx context.Context, part piece) error {
 		target := run.Slice(part.blocks)
 		if part.fetch != nil {
@@ -117,10 +118,13 @@ func (fetcher *fetcher) fillRun(ctx context.Context, extent *pb.Extent, run bloc
 			if err == nil {
 				target.CopyFrom(part.fetch.run)
 			}
+			if err == nil && part.isInitiator && part.fetch.isFromWAN {
+				wanBytes.Add(int64(len(part.fetch.run.Data)))
+			}
 			return err
 		}
 		if !fetcher.readCache(extent, target) {
-			return fetcher.fillRun(ctx, extent, target, class, false)
+			return fetcher.fillRun(ctx, extent, target, class, false, wanBytes)
 		}
 		return nil
 	})

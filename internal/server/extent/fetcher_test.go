@@ -60,7 +60,7 @@ func TestConcurrentMissesCrossWANOnce(t *testing.T) {
 		blocks := block.Range{First: first, End: first + 9}
 		group.Go(func() error {
 			run := newWholeRun(extent.claim.Extent).Slice(blocks)
-			return errors.Join(service.readAnyCopy(t.Context(), extentrpc.NewRead(extent.claim.Extent, blocks, demand), run), run.Verify(extent.claim.Extent, blocks))
+			return errors.Join(service.readAnyCopy(t.Context(), extentrpc.NewRead(extent.claim.Extent, blocks, demand), run, new(atomic.Int64)), run.Verify(extent.claim.Extent, blocks))
 		})
 		group.Go(func() error {
 			_, err := service.handleWarm(t.Context(), extentrpc.NewRead(extent.claim.Extent, block.Range{First: first, End: 49}, prefetch))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -64,7 +65,12 @@ func (service *Service) handleMountRequest(ctx context.Context, request *pb.Exte
 	case *pb.ExtentRequest_Put:
 		return extentrpc.Response{}, service.handlePut(kind.Put, request)
 	case *pb.ExtentRequest_Read:
-		return respondWithBlocks(kind.Read, func(run block.Run) error { return service.readAnyCopy(ctx, kind.Read, run) })
+		var wanBytes atomic.Int64
+		result, err := respondWithBlocks(kind.Read, func(run block.Run) error { return service.readAnyCopy(ctx, kind.Read, run, &wanBytes) })
+		if err == nil {
+			result.WanBytes = wanBytes.Load()
+		}
+		return result, err
 	case *pb.ExtentRequest_Warm:
 		result, err := service.handleWarm(ctx, kind.Warm)
 		return extentrpc.Response{ExtentResponse: &pb.ExtentResponse{
@@ -213,7 +219,7 @@ func (service *Service) readStoredCopy(extent *pb.Extent, run block.Run) error {
 }
 
 // readAnyCopy fills run from this node's replica or cache, a sibling replica or another site.
-func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, run block.Run) error {
+func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, run block.Run, wanBytes *atomic.Int64) error {
 	err := service.countReplicaRead(run, service.store.Use(read.Extent, run))
 	if err == nil || errors.Is(err, store.ErrConflict) {
 		return err
@@ -221,17 +227,17 @@ func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, ru
 	if read.IsHedge {
 		return extentrpc.NewUnavailableError(err)
 	}
-	err = service.fetcher.readBlocks(ctx, read.Extent, run, read.Class)
+	err = service.fetcher.readBlocks(ctx, read.Extent, run, read.Class, wanBytes)
 	if !errors.Is(err, extentrpc.ErrCorrupt) || len(run.Checksums) == 1 {
 		return err
 	}
 	// The replicas may be damaged in different blocks.
-	return service.readEachBlock(ctx, read.Extent, run, read.Class)
+	return service.readEachBlock(ctx, read.Extent, run, read.Class, wanBytes)
 }
 
-func (service *Service) readEachBlock(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class) error {
+func (service *Service) readEachBlock(ctx context.Context, extent *pb.Extent, run block.Run, class pb.Class, wanBytes *atomic.Int64) error {
 	for _, blocks := range run.GetRange().Split(1) {
-		if err := service.readAnyCopy(ctx, extentrpc.NewRead(extent, blocks, class), run.Slice(blocks)); err != nil {
+		if err := service.readAnyCopy(ctx, extentrpc.NewRead(extent, blocks, class), run.Slice(blocks), wanBytes); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -128,7 +129,7 @@ func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim
 	extent.Site = service.config.Site
 	if !store.IsRelease(verdict) && extentrpc.IsMember(service.config.Shards.GetReplicas(service.getShard(extent)), service.config.Node) {
 		err := service.restoreReplica(claim, func(run block.Run) error {
-			return service.readEachBlock(ctx, extent, run, pb.Class_CLASS_MIGRATION)
+			return service.readEachBlock(ctx, extent, run, pb.Class_CLASS_MIGRATION, new(atomic.Int64))
 		})
 		if err != nil {
 			return fmt.Errorf("repair extent %v: %w", id, err)

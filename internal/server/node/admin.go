@@ -31,7 +31,7 @@ func (node *Node) handleAdminCall(ctx context.Context, caller pki.Identity, payl
 	if caller.Role != pki.RoleNode && request.GetReportHistory() != nil {
 		return transport.Payload{}, errors.New("a history report needs a node certificate")
 	}
-	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); caller.RootSquash && !isQuery {
+	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); caller.RootSquash && !isQuery && request.GetReportTraffic() == nil {
 		return transport.Payload{}, errors.New("a certificate with root squash may not read stored state")
 	}
 	response, err := node.routeAdminRequest(ctx, request)
@@ -63,7 +63,7 @@ func (node *Node) routeAdminRequest(ctx context.Context, request *pb.AdminReques
 // callRemoteSite repeats interrupted calls, which is safe because every admin request is idempotent.
 func (node *Node) callRemoteSite(ctx context.Context, request *pb.AdminRequest) ([]byte, error) {
 	class := pb.Class_CLASS_PREFETCH
-	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); isQuery || request.GetReportHistory() != nil || request.GetRecoverShard() != nil {
+	if _, isQuery := request.Kind.(*pb.AdminRequest_Query); isQuery || request.GetSummarizeTraffic() || request.GetReportHistory() != nil || request.GetRecoverShard() != nil {
 		class = pb.Class_CLASS_DEMAND
 	}
 	for {
@@ -88,6 +88,11 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 			return node.callLeader(ctx, sitemap.MapGroup, request)
 		}
 		return node.serveHistoryReport(ctx, kind.ReportHistory)
+	case *pb.AdminRequest_ReportTraffic, *pb.AdminRequest_SummarizeTraffic:
+		if request.Node == 0 {
+			return node.callLeader(ctx, sitemap.MapGroup, request)
+		}
+		return node.traffic.serveRequest(request)
 	case *pb.AdminRequest_ReadShard:
 		if err := node.router.checkShard(kind.ReadShard.GetShard()); err != nil {
 			return nil, err

@@ -94,6 +94,7 @@ type Node struct {
 	metrics   *counters
 	space     spaceMonitor
 	health    healthMonitor
+	traffic   trafficTable
 
 	// replicas is indexed by shard. An element is set when the node first holds that replica.
 	replicas   []atomic.Pointer[shardReplica]

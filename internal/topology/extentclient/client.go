@@ -28,6 +28,16 @@ type LAN interface {
 	CallNode(ctx context.Context, node uint32, lane transport.Lane, request ...[]byte) ([]byte, error)
 }
 
+// WANObserver gets the bytes that a read or a warm has made its site fetch from site.
+type WANObserver func(site uint32, byteCount int64)
+
+type wanObserverKey struct{}
+
+// WithWANObserver returns a context whose calls report to observer.
+func WithWANObserver(ctx context.Context, observer WANObserver) context.Context {
+	return context.WithValue(ctx, wanObserverKey{}, observer)
+}
+
 // ClientConfig configures a Client.
 type ClientConfig struct {
 	Site       uint32

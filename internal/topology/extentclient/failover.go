@@ -75,6 +75,11 @@ func (client *Client) callCacheNode(ctx context.Context, request *pb.ExtentReque
 		received, err = client.callAnyVoter(ctx, call)
 		return err
 	})
+	if byteCount := received.GetWanBytes(); byteCount > 0 {
+		if observe, isSet := ctx.Value(wanObserverKey{}).(WANObserver); isSet {
+			observe(read.Extent.Site, byteCount)
+		}
+	}
 	return received, err
 }
 

@@ -11,12 +11,45 @@ export function createElement(tag, attributes, ...children) {
   return element;
 }
 
-export function replaceContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+const getKey = (node) => `${node.nodeName} ${node.dataset?.key ?? ""}`;
+
+// updateNode gives current the attributes and the content of expected.
+function updateNode(current, expected) {
+  if (current.isEqualNode(expected)) return;
+  if (current.nodeType === Node.TEXT_NODE) {
+    current.data = expected.data;
+    return;
+  }
+  for (const name of current.getAttributeNames()) if (!expected.hasAttribute(name)) current.removeAttribute(name);
+  for (const { name, value } of expected.attributes) {
+    if (name === "style") current.style.cssText = value; // The content security policy forbids setting the attribute.
+    else current.setAttribute(name, value);
+  }
+  updateChildren(current, [...expected.childNodes]);
+}
+
+// updateChildren keeps each node that has a counterpart, and with it the focus, the selection and a click in progress.
+function updateChildren(parent, expectedNodes) {
+  const unused = Map.groupBy(parent.childNodes, getKey);
+  const nodes = expectedNodes.map((expected) => {
+    const current = unused.get(getKey(expected))?.shift();
+    if (current) updateNode(current, expected);
+    return current ?? expected;
+  });
+  for (const node of [...unused.values()].flat()) node.remove();
+  nodes.forEach((node, index) => {
+    if (parent.childNodes[index] !== node) parent.insertBefore(node, parent.childNodes[index] ?? null);
+  });
+}
+
+export function updateContent(id, ...children) {
+  updateChildren(document.getElementById(id), [...createElement("div", {}, ...children).childNodes]);
 }
 
 export const createCell = (className, ...children) => createElement("td", { class: className }, ...children);
-export const createRow = (...cells) => createElement("tr", {}, ...cells);
+// A narrow page has no table heads, and shows label in the cell.
+export const createLabelledCell = (label, className, ...children) => createElement("td", { class: className, "data-label": label }, ...children);
+export const createRow = (key, ...cells) => createElement("tr", { "data-key": key }, ...cells);
 
 export function setSiteColor(element, site) {
   if (!siteIndexes.has(site)) siteIndexes.set(site, siteIndexes.size);

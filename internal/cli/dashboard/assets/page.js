@@ -1,7 +1,7 @@
 // Polls the server while the page is visible.
 
-import { replaceContent } from "./elements.js";
-import { encodeName, getSelection, renderBreadcrumbs, renderCount, renderPlacement, renderPlacementMessage } from "./placement.js";
+import { updateContent } from "./elements.js";
+import { clearPlacement, getSelection, listRows, renderBreadcrumbs, renderCount, renderPlacement, renderSurveyFailure } from "./placement.js";
 import { renderStatus } from "./status.js";
 
 const statusPauseMs = 1000;
@@ -28,7 +28,7 @@ async function fetchJSON(url, timeoutMs, ...signals) {
 }
 
 function renderUpdate(text, isStale) {
-  replaceContent("updated", text);
+  updateContent("updated", text);
   document.getElementById("updated").classList.toggle("bad", isStale);
   document.querySelector("main").classList.toggle("stale", isStale);
 }
@@ -56,10 +56,9 @@ async function updateStatus() {
 async function updatePlacement(selection, signal) {
   const page = await fetchJSON(`survey.json?offset=${selection.offset}&path=${selection.names.join("/")}`, surveyTimeoutMs, signal);
   renderPlacement(page, selection);
-  const uncounted = page.subdirectories.map(encodeName).values();
+  const uncounted = listRows(page, selection).values();
   await Promise.all(Array.from({ length: countConcurrency }, async () => {
-    for (const name of uncounted) {
-      const names = [...selection.names, name];
+    for (const names of uncounted) {
       const count = await fetchJSON(`count.json?path=${names.join("/")}`, surveyTimeoutMs, signal).catch((error) => ({ error: error.message }));
       signal.throwIfAborted();
       renderCount(names, count);
@@ -72,13 +71,13 @@ async function pollSurvey() {
   surveyController = new AbortController();
   const { signal } = surveyController, selection = getSelection();
   renderBreadcrumbs(root, selection);
-  renderPlacementMessage("muted", "Loading");
+  clearPlacement();
   while (!signal.aborted) {
     const startTime = performance.now();
     try {
       await updatePlacement(selection, signal);
     } catch (error) {
-      if (!signal.aborted) renderPlacementMessage("bad", error.message);
+      if (!signal.aborted) renderSurveyFailure(error.message);
     }
     await sleep(Math.max(minSurveyPauseMs, surveyPauseFactor * (performance.now() - startTime)));
   }

@@ -1,10 +1,11 @@
 // Renders survey.json and count.json. The URL's fragment is PATH?OFFSET, with each byte of a name
 // percent-encoded, because a name may not be UTF-8.
 
-import { createCell, createElement, createRow, createSiteLabel, formatBytes, formatCount, replaceContent, setSiteColor, sumValues } from "./elements.js";
+import { createCell, createElement, createLabelledCell, createRow, createSiteLabel, formatBytes, formatCount, setSiteColor, sumValues, updateContent } from "./elements.js";
 
-// rows has the displayed row of each subdirectory, by encoded name.
-let rows = new Map();
+// shown is the selection with its survey. counts has the latest count of each row, by its path.
+let shown;
+const counts = new Map();
 
 export const encodeName = (base64) => atob(base64).replace(/[^\w.-]/g, (byte) => "%" + byte.charCodeAt(0).toString(16).padStart(2, "0"));
 
@@ -21,52 +22,89 @@ export function getSelection() {
 }
 
 export function renderBreadcrumbs(root, { names }) {
-  replaceContent("breadcrumbs", createLink([], root), ...names.flatMap((name, index) => [" / ", createLink(names.slice(0, index + 1), decodeName(name))]));
+  updateContent("breadcrumbs", createLink([], root), ...names.flatMap((name, index) => [" / ", createLink(names.slice(0, index + 1), decodeName(name))]));
 }
 
 const createWideCell = (className, colspan, text) => createElement("td", { class: className, colspan }, text);
-const createNameCell = (names) => createCell("", createLink(names, decodeName(names.at(-1))));
+const createNote = (className, ...children) => createElement("p", { class: className }, ...children);
 
-export function renderPlacementMessage(className, text) {
-  rows.clear();
-  replaceContent("directories", createRow(createWideCell(className, 6, text)));
-  replaceContent("pages");
+// clearPlacement forgets the previous directory.
+export function clearPlacement() {
+  counts.clear();
+  updateContent("directories", createRow("", createWideCell("muted", 6, "Loading")));
+  updateContent("pages");
+  updateContent("owner");
 }
 
-// renderPlacement keeps the rows that have been counted before.
-export function renderPlacement(page, { names, offset }) {
-  if (page.count === 0) return renderPlacementMessage("muted", "No subdirectories");
-  const end = offset + page.subdirectories.length;
-  rows = new Map(page.subdirectories.map(encodeName).map((name) =>
-    [name, rows.get(name) ?? createRow(createNameCell([...names, name]), createWideCell("muted", 5, "Counting"))]));
-  replaceContent("directories", ...rows.values());
-  replaceContent("pages",
+// renderSurveyFailure leaves the rows, which say when they were counted.
+export function renderSurveyFailure(message) {
+  if (counts.size === 0) updateContent("directories");
+  updateContent("owner", createNote("bad", message));
+}
+
+// listRows returns the path of each row: the directory itself, unless it cannot be listed, and its subdirectories.
+export const listRows = (page, { names }) =>
+  [...(page.refusal ? [] : [names]), ...page.subdirectories.map((name) => [...names, encodeName(name)])];
+
+export function renderPlacement(page, selection) {
+  const { names, offset } = selection, end = offset + page.subdirectories.length;
+  shown = { page, selection };
+  renderRows();
+  updateContent("owner",
+    page.refusal ? createNote("bad", `${page.refusal}. Only the subdirectories that lead to this site's files are listed.`) : "",
+    page.owner ? createNote("muted", "This directory is at ", createSiteLabel(page.owner), page.placement) : "");
+  updateContent("pages",
     page.count > page.page_size ? `${offset + 1} to ${end} of ${formatCount(page.count)}` : "",
     offset > 0 ? createLink(names, "Previous", Math.max(0, offset - page.page_size)) : "",
     end < page.count ? createLink(names, "Next", end) : "");
+}
+
+export function renderCount(names, tree) {
+  counts.set(names.join("/"), { ...tree, time: new Date().toLocaleTimeString() });
+  renderRows();
+}
+
+function renderRows() {
+  updateContent("directories", ...listRows(shown.page, shown.selection).map((names) => {
+    const key = names.join("/"), tree = counts.get(key);
+    const name = names.length === shown.selection.names.length ? createElement("strong", {}, "All of this directory") : createLink(names, decodeName(names.at(-1)));
+    if (!tree) return createRow(key, createCell("name", name), createWideCell("muted", 5, "Counting"));
+    const isPartial = tree.partial ?? true;
+    return createRow(key, createCell("name", name, ...createMoveNotes(names, tree), ...createSealNotes(tree), ...createCountNotes(tree)),
+      ...createShareCells("Files and directories", tree.fragments_by_site ?? {}, isPartial, formatCount),
+      ...createShareCells("Data", tree.bytes_by_site ?? {}, isPartial, formatBytes),
+      createLabelledCell("Counted at", "number muted", tree.time));
+  }));
+}
+
+// createMoveNotes links to the deepest directory that has all of each move.
+function createMoveNotes(names, tree) {
+  return (tree.moves ?? []).map((move) => {
+    const below = move.directory.map(encodeName);
+    const amounts = [move.moving ? `${formatCount(move.moving)} moving` : "", move.moved ? `${formatCount(move.moved)} moved in the last minute` : ""];
+    return createNote("move", ...(below.length ? [createLink([...names, ...below], below.map(decodeName).join("/")), ": "] : []),
+      `${move.from} → ${move.to}, ${amounts.filter(Boolean).join(", ")}`);
+  });
+}
+
+function createCountNotes(tree) {
+  const refusals = tree.refusals ?? [], otherCount = tree.refusal_count - refusals.length;
+  const failures = [...refusals, ...(otherCount > 0 ? [`and at least ${formatCount(otherCount)} more`] : []), ...(tree.error ? [tree.error] : [])];
+  return [
+    ...(tree.held_at ? [createNote("muted", `held at ${tree.held_at}`)] : []),
+    ...failures.map((text) => createNote("bad", text)),
+    ...(tree.partial && failures.length === 0 ? [createNote("warning", "partly counted: too large, unreadable or being written")] : []),
+  ];
 }
 
 // createSealNotes describes the sealed tree that has the directory, or else counts those below it.
 function createSealNotes(tree) {
   if (!tree.sealed_trees) return [];
   const describeCopies = (className, label, countsBySite) => Object.entries(countsBySite).map(([site, count]) =>
-    createElement("p", { class: className }, tree.sealed ? `${label} at ${site}` : `${formatCount(count)} with a ${label} at ${site}`));
+    createNote(className, tree.sealed ? `${label} at ${site}` : `${formatCount(count)} with a ${label} at ${site}`));
   const summary = tree.sealed ? "sealed" : `${formatCount(tree.sealed_trees)} sealed ${tree.sealed_trees === 1 ? "tree" : "trees"}`;
-  return [createElement("p", { class: "muted" }, summary),
+  return [createNote("muted", summary),
     ...describeCopies("good", "copy", tree.copies_by_site), ...describeCopies("warning", "pending copy", tree.pending_copies_by_site)];
-}
-
-export function renderCount(names, tree) {
-  const notes = createSealNotes(tree);
-  if (tree.held_at) notes.push(createElement("p", { class: "muted" }, `held at ${tree.held_at}`));
-  if (tree.error) notes.push(createElement("p", { class: "bad" }, tree.error));
-  else if (tree.partial) notes.push(createElement("p", { class: "warning" }, "partly counted: too large, unreadable or being written"));
-  const nameCell = createNameCell(names);
-  nameCell.append(...notes);
-  const isPartial = tree.partial ?? true;
-  rows.get(names.at(-1))?.replaceChildren(nameCell,
-    ...createShareCells(tree.fragments_by_site ?? {}, isPartial, formatCount), ...createShareCells(tree.bytes_by_site ?? {}, isPartial, formatBytes),
-    createCell("number muted", new Date().toLocaleTimeString()));
 }
 
 function formatShare(fraction) {
@@ -75,7 +113,7 @@ function formatShare(fraction) {
 }
 
 // createShareCells gives a partial count only lower bounds, because what it left out may be anywhere.
-function createShareCells(valuesBySite, isPartial, formatValue) {
+function createShareCells(label, valuesBySite, isPartial, formatValue) {
   const shares = Object.entries(valuesBySite).filter(([, value]) => value > 0).sort((first, second) => second[1] - first[1]);
   const total = sumValues(Object.values(valuesBySite));
   const segments = shares.map(([site, value]) => {
@@ -85,7 +123,7 @@ function createShareCells(valuesBySite, isPartial, formatValue) {
   });
   const labels = shares.flatMap(([site, value]) => [createSiteLabel(site, isPartial ? ` ≥ ${formatValue(value)}` : formatShare(value / total)), " "]);
   return [
-    createCell("", isPartial ? "" : createElement("div", { class: "bar" }, ...segments), ...labels),
+    createLabelledCell(label, "shares", isPartial ? "" : createElement("div", { class: "bar" }, ...segments), ...labels),
     createCell("number", (isPartial ? "≥ " : "") + formatValue(total)),
   ];
 }

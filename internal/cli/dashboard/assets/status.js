@@ -1,6 +1,6 @@
 // Renders status.json: the summary, the sites, the map and the traffic.
 
-import { createCell, createElement, createRow, createSiteLabel, formatBytes, formatCount, formatRate, replaceContent, setSiteColor, sumValues } from "./elements.js";
+import { createCell, createElement, createLabelledCell, createRow, createSiteLabel, formatBytes, formatCount, formatRate, setSiteColor, sumValues, updateContent } from "./elements.js";
 
 const busyBytesPerSecond = 125_000;
 const maxLabelledLinkCount = 15;
@@ -9,9 +9,9 @@ let previous = { links: [], time: NaN };
 export function renderStatus(status) {
   const links = listLinks(status);
   previous = { links: status.links, time: performance.now() };
-  replaceContent("cluster", status.cluster);
-  replaceContent("sites", ...status.sites.map(createSiteRow));
-  replaceContent("links", ...links.map(createLinkRow));
+  updateContent("cluster", status.cluster);
+  updateContent("sites", ...status.sites.map(createSiteRow));
+  updateContent("links", ...links.map(createLinkRow));
   renderSummary(status, links);
   renderMap(status.sites, links);
 }
@@ -51,7 +51,7 @@ function renderSummary(status, links) {
   const nodes = status.sites.flatMap((site) => site.nodes);
   const unknownCount = sumValues(unreachable.map((site) => status.node_counts[site.name]));
   const scope = unreachable.length ? " at reachable sites" : "";
-  replaceContent("summary",
+  updateContent("summary",
     createRatio(status.sites.filter(isServing).length, status.sites.length, "sites serving"),
     createRatio(nodes.filter((node) => node.state === "up").length, nodes.length + unknownCount, unknownCount ? `nodes up, ${unknownCount} unreachable` : "nodes up"),
     createRatio(links.filter((link) => link.isUp).length, links.length, "links up"),
@@ -70,24 +70,29 @@ function createHealthCell(site) {
 
 function createSiteRow(site) {
   const name = createCell("", createSiteLabel(site.name));
-  if (!site.reachable) return createRow(name, createElement("td", { class: "bad", colspan: 4 }, site.error));
+  if (!site.reachable) return createRow(site.name, name, createElement("td", { class: "bad", colspan: 4, title: site.error }, "unreachable"));
   const nodes = site.nodes.map((node) => createElement("span", {
     class: `node ${{ up: "good", down: "bad" }[node.state] ?? "warning"}`,
     title: `${node.id}: ${node.state}, ${node.membership}, ${node.replicas} replicas, ${node.leaders} leaders`,
   }));
-  return createRow(name, createCell("", ...nodes), createHealthCell(site),
-    createCell("number", formatCount(site.moves_in_flight)), createCell("number", formatBytes(site.available_bytes)));
+  return createRow(site.name, name, createCell("", ...nodes), createHealthCell(site),
+    createLabelledCell("Moving out", "number", formatCount(site.moves_in_flight)), createLabelledCell("Free", "number", formatBytes(site.available_bytes)));
 }
 
 function createLinkRow(link) {
-  const numbers = [link.roundTrip, ...link.rates.map(formatRate), formatRate(link.migrationRate), formatBytes(link.totalBytes)];
-  return createRow(createCell("", `${link.from} → ${link.to}`), createCell(link.state.className, link.state.text), ...numbers.map((text) => createCell("number", text)));
+  const name = `${link.from} → ${link.to}`;
+  const numbers = {
+    "Round trip": link.roundTrip, Outbound: formatRate(link.rates[0]), Return: formatRate(link.rates[1]),
+    "Used by moves": formatRate(link.migrationRate), Total: formatBytes(link.totalBytes),
+  };
+  return createRow(name, createCell("name", name), createLabelledCell("State", link.state.className, link.state.text),
+    ...Object.entries(numbers).map(([label, text]) => createLabelledCell(label, "number", text)));
 }
 
 function renderMap(sites, links) {
-  const getPoint = (name, margin = 0) => {
+  const getPoint = (name) => {
     const angle = Math.PI * (1 + (2 * sites.findIndex((site) => site.name === name) + 0.5) / sites.length);
-    return { x: 280 + (190 + 2 * margin) * Math.cos(angle), y: 170 + (128 + margin) * Math.sin(angle) };
+    return { x: 280 + 205 * Math.cos(angle), y: 170 + 125 * Math.sin(angle) };
   };
   const lines = [], labels = [];
   for (const link of links) {
@@ -97,13 +102,13 @@ function renderMap(sites, links) {
     lines.push(createElement("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y, class: className }));
     if (className || links.length <= maxLabelledLinkCount) {
       // Diameters cross at their midpoints, so labels are off centre.
-      const position = { x: 0.6 * from.x + 0.4 * to.x, y: 0.6 * from.y + 0.4 * to.y, class: className };
+      const position = { x: 0.6 * from.x + 0.4 * to.x, y: 0.6 * from.y + 0.4 * to.y, class: className || "idle" };
       labels.push(createElement("text", position, link.isUp ? link.roundTrip + (isBusy ? `, ${formatRate(rate)}` : "") : link.state.text));
     }
   }
-  replaceContent("map", ...lines, ...labels, ...sites.flatMap((site) => {
+  updateContent("map", ...lines, ...labels, ...sites.flatMap((site) => {
     const { x, y } = getPoint(site.name);
     const circle = createElement("circle", { cx: x, cy: y, r: 14, class: isServing(site) ? "" : "bad" });
-    return [setSiteColor(circle, site.name), createElement("text", { ...getPoint(site.name, 28), class: "name" }, site.name)];
+    return [setSiteColor(circle, site.name), createElement("text", { x, y: y + (y < 170 ? -28 : 30), class: "name" }, site.name)];
   }));
 }
