@@ -73,6 +73,10 @@ func (tracker *WriteTracker) RecordWrite(directory uint64, site uint32, roundTri
 		record = &writeRecord{site: site}
 		tracker.directories.Add(directory, record)
 	}
+	record.addWrite(site, roundTripCount, now)
+}
+
+func (record *writeRecord) addWrite(site uint32, roundTripCount int, now clock.Instant) {
 	if now.Sub(record.lastOtherWrite) > maxSwitchGap {
 		record.switchCount = 0
 	}
@@ -87,12 +91,28 @@ func (tracker *WriteTracker) RecordWrite(directory uint64, site uint32, roundTri
 // DecidePull returns whether the site of the last write should get directory. isReadByOthers states that
 // another site has just opened files in or below it.
 func (tracker *WriteTracker) DecidePull(directory uint64, isReadByOthers bool, now clock.Instant) (pull Pull, isDue bool) {
-	record, found := tracker.directories.Peek(directory)
-	if !found || record.switchCount >= contendedSwitchCount || tracker.IsWrittenByOthers(directory, record.site, now.Add(-MinIdleTime)) {
+	if record, found := tracker.directories.Peek(directory); found {
+		return record.decidePull(isReadByOthers, now)
+	}
+	return Pull{}, false
+}
+
+// PredictPull returns what DecidePull would after RecordWrite. It records nothing.
+func (tracker *WriteTracker) PredictPull(directory uint64, site uint32, roundTripCount int, isReadByOthers bool, now clock.Instant) (pull Pull, isDue bool) {
+	predicted := writeRecord{site: site}
+	if record, found := tracker.directories.Peek(directory); found {
+		predicted = *record
+	}
+	predicted.addWrite(site, roundTripCount, now)
+	return predicted.decidePull(isReadByOthers, now)
+}
+
+func (record *writeRecord) decidePull(isReadByOthers bool, now clock.Instant) (pull Pull, isDue bool) {
+	if record.switchCount >= contendedSwitchCount || record.isWrittenByOthers(record.site, now.Add(-MinIdleTime)) {
 		return Pull{}, false
 	}
 	cost := idleMoveCost
-	if tracker.IsWrittenByOthers(directory, record.site, now.Add(-BaseDwell)) {
+	if record.isWrittenByOthers(record.site, now.Add(-BaseDwell)) {
 		cost = usedMoveCost + idleMoveCost*record.otherWriteCount
 	} else if isReadByOthers {
 		cost = usedMoveCost
@@ -111,9 +131,10 @@ func (tracker *WriteTracker) DecidePull(directory uint64, isReadByOthers bool, n
 // file in it after since.
 func (tracker *WriteTracker) IsWrittenByOthers(directory uint64, site uint32, since clock.Instant) bool {
 	record, found := tracker.directories.Peek(directory)
-	if !found {
-		return false
-	}
+	return found && record.isWrittenByOthers(site, since)
+}
+
+func (record *writeRecord) isWrittenByOthers(site uint32, since clock.Instant) bool {
 	if record.site != site {
 		return record.lastWrite > since
 	}

@@ -109,6 +109,21 @@ func (rpc *rpcClient) retryCalls() {
 	}
 }
 
+// wakeCalls ends the waits of the open requests for fragments, which this site now owns.
+func (rpc *rpcClient) wakeCalls(fragments []uint64) {
+	var callIDs []uint64
+	fragments = slices.Sorted(slices.Values(fragments))
+	for id, call := range rpc.openCalls {
+		if _, isInstalled := slices.BinarySearch(fragments, call.template.Fragment); isInstalled {
+			callIDs = append(callIDs, id)
+		}
+	}
+	slices.Sort(callIDs)
+	for _, id := range callIDs {
+		rpc.openCalls[id].signal.Notify()
+	}
+}
+
 // callShard repeats request until the shard at to answers it or is unreachable.
 func (rpc *rpcClient) callShard(to *pb.Address, request *pb.Message) *pb.Reply {
 	call := rpc.openCall(request)

@@ -77,7 +77,6 @@ func (handoffs *handoffManager) releaseMoves(peer *peer, batch []*move) (release
 	}
 	destination := lease.Holder{Site: peer.site}
 	frozen := handoffs.grantor.freezeForHandoff(ids, peer.site)
-	frozen.recalled = nil // A handoff is not contention.
 	defer frozen.thawFragments()
 	handoffs.status.MovesRecalling += len(batch)
 	frozen.waitForAllHolders()
@@ -136,6 +135,7 @@ func (handoffs *handoffManager) serveDeliver(source uint32, deliver *pb.Deliver)
 			handoffs.cache.Forget(id)
 			handoffs.locator.forgetHint(id)
 		}
+		handoffs.rpc.wakeCalls(result.Fragments)
 		handoffs.status.InstalledCount += uint64(len(result.Fragments))
 		handoffs.pins.startRequestedPins()
 		handoffs.startPinningArrivals(peer, result)

@@ -28,6 +28,8 @@ type move struct {
 	candidate *pb.ReleaseCandidate
 	peer      *peer
 	isDone    bool
+	// isPull states that a writer at the destination is waiting for the fragment.
+	isPull bool
 	// hasRecalled states that the attempt has ended one write lease of its directory.
 	hasRecalled bool
 	// hasCompacted states that the attempt has tried to drop the dead bytes of its file.

@@ -85,7 +85,9 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	if create := mutation.GetCreate(); create.GetFile() != 0 {
 		run.timeNs = create.TimeNs
 	}
+	thaw := server.placer.recallBeforePull(request.Fragment, mutation)
 	result, failure := server.executeMutation(run, mutation)
+	thaw()
 	if failure != nil {
 		return failure
 	}

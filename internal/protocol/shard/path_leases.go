@@ -92,6 +92,7 @@ func (grantor *grantor) freezeForHandoff(ids []uint64, site uint32) *freeze {
 	for _, id := range ids {
 		frozen.freezeParts(id, partChange{changesPath: true}, destination)
 	}
+	frozen.recalled = nil // A handoff is not contention.
 	return frozen
 }
 

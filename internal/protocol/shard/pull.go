@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"syscall"
@@ -16,6 +17,9 @@ const (
 	bytesPerEntry = 64
 	// siblingsPerRoundTrip bounds the files that a pull examines, for each round trip that was paid.
 	siblingsPerRoundTrip = 128
+	// pullWindow is the release window of a pull without a grant. It covers a save: the directory, the
+	// temporary file, and the files that it most likely replaces.
+	pullWindow = 4
 )
 
 // countWriteRoundTrips returns what a remote mutation costs towards a pull. A write lease includes its
@@ -64,21 +68,50 @@ func (placer *placer) followWrite(id uint64, mutation *pb.Mutation, result *stat
 		return
 	}
 	if pull, isDue := placer.writes.DecidePull(directory, !placer.demand.IsUnusedByOthers(directory, peer.site, now), now); isDue {
-		placer.pullFragments(peer, pull, slices.Concat([]uint64{directory, result.Created}, fragment.ListAffected(mutation)))
+		placer.pullFragments(peer, placer.selectPulled(peer, pull, mutation, directory, result.Created))
 	}
 }
 
-// pullFragments moves members, of which the first is the written directory, and its other files, as far
-// as the budget of pull allows. Those without extents go first, so that they wait for no copy.
-func (placer *placer) pullFragments(peer *peer, pull placement.Pull, members []uint64) {
-	directory, wallTime := members[0], placer.env.GetWallTime()
-	if pull.IncludesSiblings {
-		members = appendFiles(placer.view, members, directory, siblingsPerRoundTrip*pull.PaidCount)
+// recallBeforePull is called before mutation of the fragment id is executed. If a pull will follow, it starts the recalls of
+// that pull's first release, which then overlap those of the mutation. thaw must be called before the reply is made.
+func (placer *placer) recallBeforePull(id uint64, mutation *pb.Mutation) (thaw func()) {
+	peer, now := placer.peers.getPeer(mutation.Site), placer.env.Now()
+	if peer == nil || countWriteRoundTrips(mutation) == 0 {
+		return func() {}
 	}
-	var immediate, withExtents []*pb.ReleaseCandidate
+	inode := placer.view.GetHeader(id)
+	directory := getUsageDirectory(inode)
+	pull, isDue := placer.writes.PredictPull(directory, peer.site, countWriteRoundTrips(mutation), !placer.demand.IsUnusedByOthers(directory, peer.site, now), now)
+	if !isDue || directory == 0 || directory == fragment.RootID || inode.Writer != nil {
+		return func() {}
+	}
+	var ids []uint64
+	immediate := placer.selectPulled(peer, pull, mutation, directory, 0).immediate
+	for _, candidate := range immediate[:min(len(immediate), pullWindow)] {
+		ids = append(ids, candidate.Fragment)
+	}
+	return placer.handoffs.grantor.freezeForHandoff(ids, peer.site).thawFragments
+}
+
+// pulledFragments has the candidates of a pull. Those without extents go first, so that they wait for no copy.
+type pulledFragments struct{ immediate, withExtents []*pb.ReleaseCandidate }
+
+// selectPulled returns directory, created, the fragments of mutation and the other files of directory, as far as the
+// budget of pull allows. created may be 0.
+func (placer *placer) selectPulled(peer *peer, pull placement.Pull, mutation *pb.Mutation, directory, created uint64) (pulled pulledFragments) {
+	members, wallTime := slices.Concat([]uint64{directory, created}, fragment.ListAffected(mutation)), placer.env.GetWallTime()
+	if pull.IncludesSiblings {
+		siblings := listFiles(placer.view, directory, siblingsPerRoundTrip*pull.PaidCount)
+		members = appendChildren(members, sortBySimilarity(siblings, mutation.GetCreate().GetName()))
+	}
+	isVisited := map[uint64]bool{}
 	var movedBytes uint64
 	budget, reason := pull.GetByteBudget(peer.roundTripTime), fmt.Sprintf("the site's writes in its directory had cost %d round trips", pull.PaidCount)
 	for _, id := range members {
+		if isVisited[id] {
+			continue
+		}
+		isVisited[id] = true
 		inode := placer.view.GetInode(id)
 		if inode == nil || getUsageDirectory(inode) != directory || inode.HoldSite != 0 || placer.moves[id] != nil || placer.backoff.isBackingOff(id) ||
 			getLender(inode) != peer.site && !placement.IsPullable(inode.LastMove, wallTime) {
@@ -91,31 +124,65 @@ func (placer *placer) pullFragments(peer *peer, pull placement.Pull, members []u
 		movedBytes += byteCount
 		_, reversalCount := placement.GetDwell(inode.LastMove, wallTime)
 		if candidate := (&pb.ReleaseCandidate{Fragment: id, ReversalCount: reversalCount, Reason: reason}); len(inode.Slices) == 0 {
-			immediate = append(immediate, candidate)
+			pulled.immediate = append(pulled.immediate, candidate)
 		} else {
-			withExtents = append(withExtents, candidate)
+			pulled.withExtents = append(pulled.withExtents, candidate)
 		}
 	}
 	if placer.peers.checkSpace(peer.site, movedBytes) != nil {
-		return
+		return pulledFragments{}
 	}
-	if moves := placer.handoffs.startMoves(peer, immediate); len(withExtents) > 0 {
+	return pulled
+}
+
+func (placer *placer) pullFragments(peer *peer, pulled pulledFragments) {
+	moves := placer.handoffs.startMoves(peer, pulled.immediate)
+	for _, attempt := range moves {
+		attempt.isPull = true
+	}
+	if len(pulled.withExtents) > 0 {
 		placer.scheduler.Go(func() {
 			if placer.handoffs.waitForMoves(moves) == nil {
-				placer.handoffs.startMoves(peer, withExtents)
+				placer.handoffs.startMoves(peer, pulled.withExtents)
 			}
 		})
 	}
 }
 
-// appendFiles appends to ids the files of directory that this shard owns, among its first maxCount children here.
-func appendFiles(view state.View, ids []uint64, directory uint64, maxCount int) []uint64 {
+// listFiles returns the entries of the files of directory that this shard owns, among its first maxCount children here.
+func listFiles(view state.View, directory uint64, maxCount int) (files []*pb.Entry) {
 	view.ScanChildren(&pb.ParentLink{Directory: directory}, func(entry *pb.Entry) bool {
 		if !fragment.IsDirectory(entry.Child) {
-			ids = append(ids, entry.Child)
+			files = append(files, entry)
 		}
 		maxCount--
 		return maxCount > 0
 	})
+	return files
+}
+
+func appendChildren(ids []uint64, entries []*pb.Entry) []uint64 {
+	for _, entry := range entries {
+		ids = append(ids, entry.Child)
+	}
 	return ids
+}
+
+// appendFiles appends to ids the files of listFiles.
+func appendFiles(view state.View, ids []uint64, directory uint64, maxCount int) []uint64 {
+	return appendChildren(ids, listFiles(view, directory, maxCount))
+}
+
+// sortBySimilarity puts those entries first whose names share the longest prefix with name, and returns entries.
+// A temporary file is usually named after the file that it replaces.
+func sortBySimilarity(entries []*pb.Entry, name []byte) []*pb.Entry {
+	name = bytes.TrimLeft(name, ".")
+	getPrefixLength := func(entry *pb.Entry) (length int) {
+		for length < min(len(name), len(entry.Name)) && name[length] == entry.Name[length] {
+			length++
+		}
+		return length
+	}
+	slices.SortStableFunc(entries, func(a, b *pb.Entry) int { return getPrefixLength(b) - getPrefixLength(a) })
+	return entries
 }

@@ -25,7 +25,7 @@ const (
 )
 
 // windowGrant is the permission of a destination for the next release of a source. Without one, a
-// source releases a single fragment, and the reply to its delivery brings one.
+// source releases a single fragment, or pullWindow for a pull, and the reply to its delivery brings one.
 type windowGrant struct {
 	window    int
 	expiresAt clock.Instant
@@ -67,6 +67,9 @@ func (handoffs *handoffManager) grantWindow(source *peer, moveCount int) int {
 // getReleaseWindow returns how many fragments both ends admit to the next release to destination.
 func (handoffs *handoffManager) getReleaseWindow(destination *peer) int {
 	granted := destination.outboundGrant.getCurrent(handoffs.env.Now()).window
+	if destination.staged[0].isPull {
+		granted = max(granted, pullWindow)
+	}
 	return min(max(granted, 1), handoffs.computeWindow(destination.moveCount))
 }
 
