@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
-	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -127,7 +127,7 @@ func (cache *Cache) isCurrent(nodeID uint64, attributes *volume.Attributes, entr
 		isCurrent = directory.sent.hasPermissions(attributes)
 		for name, record := range directory.names {
 			var current uint64
-			if index, exists := session.SearchEntries(entries, name); exists {
+			if index, exists := listing.SearchEntries(entries, name); exists {
 				current = entries[index].Child
 			}
 			isCurrent = isCurrent && (record.isReplaced || !record.isUnknown && record.child == current)

@@ -21,5 +21,4 @@ var (
 	IsOutcomeUnknown  = holder.IsOutcomeUnknown
 	NewInterruptError = holder.NewInterruptError
 	FindGrant         = holder.FindGrant
-	SearchEntries     = holder.SearchEntries
 )

@@ -143,7 +143,7 @@ func (session *Session) Call(ctx context.Context, message *pb.Message) (*pb.Repl
 	if session.isClosed.Load() {
 		return nil, ErrClosed
 	}
-	reply, err := session.getShard(message.Fragment).exchangeMessages(ctx, message)
+	reply, err := session.getShard(message.Fragment).exchangeWithPages(ctx, message)
 	return session.checkReply(message.Fragment, reply, err)
 }
 

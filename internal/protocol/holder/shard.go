@@ -9,6 +9,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -202,8 +203,9 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 	if pending != nil {
 		shard.removeRequestLocked(pending, reply)
 	}
-	shard.skipRenewalLocked(reply)
-	shard.startInvalidationLocked(node, reply.Session, shard.cache.Accept(shard.address.Site, reply), false)
+	if !listing.IsPaged(reply) {
+		shard.acceptReplyLocked(node, reply)
+	}
 	if pending != nil {
 		pending.reply = reply
 		shard.env.Notify(pending.done)
@@ -212,6 +214,11 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 	if isNewLeader {
 		shard.switchLeader(node)
 	}
+}
+
+func (shard *shard) acceptReplyLocked(node uint32, reply *pb.Reply) {
+	shard.skipRenewalLocked(reply)
+	shard.startInvalidationLocked(node, reply.Session, shard.cache.Accept(shard.address.Site, reply), false)
 }
 
 func (shard *shard) applyRecalls(node uint32, recalls *pb.Recalls) {

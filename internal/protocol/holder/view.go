@@ -2,9 +2,9 @@ package holder
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -123,7 +123,7 @@ func BuildView(grant *pb.Grant, query Query) (view View, isAnswered bool) {
 	case grant.IsPathOnly && !query.IsWalk:
 		return View{}, false
 	case query.Name != "":
-		index, isListed := SearchEntries(grant.Entries, query.Name)
+		index, isListed := listing.SearchEntries(grant.Entries, query.Name)
 		if !grant.HasAllEntries {
 			index = slices.IndexFunc(grant.Entries, func(entry *pb.Entry) bool { return string(entry.Name) == query.Name })
 			isListed = index >= 0
@@ -138,11 +138,4 @@ func BuildView(grant *pb.Grant, query Query) (view View, isAnswered bool) {
 	default:
 		return view, !query.Content || grant.InlineContent != nil || grant.Inode.InlineLength == 0
 	}
-}
-
-// SearchEntries returns the index of name in a sorted listing.
-func SearchEntries(sorted []*pb.Entry, name string) (index int, isListed bool) {
-	return slices.BinarySearchFunc(sorted, name, func(entry *pb.Entry, name string) int {
-		return strings.Compare(string(entry.Name), name)
-	})
 }

@@ -1,10 +1,7 @@
 package lease
 
 import (
-	"bytes"
 	"container/list"
-	"maps"
-	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -53,12 +50,7 @@ type object struct {
 
 	content    []byte
 	hasContent bool
-	// entries may hold missing names, unless hasAllEntries is set.
-	entries       map[string]*pb.Entry
-	hasAllEntries bool
-	entryBytes    int
-	// listing is the sorted form of entries, or nil if it has not been built.
-	listing []*pb.Entry
+	entrySet
 
 	// mutationCount is the number of the holder's own unresolved mutations that keep this lease.
 	// While it is positive, only entries that are not in changingNames are usable.
@@ -112,7 +104,7 @@ func (cache *Cache) GetEntry(directory uint64, name string, now clock.Instant) (
 	if cached == nil || cached.changingNames[name] > 0 {
 		return nil, 0
 	}
-	entry, isKnown := cached.entries[name]
+	entry, isKnown := cached.findEntry(name)
 	switch {
 	case !isKnown && !cached.hasAllEntries:
 		return nil, 0
@@ -129,15 +121,6 @@ func (cache *Cache) ListEntries(directory uint64, now clock.Instant) ([]*pb.Entr
 		return nil, 0
 	}
 	return cached.getListing(), expiry
-}
-
-func (cached *object) getListing() []*pb.Entry {
-	if cached.listing == nil {
-		cached.listing = slices.SortedFunc(maps.Values(cached.entries), func(a, b *pb.Entry) int {
-			return bytes.Compare(a.Name, b.Name)
-		})
-	}
-	return cached.listing
 }
 
 // GetContent returns the inline content that file has at dataVersion. It needs no lease.
@@ -245,41 +228,14 @@ func (cache *Cache) storeGrant(session *heldSession, grant *pb.Grant) bool {
 
 func (cached *object) discardData() {
 	cached.content, cached.hasContent = nil, false
-	cached.entries, cached.hasAllEntries, cached.listing, cached.entryBytes = nil, false, nil, 0
+	cached.entrySet = entrySet{}
 }
 
 func (cached *object) mergeData(grant *pb.Grant) {
 	if grant.InlineContent != nil {
 		cached.content, cached.hasContent = grant.InlineContent, true
 	}
-	if grant.HasAllEntries && !cached.hasAllEntries {
-		cached.discardData()
-	}
-	if cached.entries == nil && len(grant.Entries) > 0 {
-		cached.entries = make(map[string]*pb.Entry, len(grant.Entries))
-	}
-	for _, entry := range grant.Entries {
-		cached.setEntry(entry)
-	}
-	if grant.HasAllEntries {
-		cached.hasAllEntries, cached.listing = true, grant.Entries
-	}
-}
-
-func (cached *object) setEntry(entry *pb.Entry) {
-	previous, isKnown := cached.entries[string(entry.Name)]
-	if previous.GetChild() != entry.Child {
-		cached.listing = nil
-	}
-	if isKnown {
-		cached.entryBytes -= entryOverheadBytes + 2*len(entry.Name)
-	}
-	if entry.Child == 0 && cached.hasAllEntries {
-		delete(cached.entries, string(entry.Name))
-		return
-	}
-	cached.entries[string(entry.Name)] = entry
-	cached.entryBytes += entryOverheadBytes + 2*len(entry.Name)
+	cached.mergeEntries(grant)
 }
 
 // updateUsage accounts for the size of cached and evicts other objects. An evicted lease stays

@@ -65,7 +65,7 @@ func (cache *Cache) IsMissing(directory uint64, name []byte, now clock.Instant) 
 func (cache *Cache) GetLastKnownEntry(directory uint64, name []byte) *pb.Entry {
 	for _, id := range []uint64{fragment.GetPathKey(directory), directory} {
 		if cached := cache.objects[id]; cached != nil {
-			if entry, isKnown := cached.entries[string(name)]; entry.GetChild() != 0 {
+			if entry, isKnown := cached.findEntry(string(name)); entry.GetChild() != 0 {
 				return entry
 			} else if isKnown {
 				break

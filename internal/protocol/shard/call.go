@@ -9,6 +9,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -80,7 +81,7 @@ func (rpc *rpcClient) scheduleRetry(call *call, site uint32) {
 		interval += 2 * peer.roundTripTime
 	}
 	interval = min(interval<<min(call.retryCount, 3), maxRetryInterval)
-	if site != rpc.config.Site && (call.template.Class >= pb.Class_CLASS_PREFETCH || call.template.GetDeliver() != nil) {
+	if site != rpc.config.Site && (call.template.Class >= pb.Class_CLASS_PREFETCH || call.template.GetDeliver() != nil || call.template.GetReadPage() != nil) {
 		interval *= bulkRetryFactor
 	}
 	call.retryCount++
@@ -187,4 +188,10 @@ func (rpc *rpcClient) getProbeAddress(mount lease.Holder) *pb.Address {
 		return rpc.getHolderAddress(mount)
 	}
 	return rpc.getPeerAddress(mount.Site)
+}
+
+// completeListings is listing.PageSource.CompleteReply for a reply of the peer at site.
+func (rpc *rpcClient) completeListings(reply *pb.Reply, site uint32) bool {
+	callPeer := func(request *pb.Message) *pb.Reply { return rpc.callShard(rpc.getPeerAddress(site), request) }
+	return listing.PageSource{Call: callPeer, RunAll: rpc.scheduler.RunAll}.CompleteReply(reply)
 }

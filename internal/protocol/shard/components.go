@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math/rand/v2"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
@@ -32,6 +33,7 @@ type Leader struct {
 	executor      *executor
 	prefetch      *prefetchServer
 	siteCache     *siteCache
+	lister        *lister
 	reads         *readServer
 	stager        *extentStager
 	compactor     *compactor
@@ -49,9 +51,11 @@ type Leader struct {
 
 // newLeader creates the components. Each depends only on earlier ones, except through executeOwn.
 func newLeader(config Config, env Environment) (leader *Leader) {
+	config.Paging = cmp.Or(config.Paging, defaultPagingLimits)
 	term := &termContext{
 		config: config, env: env, view: state.NewView(env.GetReader()), scheduler: task.NewScheduler(env.Now),
 		random: rand.New(rand.NewPCG(config.Seed, config.Term)), changed: task.SignalMap[uint64]{}, resumeTasks: func() { leader.runTasks() },
+		entryWatches: entryWatchSet{},
 	}
 	executeOwn := func(operations ...*pb.Operation) (*state.Result, *pb.Reply) {
 		return leader.executor.executeOwn(operations...)
@@ -83,14 +87,15 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	orphans := newOrphanTracker(term)
 	prefetch := newPrefetchServer(term, table, cache, peers, sharing, grantor, orphans)
 	siteCache := newSiteCache(term, table, cache, peers, rpc, locator, registry, writers, grantor, children, prefetch)
-	reads := newReadServer(term, peers, locator, resolver, registry, writers, grantor, fencer, orphans, prefetch, siteCache)
+	lister := newLister(term)
+	reads := newReadServer(term, lister, peers, locator, resolver, registry, writers, grantor, fencer, orphans, prefetch, siteCache)
 	stager := newExtentStager(term, peers, rpc)
 	compactor := newCompactor(term, moves, stagingCounts, rpc, executor)
 	auditor := newExtentAuditor(term, moves, stagingCounts, peers, rpc, locator, fencer, stager, compactor)
 	backoff := newMoveBackoff(term)
 	gatherer := newExtentGatherer(term, stagingCounts, peers, executor, stager, backoff)
 	copies := newCopyManager(term, peers, rpc, resolver, pins, executor, stager, auditor)
-	sealer := newSealer(term, peers, rpc, locator, resolver, registry, fencer, drafts)
+	sealer := newSealer(term, lister, peers, rpc, locator, resolver, registry, fencer, drafts)
 	collector := newOrphanCollector(term, moves, peers, rpc, resolver, registry, executor, orphans, copies)
 	handoffs := newHandoffManager(term, table, cache, moves, peers, rpc, locator, grantor, fencer, pins, orphans, compactor, backoff)
 	placer := newPlacer(term, demand, writes, moves, peers, resolver, children, pins, backoff, gatherer, handoffs)
@@ -105,6 +110,6 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 		children: children, pins: pins, pinGrantor: pinGrantor, drafts: drafts, executor: executor, prefetch: prefetch,
 		siteCache: siteCache, reads: reads, stager: stager, compactor: compactor, auditor: auditor, copies: copies, sealer: sealer,
 		collector: collector, handoffs: handoffs, placer: placer, mutations: mutations, inspector: inspector, recovery: recovery,
-		heartbeats: heartbeats,
+		heartbeats: heartbeats, lister: lister,
 	}
 }

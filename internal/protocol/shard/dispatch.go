@@ -56,6 +56,9 @@ func (leader *Leader) startRequest(request *pb.Message) {
 	leader.scheduler.Go(func() {
 		leader.waitForLeaderLease()
 		reply := leader.serveRequest(request)
+		if request.GetRead() != nil || request.GetTreeRequest() != nil { // A Load brings at most maxPeerListing entries.
+			leader.lister.pageListings(reply)
+		}
 		delete(leader.requests, key)
 		if reply != nil {
 			leader.sendReply(request, reply)
@@ -76,6 +79,8 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 			return makeErrno(syscall.ENOTDIR) // No grant would satisfy it.
 		}
 		return leader.serveAccess(request, leader.reads.serveOwnedRead, leader.siteCache.serveProxyRead)
+	case *pb.Message_ReadPage:
+		return leader.lister.serveReadPage(body.ReadPage)
 	case *pb.Message_Mutation:
 		return leader.serveMutation(request, body.Mutation)
 	case *pb.Message_Load:

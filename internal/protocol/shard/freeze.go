@@ -23,6 +23,7 @@ const (
 // sealer creates drafts, and freezes the fragments of their sources.
 type sealer struct {
 	*termContext
+	lister   *lister
 	peers    *peerSet
 	rpc      *rpcClient
 	locator  *locator
@@ -33,11 +34,11 @@ type sealer struct {
 }
 
 func newSealer(
-	term *termContext, peers *peerSet, rpc *rpcClient, locator *locator, resolver *intentResolver, registry *holderRegistry,
+	term *termContext, lister *lister, peers *peerSet, rpc *rpcClient, locator *locator, resolver *intentResolver, registry *holderRegistry,
 	fencer *fencer, drafts *draftWatcher,
 ) *sealer {
 	return &sealer{
-		termContext: term, peers: peers, rpc: rpc, locator: locator, resolver: resolver, registry: registry, fencer: fencer,
+		termContext: term, lister: lister, peers: peers, rpc: rpc, locator: locator, resolver: resolver, registry: registry, fencer: fencer,
 		drafts: drafts,
 	}
 }
@@ -109,6 +110,10 @@ func (sealer *sealer) serveFreeze(request *pb.Message) *pb.Reply {
 				unfrozen = append(unfrozen, target)
 			}
 		}
+		if len(unfrozen) == 0 && len(inodes) > 0 && inodes[0] != nil && !sealer.lister.isListable(inodes[0]) {
+			defer sealer.lister.scanDirectory(inodes[0])()
+			continue
+		}
 		if len(unfrozen) == 0 {
 			return sealer.makeFreezeReply(ids, inodes)
 		}
@@ -160,13 +165,13 @@ func (sealer *sealer) makeFreezeReply(ids []uint64, inodes []*pb.Inode) *pb.Repl
 	reply, byteCount := new(pb.Reply), 0
 	var files []uint64
 	for index, inode := range inodes {
-		if inode == nil || byteCount >= maxFreezeReplyBytes {
+		if inode == nil || byteCount >= maxFreezeReplyBytes || !sealer.lister.isListable(inode) {
 			reply.Fragments = append(reply.Fragments, ids[index])
 			continue
 		}
 		grant := &pb.Grant{Inode: inode, OwnerSite: sealer.config.Site}
 		if fragment.IsDirectory(inode.Id) {
-			grant.Entries = sealer.view.ListEntries(inode.Id)
+			grant.Entries = sealer.lister.listEntries(inode)
 		}
 		reply.Grants, files = append(reply.Grants, grant), append(files, inode.Id)
 		byteCount += grant.SizeVT() + int(inode.InlineLength)

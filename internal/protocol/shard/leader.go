@@ -72,6 +72,8 @@ type Config struct {
 	GetSendRate func(site uint32) int64
 	// CacheBudget bounds the metadata and inline content that is cached from other sites.
 	CacheBudget *CacheBudget
+	// Paging is the zero value for the default limits. A simulation uses small ones.
+	Paging PagingLimits
 	// MovesOnAccess hands a fragment to any site that reads or writes it. It exists to measure what
 	// the placement policy prevents, and makes shared fragments bounce between sites, so it is never
 	// right in production. See journal/placement.md.
@@ -173,6 +175,7 @@ func (leader *Leader) runMaintenance() {
 	for isFirst := true; ; isFirst = false {
 		leader.heartbeats.sendHeartbeats()
 		leader.grantor.expireSessions()
+		leader.lister.dropListings()
 		leader.siteCache.enforceCacheBudget()
 		transactionLock.TryGo(leader.scheduler, leader.coordinator.recoverTransactions)
 		leader.pins.startRequestedPins()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -150,7 +151,7 @@ func (locator *locator) relayToOwner(request *pb.Message) *pb.Reply {
 	return reply
 }
 
-// search is the progress of one callOwner.
+// search is the progress of one searchOwner.
 type search struct {
 	// askedEpoch is the epoch of the pointer that the last copy of the request followed.
 	askedEpoch uint64
@@ -168,10 +169,18 @@ type search struct {
 
 // callOwner sends the body of request to the site that owns request.Fragment, and returns the reply
 // and that site. The code is CODE_NOT_OWNER only if this site has become the owner.
-//
-// The first copy follows the pointer and may be forwarded once. If that fails, a copy goes to every
-// peer. Any reachable owner therefore answers within 1.5 extra round trips.
 func (locator *locator) callOwner(request *pb.Message) (reply *pb.Reply, ownerSite uint32) {
+	for {
+		reply, ownerSite = locator.searchOwner(request)
+		if !listing.IsPaged(reply) || locator.rpc.completeListings(reply, ownerSite) {
+			return reply, ownerSite
+		}
+	}
+}
+
+// searchOwner is callOwner without the pages of long listings. The first copy follows the pointer and may be forwarded once. If that fails, a copy goes to every
+// peer. Any reachable owner therefore answers within 1.5 extra round trips.
+func (locator *locator) searchOwner(request *pb.Message) (reply *pb.Reply, ownerSite uint32) {
 	id := request.Fragment
 	call := locator.rpc.openCall(&pb.Message{Class: max(request.Class, pb.Class_CLASS_DEMAND), Fragment: id, Body: request.Body})
 	defer locator.rpc.closeCall(call)

@@ -19,8 +19,16 @@ func (collector *orphanCollector) detachChildren(directory *pb.Inode) (isDone bo
 	if current == nil || !state.IsOrphan(current) || state.IsUndecided(current, collector.view.GetIntents(directory.Id)) {
 		return false
 	}
+	isDone = true
+	for entries := range collector.scanEntries(current) {
+		isDone = collector.detachEntries(directory.Id, entries) && isDone
+	}
+	return isDone && collector.view.GetHeader(directory.Id).GetEpoch() == current.Epoch
+}
+
+func (collector *orphanCollector) detachEntries(directory uint64, entries []*pb.Entry) (isDone bool) {
 	childrenByShard := map[uint32][]uint64{}
-	for _, entry := range collector.view.ListEntries(directory.Id) {
+	for _, entry := range entries {
 		shard := fragment.GetShard(entry.Child)
 		childrenByShard[shard] = append(childrenByShard[shard], entry.Child)
 	}
@@ -29,7 +37,7 @@ func (collector *orphanCollector) detachChildren(directory *pb.Inode) (isDone bo
 	collector.scheduler.RunAll(len(shards), func(index int) {
 		children := slices.Compact(slices.Sorted(slices.Values(childrenByShard[shards[index]])))
 		for batch := range slices.Chunk(children, scanBatchSize) {
-			isDone = collector.detachBatch(directory.Id, batch) && isDone
+			isDone = collector.detachBatch(directory, batch) && isDone
 		}
 	})
 	return isDone

@@ -105,7 +105,8 @@ func (proxy *siteCache) serveProxyRead(request *pb.Message) *pb.Reply {
 			}
 		}
 		if isAnswered {
-			return proxy.peers.addLinkEstimate(own.reply.CloneVT(), ownerSite)
+			reply := &pb.Reply{Code: own.reply.Code, Errno: own.reply.Errno, Detail: own.reply.Detail, Grants: own.reply.Grants}
+			return proxy.peers.addLinkEstimate(reply, ownerSite)
 		}
 		if own == nil && joined == nil && !read.Uncached {
 			if inFlight := proxy.findJoinableFetch(getFetchSubject(id, read)); inFlight.isUsableFor(request.Class) {

@@ -27,19 +27,20 @@ const (
 // the first files of a directory, and the directories below it, which this site walks at LAN speed.
 func (server *prefetchServer) addNeighbors(reply *pb.Reply, read *pb.Read, session *lease.Session, site uint32) {
 	missed, stallBytes := reply.Grants[0], int(server.peers.getPeer(site).roundTripTime.Seconds()*float64(server.config.GetSendRate(site)))
+	entries := missed.Entries[:min(len(missed.Entries), maxPeerListing)]
 	server.setOutboxEnd(reply, session)
 	switch {
 	case !missed.HasAllEntries:
-		server.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, fragment.MaxInlineLength)
+		server.addListedFiles(reply, session, entries, fragment.MaxInlineLength, fragment.MaxInlineLength)
 	case read.BringsNeighbors && !server.sharing.isShared(missed.Inode.Id):
-		server.addListedFiles(reply, session, missed.Entries, fragment.MaxInlineLength, min(max(stallBytes/fileDivisor, pushedFileBytes), maxGrantedBytes))
+		server.addListedFiles(reply, session, entries, fragment.MaxInlineLength, min(max(stallBytes/fileDivisor, pushedFileBytes), maxGrantedBytes))
 	case read.BringsAttributes:
-		server.addListedFiles(reply, session, missed.Entries, 0, max(stallBytes/fileDivisor, pushedFileBytes))
+		server.addListedFiles(reply, session, entries, 0, max(stallBytes/fileDivisor, pushedFileBytes))
 	}
 	if !read.BringsNeighbors {
 		return
 	}
-	server.pushSubdirectories(selectNeighbors(missed.Inode.Id, missed.Entries, read), site, min(max(stallBytes/pushDivisor, pushedFileBytes), maxPushBytes))
+	server.pushSubdirectories(selectNeighbors(missed.Inode.Id, entries, read), site, min(max(stallBytes/pushDivisor, pushedFileBytes), maxPushBytes))
 }
 
 // selectNeighbors returns those entries of directory that its read may lead to. The subtrees of the root belong to unrelated users.
@@ -71,7 +72,7 @@ func (server *prefetchServer) pushDirectory(id uint64, peer *peer, fileBytes, bu
 		return nil, 0
 	}
 	inode := server.view.GetInode(id)
-	if inode == nil || int(inode.EntryCount)*expectedEntryBytes > budget || len(server.view.GetIntents(id)) > 0 {
+	if inode == nil || inode.EntryCount > uint64(min(max(budget, 0)/expectedEntryBytes, maxPeerListing)) || len(server.view.GetIntents(id)) > 0 {
 		return nil, 0
 	}
 	grant := &pb.Grant{Inode: inode, OwnerSite: server.config.Site, Entries: server.view.ListEntries(id), HasAllEntries: true}

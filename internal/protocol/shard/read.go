@@ -28,6 +28,7 @@ func getReader(request *pb.Message) uint64 {
 // readServer answers the reads of owned fragments, and loads.
 type readServer struct {
 	*termContext
+	lister    *lister
 	peers     *peerSet
 	locator   *locator
 	resolver  *intentResolver
@@ -41,12 +42,12 @@ type readServer struct {
 }
 
 func newReadServer(
-	term *termContext, peers *peerSet, locator *locator, resolver *intentResolver, registry *holderRegistry,
+	term *termContext, lister *lister, peers *peerSet, locator *locator, resolver *intentResolver, registry *holderRegistry,
 	writers *writerQueue, grantor *grantor, fencer *fencer, orphans *orphanTracker, prefetch *prefetchServer,
 	siteCache *siteCache,
 ) *readServer {
 	return &readServer{
-		termContext: term, peers: peers, locator: locator, resolver: resolver, registry: registry, writers: writers, grantor: grantor,
+		termContext: term, lister: lister, peers: peers, locator: locator, resolver: resolver, registry: registry, writers: writers, grantor: grantor,
 		fencer: fencer, orphans: orphans, prefetch: prefetch, siteCache: siteCache,
 	}
 }
@@ -58,6 +59,10 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 		defer server.writers.demandLease(id)()
 	}
 	inode, intents, failure := server.waitUntilReadable(request)
+	for failure == nil && !server.lister.isListable(inode) && bringsListing(request, inode, server.mayLease(request, inode, intents)) {
+		defer server.lister.scanDirectory(inode)()
+		inode, intents, failure = server.waitUntilReadable(request)
+	}
 	if failure != nil {
 		return failure
 	}
@@ -65,18 +70,17 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 	session := server.registry.getSession(holder)
 	grant := &pb.Grant{Inode: inode, OwnerSite: server.config.Site}
 	isEarly := server.grantor.isEarlyRefresh(request)
-	if state.FindLeaseConflict(intents) == nil && !isEarly {
+	if server.mayLease(request, inode, intents) {
 		server.grantor.leaseGrant(grant, session, mount)
 	}
 	server.grantor.serialParts(grant, session, read.Name, intents)
-	isKnown := read.KnownDataVersion == inode.DataVersion
 	switch {
 	case !fragment.IsDirectory(id):
-		if read.Content && !isKnown {
+		if read.Content && read.KnownDataVersion != inode.DataVersion {
 			grant.InlineContent = server.getOwnedContent(inode)
 		}
-	case !isKnown && (read.List || grant.Serial != 0 && inode.EntryCount <= getMaxListing(request)):
-		grant.Entries, grant.HasAllEntries = server.view.ListEntries(id), true
+	case bringsListing(request, inode, grant.Serial != 0):
+		grant.Entries, grant.HasAllEntries = server.lister.listEntries(inode), true
 	case len(read.Name) > 0:
 		grant.Entries = []*pb.Entry{server.view.GetEntry(id, read.Name)}
 	}
@@ -91,6 +95,17 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 		server.prefetch.startDelayedPush(id, peer)
 	}
 	return server.grantor.attachSession(reply, session, request)
+}
+
+// mayLease reports whether the reply to request may have a lease on inode.
+func (server *readServer) mayLease(request *pb.Message, inode *pb.Inode, intents []*pb.Intent) bool {
+	return state.FindLeaseConflict(intents) == nil && !server.grantor.isEarlyRefresh(request) && server.grantor.isGrantable(inode, getReader(request))
+}
+
+// bringsListing reports whether the reply to request has all entries of directory.
+func bringsListing(request *pb.Message, directory *pb.Inode, isLeased bool) bool {
+	read := request.GetRead()
+	return read.KnownDataVersion != directory.DataVersion && (read.List || isLeased && directory.EntryCount <= getMaxListing(request))
 }
 
 func getMaxListing(request *pb.Message) uint64 {

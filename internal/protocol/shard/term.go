@@ -32,7 +32,8 @@ type termContext struct {
 	// isReady is false while the leader creates the root directory.
 	isReady bool
 	// changed is notified for a fragment when it is changed, moved, thawed, recalled or cached.
-	changed task.SignalMap[uint64]
+	changed      task.SignalMap[uint64]
+	entryWatches entryWatchSet
 	// resumeTasks runs the tasks that a callback of env has woken.
 	resumeTasks func()
 }
@@ -81,7 +82,7 @@ func (term *termContext) sendReply(request *pb.Message, reply *pb.Reply) {
 		term.status.RefusalCount++
 	}
 	class := request.Class
-	if len(reply.Grants) == 0 && len(reply.Moves) == 0 && reply.WorkingSet == nil {
+	if len(reply.Grants)+len(reply.Moves)+len(reply.Entries) == 0 && reply.WorkingSet == nil {
 		class = pb.Class_CLASS_CONTROL
 	}
 	term.sendOneWay(request.From, &pb.Message{
@@ -139,6 +140,7 @@ func (term *termContext) proposeCommand(command *pb.Command) *state.Result {
 		term.env.Propose(state.Encode(command), func(applied any, err error) {
 			if err == nil {
 				result = applied.(*state.Result)
+				term.entryWatches.recordChanges(result.ChangedEntries)
 				finish()
 			}
 		})

@@ -21,6 +21,8 @@ type Result struct {
 	Serial uint64
 	// Fragments lists the fragments that were changed, released or installed.
 	Fragments []uint64
+	// ChangedEntries has one element for each increment of a directory's data_version. A removed entry has no child.
+	ChangedEntries []*pb.ChildLink
 	// Parents has the directory of each link of the installed fragments.
 	Parents []uint64
 	// Unreferenced lists extents that their site may no longer need.

@@ -27,6 +27,8 @@ type change struct {
 	sliceEdits map[uint64]*sliceEdit
 	// unreferenced becomes Result.Unreferenced.
 	unreferenced []*pb.ExtentClaim
+	// changedEntries becomes Result.ChangedEntries.
+	changedEntries []*pb.ChildLink
 }
 
 type changedInode struct {
@@ -163,6 +165,7 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 // commitWrites writes the change and returns its result.
 func (edit *change) commitWrites() *Result {
 	result := &Result{Created: edit.created, Unreferenced: edit.unreferenced}
+	result.ChangedEntries = edit.changedEntries
 	for _, write := range edit.writes {
 		write()
 	}

@@ -102,11 +102,15 @@ func (view View) GetEntry(directory uint64, name []byte) *pb.Entry {
 
 // ListEntries returns the entries of an owned directory, sorted by name.
 func (view View) ListEntries(directory uint64) []*pb.Entry {
-	var entries []*pb.Entry
+	return view.ListEntriesAfter(directory, nil, math.MaxInt)
+}
+
+// ListEntriesAfter returns up to limit of those entries whose names are above after.
+func (view View) ListEntriesAfter(directory uint64, after []byte, limit int) (entries []*pb.Entry) {
 	prefix := makeRowKey(directory, rowEntry)
-	view.rows.Scan(prefix, nil, func(key, value []byte) bool {
+	view.rows.Scan(prefix, append(makeEntryKey(directory, after), 0), func(key, value []byte) bool {
 		entries = append(entries, decodeEntry(bytes.Clone(key[len(prefix):]), value))
-		return true
+		return len(entries) < limit
 	})
 	return entries
 }

@@ -66,11 +66,11 @@ func getPriority(message *pb.Message) priority {
 	case *pb.Message_Probe:
 		return priorityLiveness
 	case *pb.Message_Reply:
-		if len(body.Reply.GetGrants())+len(body.Reply.GetMoves()) == 0 {
+		if len(body.Reply.GetGrants())+len(body.Reply.GetMoves())+len(body.Reply.GetEntries()) == 0 {
 			return priorityLiveness
 		}
 		return priorityControl
-	case *pb.Message_Read, *pb.Message_Load, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren:
+	case *pb.Message_Read, *pb.Message_ReadPage, *pb.Message_Load, *pb.Message_Inspect, *pb.Message_AuditExtents, *pb.Message_FindChildren:
 		return priorityRead
 	case *pb.Message_Mutation, *pb.Message_Move:
 		return priorityMutation
