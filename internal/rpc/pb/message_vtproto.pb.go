@@ -477,6 +477,7 @@ func (m *Read) CloneVT() *Read {
 	r.IsWalk = m.IsWalk
 	r.IsLocalOnly = m.IsLocalOnly
 	r.BringsAttributes = m.BringsAttributes
+	r.ListedDirectory = m.ListedDirectory
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3084,6 +3085,14 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ListedDirectory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ListedDirectory))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.OmitsListing {
 		i--
@@ -6934,6 +6943,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.OmitsListing {
 		n += 3
+	}
+	if m.ListedDirectory != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11158,6 +11170,16 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsListing = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedDirectory", wireType)
+			}
+			m.ListedDirectory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ListedDirectory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20875,6 +20897,16 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OmitsListing = bool(v != 0)
+		case 130:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedDirectory", wireType)
+			}
+			m.ListedDirectory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ListedDirectory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
