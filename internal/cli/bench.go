@@ -25,6 +25,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchPointerStormCommand(),
 		newBenchSplitOwnershipCommand(),
 		newBenchSharedDirectoryCommand(),
+		newBenchSaveCostCommand(),
 		newBenchNodeKillCommand(),
 		newBenchInterferenceCommand(),
 		newBenchSealCommand(),
