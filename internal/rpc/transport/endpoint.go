@@ -8,8 +8,8 @@
 //   - Send never blocks. A message is delivered at most once, in order within its connection
 //     unless it is deferred.
 //   - Every queue is bounded: messages are dropped at the bound, and calls wait.
-//   - A connection whose traffic stays unanswered for about 1.2 s plus two round trips is closed. An
-//     idle connection exchanges a ping every 10 s.
+//   - A connection whose traffic stays unanswered for about 1.2 s plus two round trips is closed. A
+//     starved process waits longer. An idle connection exchanges a ping every 10 s.
 //   - A handler runs only for a peer whose certificate has one of the handler's roles.
 //
 // journal/transport.md has the measurements behind the design.
@@ -66,6 +66,8 @@ type Endpoint struct {
 	requestBudget   *semaphore.Weighted
 	refusalLog      rate.Sometimes
 	deferrals       deferralTimer
+	// starvationAllowance is the time.Duration that GetStarvationAllowance returns.
+	starvationAllowance atomic.Int64
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -92,6 +94,15 @@ func NewEndpoint(credentials *pki.Credentials, logger *slog.Logger) *Endpoint {
 
 // GetIdentity returns the identity of the endpoint's own certificate.
 func (endpoint *Endpoint) GetIdentity() pki.Identity { return endpoint.credentials.GetIdentity() }
+
+// GetStarvationAllowance returns the result of a clock.StarvationMeter for this process.
+func (endpoint *Endpoint) GetStarvationAllowance() time.Duration {
+	return time.Duration(endpoint.starvationAllowance.Load())
+}
+
+func (endpoint *Endpoint) getHandshakeTimeout() time.Duration {
+	return handshakeTimeout + 2*endpoint.GetStarvationAllowance()
+}
 
 // HandleMessages sets the handler of a service's one-way messages. Without one they are dropped. A
 // message from a peer whose role is not in allowedRoles closes its connection.
@@ -151,7 +162,7 @@ func (endpoint *Endpoint) acceptConnections(listener net.Listener) {
 
 // Dial connects once to the node with the given number, or to pki.AnyNode, at address.
 func (endpoint *Endpoint) Dial(ctx context.Context, address string, node uint32) (*Conn, error) {
-	dialer := net.Dialer{Timeout: handshakeTimeout, KeepAlive: -1}
+	dialer := net.Dialer{Timeout: endpoint.getHandshakeTimeout(), KeepAlive: -1}
 	dialled, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -199,15 +210,18 @@ func (endpoint *Endpoint) runConn(conn *Conn, stream *tls.Conn) error {
 
 func (endpoint *Endpoint) monitorConnections() {
 	// A timer that is reset, unlike a ticker, keeps ticks apart after a stall.
-	timer := time.NewTimer(tickInterval)
+	timer, dueTime := time.NewTimer(tickInterval), time.Now().Add(tickInterval)
 	defer timer.Stop()
 	var conns []*Conn
+	var meter clock.StarvationMeter
 	for tickCount := 1; ; tickCount++ {
 		select {
 		case <-endpoint.ctx.Done():
 			return
 		case <-timer.C:
 		}
+		meter.RecordLateness(time.Since(dueTime))
+		endpoint.starvationAllowance.Store(int64(meter.GetAllowance()))
 		endpoint.mutex.Lock()
 		conns = slices.AppendSeq(conns[:0], maps.Keys(endpoint.conns))
 		endpoint.mutex.Unlock()
@@ -218,7 +232,9 @@ func (endpoint *Endpoint) monitorConnections() {
 		if tickCount%reloadTicks == 0 {
 			endpoint.goroutines.Go(endpoint.reloadCredentials)
 		}
-		timer.Reset(clock.GetTickDelay(tickInterval))
+		delay := clock.GetTickDelay(tickInterval)
+		dueTime = time.Now().Add(delay)
+		timer.Reset(delay)
 	}
 }
 

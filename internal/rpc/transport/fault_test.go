@@ -3,6 +3,8 @@ package transport_test
 import (
 	"context"
 	"errors"
+	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -230,4 +232,27 @@ func TestMinSilenceTimeoutOutlastsAStall(t *testing.T) {
 	time.AfterFunc(3*time.Second, func() { link.AToB.SetDown(false) })
 	_, err = conn.Call(t.Context(), serviceEcho)
 	p.requireNoError(err)
+}
+
+func TestUnansweredDialAttemptsAreBounded(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	p.requireNoError(err)
+	defer listener.Close()
+	startTime := time.Now()
+	p.client.NewPeer(transport.PeerConfig{Address: listener.Addr().String(), Node: 1, RedialInterval: 10 * time.Millisecond})
+	var hasEnded atomic.Bool
+	for index := 0; !hasEnded.Load(); index++ {
+		accepted, err := listener.Accept()
+		p.requireNoError(err)
+		go func() {
+			defer accepted.Close()
+			_, _ = io.Copy(io.Discard, accepted) // It returns when the dialler abandons the attempt.
+			hasEnded.Store(true)
+		}()
+		if index == 100 {
+			t.Fatalf("none of %d attempts was abandoned in %s", index, time.Since(startTime))
+		}
+	}
 }

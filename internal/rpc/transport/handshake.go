@@ -45,7 +45,7 @@ func (endpoint *Endpoint) authenticatePeer(ctx context.Context, tcp net.Conn, ne
 	}
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{protocolName}, true
 	stream, startTime := newStream(buffered, config), time.Now()
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, endpoint.getHandshakeTimeout())
 	defer cancel()
 	if err := stream.HandshakeContext(ctx); err != nil {
 		return nil, explainHandshakeError(err)

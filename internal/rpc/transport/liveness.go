@@ -77,15 +77,24 @@ func (conn *Conn) SetMinSilenceTimeout(timeout time.Duration) {
 	conn.liveness.minTimeoutTicks.Store(int32(timeout / tickInterval))
 }
 
+// getTimeoutTicks includes the starvation allowance. That at most doubles a timeout on which a failover depends.
+func (conn *Conn) getTimeoutTicks() int {
+	allowanceTicks, minTicks := int(conn.endpoint.GetStarvationAllowance()/tickInterval), int(conn.liveness.minTimeoutTicks.Load())
+	if minTicks == 0 {
+		allowanceTicks = min(allowanceTicks, silenceTicks)
+	}
+	return max(conn.liveness.timeoutTicks, minTicks) + allowanceTicks
+}
+
 // checkLiveness runs once per tick.
 func (conn *Conn) checkLiveness() {
 	l := &conn.liveness
 	isReadSuspended := l.isReadSuspended.Load()
-	hasReceived, timeoutTicks := conn.socket.hasReceived.Swap(false), max(l.timeoutTicks, int(l.minTimeoutTicks.Load()))
+	hasReceived, timeoutTicks := conn.socket.hasReceived.Swap(false), conn.getTimeoutTicks()
 	if !l.hasDecrypted.Swap(false) && hasReceived {
 		l.isAnswerOwed.Store(true)
 	}
-	if hasReceived || isReadSuspended || l.unansweredTicks == timeoutTicks-1 && conn.HasUnreadBytes() {
+	if hasReceived || isReadSuspended || l.unansweredTicks >= timeoutTicks-1 && conn.HasUnreadBytes() {
 		l.quietTicks, l.unansweredTicks = 0, 0
 	} else {
 		l.quietTicks++

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ const (
 	defaultRedialInterval = 400 * time.Millisecond
 	// connectGracePeriod is how long messages and calls wait for a connection to a peer that is not known to be down.
 	connectGracePeriod = 2 * time.Second
+	// maxAttemptCount bounds the overlapping attempts of one Peer, which all cost a key exchange when a cut heals.
+	maxAttemptCount = 4
 	// maxBacklogBytes bounds the messages that wait for a connection.
 	maxBacklogBytes = 8 << 20
 )
@@ -27,7 +30,7 @@ type PeerConfig struct {
 	Node uint32
 	// OnConnect, if not nil, runs for each new connection before the Peer sends anything else on it.
 	OnConnect func(*Conn)
-	// RedialInterval is the longest time between two attempts. The default is 400 ms.
+	// RedialInterval is the longest time between two attempts, unless the process is starved. The default is 400 ms.
 	RedialInterval time.Duration
 }
 
@@ -206,20 +209,23 @@ func (peer *Peer) increaseDelay(delay time.Duration) time.Duration {
 	return min(max(2*delay, minRedialInterval), peer.config.RedialInterval)
 }
 
-type dialResult struct {
-	conn *Conn
-	err  error
+// dialAttempt has conn or err once it has ended.
+type dialAttempt struct {
+	cancel context.CancelFunc
+	conn   *Conn
+	err    error
 }
 
 // dialUntilConnected makes its first attempt after delay. It returns nil when ctx ends.
 func (peer *Peer) dialUntilConnected(ctx context.Context, delay time.Duration) *Conn {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan dialResult)
+	results := make(chan *dialAttempt)
 	attemptTimer, graceTimer := time.NewTimer(delay), time.NewTimer(connectGracePeriod)
 	defer attemptTimer.Stop()
 	defer graceTimer.Stop()
-	for attemptCount := 0; ; {
+	var running []*dialAttempt // oldest first
+	for {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -228,15 +234,22 @@ func (peer *Peer) dialUntilConnected(ctx context.Context, delay time.Duration) *
 				peer.setState(nil, ErrPeerSilent)
 			}
 		case <-attemptTimer.C:
-			attemptCount++
-			go peer.attemptDial(ctx, results)
-			attemptTimer.Reset(peer.config.RedialInterval)
-		case result := <-results:
-			if result.err == nil {
-				return result.conn
+			if len(running) == maxAttemptCount {
+				running[1].cancel() // The oldest keeps the whole handshake timeout, for a long round trip.
+				running = slices.Delete(running, 1, 2)
 			}
-			peer.setState(nil, result.err)
-			if attemptCount--; attemptCount == 0 {
+			running = append(running, peer.startAttempt(ctx, results))
+			attemptTimer.Reset(peer.config.RedialInterval + peer.endpoint.GetStarvationAllowance()/maxAttemptCount)
+		case ended := <-results:
+			if ended.err == nil {
+				return ended.conn
+			}
+			index := slices.Index(running, ended)
+			if index < 0 {
+				continue // It was cancelled.
+			}
+			peer.setState(nil, ended.err)
+			if running = slices.Delete(running, index, index+1); len(running) == 0 {
 				delay = peer.increaseDelay(delay)
 				attemptTimer.Reset(delay)
 			}
@@ -244,13 +257,19 @@ func (peer *Peer) dialUntilConnected(ctx context.Context, delay time.Duration) *
 	}
 }
 
-func (peer *Peer) attemptDial(ctx context.Context, results chan<- dialResult) {
-	conn, err := peer.endpoint.Dial(ctx, peer.config.Address, peer.config.Node)
-	select {
-	case results <- dialResult{conn, err}:
-	case <-ctx.Done():
-		if conn != nil {
-			conn.Close()
+func (peer *Peer) startAttempt(ctx context.Context, results chan<- *dialAttempt) *dialAttempt {
+	attemptContext, cancel := context.WithCancel(ctx)
+	attempt := &dialAttempt{cancel: cancel}
+	go func() {
+		defer cancel()
+		attempt.conn, attempt.err = peer.endpoint.Dial(attemptContext, peer.config.Address, peer.config.Node)
+		select {
+		case results <- attempt:
+		case <-ctx.Done():
+			if attempt.conn != nil {
+				attempt.conn.Close()
+			}
 		}
-	}
+	}()
+	return attempt
 }

@@ -49,11 +49,13 @@ func (g *Gateway) transmitMessage(l *link, head envelope, payload []byte) bool {
 	if s := l.getSession(); s != nil {
 		return s.sendMessage(head, payload)
 	}
-	if head.via != 0 {
-		return false
+	if head.via == 0 {
+		if head.via = g.findRelay(head.destination); head.via != 0 {
+			return g.routeMessage(head, payload, 0)
+		}
 	}
-	head.via = g.findRelay(head.destination)
-	return head.via != 0 && g.routeMessage(head, payload, 0)
+	s := l.getSuspectSession()
+	return s != nil && s.sendMessage(head, payload)
 }
 
 // deliverMessage handles a message that has crossed a link.

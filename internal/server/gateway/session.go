@@ -30,7 +30,7 @@ const (
 const (
 	// idleProbeTicks is the interval between the probes of an idle session.
 	idleProbeTicks = 2
-	// After suspectTicks without an echo new traffic avoids the session. After closeTicks it is closed.
+	// After suspectTicks without an echo new traffic avoids the session. After closeTicks it is closed, or later if the process is starved.
 	suspectTicks = 7
 	closeTicks   = 15
 	// Probes detect the failure of the link or the peer, so these timeouts only detect that of one connection.
@@ -245,9 +245,7 @@ func (s *session) runTick(contacts []*pb.GatewayContact) {
 	if s.isDialler() && !s.hasAddedLanes {
 		s.addLanesIfFast()
 	}
-	if s.silentTicks.Add(1) >= closeTicks {
-		s.close(fmt.Errorf("node %d of site %d: %w", s.remote.node, s.link.site, transport.ErrPeerSilent))
-	} else if contacts != nil {
+	if s.countSilentTick(s.gateway.endpoint.GetStarvationAllowance()) && contacts != nil {
 		s.sendProbeIfAttached(contacts)
 	}
 }

@@ -18,6 +18,8 @@ const (
 type callResult struct {
 	response []byte
 	err      error
+	// isAbandoned states that the request may still be queued or running.
+	isAbandoned bool
 }
 
 func (s *session) sendCall(ctx context.Context, c *call) ([]byte, error) {
@@ -37,14 +39,21 @@ func (s *session) sendCall(ctx context.Context, c *call) ([]byte, error) {
 	}
 	select {
 	case result := <-results:
+		if result.isAbandoned {
+			s.cancelOutgoingCall(t, id)
+		}
 		return result.response, result.err
 	case <-s.ctx.Done():
 		return nil, fmt.Errorf("%w: %w", ErrInterrupted, context.Cause(s.ctx))
 	case <-ctx.Done():
-		if !s.cancelTransfer(t) {
-			s.sendControlSignal(&pb.GatewaySignal{Body: &pb.GatewaySignal_CancelCall{CancelCall: id}})
-		}
+		s.cancelOutgoingCall(t, id)
 		return nil, ctx.Err()
+	}
+}
+
+func (s *session) cancelOutgoingCall(request *transfer, id uint64) {
+	if !s.cancelTransfer(request) {
+		s.sendControlSignal(&pb.GatewaySignal{Body: &pb.GatewaySignal_CancelCall{CancelCall: id}})
 	}
 }
 
@@ -84,7 +93,7 @@ func (s *session) receiveData(head envelope, data []byte) error {
 	case kindResponse:
 		if results := s.removeOutgoingCall(head.id); results != nil {
 			response, err := decodeResult(head.outcome, payload)
-			results <- callResult{response, err}
+			results <- callResult{response: response, err: err}
 		}
 		return nil
 	default:
