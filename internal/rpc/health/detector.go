@@ -25,8 +25,10 @@ const (
 	maxHoldTime   = 24 * time.Second
 	// relapseInterval is how long after a recovery another degradation doubles the hold time.
 	relapseInterval = 2 * time.Minute
-	// transferOutlierTime is how long a node with Conditions.IsTransferring must remain an outlier.
-	transferOutlierTime = 10 * time.Second
+	// loadedOutlierTime is how long an outlier must last that a burst of load may explain. While the peers are short
+	// of CPU, one of minSeverity needs severeOutlierTime, which exceeds the time that one stall stays in a window.
+	loadedOutlierTime = 10 * time.Second
+	severeOutlierTime = 3 * time.Second
 	// maxSilence is above the longest time for which a member of an idle group gets no message.
 	maxSilence = 300 * time.Millisecond
 )
@@ -115,7 +117,7 @@ func (detector *Detector) updateState(now clock.Instant) {
 	switch {
 	case !detector.isWithinBudget(now, severity):
 		detector.setHealthy()
-	case outlier != nil && (detector.degradation != nil || detector.isConfirmed(now)):
+	case outlier != nil && (detector.degradation != nil || detector.isConfirmed(now, outlier, severity)):
 		detector.setDegraded(now, outlier, severity)
 	case now >= detector.recoveryTime:
 		detector.setHealthy()
@@ -179,12 +181,29 @@ func (detector *Detector) countSlowSlots(now clock.Instant, cause pb.HealthCause
 
 // isConfirmed reports whether half of the peers have sent their delays since this node became an outlier. Older
 // reports would not show a stall that has hit all nodes.
-func (detector *Detector) isConfirmed(now clock.Instant) bool {
-	if detector.conditions.IsTransferring && now.Sub(detector.outlierTime) < transferOutlierTime {
+func (detector *Detector) isConfirmed(now clock.Instant, outlier *pb.Degradation, severity uint32) bool {
+	if now.Sub(detector.outlierTime) < detector.getMinOutlierTime(now, outlier.Cause, severity) {
 		return false
 	}
 	echoCount, peerCount := detector.countPeers(now, func(remote *peer) bool { return clock.Instant(remote.report.EchoTime) >= detector.outlierTime })
 	return 2*echoCount >= peerCount
+}
+
+// getMinOutlierTime is 0 unless load may be the cause. The roles would take that load along to peers that are
+// short of CPU already, and the elections would add to it.
+func (detector *Detector) getMinOutlierTime(now clock.Instant, cause pb.HealthCause, severity uint32) time.Duration {
+	const cpu = pb.HealthCause_HEALTH_CAUSE_CPU
+	peerCPUDelay, _ := detector.getPeerDelay(now, cpu)
+	switch {
+	case detector.conditions.IsTransferring, detector.conditions.IsSaturated && cause == pb.HealthCause_HEALTH_CAUSE_APPLY:
+		return loadedOutlierTime
+	case peerCPUDelay <= minDelays[cpu].steady:
+		return 0
+	case severity < minSeverity:
+		return loadedOutlierTime
+	default:
+		return severeOutlierTime
+	}
 }
 
 // isWithinBudget reports whether this node may be degraded besides the peers that have precedence.

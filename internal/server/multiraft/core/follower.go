@@ -29,7 +29,7 @@ func (local *replica) drawElectionTime(delay time.Duration) clock.Instant {
 
 func (local *replica) withholdVote() {
 	local.voteTime = local.node.now.Add(voteDelay)
-	local.electionTime = local.drawElectionTime(voteDelay)
+	local.electionTime = local.drawElectionTime(voteDelay + local.node.getStarvationAllowance())
 }
 
 // scheduleFirstElection lets the first member of a new group win. This run of the node has founded the

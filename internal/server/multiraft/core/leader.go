@@ -141,7 +141,7 @@ func (current *leader) advanceState() {
 
 func (current *leader) runTimer() {
 	current.updateLease()
-	if current.node.now >= current.quorumDeadline {
+	if current.node.now >= current.quorumDeadline.Add(current.node.getStarvationAllowance()) {
 		current.node.config.Logger.Warn("stepping down: no heartbeat reply from a majority", "group", current.replica.group.number, "term", current.term)
 		current.stepDown()
 		return

@@ -16,6 +16,10 @@ const (
 	foundingDelay = 2 * time.Second
 	// quorumTimeout is how long a leader continues without replies from a majority.
 	quorumTimeout = 700 * time.Millisecond
+	// A starved node adds a part of its clock.StarvationMeter's allowance to both timeouts. With the limit, a
+	// failover still ends before a mount refuses its calls.
+	starvationDivisor      = 4
+	maxStarvationAllowance = 700 * time.Millisecond
 	// transferTimeout is how long proposals wait for the target of a leadership transfer.
 	transferTimeout = 300 * time.Millisecond
 	// degradedTransferTimeout replaces it on a degraded node, whose round trips may be slow.

@@ -22,10 +22,11 @@ type Node struct {
 	random   *rand.Rand
 	isClosed bool
 
-	identity identity
-	health   *health.Detector
-	peers    []*peer  // sorted by node
-	groups   []*Group // sorted by number; never shrinks
+	identity   identity
+	health     *health.Detector
+	starvation clock.StarvationMeter
+	peers      []*peer  // sorted by node
+	groups     []*Group // sorted by number; never shrinks
 	// placements holds the nodes that should hold each group.
 	placements map[uint32][]uint32
 
@@ -109,6 +110,7 @@ func (node *Node) runTimers() clock.Instant {
 		node.postponeTimeouts(delay)
 	}
 	if node.now >= node.heartbeatTime {
+		node.starvation.RecordLateness(node.now.Sub(node.heartbeatTime))
 		node.runHealthTick(node.now.Sub(node.heartbeatTime))
 		node.heartbeatTime = node.now.GetNextTick(node.environment.TickOrigin, heartbeatInterval)
 		node.runHeartbeatTimer()
@@ -133,6 +135,11 @@ func (node *Node) postponeTimeouts(delay time.Duration) {
 			local.leader.quorumDeadline = min(local.leader.quorumDeadline.Add(delay), node.now.Add(quorumTimeout))
 		}
 	}
+}
+
+// getStarvationAllowance returns how much longer than usual a leader and its followers wait for each other.
+func (node *Node) getStarvationAllowance() time.Duration {
+	return min(node.starvation.GetAllowance()/starvationDivisor, maxStarvationAllowance)
 }
 
 func (node *Node) runHeartbeatTimer() {
