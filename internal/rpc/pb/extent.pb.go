@@ -1425,7 +1425,9 @@ type CacheChunk struct {
 	ReadBlocks   uint32     `protobuf:"varint,6,opt,name=read_blocks,json=readBlocks,proto3" json:"read_blocks,omitempty"`
 	Queue        CacheQueue `protobuf:"varint,7,opt,name=queue,proto3,enum=roamfs.CacheQueue" json:"queue,omitempty"`
 	// time_ns is the last use, and the chunk's key in its queue.
-	TimeNs        uint64 `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	TimeNs uint64 `protobuf:"varint,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// inline_content is the content of a short record, which has no position.
+	InlineContent []byte `protobuf:"bytes,9,opt,name=inline_content,json=inlineContent,proto3" json:"inline_content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1514,6 +1516,13 @@ func (x *CacheChunk) GetTimeNs() uint64 {
 		return x.TimeNs
 	}
 	return 0
+}
+
+func (x *CacheChunk) GetInlineContent() []byte {
+	if x != nil {
+		return x.InlineContent
+	}
+	return nil
 }
 
 // CacheState holds the counters of a site cache. Every index batch rewrites it.
@@ -1786,7 +1795,7 @@ const file_extent_proto_rawDesc = "" +
 	"\tancestors\x18\x04 \x03(\v2\x17.roamfs.ExtentLogCursorR\tancestors\"S\n" +
 	"\x0eExtentCatchUps\x12)\n" +
 	"\x10disk_incarnation\x18\x01 \x01(\x04R\x0fdiskIncarnation\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x8e\x02\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xb5\x02\n" +
 	"\n" +
 	"CacheChunk\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
@@ -1797,7 +1806,8 @@ const file_extent_proto_rawDesc = "" +
 	"\vread_blocks\x18\x06 \x01(\rR\n" +
 	"readBlocks\x12(\n" +
 	"\x05queue\x18\a \x01(\x0e2\x12.roamfs.CacheQueueR\x05queue\x12\x17\n" +
-	"\atime_ns\x18\b \x01(\x04R\x06timeNs\"r\n" +
+	"\atime_ns\x18\b \x01(\x04R\x06timeNs\x12%\n" +
+	"\x0einline_content\x18\t \x01(\fR\rinlineContent\"r\n" +
 	"\n" +
 	"CacheState\x12!\n" +
 	"\fend_position\x18\x01 \x01(\x04R\vendPosition\x12 \n" +

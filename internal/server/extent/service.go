@@ -93,7 +93,7 @@ type Service struct {
 	fetcher  *fetcher
 	hints    hintQueues
 	counters counters
-	// recordBudgets has a *semaphore.Weighted per node, so that a slow node does not cost the others their records.
+	// recordBudgets has a *recordBudget per node, so that a slow node does not cost the others their records.
 	recordBudgets sync.Map
 
 	// stageBytes and repairBytes bound the whole extents in memory.

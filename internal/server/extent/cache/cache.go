@@ -2,7 +2,7 @@
 //
 // The unit of the index and of eviction is a chunk: the cached blocks of one aligned MiB of an extent,
 // or the record with the listing or the inline content of a fragment.
-// Chunks are appended to sparse segment files, and a Pebble index has their rows and the eviction queues.
+// Chunks are appended to sparse segment files, and a Pebble index has their rows and the eviction queues. A short record is in its row.
 // So neither memory nor the time of Open follows the size of the cache.
 //
 // Invariants:

@@ -96,7 +96,7 @@ func (cache *Cache) readRun(key chunkKey, chunk *pb.CacheChunk, first uint32, ex
 
 // isSameAllocation reports whether current, which may be nil, still has the space of observed.
 func isSameAllocation(current, observed *pb.CacheChunk) bool {
-	return current.GetQueue() != queueGhost && current.Position == observed.Position
+	return hasSegmentSpace(current) && current.Position == observed.Position
 }
 
 // discardChunk removes a chunk whose read or write has failed, unless it was evicted meanwhile.
@@ -202,10 +202,6 @@ func (cache *Cache) Remove(extent *pb.Extent) {
 		if cache.findChunk(part.key) == nil {
 			continue
 		}
-		cache.updateOrLog(func(update *indexUpdate) {
-			if chunk := update.getChunk(part.key); chunk != nil {
-				update.removeChunk(part.key, chunk)
-			}
-		})
+		cache.updateOrLog(func(update *indexUpdate) { update.removeChunkIfPresent(part.key) })
 	}
 }

@@ -45,6 +45,9 @@ func GetDiskBytes(length int64) int64 { return (length + pageLength - 1) &^ (pag
 // getQueueBytes returns the disk space of chunk, or for a ghost the space that its read blocks had.
 func getQueueBytes(chunk *pb.CacheChunk) int64 {
 	blocks := chunk.PresentBlocks
+	if chunk.InlineContent != nil {
+		return GetRecordBytes(len(chunk.InlineContent))
+	}
 	if chunk.Queue == queueRecord {
 		return GetDiskBytes(int64(chunk.Length))
 	}
@@ -126,9 +129,20 @@ func (update *indexUpdate) dequeueChunk(chunk *pb.CacheChunk) {
 func (update *indexUpdate) removeChunk(key chunkKey, chunk *pb.CacheChunk) {
 	update.dequeueChunk(chunk)
 	update.DeleteRow(key)
-	if chunk.Queue != queueGhost {
+	if hasSegmentSpace(chunk) {
 		update.freeSpace(chunk)
 	}
+}
+
+func (update *indexUpdate) removeChunkIfPresent(key chunkKey) {
+	if chunk := update.getChunk(key); chunk != nil {
+		update.removeChunk(key, chunk)
+	}
+}
+
+// hasSegmentSpace accepts nil.
+func hasSegmentSpace(chunk *pb.CacheChunk) bool {
+	return chunk.GetQueue() != queueGhost && chunk.InlineContent == nil
 }
 
 // findOldestLocked returns the first entry of queue, or nil.
