@@ -9,6 +9,8 @@ const (
 	// One Load has at most maxLoadCount fragments, and is expected to bring at most maxLoadBytes.
 	maxLoadCount = 256
 	maxLoadBytes = 256 << 10
+	// maxListedBytes bounds the files that the directories of one Load may bring. A shard serves it without a pause.
+	maxListedBytes = 512 << 10
 	// maxRangeBytes limits one request for the bytes of a file.
 	maxRangeBytes = 2 << 20
 	// maxRequestCount bounds the requests in flight.
@@ -76,11 +78,16 @@ func (added *request) addBytes(byteCount int64, callback func(wanShare float64))
 	*added.budget.getInFlightBytes(added.class) += byteCount
 }
 
+func (added *request) isFull() bool {
+	fragmentCount := len(added.load.Fragments)
+	return fragmentCount == maxLoadCount || added.byteCount >= maxLoadBytes || fragmentCount*int(added.load.ListedFileBytes) >= maxListedBytes
+}
+
 // loadFragment adds id to a Load.
 func (current *round) loadFragment(id uint64, options loadOptions, byteCount int64, callback func(wanShare float64)) {
 	key := batchKey{options, fragment.GetShard(id)}
 	batch := current.batches[key]
-	if batch == nil || len(batch.load.Fragments) == maxLoadCount || batch.byteCount >= maxLoadBytes {
+	if batch == nil || batch.isFull() {
 		batch = &request{budget: options.budget, class: options.class, load: &pb.Load{
 			MaxContent: options.maxContent, MaxEntries: options.maxEntries, ListedFileBytes: options.listedFileBytes, AvoidsWan: options.avoidsWAN,
 		}}

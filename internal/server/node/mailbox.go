@@ -23,7 +23,7 @@ const (
 	priorityRead
 	// priorityBulk has the requests and replies between shards that each cover hundreds of files.
 	priorityBulk
-	// priorityPrefetch has the messages of unlikely guesses. It waits for the node's throttle.
+	// priorityPrefetch has the messages of unlikely guesses, and the loads of guessed directories with their files. It waits for the node's throttle.
 	priorityPrefetch
 	// priorityMutation waits while the group's log is congested.
 	priorityMutation
@@ -51,7 +51,7 @@ const (
 )
 
 func getPriority(message *pb.Message) priority {
-	if message.Class == pb.Class_CLASS_SPECULATIVE || message.GetPush() != nil {
+	if message.Class == pb.Class_CLASS_SPECULATIVE || message.GetPush() != nil || message.GetLoad().GetListedFileBytes() > 0 {
 		return priorityPrefetch
 	}
 	if isBulk(message) {
