@@ -162,7 +162,7 @@ type search struct {
 	// newest is the pointer with the highest epoch in the replies.
 	newest *pb.Pointer
 	// hopCount is the longest chain of WAN hops that has ended in a reply. replyHopCounts has that
-	// length for the reply of each site that was asked directly.
+	// length for the reply of each site that was asked directly and has not declined since.
 	hopCount       uint8
 	replyHopCounts [fragment.MaxSite + 1]uint8
 }
@@ -218,6 +218,7 @@ func (locator *locator) searchOwner(request *pb.Message) (reply *pb.Reply, owner
 		progress.hopCount = min(max(progress.hopCount, hopCount), maxCountedHops)
 		progress.isBroadcast = true
 		progress.declined |= 1 << message.From.Site
+		progress.replyHopCounts[message.From.Site] = 0
 	}
 	return makeCode(pb.Code_CODE_NOT_OWNER), locator.config.Site
 }
@@ -244,7 +245,9 @@ func (locator *locator) sendCopies(call *call, pointer *pb.Pointer, progress *se
 			locator.status.LocationMessageCount++
 		}
 		progress.asked |= 1 << peer.site
-		progress.replyHopCounts[peer.site] = progress.hopCount + directHopCount
+		if progress.replyHopCounts[peer.site] == 0 { // The repetition of an unanswered copy extends no chain.
+			progress.replyHopCounts[peer.site] = progress.hopCount + directHopCount
+		}
 		message := locator.rpc.makeCopy(call)
 		message.Expected, message.MayForward = pointer, isFirst && !progress.isBroadcast
 		locator.sendOneWay(locator.getPeerAddress(peer.site), message)

@@ -19,6 +19,9 @@ const (
 	// updatePause follows each log entry of up to maxMovesPerUpdate pointers, for all peers together.
 	maxMovesPerUpdate = 128
 	updatePause       = 12 * time.Millisecond
+	// maxUpdateScale bounds the factor by which both grow while a commit takes longer than the pause. The rate
+	// of the repair then stays the same.
+	maxUpdateScale = 8
 )
 
 // pointerRepairer updates the stored pointers from the peers' move logs, and serves this shard's log.
@@ -31,10 +34,12 @@ type pointerRepairer struct {
 	// pullLocks is indexed by site.
 	pullLocks  task.MutexMap[uint32]
 	updateLock task.Mutex
+	// updateScale is from 1 to maxUpdateScale.
+	updateScale int
 }
 
 func newPointerRepairer(term *termContext, peers *peerSet, rpc *rpcClient, locator *locator) *pointerRepairer {
-	return &pointerRepairer{termContext: term, peers: peers, rpc: rpc, locator: locator}
+	return &pointerRepairer{termContext: term, peers: peers, rpc: rpc, locator: locator, updateScale: 1}
 }
 
 // pullMoves repairs pointers from the move log of peer, up to at least the sequence number end.
@@ -56,10 +61,11 @@ func (repairer *pointerRepairer) pullMoves(peer *peer, end uint64) {
 			}
 		}
 		sequence := reply.Sequence - uint64(len(reply.Moves))
-		for moves := range slices.Chunk(reply.Moves, maxMovesPerUpdate) {
-			sequence += uint64(len(moves))
-			repairer.repairPointers(peer.site, moves, sequence)
-			peer.pulledMoves = sequence
+		for moves := reply.Moves; len(moves) > 0; {
+			count := min(len(moves), repairer.updateScale*maxMovesPerUpdate)
+			sequence += uint64(count)
+			repairer.repairPointers(peer.site, moves[:count], sequence)
+			peer.pulledMoves, moves = sequence, moves[count:]
 		}
 	}
 }
@@ -67,6 +73,7 @@ func (repairer *pointerRepairer) pullMoves(peer *peer, end uint64) {
 // repairPointers stores a part of the move log of site, which ends at sequence. It skips a move that
 // a hint has superseded, because the later move is in a log too.
 func (repairer *pointerRepairer) repairPointers(site uint32, moves []*pb.Pointer, sequence uint64) {
+	pause := updatePause * time.Duration(max(len(moves)/maxMovesPerUpdate, 1))
 	moves = slices.DeleteFunc(slices.Clone(moves), repairer.locator.isSuperseded)
 	update := &pb.UpdatePointers{PeerSite: site, Sequence: sequence}
 	for index, stored := range repairer.view.GetPointers(moves) {
@@ -80,9 +87,11 @@ func (repairer *pointerRepairer) repairPointers(site uint32, moves []*pb.Pointer
 	}
 	defer repairer.updateLock.Lock(repairer.scheduler)()
 	// The commit counts towards the pause, so a slow log does not slow the repair twice.
-	resumeAt := repairer.env.Now().Add(updatePause)
+	start := repairer.env.Now()
 	repairer.proposeCommand(&pb.Command{Kind: &pb.Command_UpdatePointers{UpdatePointers: update}})
-	repairer.scheduler.Sleep(resumeAt.Sub(repairer.env.Now()))
+	commitTime := repairer.env.Now().Sub(start)
+	repairer.updateScale = min(1+int(commitTime/updatePause), maxUpdateScale)
+	repairer.scheduler.Sleep(pause - commitTime)
 }
 
 // servePullMoves returns consecutive elements of the move log.

@@ -109,8 +109,8 @@ func (replica *shardReplica) isPaused(queued priority) bool {
 		return true // The leader would drop a heartbeat, and poll for the lease in each request.
 	}
 	if queued == priorityPrefetch {
-		now := clock.Now()
-		return replica.node.prefetchThrottle.isExhausted(now) && now.Sub(replica.lastPrefetch) < maxPrefetchPause
+		now, maxPause := clock.Now(), maxPrefetchPause+min(replica.node.endpoint.GetStarvationAllowance(), maxStarvedPrefetchPause)
+		return replica.node.prefetchThrottle.isExhausted(now) && now.Sub(replica.lastPrefetch) < maxPause
 	}
 	return queued == priorityMutation && replica.group.IsCongested()
 }

@@ -14,8 +14,9 @@ const (
 	// of minPrefetchCores. Decoding, sending and collecting cost more again. See journal/pointer-repair.md.
 	prefetchCoreDivisor = 32
 	minPrefetchCores    = 0.25
-	// maxPrefetchPause keeps the prefetching of a shard from starving.
-	maxPrefetchPause = 100 * time.Millisecond
+	// maxPrefetchPause keeps the prefetching of a shard from stopping. A starved process adds up to maxStarvedPrefetchPause.
+	maxPrefetchPause        = 100 * time.Millisecond
+	maxStarvedPrefetchPause = 400 * time.Millisecond
 	// throttleBurst is how far the work may be ahead of its share.
 	throttleBurst = 20 * time.Millisecond
 	// maxThrottleDeficit bounds how long the throttle stays exhausted after the work has stopped.
