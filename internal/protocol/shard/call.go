@@ -22,6 +22,8 @@ const (
 	// bulkRetryFactor stretches the intervals of requests that are large, or whose reply is, so that
 	// a queue on the link does not fill with duplicates.
 	bulkRetryFactor = 6
+	// A starved node adds a part of its allowance to the interval, because the request or its reply is probably in a queue.
+	starvationDivisor = 2
 	// livenessPollInterval is how often a waiting task checks that its peer is still reachable.
 	livenessPollInterval = 100 * time.Millisecond
 )
@@ -83,6 +85,9 @@ func (rpc *rpcClient) scheduleRetry(call *call, site uint32) {
 	interval = min(interval<<min(call.retryCount, 3), maxRetryInterval)
 	if site != rpc.config.Site && (call.template.Class >= pb.Class_CLASS_PREFETCH || call.template.GetDeliver() != nil || call.template.GetReadPage() != nil) {
 		interval *= bulkRetryFactor
+	}
+	if site != rpc.config.Site && rpc.config.GetStarvationAllowance != nil {
+		interval += min(rpc.config.GetStarvationAllowance()/starvationDivisor, maxRetryInterval)
 	}
 	call.retryCount++
 	call.retryAt = rpc.env.Now().Add(interval)

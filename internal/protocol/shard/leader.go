@@ -68,6 +68,8 @@ type Config struct {
 	ReportRollback func(site uint32)
 	// LeaseEnds is that of the replica, after all entries of earlier terms.
 	LeaseEnds LeaseEnds
+	// GetStarvationAllowance, if not nil, returns that of the process's clock.StarvationMeter.
+	GetStarvationAllowance func() time.Duration
 	// GetSendRate returns the estimated bytes per second of the link to a site.
 	GetSendRate func(site uint32) int64
 	// CacheBudget bounds the metadata and inline content that is cached from other sites.

@@ -42,32 +42,41 @@ func newPointerRepairer(term *termContext, peers *peerSet, rpc *rpcClient, locat
 	return &pointerRepairer{termContext: term, peers: peers, rpc: rpc, locator: locator, updateScale: 1}
 }
 
-// pullMoves repairs pointers from the move log of peer, up to at least the sequence number end.
+// pullMoves repairs pointers from the move log of peer, up to the sequence number end unless a pull fails.
 func (repairer *pointerRepairer) pullMoves(peer *peer, end uint64) {
-	for peer.pulledMoves < end {
-		repairer.status.LocationMessageCount++
-		reply := repairer.rpc.callShard(repairer.getPeerAddress(peer.site), &pb.Message{
-			Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_PullMoves{PullMoves: &pb.PullMoves{AfterSequence: peer.pulledMoves}},
-		})
-		if reply.Code != pb.Code_CODE_OK || len(reply.Moves) == 0 {
-			return
-		}
-		for index, move := range reply.Moves {
-			if repairer.peers.isRemoved(peer.site) {
-				return
-			}
-			if repairer.locator.learnPointer(move); (index+1)%maxMovesPerStep == 0 {
-				repairer.scheduler.Sleep(stepPause)
-			}
-		}
+	for _, reply := range repairer.learnMoves(peer, end) {
 		sequence := reply.Sequence - uint64(len(reply.Moves))
-		for moves := reply.Moves; len(moves) > 0; {
+		for moves := reply.Moves; len(moves) > 0 && !repairer.peers.isRemoved(peer.site); {
 			count := min(len(moves), repairer.updateScale*maxMovesPerUpdate)
 			sequence += uint64(count)
 			repairer.repairPointers(peer.site, moves[:count], sequence)
 			peer.pulledMoves, moves = sequence, moves[count:]
 		}
 	}
+}
+
+// learnMoves turns the move log of peer into hints, and returns its parts. That precedes the slow storing, because each
+// request that follows a stale pointer meanwhile is forwarded or sent to every peer. The log's length bounds the result.
+func (repairer *pointerRepairer) learnMoves(peer *peer, end uint64) (replies []*pb.Reply) {
+	for sequence := peer.pulledMoves; sequence < end; {
+		repairer.status.LocationMessageCount++
+		reply := repairer.rpc.callShard(repairer.getPeerAddress(peer.site), &pb.Message{
+			Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_PullMoves{PullMoves: &pb.PullMoves{AfterSequence: sequence}},
+		})
+		if reply.Code != pb.Code_CODE_OK || len(reply.Moves) == 0 {
+			break
+		}
+		for index, move := range reply.Moves {
+			if repairer.peers.isRemoved(peer.site) {
+				return nil
+			}
+			if repairer.locator.learnPointer(move); (index+1)%maxMovesPerStep == 0 {
+				repairer.scheduler.Sleep(stepPause)
+			}
+		}
+		replies, sequence = append(replies, reply), reply.Sequence
+	}
+	return replies
 }
 
 // repairPointers stores a part of the move log of site, which ends at sequence. It skips a move that

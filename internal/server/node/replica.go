@@ -191,7 +191,8 @@ func (replica *shardReplica) restartLeader() {
 			Site: replica.node.site, Shard: replica.number, ShardCount: config.ShardCount, Sites: config.GetSiteNumbers(), RemovedSites: config.GetRemovedSiteMask(),
 			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence, GetSendRate: replica.node.gateway.GetSendRate,
-			CacheBudget: &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordObjection,
+			GetStarvationAllowance: replica.node.endpoint.GetStarvationAllowance,
+			CacheBudget:            &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordObjection,
 		}, environment)
 		environment.leader = replica.leader
 		replica.isLeader.Store(true)
