@@ -19,8 +19,8 @@ type Write struct {
 	// isAtEnd states that it is the present one, and followsMarker that the marker has only just replaced it.
 	isAtEnd, followsMarker bool
 	// mayPrecedeGrowth states that the kernel can have taken it for an extension only before the latest growth.
-	mayPrecedeGrowth bool
-	isPrepared       bool
+	mayPrecedeGrowth             bool
+	isPrepared, isWrittenThrough bool
 
 	cache       *Cache
 	file        uint64
@@ -102,6 +102,12 @@ func (write *Write) PrepareWrite() {
 	}
 }
 
+// ObserveWriteThrough implements volume.WriteHook.
+func (write *Write) ObserveWriteThrough() {
+	write.isWrittenThrough = true
+	write.PrepareWrite()
+}
+
 // dropPadding returns once no thread holds a page with zeros past the end of file.
 func (cache *Cache) dropPadding(file uint64, pages *pageState) {
 	pages.changeMutex.Lock()
@@ -128,8 +134,9 @@ func (write *Write) Finish(offset uint64, length int) {
 	var loweringCount uint64
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		// The kernel then raises its size to a value that the file never had.
-		mustRevoke = isMisplaced && pages.userCount > 0 && !pages.size.isMarked
+		// The kernel then raises its size to a value that the file never had, or that a later truncation has replaced.
+		isSizeWrong := isMisplaced || write.isWrittenThrough && offset+uint64(length) > pages.size.announced
+		mustRevoke = isSizeWrong && pages.userCount > 0 && !pages.size.isMarked
 		mustDrop = length > 0 && (pages.mayExist || len(pages.fills) > 0)
 	})
 	if mustRevoke {

@@ -6,7 +6,8 @@
 //
 // Invariants:
 //   - Bytes enter a file's buffer only under a valid read lease on an inode that names this mount
-//     as the writer, or are committed before their write returns. Every other mount's access recalls
+//     as the writer, or are committed before their write returns. A contended file is written
+//     through to its owner instead, only while this mount has no write lease on it. Every other mount's access recalls
 //     that write lease, which commits the buffer.
 //   - Likewise, a file is created without a request only under the directory's write lease. That
 //     lease is released only after all such files exist at the owner.

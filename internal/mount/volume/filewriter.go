@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -51,9 +52,9 @@ type fileWriter struct {
 	unsavedHandles map[*Handle]struct{}
 	// hasStores states that the buffer has stores of a memory mapping.
 	hasStores bool
-	// lastChange is when the previous change returned. isStreaming states that the current one began within maxStreamGap of that.
-	lastChange  clock.Instant
-	isStreaming bool
+	// lastChange is when the previous change returned. runLength counts the latest changes that were less than maxStreamGap apart.
+	lastChange clock.Instant
+	runLength  int
 }
 
 func (volume *Volume) getFileWriter(state *inodeState) *fileWriter {
@@ -77,14 +78,15 @@ func (writer *fileWriter) adoptFirstLease() {
 }
 
 // acquireFileLease is acquireLease for a file. The caller holds operation, and no lease.
-func (writer *fileWriter) acquireFileLease(ctx context.Context, caller *pb.Credentials, truncate bool, lockLossCount uint64) error {
-	acquire := &pb.AcquireWrite{Truncate: truncate, IsStreaming: !truncate && writer.isStreaming}
-	if truncate {
-		acquire.Cleared = writer.volume.getClearedPrivileges(ctx, caller)
+func (writer *fileWriter) acquireFileLease(ctx context.Context, caller *pb.Credentials, acquire *pb.AcquireWrite, lockLossCount uint64) error {
+	if acquire.IsOptional && writer.volume.contendedFiles.Contains(writer.state.id) {
+		return errContended
 	}
 	granted, err := writer.acquireLease(ctx, caller, acquire, lockLossCount)
 	if granted != nil {
 		writer.setTimer(commitInterval)
+	} else if acquire.IsOptional && errors.Is(err, syscall.EBUSY) {
+		return errContended
 	}
 	return err
 }
@@ -138,10 +140,10 @@ func (writer *fileWriter) viewBuffer(ctx context.Context, query session.Query, c
 }
 
 // changeBuffer acquires the write lease if necessary, and calls change under mutex with the
-// committed inode. The caller holds operation.
-func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, change func(base *pb.Inode) error) error {
+// committed inode. With isLeaseOptional, it can fail with errContended. The caller holds operation.
+func (writer *fileWriter) changeBuffer(ctx context.Context, handle *Handle, isLeaseOptional bool, change func(base *pb.Inode) error) error {
 	for {
-		if err := writer.prepareChange(ctx, handle); err != nil {
+		if err := writer.prepareChange(ctx, handle, isLeaseOptional); err != nil {
 			return err
 		}
 		if writer.peekLeasedInode() != nil {
@@ -184,7 +186,7 @@ func (writer *fileWriter) applyChange(handle *Handle, base *pb.Inode, change fun
 }
 
 // prepareChange waits for space in the buffer and acquires the lease.
-func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle) error {
+func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle, isLeaseOptional bool) error {
 	lockLossCount := writer.state.getLockLossCount()
 	err := handle.getFailure()
 	switch {
@@ -199,10 +201,10 @@ func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle) err
 		err = writer.waitForSpace()
 	}
 	if err == nil && writer.fence == 0 {
-		err = writer.acquireFileLease(ctx, handle.caller, false, lockLossCount)
+		err = writer.acquireFileLease(ctx, handle.caller, &pb.AcquireWrite{IsStreaming: writer.runLength > 1, IsOptional: isLeaseOptional}, lockLossCount)
 	}
 	if errors.Is(err, errLockLost) && handle.getLockFailure() == nil {
-		return writer.prepareChange(ctx, handle) // The lost locks were those of other handles.
+		return writer.prepareChange(ctx, handle, isLeaseOptional) // The lost locks were those of other handles.
 	}
 	return err
 }

@@ -95,7 +95,8 @@ func (handle *Handle) truncateAtOpen(ctx context.Context) error {
 	if err := writer.commitBuffer(commitAndRelease); writer.fence != 0 {
 		return err
 	}
-	return writer.acquireFileLease(ctx, handle.caller, true, handle.state.getLockLossCount())
+	acquire := &pb.AcquireWrite{Truncate: true, Cleared: handle.volume.getClearedPrivileges(ctx, handle.caller)}
+	return writer.acquireFileLease(ctx, handle.caller, acquire, handle.state.getLockLossCount())
 }
 
 func (handle *Handle) getFailure() error {
@@ -105,60 +106,12 @@ func (handle *Handle) getFailure() error {
 	return cmp.Or(handle.getStoreFailure(), handle.getLockFailure())
 }
 
-// changeLeasedFile is fileWriter.changeBuffer with the locking and the O_DSYNC of the handle.
-func (handle *Handle) changeLeasedFile(ctx context.Context, change func(writer *fileWriter, base *pb.Inode) error) error {
-	if !isWritable(handle.flags) {
-		return syscall.EBADF
-	}
-	writer, startedAt := handle.volume.getFileWriter(handle.state), clock.Now()
-	writer.operation.Lock()
-	defer writer.operation.Unlock()
-	writer.isStreaming = startedAt.Sub(writer.lastChange) < maxStreamGap
-	err := writer.changeBuffer(ctx, handle, func(base *pb.Inode) error { return change(writer, base) })
-	writer.lastChange = clock.Now()
-	if err == nil && handle.flags&syscall.O_DSYNC != 0 {
-		err = writer.commitBuffer(commitAndKeep)
-	}
-	return err
-}
-
-func checkFileRange(offset, length uint64) error {
-	if offset > fragment.MaxFileSize || length > fragment.MaxFileSize-offset {
-		return syscall.EFBIG
-	}
-	return nil
-}
-
-// Write writes all of data at offset, or nothing. It does not retain data.
-func (handle *Handle) Write(ctx context.Context, data []byte, offset uint64) error {
-	if err := checkFileRange(offset, uint64(len(data))); err != nil || len(data) == 0 {
-		return err
-	}
-	return handle.changeFile(ctx, func(writer *fileWriter, _ *pb.Inode) error {
-		writer.writeLocked(data, offset, clock.GetWallTime().UnixNano())
-		return nil
-	})
-}
-
-// Append writes all of data at the end of the file, atomically, and returns the offset it chose.
-func (handle *Handle) Append(ctx context.Context, data []byte) (offset uint64, err error) {
-	err = handle.changeFile(ctx, func(writer *fileWriter, base *pb.Inode) error {
-		offset = writer.buffer.GetSize(base)
-		if err := checkFileRange(offset, uint64(len(data))); err != nil || len(data) == 0 {
-			return err
-		}
-		writer.writeLocked(data, offset, clock.GetWallTime().UnixNano())
-		return nil
-	})
-	return offset, err
-}
-
 // Extend makes the file at least size bytes long, atomically. It reserves no space.
 func (handle *Handle) Extend(ctx context.Context, size uint64) error {
 	if err := checkFileRange(0, size); err != nil {
 		return err
 	}
-	return handle.changeFile(ctx, func(writer *fileWriter, base *pb.Inode) error {
+	return handle.changeFile(ctx, nil, func(writer *fileWriter, base *pb.Inode) error {
 		if size > writer.buffer.GetSize(base) {
 			writer.buffer.Extend(size, clock.GetWallTime().UnixNano())
 		}

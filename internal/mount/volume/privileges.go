@@ -29,9 +29,9 @@ func (volume *Volume) getClearedPrivileges(ctx context.Context, caller *pb.Crede
 
 // changeFile is changeLeasedFile after the file's privileges are cleared. The inode that a change builds on
 // is leased, so it shows the privileges that any mount has set.
-func (handle *Handle) changeFile(ctx context.Context, change func(writer *fileWriter, base *pb.Inode) error) error {
+func (handle *Handle) changeFile(ctx context.Context, write *writeRequest, change func(writer *fileWriter, base *pb.Inode) error) error {
 	for {
-		err := handle.changeLeasedFile(ctx, func(writer *fileWriter, base *pb.Inode) error {
+		err := handle.changeLeasedFile(ctx, write, func(writer *fileWriter, base *pb.Inode) error {
 			if state.HasCapabilities(base) || state.GetSetIDBits(base.Mode) != 0 && handle.volume.getClearedPrivileges(ctx, handle.caller).SetId {
 				return errHasPrivileges
 			}

@@ -22,7 +22,7 @@ func (handle *Handle) ApplyPatch(ctx context.Context, patch filebuffer.Patch) er
 	// The whole range is rewritten under the lease, because a slice for each run of stored bytes would fragment the file.
 	content := make([]byte, len(patch.After))
 	for {
-		if err := writer.prepareChange(ctx, handle); err != nil {
+		if err := writer.prepareChange(ctx, handle, false); err != nil {
 			return err
 		}
 		fence := writer.fence
@@ -32,7 +32,7 @@ func (handle *Handle) ApplyPatch(ctx context.Context, patch filebuffer.Patch) er
 		}
 		patch.Apply(content[:current.length], patch.Offset)
 		var isApplied bool
-		err = writer.changeBuffer(ctx, handle, func(*pb.Inode) error {
+		err = writer.changeBuffer(ctx, handle, false, func(*pb.Inode) error {
 			if !current.attributes.IsBuffered || writer.fence != fence {
 				return errLeaseChanged
 			}

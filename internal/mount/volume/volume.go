@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -83,6 +84,8 @@ type Volume struct {
 	recentListing atomic.Pointer[recentListing]
 	// drafts has the ID of each draft that a call is working on.
 	drafts sync.Map
+	// contendedFiles has those whose owner has advised a WriteThrough for the next write.
+	contendedFiles *lru.Cache[uint64, struct{}]
 
 	dirtyBytes         atomic.Int64
 	lastExtentSequence atomic.Uint64
@@ -98,6 +101,7 @@ func New(config Config) *Volume {
 		config.Invalidator = nullInvalidator{}
 	}
 	volume := &Volume{config: config, logger: config.Connection.GetLogger()}
+	volume.contendedFiles, _ = lru.New[uint64, struct{}](maxContendedFileCount) // It fails only for a size below 1.
 	volume.background, volume.stopBackground = context.WithCancel(context.Background())
 	volume.usage.recentFiles = make([]atomic.Uint64, max(config.MetadataCacheBytes/cacheBytesPerRecentFile, 1))
 	volume.blocks = blockcache.New(volume.background, extentSource{volume}, config.BlockCacheBytes)
@@ -226,6 +230,9 @@ func (volume *Volume) convertExtentError(ctx context.Context, file uint64, err e
 func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (*pb.Reply, error) {
 	if err := checkUnsealed(mutation); err != nil {
 		return nil, err
+	}
+	if mutation.GetUpdate().GetWriteThrough() != nil { // Other mounts can read it before its reply has arrived.
+		return volume.session.MutateWithRecall(ctx, mutation)
 	}
 	reply, err := volume.session.Mutate(ctx, mutation, func(affected []uint64) {
 		var names []Name

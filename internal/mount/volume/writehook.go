@@ -7,6 +7,8 @@ type WriteHook interface {
 	// PrepareWrite runs under the write lease, before any read can see the write, and perhaps repeatedly.
 	// It may read the file, but must not wait for a mutation without a timeout.
 	PrepareWrite()
+	// ObserveWriteThrough runs after the owner has executed the write. It has recalled this mount's lease before that.
+	ObserveWriteThrough()
 }
 
 type writeHookKey struct{}
@@ -16,9 +18,15 @@ func WithWriteHook(ctx context.Context, hook WriteHook) context.Context {
 	return context.WithValue(ctx, writeHookKey{}, hook)
 }
 
-// RunWriteHook runs the WriteHook of ctx, if it has one.
+// getWriteHook returns nil if ctx has none.
+func getWriteHook(ctx context.Context) WriteHook {
+	hook, _ := ctx.Value(writeHookKey{}).(WriteHook)
+	return hook
+}
+
+// RunWriteHook calls PrepareWrite of the WriteHook of ctx, if it has one.
 func RunWriteHook(ctx context.Context) {
-	if hook, isSet := ctx.Value(writeHookKey{}).(WriteHook); isSet {
+	if hook := getWriteHook(ctx); hook != nil {
 		hook.PrepareWrite()
 	}
 }

@@ -77,7 +77,7 @@ func (compactor *compactor) queueCompaction(file uint64) *compactionRequest {
 func (compactor *compactor) recordContentChange(operations []*pb.Operation, result *state.Result) {
 	for _, operation := range operations {
 		attributes := operation.GetSetAttributes()
-		if len(operation.GetCommitWrite().GetChange().GetSlices()) > 0 || attributes.GetSize() > 0 {
+		if len(operation.GetCommitWrite().GetChange().GetSlices()) > 0 || operation.GetWriteThrough().GetExtent() != nil || attributes.GetSize() > 0 {
 			request := compactor.queueCompaction(operation.Fragment)
 			request.hasUnreferenced = request.hasUnreferenced || len(result.Unreferenced) > 0
 		}
@@ -140,14 +140,19 @@ func (compactor *compactor) compactFile(file uint64, mode compactionMode) (isCha
 	return isChanged
 }
 
+// newExtentClaim names an extent that this shard stores for file. Mounts have random IDs too, so 128 random bits collide with none.
+func (term *termContext) newExtentClaim(file uint64, length uint32) *pb.ExtentClaim {
+	return &pb.ExtentClaim{File: file, Extent: &pb.Extent{Mount: term.random.Uint64(), Sequence: term.random.Uint64(), Site: term.config.Site, Length: length}}
+}
+
 // rewriteSlices copies sources of inode into one new extent, and reports whether the file has accepted that.
 func (compactor *compactor) rewriteSlices(inode *pb.Inode, sources []*pb.Slice, mode compactionMode) (isReplaced bool) {
-	// Mounts have random IDs too, so 128 random bits collide with no extent.
-	target := &pb.Extent{Mount: compactor.random.Uint64(), Sequence: compactor.random.Uint64(), Site: compactor.config.Site}
+	var length uint32
 	for _, source := range sources {
-		target.Length += source.Length
+		length += source.Length
 	}
-	claim := &pb.ExtentClaim{Extent: target, File: inode.Id}
+	claim := compactor.newExtentClaim(inode.Id, length)
+	target := claim.Extent
 	defer compactor.stagingCounts.markExtents(target)()
 	var err error
 	compactor.awaitCallback(func(finish func()) {

@@ -27,12 +27,16 @@ type writerQueue struct {
 	demandLocks  task.MutexMap[uint64]
 	// leaseCrossings has, by file, when its write lease was last taken from one site for another's stream of writes.
 	leaseCrossings *simplelru.LRU[uint64, clock.Instant]
+	contendedFiles *simplelru.LRU[uint64, writeContention]
+	// writeBatches has, by file, the batch that admits further members.
+	writeBatches map[uint64]*writeBatch
 }
 
 func newWriterQueue(term *termContext, peers *peerSet) *writerQueue {
 	return &writerQueue{
 		termContext: term, peers: peers,
 		leaseDemands: counterMap{}, leaseCrossings: newLRU[uint64, clock.Instant](maxRecentCount),
+		contendedFiles: newLRU[uint64, writeContention](maxRecentCount), writeBatches: map[uint64]*writeBatch{},
 	}
 }
 

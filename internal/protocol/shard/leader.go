@@ -41,6 +41,8 @@ type Environment interface {
 	// CopySlices makes the concatenated bytes of sources durable at this site as the extent of claim,
 	// unless that leaves a node less than headroomPercent of its capacity.
 	CopySlices(sources []*pb.Slice, claim *pb.ExtentClaim, headroomPercent uint32, done func(error))
+	// StoreExtent makes data, which nobody modifies, durable at this site as the extent of claim. Its error is that of StageExtents.
+	StoreExtent(claim *pb.ExtentClaim, data []byte, done func(error))
 	// SuggestAudit hints that site probably no longer needs its replicas of extents.
 	SuggestAudit(site uint32, claims []*pb.ExtentClaim)
 	// SaveGrants copies grants, which nobody modifies, to the disk caches of the shard's nodes. It may lose any of them.

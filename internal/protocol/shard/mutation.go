@@ -57,7 +57,7 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	// current writer, which may be repeating its request, must not queue behind a request that waits for its release.
 	update := mutation.GetUpdate()
 	if (update.GetAcquireWrite() != nil || update.GetSetAttributes() != nil && !fragment.IsDirectory(request.Fragment)) &&
-		server.view.GetHeader(request.Fragment).GetWriter().GetMount() != mutation.Mount {
+		server.view.GetHeader(request.Fragment).GetWriter().GetMount() != mutation.Mount && !server.writers.declinesWriteLease(mutation) {
 		defer server.writers.waitForTurn(request.Fragment)()
 	}
 	// So do renames to one name. A remote one would otherwise lose to each local one during its prepare.
@@ -134,6 +134,12 @@ func (server *mutationServer) executeMutation(run *execution, mutation *pb.Mutat
 	if server.locks.isLockRequestEarly(run) {
 		return server.recordFailure(run, makeErrno(syscall.EAGAIN))
 	}
+	if server.writers.declinesWriteLease(mutation) {
+		return server.recordFailure(run, makeErrno(syscall.EBUSY))
+	}
+	if mutation.GetUpdate().GetWriteThrough() != nil {
+		return server.executeWriteThrough(run)
+	}
 	if mutation.GetUpdate().GetAcquireWrite() != nil {
 		finishCrossing := server.writers.waitForTimeSlice(run)
 		failure := server.waitForWriteLease(run)
@@ -153,13 +159,15 @@ func (server *mutationServer) executeMutation(run *execution, mutation *pb.Mutat
 
 func consumesSpace(mutation *pb.Mutation) bool {
 	update := mutation.GetUpdate()
-	return mutation.GetCreate() != nil || len(update.GetCommitWrite().GetChange().GetInlineContent()) > 0 || len(update.GetSetXattr().GetValue()) > 0
+	return mutation.GetCreate() != nil || update.GetWriteThrough() != nil ||
+		len(update.GetCommitWrite().GetChange().GetInlineContent()) > 0 || len(update.GetSetXattr().GetValue()) > 0
 }
 
 func (server *mutationServer) makeMutationReply(request *pb.Message, run *execution, result *state.Result) *pb.Reply {
 	mutation := request.GetMutation()
 	session := server.registry.getSession(getHolder(request.From))
-	reply := &pb.Reply{Code: result.Code, Errno: uint32(result.Errno), Created: result.Created}
+	reply := &pb.Reply{Code: result.Code, Errno: uint32(result.Errno), Created: result.Created, WriteOffset: result.WriteOffset}
+	reply.IsContended = mutation.GetUpdate().GetWriteThrough() != nil && server.writers.recordWriter(request.Fragment, mutation.Mount)
 	ids := fragment.ListAffected(mutation)
 	if result.Created != 0 {
 		ids = append(ids, result.Created)
@@ -180,6 +188,7 @@ func (server *mutationServer) makeMutationReply(request *pb.Message, run *execut
 			for _, name := range fragment.ListChangedNames(mutation, id) {
 				grant.Entries = append(grant.Entries, server.view.GetEntry(id, []byte(name)))
 			}
+		case reply.IsContended: // The next write would have to recall a lease.
 		case (!fragment.IsDirectory(id) || mutation.GetUpdate() != nil) && len(server.view.GetIntents(id)) == 0:
 			server.orphans.recordRead(grant.Inode, mutation.Mount)
 			server.grantor.leaseGrant(grant, session, mutation.Mount)

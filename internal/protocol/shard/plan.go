@@ -199,6 +199,8 @@ func checkUpdate(operation *pb.Operation) syscall.Errno {
 	isValid := true
 	switch kind := operation.GetKind().(type) {
 	case *pb.Operation_SetAttributes, *pb.Operation_AcquireWrite:
+	case *pb.Operation_WriteThrough:
+		return checkWriteThrough(kind.WriteThrough)
 	case *pb.Operation_CommitWrite:
 		return checkContent(kind.CommitWrite.GetChange())
 	case *pb.Operation_SetXattr:

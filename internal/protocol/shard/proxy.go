@@ -134,7 +134,7 @@ func (proxy *siteCache) propagateRecalls(site uint32, session uint64, invalidati
 // first, so the site can keep its own and the owner need not spend a round trip on a recall.
 func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
 	original := request.GetMutation()
-	if original.GetUpdate().GetAcquireWrite() != nil {
+	if update := original.GetUpdate(); update.GetAcquireWrite() != nil || update.GetWriteThrough() != nil {
 		proxy.waitForLeaseDemands(request.Fragment, request.From.Mount)
 	}
 	affected := proxy.listRemoteAffected(original)

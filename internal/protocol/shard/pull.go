@@ -28,7 +28,7 @@ func countWriteRoundTrips(mutation *pb.Mutation) int {
 	switch create, update := mutation.GetCreate(), mutation.GetUpdate(); {
 	case create.GetAcquireWrite(), update.GetAcquireWrite() != nil:
 		return 2
-	case create != nil && create.Mode&syscall.S_IFMT != syscall.S_IFDIR, mutation.GetLink() != nil,
+	case create != nil && create.Mode&syscall.S_IFMT != syscall.S_IFDIR, mutation.GetLink() != nil, update.GetWriteThrough() != nil,
 		mutation.GetRename() != nil && !fragment.IsDirectory(mutation.GetRename().GetSource().GetChild()),
 		update.GetCommitWrite().GetChange() != nil && !update.GetCommitWrite().GetRelease():
 		return 1

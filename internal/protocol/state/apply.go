@@ -14,9 +14,11 @@ type Result struct {
 	// Code is CODE_BUSY or CODE_NOT_OWNER if the command had no effect and may be repeated.
 	Code  pb.Code
 	Errno syscall.Errno
-	// IsDuplicate means that Code, Errno and Created are those of an earlier copy of the mutation.
+	// IsDuplicate means that Code, Errno, Created and WriteOffset are those of an earlier copy of the mutation.
 	IsDuplicate bool
 	Created     uint64
+	// WriteOffset is that of the bytes of a WriteThrough.
+	WriteOffset uint64
 	// Serial identifies the intent that a Prepare stored.
 	Serial uint64
 	// Fragments lists the fragments that were changed, released or installed.

@@ -23,6 +23,8 @@ type change struct {
 	inodes  []*changedInode
 	writes  []func()
 	created uint64
+	// writeOffset becomes Result.WriteOffset.
+	writeOffset uint64
 	// sliceEdits has an element for each file whose slices are in pages.
 	sliceEdits map[uint64]*sliceEdit
 	// unreferenced becomes Result.Unreferenced.
@@ -135,6 +137,8 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 		return edit.acquireWrite(inode.Inode, kind.AcquireWrite)
 	case *pb.Operation_CommitWrite:
 		return edit.commitWrite(inode.Inode, kind.CommitWrite)
+	case *pb.Operation_WriteThrough:
+		return edit.writeThrough(inode.Inode, kind.WriteThrough)
 	case *pb.Operation_SetLock:
 		return setLock(inode.Inode, kind.SetLock, edit.origin)
 	case *pb.Operation_SetHold:
@@ -164,7 +168,7 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 
 // commitWrites writes the change and returns its result.
 func (edit *change) commitWrites() *Result {
-	result := &Result{Created: edit.created, Unreferenced: edit.unreferenced}
+	result := &Result{Created: edit.created, WriteOffset: edit.writeOffset, Unreferenced: edit.unreferenced}
 	result.ChangedEntries = edit.changedEntries
 	for _, write := range edit.writes {
 		write()

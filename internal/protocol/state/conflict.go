@@ -41,7 +41,7 @@ func FindConflict(inode *pb.Inode, intents []*pb.Intent, operation *pb.Operation
 // needsCommittedState reports whether operation depends on what a write lease holder may have buffered.
 func needsCommittedState(operation *pb.Operation) bool {
 	switch operation.Kind.(type) {
-	case *pb.Operation_SetAttributes, *pb.Operation_AcquireWrite, *pb.Operation_SetEntry:
+	case *pb.Operation_SetAttributes, *pb.Operation_AcquireWrite, *pb.Operation_WriteThrough, *pb.Operation_SetEntry:
 		return true
 	}
 	return isDirectoryRemoval(operation)

@@ -14,7 +14,7 @@ import (
 func changesTree(operation *pb.Operation) bool {
 	switch operation.Kind.(type) {
 	case *pb.Operation_SetEntry, *pb.Operation_ChangeLink, *pb.Operation_SetAttributes, *pb.Operation_SetXattr,
-		*pb.Operation_AcquireWrite, *pb.Operation_ReplaceSlices:
+		*pb.Operation_AcquireWrite, *pb.Operation_WriteThrough, *pb.Operation_ReplaceSlices:
 		return true
 	}
 	return false

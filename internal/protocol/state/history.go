@@ -30,7 +30,7 @@ func (view View) FindOutcome(id uint64, origin *pb.Origin) *Result {
 	history := view.getHistory(id, origin.Mount)
 	for _, outcome := range history.GetOutcomes() {
 		if outcome.Sequence == origin.Sequence {
-			return &Result{Code: outcome.Code, Errno: syscall.Errno(outcome.Errno), Created: outcome.Created, IsDuplicate: true}
+			return &Result{Code: outcome.Code, Errno: syscall.Errno(outcome.Errno), Created: outcome.Created, WriteOffset: outcome.Offset, IsDuplicate: true}
 		}
 	}
 	if isOutdated(history, origin.Sequence) {

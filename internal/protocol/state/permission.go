@@ -31,7 +31,7 @@ func (edit *change) checkPermission(inode *pb.Inode, operation *pb.Operation) er
 		return caller.checkAttributeChange(inode, kind.SetAttributes)
 	case *pb.Operation_SetXattr:
 		return caller.checkXattrChange(inode, kind.SetXattr)
-	case *pb.Operation_AcquireWrite, *pb.Operation_SetHold:
+	case *pb.Operation_AcquireWrite, *pb.Operation_WriteThrough, *pb.Operation_SetHold:
 		return caller.checkOwnerOrWriter(inode)
 	case *pb.Operation_SetCopies:
 		return caller.checkUnseal(inode)

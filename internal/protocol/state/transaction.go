@@ -25,7 +25,7 @@ func (state *machine) applyExecute(command *pb.Execute) *Result {
 		return edit.recordFailure(coordinator, makeFailure(err))
 	}
 	result := edit.commitWrites()
-	edit.recordHistories(coordinator, &pb.Outcome{Sequence: command.Origin.GetSequence(), Created: result.Created})
+	edit.recordHistories(coordinator, &pb.Outcome{Sequence: command.Origin.GetSequence(), Created: result.Created, Offset: result.WriteOffset})
 	if command.Decision != nil {
 		state.store.Set(makeDecisionKey(command.Decision.Transaction), Encode(command.Decision))
 	}

@@ -40,6 +40,14 @@ func (service *Service) CopySlices(ctx context.Context, sources []*pb.Slice, cla
 	})
 }
 
+// StoreExtent makes data, which the caller must never modify, durable at this site as the extent of claim.
+func (service *Service) StoreExtent(ctx context.Context, claim *pb.ExtentClaim, data []byte) error {
+	return service.runUnlessClosed(ctx, func(ctx context.Context) error {
+		_, err := service.client.Put(ctx, claim, data)
+		return err
+	})
+}
+
 // readSlices fills output with the concatenated bytes of sources.
 func (service *Service) readSlices(ctx context.Context, sources []*pb.Slice, output []byte) error {
 	group, ctx := errgroup.WithContext(ctx)

@@ -277,6 +277,11 @@ func (environment *leaderEnvironment) CopySlices(sources []*pb.Slice, claim *pb.
 	environment.startExtentTask(func() error { return node.extents.CopySlices(node.applicationContext, sources, claim, headroomPercent) }, done)
 }
 
+func (environment *leaderEnvironment) StoreExtent(claim *pb.ExtentClaim, data []byte, done func(error)) {
+	node := environment.replica.node
+	environment.startExtentTask(func() error { return node.extents.StoreExtent(node.applicationContext, claim, data) }, done)
+}
+
 // startExtentTask runs task on its own goroutine, and then done on that of the replica.
 func (environment *leaderEnvironment) startExtentTask(task func() error, done func(error)) {
 	environment.replica.node.applications.Go(func() {

@@ -111,6 +111,10 @@ func (env *fuzzShard) Propose(command []byte, done func(any, error)) {
 
 func (env *fuzzShard) GetMoveCapacity() uint64 { return 1 << 40 }
 
+func (env *fuzzShard) StoreExtent(claim *pb.ExtentClaim, _ []byte, done func(error)) {
+	env.CopySlices(nil, claim, 0, done)
+}
+
 func (env *fuzzShard) CopySlices(_ []*pb.Slice, _ *pb.ExtentClaim, _ uint32, done func(error)) {
 	env.events = append(env.events, func() { done(nil) })
 }
@@ -233,6 +237,7 @@ func (world *fuzzWorld) buildMutation() *pb.Mutation {
 		&pb.Operation{Kind: &pb.Operation_SetXattr{SetXattr: &pb.SetXattr{Name: []byte("user.name"), Value: name}}},
 		&pb.Operation{Kind: &pb.Operation_AcquireWrite{AcquireWrite: &pb.AcquireWrite{}}},
 		&pb.Operation{Kind: &pb.Operation_CommitWrite{CommitWrite: commit}},
+		&pb.Operation{Kind: &pb.Operation_WriteThrough{WriteThrough: &pb.WriteThrough{Data: name}}},
 		&pb.Operation{Kind: &pb.Operation_SetLock{SetLock: &pb.Lock{Type: pb.LockType_LOCK_TYPE_EXCLUSIVE, End: 10}}},
 		&pb.Operation{Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: 1}}},
 	)

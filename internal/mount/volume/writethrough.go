@@ -1,0 +1,58 @@
+package volume
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// Writers that pass a write lease around wait for each other, for up to three round trips each. So the owner of
+// a contended file executes small writes itself, all that are waiting at once (journal/contended-writes.md).
+const (
+	// maxWriteThroughRun is the number of consecutive writes after which a stream takes the lease all the same.
+	maxWriteThroughRun = 4
+	// maxContendedFileCount bounds Volume.contendedFiles. A file that it lacks costs one more round trip.
+	maxContendedFileCount = 1024
+)
+
+var errContended = errors.New("other mounts are writing the file, so an optional write lease is not acquired")
+
+func (writer *fileWriter) mayWriteThrough(write *writeRequest) bool {
+	return write != nil && len(write.data) > 0 && len(write.data) <= fragment.MaxInlineLength && writer.runLength <= maxWriteThroughRun
+}
+
+// writeThrough fails with EBUSY, and has no effect, if write needs the lease. The caller holds operation, and no lease.
+func (writer *fileWriter) writeThrough(ctx context.Context, handle *Handle, write *writeRequest) error {
+	volume, file, lockLossCount := writer.volume, writer.state.id, writer.state.getLockLossCount()
+	if err := handle.getFailure(); err != nil {
+		return err
+	}
+	// An abandoned request may still be queued for sending, so it needs its own bytes.
+	operation := &pb.WriteThrough{Data: bytes.Clone(write.data), IsAtEnd: write.isAtEnd, Cleared: volume.getClearedPrivileges(ctx, handle.caller)}
+	if !write.isAppend {
+		operation.Offset = new(write.offset)
+	}
+	mutation := newUpdate(handle.caller, &pb.Operation{Fragment: file, Kind: &pb.Operation_WriteThrough{WriteThrough: operation}})
+	reply, err := volume.sendUnderLocks(ctx, writer.state, mutation, lockLossCount)
+	switch {
+	case errors.Is(err, errLockLost):
+		return writer.writeThrough(ctx, handle, write) // It fails if the lost locks were those of handle.
+	case errors.Is(err, syscall.EAGAIN):
+		return ErrSizeChanged
+	case err != nil:
+		return err
+	case reply.IsContended:
+		volume.contendedFiles.Add(file, struct{}{})
+	default:
+		volume.contendedFiles.Remove(file)
+	}
+	write.offset = reply.WriteOffset
+	if hook := getWriteHook(ctx); hook != nil {
+		hook.ObserveWriteThrough()
+	}
+	return nil
+}
