@@ -68,7 +68,7 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 		}
 		isUnchanged := pages.revocationCount == 0 && pages.recallCount <= invalidationCount && !pages.size.isTruncatedSince(start)
 		if pages.size.mismatchCount, pages.size.loweredAt = 0, start; isUnchanged && pages.size.uncertainUntil < getNow() {
-			pages.size.uncertainUntil = 0
+			pages.size.excessSize = 0
 		}
 	})
 	return err

@@ -37,12 +37,12 @@ type sizeState struct {
 	lowerBound uint64
 	// announced is the size that the kernel was last sent.
 	announced uint64
-	// loweringCount counts the decreases of announced.
+	// loweringCount counts the decreases of announced. The latest was at decreasedAt.
 	loweringCount uint64
-	// The latest of them was to decreasedSize, at decreasedAt.
-	decreasedSize uint64
 	decreasedAt   instant
-	// uncertainUntil is 0 if the kernel's size is at most announced. Only a later LOOKUP can show that it is.
+	// The kernel's size is at most announced, or excessSize if it has ignored a decrease. Only a LOOKUP
+	// that ends after uncertainUntil can show that it has not.
+	excessSize     uint64
 	uncertainUntil instant
 	// isMarked states that no reply has replaced the marker, which was last set at markedAt.
 	isMarked bool
@@ -94,22 +94,32 @@ type sizeState struct {
 func (size *sizeState) announceSize(value uint64) {
 	if value < size.announced {
 		size.loweringCount++
-		size.decreasedSize, size.decreasedAt = value, getNow()
-		size.uncertainUntil = max(size.uncertainUntil, getNow())
+		size.decreasedAt = getNow()
+		size.recordExcess(size.announced, 0)
 	}
 	size.lowerBound, size.announced, size.isMarked = min(size.lowerBound, value), value, false
 }
 
-// recordWrite records a reply after which the kernel's size is at least end, which isWrong if the bytes went elsewhere.
-func (size *sizeState) recordWrite(end uint64, isWrong bool) {
-	if size.announced = max(size.announced, end); isWrong {
+// recordExcess records that the kernel may have value as its size, or store it within delay.
+func (size *sizeState) recordExcess(value uint64, delay time.Duration) {
+	size.excessSize, size.uncertainUntil = max(size.excessSize, value), max(size.uncertainUntil, getNow().addDuration(delay))
+}
+
+// recordWrite records the reply to a write that arrived at receivedAt and has end at the kernel, which isWrong if
+// the bytes went elsewhere. It reports whether the kernel's size may stay below a right end: an asynchronous
+// write raises it only if it was an extension when it was submitted, which may have been before a decrease.
+func (size *sizeState) recordWrite(end uint64, receivedAt instant, isWrong bool) (mayStayBelow bool) {
+	mayStayBelow = !isWrong && !size.isMarked && end > size.lowerBound && size.decreasedAt != 0 && receivedAt < size.decreasedAt.addDuration(ReplyMargin)
+	switch size.announced = max(size.announced, end); {
+	case isWrong:
 		if size.marker = max(size.marker, end); end < SizeMarker {
 			size.addFormerSize(end)
 		}
-		size.uncertainUntil = getNow().addDuration(ReplyMargin)
-	} else {
+		size.recordExcess(end, ReplyMargin)
+	case !mayStayBelow:
 		size.lowerBound = max(size.lowerBound, end)
 	}
+	return mayStayBelow
 }
 
 type formerSize struct {
@@ -127,7 +137,7 @@ func (size *sizeState) addFormerSize(value uint64) {
 
 // mayExceed reports whether the kernel's size can be above value.
 func (size *sizeState) mayExceed(value uint64) bool {
-	return size.announced > value || size.uncertainUntil != 0
+	return max(size.announced, size.excessSize) > value
 }
 
 // isTruncatedSince reports whether a truncation is in progress or has ended after start.
@@ -250,7 +260,7 @@ func (cache *Cache) sendLargerSize(file, size, loweringCount uint64) {
 		if isRaised && !state.isTruncatedSince(getNow().addDuration(-ReplyMargin)) && state.loweringCount == loweringCount {
 			state.lowerBound = max(state.lowerBound, size)
 		} else {
-			state.uncertainUntil = max(state.uncertainUntil, getNow())
+			state.recordExcess(size, 0)
 		}
 	})
 }

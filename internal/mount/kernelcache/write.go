@@ -152,8 +152,7 @@ func (write *Write) Finish(offset uint64, length int) {
 		}
 		if length > 0 {
 			pages.version.isBuffered, pages.restoration.delay = true, 0
-			pages.size.recordWrite(write.kernelOffset+uint64(length), isMisplaced)
-			mustRaise = !isMisplaced && pages.userCount > 0 && write.mayHavePrecededDecrease(&pages.size, offset+uint64(length))
+			mustRaise = pages.size.recordWrite(write.kernelOffset+uint64(length), write.receivedAt, isMisplaced) && pages.userCount > 0
 			loweringCount = pages.size.loweringCount
 		}
 		if isMisplaced {
@@ -164,12 +163,6 @@ func (write *Write) Finish(offset uint64, length int) {
 	if mustRaise {
 		cache.sendLargerSize(file, offset+uint64(length), loweringCount)
 	}
-}
-
-// mayHavePrecededDecrease reports whether the kernel's size can have fallen below end since the write was submitted.
-// After an asynchronous write, the kernel raises its size only if the write was an extension at that time.
-func (write *Write) mayHavePrecededDecrease(size *sizeState, end uint64) bool {
-	return !size.isMarked && size.decreasedAt != 0 && end > size.decreasedSize && write.receivedAt < size.decreasedAt.addDuration(ReplyMargin)
 }
 
 // waitForWrites returns when no write of this mount is about to raise the kernel's size of file, or after a timeout.
