@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
-	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -36,31 +34,14 @@ func (request request) getCaller() *pb.Credentials {
 // getCallerWithGroups also reads the supplementary groups. A thread in another PID namespace has none.
 func (request request) getCallerWithGroups() *pb.Credentials {
 	caller := &pb.Credentials{Uid: request.Uid, Gid: request.Gid}
-	caller.Groups = parseStatusField(readStatus(request.Pid), "Groups")
+	caller.Groups = procfs.Thread(request.Pid).ReadStatus().ParseNumbers("Groups")
 	return caller
-}
-
-// readStatus returns /proc/thread/status, or "" if the thread has ended or is in another PID namespace.
-func readStatus(thread uint32) string {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	return string(status)
-}
-
-func parseStatusField(status, name string) (numbers []uint32) {
-	_, line, _ := strings.Cut(status, "\n"+name+":")
-	line, _, _ = strings.Cut(line, "\n")
-	for field := range strings.FieldsSeq(line) {
-		if number, err := strconv.ParseUint(field, 10, 32); err == nil {
-			numbers = append(numbers, uint32(number))
-		}
-	}
-	return numbers
 }
 
 // GetProcess is the value of volume.Config.GetProcess.
 func GetProcess(thread uint32) (process, parent uint32) {
-	status := readStatus(thread)
-	if processes, parents := parseStatusField(status, "Tgid"), parseStatusField(status, "PPid"); len(processes) == 1 && len(parents) == 1 {
+	status := procfs.Thread(thread).ReadStatus()
+	if processes, parents := status.ParseNumbers("Tgid"), status.ParseNumbers("PPid"); len(processes) == 1 && len(parents) == 1 {
 		return processes[0], parents[0]
 	}
 	return 0, 0

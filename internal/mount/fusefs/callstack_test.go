@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -34,7 +35,7 @@ func (backend *memoryBackend) GetPermissions(ctx context.Context, id uint64) (vo
 
 func skipWithoutStacks(t *testing.T) {
 	t.Helper()
-	if !canReadStacks() {
+	if !procfs.CanReadStacks() {
 		t.Skip("reading /proc/self/stack needs CAP_SYS_ADMIN")
 	}
 }
@@ -47,7 +48,7 @@ func TestParseAttributeUse(t *testing.T) {
 		"[<0>] fuse_permission+0x1/0x2\n[<0>] fuse_getattr+0x1/0x2\n":                  useUnknown,
 		"[<0>] fuse_do_getattr+0x1/0x2\n[<0>] fuse_setattr+0x1/0x2\n":                  useUnknown,
 	} {
-		if actual := parseAttributeUse([]byte(stack)); actual != expected {
+		if actual := parseAttributeUse(stack); actual != expected {
 			t.Errorf("parseAttributeUse(%q) = %d, expected %d", stack, actual, expected)
 		}
 	}

@@ -19,12 +19,17 @@ var (
 
 func (fs *fileSystem) readFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
-	handle, buffer := fs.getHandle(input.Fh), request.NewOutputBuffer(int(input.Size))
+	file := fs.files.getState(input.Fh)
+	handle, buffer := file.handle, request.NewOutputBuffer(int(input.Size))
 	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only direct reads have an owner.
 		if err := fs.mappings.WaitForStores(request.id); err != nil {
 			return err
 		}
-		return handle.ReadVector(uninterruptible, buffer, input.Offset, request.Request)
+		offset, err := file.translateOffset(input.Offset)
+		if err != nil {
+			return err
+		}
+		return handle.ReadVector(uninterruptible, buffer, offset, request.Request)
 	}
 	var err error
 	if fragment.IsSealed(request.id) {
@@ -63,6 +68,8 @@ func (fs *fileSystem) writeFile(request request) error {
 	offset, err := fs.storeWrite(volume.WithWriteHook(ctx, write), request, input, data, write)
 	if err != nil {
 		data = nil
+	} else if write.IsAtMarker {
+		fs.files.getState(input.Fh).lastMarkedAppend.Store(&markedAppend{input.Offset, offset})
 	}
 	write.Finish(offset, len(data))
 	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // RWF_DSYNC sets it for one call, and no FSYNC follows a direct write.

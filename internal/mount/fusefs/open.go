@@ -3,6 +3,7 @@ package fusefs
 import (
 	"cmp"
 	"errors"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -33,7 +34,8 @@ type openFile struct {
 	handle Handle
 	kind   kernelcache.HandleKind
 	// mayStore states that the handle can back a writable shared mapping.
-	mayStore bool
+	mayStore         bool
+	lastMarkedAppend atomic.Pointer[markedAppend]
 }
 
 func (fs *fileSystem) getHandle(number uint64) Handle { return fs.files.getState(number).handle }

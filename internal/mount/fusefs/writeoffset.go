@@ -6,21 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
 // offsetSource says who chose the offset of a WRITE. The request does not: the kernel sends a call with
-// RWF_APPEND as a write at its cached size (journal/kernel-pages.md).
+// RWF_APPEND as a write at its cached size (journal/append-offsets.md).
 type offsetSource int
 
 const (
@@ -28,7 +27,12 @@ const (
 	offsetFromKernel
 	// offsetUnknown is that of io_uring, and of an io_submit(2) that mixes both kinds.
 	offsetUnknown
+	// offsetHidden is that of a thread whose system call this process may not read.
+	offsetHidden
 )
+
+// errOvertaken has an errno after which most runtimes repeat a synchronous write.
+var errOvertaken = fmt.Errorf("another mount has changed the file's size during a write that may have RWF_APPEND: %w", syscall.EINTR)
 
 // storeWrite writes data where its caller expects it, and returns that offset.
 func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fuse.WriteIn, data []byte, write *kernelcache.Write) (uint64, error) {
@@ -43,24 +47,38 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	if !errors.Is(err, volume.ErrSizeChanged) {
 		return offset, err
 	}
-	switch source := getOffsetSource(request.Pid); {
+	// A repetition of a failed write finds the marker.
+	thread := procfs.Thread(request.Pid)
+	switch source := getOffsetSource(thread); {
 	case source == offsetFromKernel:
 		return handle.Append(ctx, data)
-	case source == offsetUnknown && write.IsOvertaken(func() bool { return isWaitingForExtension(request.Pid) }):
-		return offset, err // A repetition finds the marker.
+	case source == offsetUnknown && write.IsOvertaken(func() bool { return isWaitingForExtension(thread) }):
+		return offset, err
+	case source == offsetHidden && write.IsOvertaken(nil) && !isHoleBeforeData(ctx, handle, offset, len(data)):
+		return offset, errOvertaken
 	}
 	return offset, handle.Write(ctx, data, offset)
 }
 
-// getOffsetSource reads the system call in which thread waits. Without the right to, it assumes the usual case.
-func getOffsetSource(thread uint32) offsetSource {
+// isHoleBeforeData reports whether a range is empty, and the file has data after it. An append that lands there gives the
+// same content as one that precedes the other mount's write, so writers of disjoint ranges need not fail.
+func isHoleBeforeData(ctx context.Context, handle Handle, offset uint64, length int) bool {
+	dataOffset, err := handle.Seek(ctx, offset, unix.SEEK_DATA)
+	return err == nil && dataOffset >= offset+uint64(length)
+}
+
+// getOffsetSource reads the system call in which thread waits.
+func getOffsetSource(thread procfs.Thread) offsetSource {
 	const argumentCount = 6
-	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", thread))
-	if strings.HasPrefix(string(name), "iou-") {
+	if name, _ := thread.ReadFile("comm"); strings.HasPrefix(name, "iou-") {
 		return offsetUnknown
 	}
-	fields := strings.Fields(readWhenAsleep(thread, "syscall", "running\n"))
-	if len(fields) <= argumentCount {
+	call, err := thread.ReadWhenAsleep("syscall", kernelcache.ReplyMargin)
+	if err != nil {
+		return offsetHidden
+	}
+	fields := strings.Fields(call)
+	if len(fields) <= argumentCount { // Only an asynchronous write within the kernel's size lets its thread go on.
 		return offsetFromCaller
 	}
 	getArgument := func(index int) uint64 {
@@ -82,18 +100,9 @@ func getOffsetSource(thread uint32) offsetSource {
 
 // isWaitingForExtension reports whether the kernel keeps thread waiting for an asynchronous write, as it does
 // only for one past its cached size.
-func isWaitingForExtension(thread uint32) bool {
-	return strings.Contains(readWhenAsleep(thread, "wchan", "0"), "fuse_direct_IO")
-}
-
-// readWhenAsleep returns the file name of thread in /proc, which has runningText until thread sleeps.
-func readWhenAsleep(thread uint32, name, runningText string) string {
-	for deadline := time.Now().Add(kernelcache.ReplyMargin); ; time.Sleep(time.Millisecond) {
-		content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", thread, name))
-		if string(content) != runningText || time.Now().After(deadline) {
-			return string(content)
-		}
-	}
+func isWaitingForExtension(thread procfs.Thread) bool {
+	function, _ := thread.ReadWhenAsleep("wchan", kernelcache.ReplyMargin)
+	return strings.Contains(function, "fuse_direct_IO")
 }
 
 // controlBlock is the start of struct iocb on a little-endian machine.
@@ -105,9 +114,9 @@ type controlBlock struct {
 }
 
 // getSubmittedOffsetSource reads the flags of the count control blocks whose pointers thread has at address.
-func getSubmittedOffsetSource(thread uint32, count, address uint64) offsetSource {
+func getSubmittedOffsetSource(thread procfs.Thread, count, address uint64) offsetSource {
 	const opcodeWrite, opcodeWriteVector, maxCount = 1, 8, 1 << 12
-	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", thread))
+	memory, err := thread.OpenFile("mem")
 	if err != nil {
 		return offsetUnknown
 	}

@@ -1,15 +1,16 @@
 package kernelcache
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -164,7 +165,7 @@ func (cache *Cache) waitForZeroing(file uint64, filled byteRange) {
 			return
 		}
 		for _, lookup := range lookups {
-			if stack, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stack", lookup.thread)); bytes.Contains(stack, []byte("invalidate_inode_pages2")) {
+			if stack, _ := procfs.Thread(lookup.thread).ReadFile("stack"); strings.Contains(stack, "invalidate_inode_pages2") {
 				cache.updateNode(file, func(*node) { lookup.hasZeroed = true })
 			}
 		}

@@ -1,15 +1,13 @@
 package kernelcache
 
 import (
-	"bytes"
-	"fmt"
 	"maps"
 	"math"
-	"os"
 	"slices"
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -329,16 +327,10 @@ func (cache *Cache) waitForSizeReaders(file uint64, settleTime instant) {
 	cache.updateNode(file, func(node *node) { node.pages.size.settledAt = droppedAt })
 }
 
-// waitForThread returns when thread has used the reply that it got at repliedAt.
+// waitForThread returns when thread has used the reply that it got at repliedAt, as it has once it sleeps.
 func waitForThread(thread uint32, repliedAt instant) {
 	time.Sleep(repliedAt.addDuration(settleDuration).getRemainingTime())
-	for getNow() < repliedAt.addDuration(ReplyMargin) && isThreadRunnable(thread) {
+	for getNow() < repliedAt.addDuration(ReplyMargin) && procfs.Thread(thread).ReadStatus().IsRunnable() {
 		time.Sleep(threadPollInterval)
 	}
-}
-
-// isThreadRunnable reports whether thread has or waits for a processor. Otherwise it has used its latest reply.
-func isThreadRunnable(thread uint32) bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // A thread that has exited is not runnable.
-	return bytes.Contains(status, []byte("\nState:\tR"))
 }

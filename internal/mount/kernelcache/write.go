@@ -18,8 +18,8 @@ type Write struct {
 	IsAtMarker, MayBeAtEnd bool
 	// isAtEnd states that it is the present one, and followsMarker that the marker has only just replaced it.
 	isAtEnd, followsMarker bool
-	// mayPrecedeGrowth states that the kernel can have taken it for an extension only before the latest growth.
-	mayPrecedeGrowth             bool
+	// followsRead states that a READ may have held it back since then, and fitsSize that it ends within the present size.
+	followsRead, fitsSize        bool
 	isPrepared, isWrittenThrough bool
 
 	cache       *Cache
@@ -43,8 +43,8 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 		if write.MayBeAtEnd = write.isAtEnd; !write.isAtEnd && index >= 0 {
 			settleTime, waited := size.formerSizes[index].replacedAt.addDuration(settleDuration), node.pages.waitedFill
 			write.MayBeAtEnd, write.followsMarker = true, getNow() < settleTime
-			// It may have been behind a READ since then, which has replaced the marker with any size.
-			write.mayPrecedeGrowth = size.announced >= write.maxEnd || waited.end != 0 && waited.start < settleTime && getNow() < waited.end.addDuration(ReplyMargin)
+			write.followsRead = waited.end != 0 && waited.start < settleTime && getNow() < waited.end.addDuration(ReplyMargin)
+			write.fitsSize = size.announced >= write.maxEnd
 		}
 	})
 	if isAppend || write.MayBeAtEnd {
@@ -54,9 +54,9 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 }
 
 // IsOvertaken reports whether the write began at the kernel's size, and its file has been recalled since.
-// isExtension reports whether the kernel has taken it for a write past its size.
+// isExtension, if it is not nil, reports whether the kernel has taken it for a write past its size.
 func (write *Write) IsOvertaken(isExtension func() bool) (isOvertaken bool) {
-	if write.followsMarker || write.mayPrecedeGrowth && isExtension() {
+	if write.followsMarker || isExtension == nil && write.followsRead || isExtension != nil && (write.followsRead || write.fitsSize) && isExtension() {
 		return true
 	}
 	write.cache.updateNode(write.file, func(node *node) { isOvertaken = write.isAtEnd && node.pages.recallCount != write.recallCount })

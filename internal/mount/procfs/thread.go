@@ -1,0 +1,91 @@
+// Package procfs reads the state of the thread that has made a FUSE request. Each read fails if the thread has
+// ended or is in another PID namespace, or if the process lacks the permission.
+package procfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// pollInterval is the period of the wait for a thread to sleep.
+const pollInterval = 50 * time.Microsecond
+
+var errOtherNamespace = errors.New("the thread and /proc belong to different PID namespaces")
+
+// Thread is a thread ID in the PID namespace of this process, or 0 for a thread of another one.
+type Thread uint32
+
+var isOwnNamespace = sync.OnceValue(func() bool {
+	self, _ := os.Readlink("/proc/self")
+	return self == strconv.Itoa(os.Getpid())
+})
+
+// CanReadStacks reports whether this process may read the file "stack", which needs CAP_SYS_ADMIN.
+var CanReadStacks = sync.OnceValue(func() bool {
+	_, err := Thread(os.Getpid()).ReadFile("stack")
+	return err == nil
+})
+
+// OpenFile opens the file name in the directory of thread.
+func (thread Thread) OpenFile(name string) (*os.File, error) {
+	if thread == 0 || !isOwnNamespace() {
+		return nil, errOtherNamespace
+	}
+	return os.Open(fmt.Sprintf("/proc/%d/%s", thread, name))
+}
+
+// ReadFile returns the content of the file name in the directory of thread.
+func (thread Thread) ReadFile(name string) (string, error) {
+	file, err := thread.OpenFile(name)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	return string(content), err
+}
+
+// ReadWhenAsleep is ReadFile of "stack", "syscall" or "wchan", which say nothing while thread runs. It waits
+// for at most timeout, and then returns what it has read.
+func (thread Thread) ReadWhenAsleep(name string, timeout time.Duration) (string, error) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		content, err := thread.ReadFile(name)
+		if isRunning := content == "" || content == "running\n" || content == "0"; !isRunning || err != nil || time.Now().After(deadline) {
+			return content, err
+		}
+	}
+}
+
+// Status is the content of the file "status". It is empty if that cannot be read.
+type Status string
+
+// ReadStatus returns the status of thread.
+func (thread Thread) ReadStatus() Status {
+	content, _ := thread.ReadFile("status")
+	return Status(content)
+}
+
+func (status Status) getField(name string) string {
+	_, line, _ := strings.Cut(string(status), "\n"+name+":\t")
+	line, _, _ = strings.Cut(line, "\n")
+	return line
+}
+
+// IsRunnable reports whether the thread has or waits for a processor.
+func (status Status) IsRunnable() bool { return strings.HasPrefix(status.getField("State"), "R") }
+
+// ParseNumbers returns the numbers in the field name.
+func (status Status) ParseNumbers(name string) (numbers []uint32) {
+	for field := range strings.FieldsSeq(status.getField(name)) {
+		if number, err := strconv.ParseUint(field, 10, 32); err == nil {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	return numbers
+}
