@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -183,6 +184,9 @@ func startMount(t testing.TB, environment ...string) *testMount {
 	mount := &testMount{t: t, root: t.TempDir(), client: rpc.NewClient(os.NewFile(uintptr(sockets[0]), "local"))}
 	command := exec.Command(os.Args[0])
 	command.Env = append(append(os.Environ(), mountPointVariable+"="+mount.root, "GORACE=atexit_sleep_ms=0"), environment...)
+	if slices.Contains(environment, otherNamespaceSetting) {
+		command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
+	}
 	command.Stdin, command.Stderr = remote, os.Stderr
 	checkError(t, errors.Join(command.Start(), remote.Close()))
 	mount.process = command.Process

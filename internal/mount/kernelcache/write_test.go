@@ -106,3 +106,20 @@ func TestRepeatedPageFaultIsRefusedWithoutARequest(t *testing.T) {
 		t.Errorf("%d of %d READs made a request, expected half", requestCount, 2*refusalCycle)
 	}
 }
+
+// Lowering the size would wait for the timeout of the attributes.
+func TestAppendAtAnOutdatedSizeNeedsLoweringOnlyAfterATruncation(t *testing.T) {
+	const kernelSize, length = 100, 10
+	for trueSize, expected := range map[uint64]bool{150: false, 50: true} {
+		file := openLeasedFile(kernelSize)
+		grant, attributes := file.cache.BeginGrant(), file.buildAttributes()
+		grant.Open(&attributes, HandleKind{NeedsNoLease: true})
+		file.cache.Release(file.id, HandleKind{})
+		file.cache.BeginWrite(file.id, 0, kernelSize, length, true).Finish(trueSize, length)
+		file.cache.updateNode(file.id, func(node *node) {
+			if actual := node.pages.size.mayExceed(trueSize + length); actual != expected {
+				t.Errorf("after an append at %d, mayExceed is %t, expected %t", trueSize, actual, expected)
+			}
+		})
+	}
+}
