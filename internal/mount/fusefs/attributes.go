@@ -57,7 +57,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 	fs.cache.YieldToExpiration(request.NodeId)
 	var attributes volume.Attributes
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
-		attributes, err = fs.backend.GetPermissions(uninterruptible, request.id)
+		attributes, err = fs.backend.GetPermissions(request.getReadContext(), request.id)
 		if attributes.IsPathOnly && request.getAttributeUse() != useForPermission {
 			attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
 		}

@@ -43,7 +43,7 @@ func (fs *fileSystem) getXattr(request request) error {
 	if name.Name == state.CapabilityXattr {
 		fs.truncations.recordCapabilityRead(request)
 	}
-	value, err := fs.backend.GetXattr(uninterruptible, request.id, name.Name)
+	value, err := fs.backend.GetXattr(request.getReadContext(), request.id, name.Name)
 	if err != nil {
 		return err
 	}

@@ -4,23 +4,19 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // ls -l asks for the files of a listing one by one. The prefetcher brings those of a new directory, but not
 // the ones that have changed or appeared since. See journal/path-leases.md.
 
-const (
-	// listingUseTimeout is how long after a listing a miss in its directory is taken for a stat of all its files.
-	listingUseTimeout = time.Second
-	// maxRefreshedCount bounds the files that one such miss loads.
-	maxRefreshedCount = 1024
-)
+// maxRefreshedCount bounds the files that one miss after a listing loads.
+const maxRefreshedCount = 1024
 
 // recentListing is the mount's latest listing.
 type recentListing struct {
@@ -46,7 +42,7 @@ func (volume *Volume) refreshListedFiles(child session.View) {
 		return
 	}
 	listing := volume.recentListing.Load()
-	if listing == nil || child.MissedAt.Sub(listing.listedAt) > listingUseTimeout ||
+	if listing == nil || child.MissedAt.Sub(listing.listedAt) > holder.ListingUseTimeout ||
 		!slices.ContainsFunc(child.Inode.Links, func(link *pb.ParentLink) bool { return link.Directory == listing.directory }) || listing.isRefreshed.Swap(true) {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
@@ -117,6 +118,7 @@ func (volume *Volume) viewSealedNode(tree *sealedtree.Tree, id uint64, query ses
 // readView is Session.Read for any inode.
 func (volume *Volume) readView(ctx context.Context, id uint64, query session.Query) (session.View, error) {
 	if !fragment.IsSealed(id) {
+		query.Thread = prefetch.GetThread(ctx)
 		return volume.session.Read(ctx, id, query)
 	}
 	root := fragment.GetSealedRoot(id)

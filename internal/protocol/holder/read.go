@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
-	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -13,19 +12,14 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// relistingTimeout is how long after a listing a miss of that directory predicts another one, with a stat of each file.
-const relistingTimeout = 10 * time.Second
-
 // fetchTable coalesces the concurrent misses of one shard.
 type fetchTable struct {
 	running map[fetchKey]*fetch
 	// lastNumber is the number of the latest fetch. Numbers increase.
 	lastNumber uint64
 	// unleased has only remote directories. For a local one, a request costs more than the wait for another.
-	unleased lease.UnleasedSet
-	// lastListed is the directory that was last listed, at listedAt.
-	lastListed uint64
-	listedAt   clock.Instant
+	unleased    lease.UnleasedSet
+	lastListing listingRecord
 }
 
 type fetchKey struct {
@@ -53,7 +47,7 @@ func (session *Session) Read(ctx context.Context, id uint64, query Query) (View,
 	shard.queryCount++
 	view, isCached := shard.peekLocked(id, query, now)
 	if query.List && !query.IsExact {
-		shard.fetches.lastListed, shard.fetches.listedAt = id, now
+		shard.fetches.lastListing.recordListing(id, query.Thread, now)
 	}
 	shard.mutex.Unlock()
 	if !isCached {
@@ -202,9 +196,9 @@ func (shard *shard) buildReadLocked(id uint64, query Query) *pb.Read {
 	if query.IsExact || query.Uncached {
 		return read
 	}
-	if retained, _ := shard.cache.GetRetained(id); fragment.IsDirectory(id) {
+	retained, _ := shard.cache.GetRetained(id)
+	if shard.fetches.lastListing.predictStats(read, id, query.Thread, retained, shard.env.Now()); fragment.IsDirectory(id) {
 		read.BringsNeighbors = retained == nil
-		read.BringsAttributes = !query.IsWalk && id == shard.fetches.lastListed && shard.env.Now().Sub(shard.fetches.listedAt) < relistingTimeout
 	} else {
 		read.Content, read.IsContentOptional = true, !query.Content
 	}

@@ -24,6 +24,8 @@ type Query struct {
 	IsWalk bool
 	// IsLocalOnly fails with EAGAIN instead of sending a request to another site.
 	IsLocalOnly bool
+	// Thread is the caller, or 0. It affects only what a miss brings.
+	Thread uint32
 }
 
 // Link is one name of a directory.

@@ -21,6 +21,7 @@ type writerQueue struct {
 	*termContext
 	peers *peerSet
 
+	pauses    *listingPauses
 	turnLocks task.MutexMap[uint64]
 	// leaseDemands counts, by file, the reads in progress that have needs_lease. Their task holds demandLocks.
 	leaseDemands counterMap
@@ -34,7 +35,7 @@ type writerQueue struct {
 
 func newWriterQueue(term *termContext, peers *peerSet) *writerQueue {
 	return &writerQueue{
-		termContext: term, peers: peers,
+		termContext: term, peers: peers, pauses: newListingPauses(term),
 		leaseDemands: counterMap{}, leaseCrossings: newLRU[uint64, clock.Instant](maxRecentCount),
 		contendedFiles: newLRU[uint64, writeContention](maxRecentCount), writeBatches: map[uint64]*writeBatch{},
 	}

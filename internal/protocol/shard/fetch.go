@@ -73,7 +73,7 @@ func (proxy *siteCache) startFetch(id uint64, original *pb.Read, mount uint64, c
 		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, BringsNeighbors: original.BringsNeighbors,
 		KnownDataVersion: proxy.cache.GetKnownDataVersion(id), NeedsLease: original.NeedsLease,
 	}
-	read.IsWalk, read.BringsAttributes = original.IsWalk, original.BringsAttributes
+	read.IsWalk, read.BringsAttributes, read.ListedDirectory = original.IsWalk, original.BringsAttributes, original.ListedDirectory
 	if proxy.loads[id] != nil {
 		read.BringsNeighbors = false // A mount is already loading this part of the tree.
 	}

@@ -117,6 +117,9 @@ func (grantor *grantor) isGrantable(inode *pb.Inode, mount uint64) bool {
 	if inode.Writer != nil {
 		return inode.Writer.Mount == mount
 	}
+	if grantor.writers.pauses.findPause(inode) != nil {
+		return true
+	}
 	if grantor.sharing.isShared(inode.Id) {
 		return false
 	}

@@ -67,6 +67,7 @@ func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply 
 	if !mutation.GetUpdate().GetIsBlocking() {
 		server.locks.waitForClosedLocks(request.Fragment, mutation.GetUpdate().GetSetLock(), mutation.Mount)
 	}
+	server.writers.pauses.waitForPause(request.Fragment, mutation)
 	if failure := server.resolver.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}

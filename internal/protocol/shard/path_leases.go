@@ -162,7 +162,7 @@ func (grantor *grantor) serialParts(grant *pb.Grant, session *lease.Session, nam
 // isEarlyRefresh reports whether request is a peer's path walk, which should not get back the lease on a directory that still changes.
 func (grantor *grantor) isEarlyRefresh(request *pb.Message) bool {
 	session := grantor.table.GetSession(getHolder(request.From))
-	if !request.GetRead().IsWalk || session == nil || session.GetSerial(fragment.GetPathKey(request.Fragment)) == 0 {
+	if !request.GetRead().IsWalk || request.GetRead().ListedDirectory != 0 || session == nil || session.GetSerial(fragment.GetPathKey(request.Fragment)) == 0 {
 		return false
 	}
 	minPause := burstGap

@@ -58,6 +58,7 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 	if read.NeedsLease {
 		defer server.writers.demandLease(id)()
 	}
+	server.pauseWriters(request)
 	inode, intents, failure := server.waitUntilReadable(request)
 	for failure == nil && !server.lister.isListable(inode) && bringsListing(request, inode, server.mayLease(request, inode, intents)) {
 		defer server.lister.scanDirectory(inode)()
@@ -90,6 +91,7 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 	}
 	if holder.Mount == 0 {
 		server.prefetch.addNeighbors(reply, read, session, holder.Site)
+		server.addListedDirectory(reply, request, session)
 	}
 	if peer := server.peers.getPeer(holder.Site); peer != nil && grant.Serial == 0 && !isEarly && fragment.IsDirectory(id) && request.Class < pb.Class_CLASS_PREFETCH {
 		server.prefetch.startDelayedPush(id, peer)

@@ -30,6 +30,11 @@ type watchKey struct {
 	timeout      time.Duration
 }
 
+// getReleaseKey returns the watch that ends the write lease writer on id.
+func getReleaseKey(id uint64, writer *pb.Writer) watchKey {
+	return watchKey{id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, writer.Fence, lease.Duration}
+}
+
 // fencer probes the mounts that hold write leases or locks, and fences those that are silent.
 type fencer struct {
 	*termContext
@@ -50,7 +55,7 @@ func newFencer(term *termContext, executeOwn executeFunc, peers *peerSet, rpc *r
 // A fence is safe at any time: the holder buffers only under a read lease, and the fence recalls
 // that. The probes only keep a live mount from losing its buffer.
 func (fencer *fencer) recallWriter(id uint64, writer *pb.Writer) {
-	key := watchKey{id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, writer.Fence, lease.Duration}
+	key := getReleaseKey(id, writer)
 	for fencer.isWatchNeeded(key) {
 		fencer.startWatch(key)
 		fencer.waitForChange(id, livenessPollInterval)

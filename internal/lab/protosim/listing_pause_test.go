@@ -1,0 +1,82 @@
+package protosim
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// busyDirectory is a directory of site 1 in which two mounts keep creating and saving files.
+type busyDirectory struct {
+	id        uint64
+	reader    *mount
+	saveCount int
+	isStopped bool
+}
+
+func (sim *simulation) startBusyDirectory() *busyDirectory {
+	sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
+	writers := []*mount{sim.startMount(1, largeCacheBytes), sim.startMount(1, largeCacheBytes)}
+	busy := &busyDirectory{reader: sim.startMount(2, largeCacheBytes)}
+	busy.id, _ = writers[0].createPopulated("source")
+	sim.runFor(2 * time.Second)
+	for index, writer := range writers {
+		writer.startTask(func() {
+			name := subject{busy.id, fmt.Sprint("frame", index)}
+			log := writer.createFragment(subject{busy.id, fmt.Sprint("log", index)}, syscall.S_IFREG)
+			for ; !busy.isStopped; busy.saveCount++ {
+				writer.saveFile(writer.createFragment(name, syscall.S_IFREG), true)
+				writer.saveFile(log, true)
+				writer.removeEntry(name)
+			}
+		})
+	}
+	sim.runFor(time.Second)
+	return busy
+}
+
+// listWithAttributes makes the requests of "ls -l".
+func (busy *busyDirectory) listWithAttributes() {
+	reader := busy.reader
+	reader.callShard(&pb.Message{Fragment: busy.id, Body: &pb.Message_Read{Read: &pb.Read{ListedDirectory: busy.id}}})
+	reply := reader.callShard(&pb.Message{Fragment: busy.id, Body: &pb.Message_Read{Read: &pb.Read{List: true, ListedDirectory: busy.id}}})
+	for _, entry := range reply.Grants[0].Entries {
+		reader.callShard(&pb.Message{Fragment: entry.Child, Body: &pb.Message_Read{Read: &pb.Read{ListedDirectory: busy.id}}})
+	}
+}
+
+func TestListingOfABusyDirectoryTakesOneRoundTrip(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		busy := sim.startBusyDirectory()
+		for range 3 {
+			if duration := busy.reader.measureTask(busy.listWithAttributes); duration >= 2*longRoundTrip {
+				sim.reportViolation("the listing took %v, expected less than %v", duration, 2*longRoundTrip)
+			}
+			sim.runFor(1500 * time.Millisecond)
+		}
+		busy.isStopped = true
+	})
+}
+
+func TestContinuousListingsDoNotStarveWriters(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		const duration = 5 * time.Second
+		busy := sim.startBusyDirectory()
+		busy.saveCount = 0
+		sim.runFor(duration)
+		undisturbedCount := busy.saveCount
+		busy.reader.startTask(func() {
+			for !busy.isStopped {
+				busy.listWithAttributes()
+			}
+		})
+		busy.saveCount = 0
+		if sim.runFor(duration); busy.saveCount < undisturbedCount/3 {
+			sim.reportViolation("saveCount = %d beside the listings, expected at least a third of %d", busy.saveCount, undisturbedCount)
+		}
+		busy.isStopped = true
+	})
+}

@@ -1,0 +1,161 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// A stream of writers recalls each lease before it reaches another site, so "ls -l" there would pay a round trip for
+// each file. Its read pauses the writers of the directory instead, and leases all files at once. A pause
+// affects only latency. See journal/remote-listings.md.
+
+const (
+	// After the grant, a pause lasts for the reader's stat calls: minLeaseUseDuration, and statDuration for
+	// each entry, but at most a round trip.
+	minLeaseUseDuration = 25 * time.Millisecond
+	statDuration        = 500 * time.Microsecond
+	// maxPausedEntryCount is the largest directory whose writers are paused.
+	maxPausedEntryCount = 4096
+)
+
+// listingPause is the latest pause of one directory's writers.
+type listingPause struct {
+	start, end clock.Instant
+	// recallDuration is the round trip that a writer pays after end.
+	recallDuration   time.Duration
+	hasDelayedWriter bool
+}
+
+// getNextStart leaves the writers withholdFactor times as long as the pause has cost them.
+func (pause *listingPause) getNextStart() clock.Instant {
+	if !pause.hasDelayedWriter {
+		return pause.end
+	}
+	return pause.end.Add(withholdFactor * (pause.end.Sub(pause.start) + pause.recallDuration))
+}
+
+// listingPauses has the pauses by directory.
+type listingPauses struct {
+	*termContext
+	byDirectory *simplelru.LRU[uint64, *listingPause]
+	// lastEnd bounds the end of every pause.
+	lastEnd clock.Instant
+}
+
+func newListingPauses(term *termContext) *listingPauses {
+	return &listingPauses{termContext: term, byDirectory: newLRU[uint64, *listingPause](maxRecentCount)}
+}
+
+// findPause returns the current pause that covers inode, or nil.
+func (pauses *listingPauses) findPause(inode *pb.Inode) *listingPause {
+	if pause, isFound := pauses.byDirectory.Peek(getUsageDirectory(inode)); isFound && pauses.env.Now() < pause.end {
+		return pause
+	}
+	return nil
+}
+
+// startPause returns nil during a pause of directory, and while it is its writers' turn.
+func (pauses *listingPauses) startPause(directory uint64, roundTripTime time.Duration) *listingPause {
+	now := pauses.env.Now()
+	if previous, isFound := pauses.byDirectory.Peek(directory); isFound && now < previous.getNextStart() {
+		return nil
+	}
+	pause := &listingPause{start: now, recallDuration: roundTripTime}
+	pauses.byDirectory.Add(directory, pause)
+	pauses.setEnd(pause, now.Add(roundTripTime+2*minLeaseUseDuration)) // A mutation in progress may wait for a recall.
+	return pause
+}
+
+func (pauses *listingPauses) setEnd(pause *listingPause, end clock.Instant) {
+	pause.end, pauses.lastEnd = end, max(pauses.lastEnd, end)
+}
+
+// waitForPause delays mutation of the fragment id, unless its mount has the write lease, whose release a pause waits for.
+func (pauses *listingPauses) waitForPause(id uint64, mutation *pb.Mutation) {
+	if pauses.env.Now() >= pauses.lastEnd || !changesLeasedState(mutation) {
+		return
+	}
+	inode := pauses.view.GetHeader(id)
+	pause := pauses.findPause(inode)
+	if pause == nil || inode.GetWriter().GetMount() == mutation.Mount {
+		return
+	}
+	for pause.hasDelayedWriter = true; pauses.env.Now() < pause.end; {
+		pauses.scheduler.Sleep(min(pause.end.Sub(pauses.env.Now()), minLeaseUseDuration))
+	}
+}
+
+// findListedDirectory returns the owned directory whose files the peer that sent request will stat, or nil.
+func (server *readServer) findListedDirectory(request *pb.Message) *pb.Inode {
+	directory := request.GetRead().ListedDirectory
+	if directory == 0 || request.From.Site == server.config.Site || request.Class >= pb.Class_CLASS_PREFETCH ||
+		!server.isValidID(directory) || getUsageDirectory(server.view.GetHeader(request.Fragment)) != directory {
+		return nil
+	}
+	if inode := server.view.GetHeader(directory); inode.GetEntryCount() <= maxPausedEntryCount {
+		return inode
+	}
+	return nil
+}
+
+// pauseWriters serves Read.listed_directory before the read. It returns when the directory and its files can be
+// leased, or after about a round trip.
+func (server *readServer) pauseWriters(request *pb.Message) {
+	directory := server.findListedDirectory(request)
+	if directory == nil {
+		return
+	}
+	roundTripTime := server.peers.getPeer(request.From.Site).roundTripTime
+	pause := server.writers.pauses.startPause(directory.Id, roundTripTime)
+	if pause == nil {
+		return
+	}
+	for deadline := pause.end.Add(-minLeaseUseDuration); server.env.Now() < deadline; {
+		busy := server.recallWriters(directory.Id, getHolder(request.From))
+		if busy == 0 {
+			break
+		}
+		server.waitForChange(busy, deadline.Sub(server.env.Now()))
+	}
+	useDuration := min(minLeaseUseDuration+time.Duration(directory.EntryCount)*statDuration, roundTripTime)
+	server.writers.pauses.setEnd(pause, server.env.Now().Add(useDuration))
+}
+
+// recallWriters starts to end the write leases on directory and on those of its files that holder has no lease on. It returns
+// one of these fragments that is being written or changed, or 0.
+func (server *readServer) recallWriters(directory uint64, holder lease.Holder) (busy uint64) {
+	session := server.registry.getSession(holder)
+	ids := slices.DeleteFunc(appendFiles(server.view, []uint64{directory}, directory, maxPausedEntryCount), func(id uint64) bool {
+		return session == nil || session.GetSerial(id) != 0 && !server.grantor.isFrozen(id)
+	})
+	for _, id := range ids {
+		writer := server.view.GetHeader(id).GetWriter()
+		if writer != nil {
+			server.fencer.startWatch(getReleaseKey(id, writer))
+		}
+		if writer != nil || server.grantor.isFrozen(id) {
+			busy = id
+		}
+	}
+	return busy
+}
+
+// addListedDirectory serves Read.listed_directory after the read: it adds the leases that session lacks. Between
+// two pauses they would only be recalled.
+func (server *readServer) addListedDirectory(reply *pb.Reply, request *pb.Message, session *lease.Session) {
+	directory := server.findListedDirectory(request)
+	if directory == nil || session == nil || server.writers.pauses.findPause(directory) == nil {
+		return
+	}
+	if directory.Id != request.Fragment && session.GetSerial(directory.Id) == 0 {
+		server.prefetch.addGrants(reply, session, &pb.Load{Fragments: []uint64{directory.Id}, MaxEntries: maxPausedEntryCount})
+	}
+	files := slices.DeleteFunc(listFiles(server.view, directory.Id, maxPausedEntryCount), func(entry *pb.Entry) bool { return entry.Child == request.Fragment })
+	server.prefetch.addListedFiles(reply, session, files, 0, maxGrantedBytes)
+}
