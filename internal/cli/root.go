@@ -15,10 +15,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/guhl-pictures/roamfs/internal/base/simhook"
+	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 )
 
 // Run executes the command line, given without the program name, and returns the exit status.
 func Run(arguments []string) int {
+	watchdog.RunIfRequested()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)

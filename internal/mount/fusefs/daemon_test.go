@@ -22,6 +22,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
@@ -37,6 +38,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	watchdog.RunIfRequested()
 	mountPoint := os.Getenv(mountPointVariable)
 	if mountPoint == "" {
 		os.Exit(m.Run())
@@ -96,6 +98,9 @@ func runDaemon(mountPoint string) error {
 	mount := &Mount{HasCachedReads: os.Getenv(directReadsVariable) == "", device: device, logger: slog.Default()}
 	daemon := &Daemon{Device: mount.device, isDelayed: make(chan struct{}, 1)}
 	mount.cache = kernelcache.New(daemon, slog.Default())
+	if err := mount.startWatchdog(mountPoint); err != nil {
+		return err
+	}
 	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}, expiries: map[uint64]clock.Instant{}}
 	daemon.fs = newFileSystem(mount, daemon.backend)
 	mount.cache.SetBackend(lookupCounter{cacheBackend{daemon.backend, daemon.fs}, &daemon.lookupCount})
@@ -115,7 +120,7 @@ func runDaemon(mountPoint string) error {
 		defer daemon.applyDelay(request.Opcode, false)
 		return daemon.fs.serveRequest(request)
 	})
-	return errors.Join(err, mount.device.Unmount())
+	return errors.Join(err, mount.device.Unmount(), mount.device.Close(), mount.watchdog.Stop())
 }
 
 func (daemon *Daemon) applyDelay(opcode uint32, isBeforeHandler bool) {
@@ -175,6 +180,8 @@ type testMount struct {
 	root    string
 	process *os.Process
 	client  *rpc.Client
+	// isKilled states that the test ends the process.
+	isKilled bool
 }
 
 func startMount(t testing.TB, environment ...string) *testMount {
@@ -190,7 +197,11 @@ func startMount(t testing.TB, environment ...string) *testMount {
 	command.Stdin, command.Stderr = remote, os.Stderr
 	checkError(t, errors.Join(command.Start(), remote.Close()))
 	mount.process = command.Process
-	t.Cleanup(func() { checkError(t, errors.Join(mount.client.Close(), command.Wait())) })
+	t.Cleanup(func() {
+		if err := errors.Join(mount.client.Close(), command.Wait()); !mount.isKilled {
+			checkError(t, err)
+		}
+	})
 	mount.takeCounts() // The daemon answers once it has mounted.
 	return mount
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 )
 
 // capabilities are enabled where the kernel offers them. AUTO_INVAL_DATA makes each read(2)
@@ -43,19 +44,32 @@ type Mount struct {
 	// CheckSquashedAccess must be set before Serve if the certificate has root squash.
 	CheckSquashedAccess AccessCheck
 
-	device *fusedev.Device
-	cache  *kernelcache.Cache
-	logger *slog.Logger
+	device   *fusedev.Device
+	cache    *kernelcache.Cache
+	watchdog *watchdog.Supervisor
+	logger   *slog.Logger
 }
 
-// Attach mounts at mountPoint. Serve must follow: until then, calls on the mount block.
+// Attach mounts at mountPoint. Serve must follow: until then, calls on the mount block. The program must have
+// called watchdog.RunIfRequested.
 func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*Mount, error) {
 	options.Capabilities = capabilities
 	device, err := fusedev.Mount(mountPoint, options)
 	if err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", mountPoint, err)
 	}
-	return &Mount{device: device, cache: kernelcache.New(device, logger), logger: logger}, nil
+	mount := &Mount{device: device, cache: kernelcache.New(device, logger), logger: logger}
+	if err := mount.startWatchdog(mountPoint); err != nil {
+		return nil, errors.Join(err, device.Unmount(), device.Close())
+	}
+	return mount, nil
+}
+
+func (mount *Mount) startWatchdog(mountPoint string) (err error) {
+	if mount.watchdog, err = watchdog.Start(mount.device.GetFile(), mountPoint, kernelcache.SizeMarker, mount.logger); err == nil {
+		mount.cache.SetWatchdog(mount.watchdog.Table)
+	}
+	return err
 }
 
 // GetInvalidator returns the Invalidator that the backend must call.
@@ -121,5 +135,5 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 		mount.cache.Disable()
 		stopServing()
 	}
-	return errors.Join(probeErr, unmountErr, group.Wait(), mount.device.Close())
+	return errors.Join(probeErr, unmountErr, group.Wait(), mount.device.Close(), mount.watchdog.Stop())
 }

@@ -135,7 +135,7 @@ func (grant *Grant) addSizeReader(ctx context.Context, attributes *volume.Attrib
 		return err
 	}
 	grant.cache.updateNode(attributes.ID, func(node *node) {
-		if node.pages.recallCount <= grant.invalidationCount {
+		if node.pages.recallCount <= grant.invalidationCount && node.pages.watchdogSlot.PostponeRaise() {
 			node.pages.size.pendingReplyCount++
 			grant.sizeReader = &sizeReader{attributes.ID, thread}
 		}
@@ -158,7 +158,9 @@ func (grant *Grant) NeedsFinish() bool { return grant.sizeReader != nil }
 // Finish records that the reply is written.
 func (grant *Grant) Finish() {
 	grant.cache.updateNode(grant.sizeReader.file, func(node *node) {
-		node.pages.size.pendingReplyCount--
+		if node.pages.size.pendingReplyCount--; node.pages.size.pendingReplyCount == 0 {
+			node.pages.watchdogSlot.AllowRaise()
+		}
 		node.pages.size.addReader(grant.sizeReader.thread)
 	})
 	if deadline, hasTimeouts := grant.GetDeadline(); hasTimeouts && time.Until(deadline) < 0 {

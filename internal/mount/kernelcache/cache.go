@@ -11,6 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
@@ -31,6 +32,8 @@ type Cache struct {
 	kernel  Notifier
 	backend Backend
 	logger  *slog.Logger
+	// watchdog is nil if no process watches this one.
+	watchdog *watchdog.Table
 	// invalidationCount orders invalidations against the start of each Grant.
 	invalidationCount atomic.Uint64
 	isDisabled        atomic.Bool

@@ -62,6 +62,9 @@ func (cache *Cache) extendCover(file uint64, pages *pageState, expiry clock.Inst
 	if expiry.Sub(now) <= expiryMargin || pages.revocationCount > 0 || pages.recallCount > invalidationCount {
 		return false
 	}
+	if pages.userCount > 0 && !cache.watchdog.Arm(&pages.watchdogSlot, file, max(pages.expiry, expiry)) {
+		return false
+	}
 	pages.expiry = max(pages.expiry, expiry)
 	if checkAt := pages.expiry.Add(-expiryMargin); pages.checkAt == 0 || checkAt < pages.checkAt {
 		pages.checkAt = checkAt
@@ -111,6 +114,7 @@ func (cache *Cache) revokeFile(file uint64) {
 		return
 	}
 	defer cache.updateNode(file, func(node *node) {
+		cache.disarmWatchdog(file, node)
 		pages.revocationCount--
 		pages.recalledExpiry = 0
 		pages.recallCount = cache.invalidationCount.Add(1)

@@ -81,6 +81,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	invalidationCount := cache.invalidationCount.Load()
 	expiry := cache.backend.GetLeaseExpiry(file)
 	cache.updateNode(file, func(node *node) {
+		cache.adoptWatchdogMarker(file, node)
 		if isDrained = node.pages.size.isDraining && current.start >= node.pages.size.announced; isDrained {
 			node.pages.commitFill(current, node.pages.size.announced, thread)
 			return

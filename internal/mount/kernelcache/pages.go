@@ -5,6 +5,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 )
 
 // pageState describes the page cache and the size of a file. The stripe's lock guards all but changeMutex.
@@ -37,6 +38,7 @@ type pageState struct {
 	// expiry is the end of the lease that covers the pages and the size while userCount is not 0. It is 0
 	// once they are revoked. checkAt is when checkLease next runs, or 0.
 	expiry, checkAt clock.Instant
+	watchdogSlot    watchdog.Slot
 	// recallCount is the Cache.invalidationCount of the latest recall or revocation.
 	recallCount uint64
 	// revocationCount counts the revocations in progress.
@@ -130,6 +132,9 @@ func (cache *Cache) Release(file uint64, kind HandleKind) {
 	cache.updateNode(file, func(node *node) {
 		if node.openCount--; !kind.NeedsNoLease {
 			node.pages.userCount--
+		}
+		if node.pages.userCount == 0 {
+			cache.disarmWatchdog(file, node)
 		}
 		if kind.IsAppending {
 			node.pages.restoration.appenderCount--

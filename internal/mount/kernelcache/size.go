@@ -290,19 +290,23 @@ func (cache *Cache) markSize(file uint64) {
 	}
 	cache.waitForSizeReaders(file, settleTime)
 	var marker uint64
-	cache.updateNode(file, func(node *node) {
-		size := &node.pages.size
-		if marker = max(size.marker, SizeMarker); size.announced < SizeMarker && !size.isLastPageIdle {
-			size.addFormerSize(size.announced)
-		}
-		size.announced, size.marker, size.isMarked, size.markedAt = marker, marker, true, getNow()
-		node.sent.content.size, node.sent.recalledExpiry = math.MaxUint64, node.sent.expiry
-		if size.markedAt < size.imposedUntil {
-			cache.scheduleMark(file, size, settleDuration)
-		}
-		cache.scheduleRestoration(file, &node.pages)
-	})
+	cache.updateNode(file, func(node *node) { marker = cache.recordMarker(file, node) })
 	cache.notifySize(file, marker)
+}
+
+// recordMarker records that the kernel's size of file is the returned marker. The caller holds the stripe's lock.
+func (cache *Cache) recordMarker(file uint64, node *node) (marker uint64) {
+	size := &node.pages.size
+	if marker = max(size.marker, SizeMarker); size.announced < SizeMarker && !size.isLastPageIdle {
+		size.addFormerSize(size.announced)
+	}
+	size.announced, size.marker, size.isMarked, size.markedAt = marker, marker, true, getNow()
+	node.sent.content.size, node.sent.recalledExpiry = math.MaxUint64, node.sent.expiry
+	if size.markedAt < size.imposedUntil {
+		cache.scheduleMark(file, size, settleDuration)
+	}
+	cache.scheduleRestoration(file, &node.pages)
+	return marker
 }
 
 // waitForSizeReaders returns, not before settleTime, when the threads that took a dropped page or were answered

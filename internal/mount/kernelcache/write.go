@@ -35,6 +35,7 @@ type Write struct {
 func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, length int, isAppend bool) *Write {
 	write := &Write{cache: cache, file: file, thread: thread, receivedAt: getNow(), kernelOffset: kernelOffset, maxEnd: kernelOffset + uint64(length)}
 	cache.updateNode(file, func(node *node) {
+		cache.adoptWatchdogMarker(file, node)
 		size := &node.pages.size
 		node.pages.writeCount++
 		size.misplacedAt = 0 // The inode's lock has ordered this write after that one.

@@ -1,0 +1,167 @@
+package fusefs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+)
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+// isResident reports whether the page cache has the last page of mapping.
+func isResident(t *testing.T, mapping []byte) bool {
+	var state byte
+	page := uintptr(unsafe.Pointer(&mapping[len(mapping)-1])) &^ uintptr(os.Getpagesize()-1)
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, page, 1, uintptr(unsafe.Pointer(&state))); errno != 0 {
+		t.Fatalf("mincore: %v", errno)
+	}
+	return state&1 != 0
+}
+
+func hasMarker(t *testing.T, file *os.File) bool {
+	size, err := getKernelSize(int(file.Fd()), "")
+	checkError(t, err)
+	return size == kernelcache.SizeMarker
+}
+
+// findWatchdog returns the process ID of the daemon's child, or 0.
+func (mount *testMount) findWatchdog() int {
+	tasks, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", mount.process.Pid))
+	for _, task := range tasks {
+		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", mount.process.Pid, task.Name())) // A thread may have exited.
+		if child, err := strconv.Atoi(strings.TrimSpace(string(children))); err == nil {
+			return child
+		}
+	}
+	return 0
+}
+
+func hasExited(process int) bool {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", process))
+	return err != nil || strings.Contains(string(status), "\nState:\tZ") && strings.Contains(string(status), "\nThreads:\t1\n")
+}
+
+// pauseDaemon returns the function that resumes it.
+func (mount *testMount) pauseDaemon(t *testing.T) (resume func()) {
+	checkError(t, mount.process.Signal(syscall.SIGSTOP))
+	resume = sync.OnceFunc(func() { _ = mount.process.Signal(syscall.SIGCONT) }) // The test may have killed it.
+	t.Cleanup(resume)
+	waitUntil(t, "the daemon is paused", func() bool {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", mount.process.Pid))
+		return strings.Contains(string(status), "\nState:\tT")
+	})
+	return resume
+}
+
+// mapWithLastPage returns a mapping of a new file that ends with "aaa" and padding. Only its last pages are resident.
+func (mount *testMount) mapWithLastPage(t *testing.T) (*os.File, []byte) {
+	const size = 4<<20 + 3
+	mount.addFile("file", strings.Repeat("a", size))
+	file := mount.openFile("file", os.O_RDONLY)
+	mapping := mount.mapFile(file, size)
+	checkError(t, unix.Madvise(mapping, unix.MADV_RANDOM)) // No read-ahead outlasts the fault.
+	data, err := readMapping(mapping[size-3:])
+	expectBytes(t, "the mapping", data, err, "aaa")
+	return file, mapping
+}
+
+func TestWatchdogRevokesTheFilesOfAPausedMount(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	file, mapping := mount.mapWithLastPage(t)
+	resume := mount.pauseDaemon(t)
+	waitUntil(t, "the last page is dropped and the size is the marker", func() bool { return !isResident(t, mapping) && hasMarker(t, file) })
+
+	var readers sync.WaitGroup
+	readers.Go(func() {
+		data, err := readWithSendfile(file, 100, len(mapping)-3)
+		expectBytes(t, "sendfile across the end", data, err, "aaa")
+	})
+	readers.Go(func() {
+		if end, err := unix.Seek(int(file.Fd()), 0, unix.SEEK_END); err != nil || end != int64(len(mapping)) {
+			t.Errorf("SEEK_END returned %d and error %v, expected %d", end, err, len(mapping))
+		}
+	})
+	resume()
+	readers.Wait()
+}
+
+func TestWatchdogDropsThePagesAfterAPendingRead(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	file, mapping := mount.mapWithLastPage(t)
+	resume := mount.pauseDaemon(t)
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer resume()
+	reader.Go(func() {
+		data, err := readWithSendfile(file, 3, 0)
+		expectBytes(t, "sendfile", data, err, "aaa")
+	})
+	waitUntil(t, "the last page is dropped", func() bool { return !isResident(t, mapping) })
+}
+
+func TestWatchdogRevokesTheFilesOfAKilledMountAndExits(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.isKilled = true
+	t.Cleanup(func() { checkError(t, fusedev.DetachMountPoint(mount.root)) })
+	file, mapping := mount.mapWithLastPage(t)
+	watchdog := mount.findWatchdog()
+	mount.callDaemon("DelayReply", ReplyDelay{Opcode: fusedev.OpRead, Duration: time.Hour})
+	var reader sync.WaitGroup
+	reader.Go(func() { _, _ = readWithSendfile(file, 3, 0) })
+	mount.callDaemon("WaitUntilDelayed", false)
+
+	checkError(t, mount.process.Kill())
+	reader.Wait()
+	waitUntil(t, "the watchdog has exited", func() bool { return hasExited(watchdog) })
+	if data, err := readMapping(mapping[len(mapping)-3:]); !errors.Is(err, errPageFault) {
+		t.Errorf("the mapping holds %q, expected SIGBUS", data)
+	}
+	for _, offset := range []int{len(mapping) - 3, len(mapping)} {
+		if data, err := readWithSendfile(file, 3, offset); err == nil {
+			t.Errorf("sendfile at %d returned %q, expected an error", offset, data)
+		}
+	}
+	if err := unix.Statfs(mount.root, new(unix.Statfs_t)); !errors.Is(err, unix.ENOTCONN) {
+		t.Errorf("statfs returned %v, expected ENOTCONN", err)
+	}
+}
+
+func TestKilledWatchdogIsReplaced(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	first := mount.findWatchdog()
+	if first == 0 {
+		t.Fatal("the daemon has no child process")
+	}
+	checkError(t, unix.Kill(first, unix.SIGKILL))
+	waitUntil(t, "another watchdog runs", func() bool {
+		second := mount.findWatchdog()
+		arguments, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", second))
+		return second != first && strings.Contains(string(arguments), "watchdog")
+	})
+	_, mapping := mount.mapWithLastPage(t)
+	mount.pauseDaemon(t)
+	waitUntil(t, "the last page is dropped", func() bool { return !isResident(t, mapping) })
+}

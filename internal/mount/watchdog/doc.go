@@ -1,0 +1,10 @@
+// Package watchdog drops the kernel's pages of open files when the mount process cannot, because it is
+// paused or has died. A second process shares the FUSE device and a Table of deadlines with the mount
+// process. See journal/mount-watchdog.md.
+//
+// Invariants:
+//   - Arming and disarming a slot make no system call.
+//   - Once the watchdog has claimed a slot, only Disarm changes it for the mount process.
+//   - The watchdog raises a file's size only before Disarm returns, and Disarm reports it.
+//   - The watchdog reads requests only after the mount process has stopped serving, and then fails them.
+package watchdog

@@ -1,0 +1,61 @@
+package watchdog
+
+import (
+	"context"
+	"math"
+	"os"
+	"time"
+)
+
+const (
+	// A range whose notification takes blockedTimeout is split into splitCount parts.
+	blockedTimeout = 5 * time.Millisecond
+	splitCount     = 16
+	// Each notification in progress takes a thread. Whole files and parts each get maxThreadCount.
+	maxThreadCount = 2048
+)
+
+// notifier is the part of *fusedev.Device that the watchdog uses for a file.
+type notifier interface {
+	InvalidateAttributes(nodeID uint64) error
+	InvalidatePages(nodeID uint64, offset, length int64) error
+	RaiseSize(nodeID, size uint64) error
+}
+
+// dropper drops pages without knowing the requests in progress. A notification blocks at the first page that is being
+// read or is dirty, until the mount process resumes, so the pages after that need notifications of their own.
+type dropper struct {
+	kernel notifier
+	// These semaphores count the notifications in progress.
+	fileThreads, partThreads chan struct{}
+}
+
+func newDropper(kernel notifier) *dropper {
+	return &dropper{kernel: kernel, fileThreads: make(chan struct{}, maxThreadCount), partThreads: make(chan struct{}, maxThreadCount)}
+}
+
+// dropPages returns when all pages of nodeID are dropped. Those that no request blocks go first.
+func (dropper *dropper) dropPages(nodeID uint64) {
+	dropper.dropRange(context.Background(), dropper.fileThreads, nodeID, 0, math.MaxInt64/int64(os.Getpagesize()))
+}
+
+// dropRange takes page numbers. ctx ends when a range that contains this one is dropped.
+func (dropper *dropper) dropRange(ctx context.Context, threads chan struct{}, nodeID uint64, start, end int64) {
+	select {
+	case threads <- struct{}{}:
+		defer func() { <-threads }()
+	case <-ctx.Done():
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if partLength := (end - start + splitCount - 1) / splitCount; end-start > 1 {
+		defer time.AfterFunc(blockedTimeout, func() {
+			for partStart := start; partStart < end && ctx.Err() == nil; partStart += partLength {
+				go dropper.dropRange(ctx, dropper.partThreads, nodeID, partStart, min(partStart+partLength, end))
+			}
+		}).Stop()
+	}
+	pageSize := int64(os.Getpagesize())
+	_ = dropper.kernel.InvalidatePages(nodeID, start*pageSize, (end-start)*pageSize) // It fails only if the kernel no longer has the inode.
+}

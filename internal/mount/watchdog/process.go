@@ -1,0 +1,107 @@
+package watchdog
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"os/signal"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+)
+
+const (
+	// claimMargin is how long before the end of its lease the watchdog acts on a file.
+	claimMargin = 300 * time.Millisecond
+	// scanInterval is the longest time between two scans of the table.
+	scanInterval = 200 * time.Millisecond
+	// MinLeaseTime is the least time from Table.Arm to its expiry for which the watchdog is punctual.
+	MinLeaseTime = claimMargin + scanInterval
+	// settleDuration is the time that a thread gets from taking a page or the cached attributes to reading the size.
+	settleDuration = 100 * time.Millisecond
+	// exitPollInterval is the period of the wait for the last thread of the mount process.
+	exitPollInterval = 10 * time.Millisecond
+)
+
+// RunIfRequested runs the watchdog and exits, if Start has started this process. A program that calls Start must call it first.
+func RunIfRequested() {
+	if len(os.Args) < 2 || os.Args[1] != startArgument {
+		return
+	}
+	memory, err := mapSharedMemory(os.NewFile(tableDescriptor, "watchdog table"))
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "%s is only for the process that \"roamfs mount\" starts: %v\n", startArgument, err)
+		os.Exit(1)
+	}
+	runWatchdog(memory, fusedev.InheritDevice(deviceDescriptor))
+	os.Exit(0)
+}
+
+func runWatchdog(memory *sharedMemory, device *fusedev.Device) {
+	mountProcess, stop := os.Getppid(), make(chan os.Signal, 1)
+	signal.Notify(stop, stopSignal)
+	signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGPIPE) // A service manager signals both processes.
+	fmt.Print(readyLine)
+	watcher := &watcher{memory: memory, dropper: newDropper(device)}
+	for !watcher.isStopping.Load() {
+		nextDeadline := watcher.claimSlots(clock.Now())
+		select {
+		case <-stop:
+			watcher.isStopping.Store(true)
+		case <-time.After(clock.GetTimerDuration(min(nextDeadline.Sub(clock.Now()), scanInterval))):
+		}
+	}
+	// Each request must end: a READ keeps its pages locked, and a dirty page is written back before it is dropped.
+	go device.FailRequests()
+	device.ResendRequests()
+	watcher.claimSlots(math.MaxInt64)
+	watcher.revocations.Wait()
+	// A thread that waits for a request would keep the connection from ending with this process.
+	for !memory.isDeviceClosed.Load() && os.Getppid() == mountProcess {
+		time.Sleep(exitPollInterval)
+	}
+}
+
+type watcher struct {
+	memory *sharedMemory
+	*dropper
+	revocations sync.WaitGroup
+	isStopping  atomic.Bool
+}
+
+// claimSlots starts to revoke the files whose deadline is not after now, and returns the earliest other deadline.
+func (watcher *watcher) claimSlots(now clock.Instant) (nextDeadline clock.Instant) {
+	nextDeadline = math.MaxInt64
+	for index := range watcher.memory.usedCount.Load() {
+		slot := &watcher.memory.slots[index]
+		switch deadline := clock.Instant(slot.state.Load()); {
+		case deadline <= 0:
+		case deadline > now:
+			nextDeadline = min(nextDeadline, deadline)
+		case slot.state.CompareAndSwap(int64(deadline), makeClaim(deadline, phaseDropping)):
+			watcher.revocations.Go(func() { watcher.revokeFile(slot, deadline) })
+		}
+	}
+	return nextDeadline
+}
+
+// revokeFile raises the size only once no READ of the file is pending, because the mount process may have
+// computed a short reply for the previous size, whose padding would become data.
+func (watcher *watcher) revokeFile(slot *sharedSlot, deadline clock.Instant) {
+	nodeID, marker := slot.nodeID.Load(), watcher.memory.sizeMarker
+	watcher.dropPages(nodeID)
+	for slot.isRaisePostponed.Load() && slot.state.Load() == makeClaim(deadline, phaseDropping) && !watcher.isStopping.Load() {
+		time.Sleep(settleDuration)
+	}
+	time.Sleep(settleDuration)
+	if slot.state.CompareAndSwap(makeClaim(deadline, phaseDropping), makeClaim(deadline, phaseRaising)) {
+		// These fail only if the kernel no longer has the inode.
+		_ = watcher.kernel.InvalidateAttributes(nodeID)
+		_ = watcher.kernel.RaiseSize(nodeID, marker)
+		slot.state.CompareAndSwap(makeClaim(deadline, phaseRaising), makeClaim(deadline, phaseRaised))
+	}
+}
