@@ -77,11 +77,11 @@ func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayB
 func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attributes, use SizeUse, requester Requester, receivedAt instant) error {
 	cache, file := grant.cache, attributes.ID
 	delay := cache.GetChangeDelay(attributes)
-	var hasUsers, isCovered, mayIgnore, isTruncated, mayLower, isContended bool
+	var hasUsers, isCovered, mayIgnore, mayLower, isContended bool
 	var pages *pageState
 	if attributes.Mode&syscall.S_IFMT == syscall.S_IFREG {
 		cache.updateNode(file, func(node *node) {
-			pages, hasUsers, isTruncated = &node.pages, node.pages.userCount > 0, node.pages.size.isTruncatedSince(receivedAt)
+			pages, hasUsers = &node.pages, node.pages.userCount > 0
 			isCovered = hasUsers && cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
 			if use == SizeToKernel && pages.revocationCount == 1 && pages.waitingCount == 1 && pages.hasGrace() {
 				isCovered = true // The recall waits for the READ that needs this lookup.
@@ -107,9 +107,9 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 	if use == SizeToKernel {
 		return nil
 	}
-	// Raising could undo a truncation, whose size is no older than this request.
-	if !hasUsers || isCovered && (!isTruncated || use != SizeFromKernel) {
-		cache.raiseSize(attributes, use)
+	if !hasUsers || isCovered {
+		// Raising could undo a truncation, whose size is no older than this request.
+		cache.raiseSize(attributes, use, func(size *sizeState) bool { return hasUsers && use == SizeFromKernel && size.isTruncatedSince(receivedAt) })
 	}
 	switch {
 	case hasUsers && use == SizeFromKernel:

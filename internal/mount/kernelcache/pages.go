@@ -122,7 +122,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 		cache.revokeFile(file)
 	case isCovered:
 		cache.prepareGrowth(attributes, pages)
-		cache.raiseSize(attributes, SizeFromKernel)
+		cache.raiseSize(attributes, SizeFromKernel, func(*sizeState) bool { return false })
 	}
 	return isContended
 }

@@ -233,13 +233,14 @@ func (file *node) mustRaiseSize(attributes *volume.Attributes, use SizeUse) bool
 	return use == SizeFromKernel || file.sent.hasPermissions(attributes) || pages.size.truncationCount+pages.writeCount > 0
 }
 
-// raiseSize makes the kernel's file size at least that of attributes, whatever happens to the reply.
-func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse) {
+// raiseSize makes the kernel's file size at least that of attributes, whatever happens to the reply. It
+// does nothing if isSuperseded, which it calls under the stripe's lock, returns true.
+func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse, isSuperseded func(*sizeState) bool) {
 	file, size := attributes.ID, attributes.Size
 	var mustRaise bool
 	var loweringCount uint64
 	cache.updateNode(file, func(node *node) {
-		if mustRaise = node.mustRaiseSize(attributes, use); mustRaise {
+		if mustRaise = node.mustRaiseSize(attributes, use) && !isSuperseded(&node.pages.size); mustRaise {
 			node.pages.size.announced = max(node.pages.size.announced, size)
 			loweringCount = node.pages.size.loweringCount
 		}
