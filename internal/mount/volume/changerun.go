@@ -44,6 +44,8 @@ type runProgress struct {
 	scope loanScope
 	// position is changeCount once everything that was borrowed has been changed.
 	position int
+	// loans is nil until the first request for one.
+	loans *runLoans
 }
 
 // runRecord has the times at which a directory was listed, visited by a walk, and borrowed for a change in it.
@@ -130,13 +132,6 @@ func (run *changeRun) recordChange(path []uint64, entryCount uint64, now clock.I
 
 func (run *changeRun) isActiveLocked(now clock.Instant) bool {
 	return run.last != 0 && now.Sub(run.last) <= maxChangeGap
-}
-
-// isActive reports whether the run that began at start continues.
-func (run *changeRun) isActive(start, now clock.Instant) bool {
-	run.mutex.Lock()
-	defer run.mutex.Unlock()
-	return run.start == start && run.isActiveLocked(now)
 }
 
 // isWalked reports whether a walk of this run has borrowed all files of directory.

@@ -185,10 +185,16 @@ func (walk *loanWalk) waitForLookahead(entryCount int) (isCurrent bool) {
 // borrowFragments asks the owner of the first of ids, and then those of the rest, while the run lasts.
 func (walk *loanWalk) borrowFragments(ids []uint64) {
 	volume := walk.volume
-	for len(ids) > 0 && volume.changes.isActive(walk.runStart, clock.Now()) {
+	for len(ids) > 0 {
+		loans, isFirst := volume.changes.recordLoans(walk.runStart, ids, clock.Now())
+		if loans == nil {
+			return
+		} else if isFirst {
+			go volume.endLoansAfterRun(walk.runStart, loans)
+		}
 		first := ids[0]
 		reply, err := volume.session.Call(volume.background, &pb.Message{
-			Fragment: first, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: volume.GetSite(), IsLoan: true}},
+			Fragment: first, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: volume.GetSite(), IsLoan: true, LoanId: loans.id}},
 		})
 		switch {
 		case errors.Is(err, syscall.EBUSY):

@@ -100,6 +100,8 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 		result = state.thawFragments(kind.ThawFragments)
 	case *pb.Command_ChangeReferences:
 		result = state.changeReferences(kind.ChangeReferences)
+	case *pb.Command_DropLoanBackups:
+		state.dropLoanBackups(kind.DropLoanBackups)
 	case *pb.Command_Recover:
 		result = state.applyRecover(kind.Recover)
 	default:
@@ -154,8 +156,13 @@ func (state *machine) indexLinks(inode *pb.Inode, links []*pb.ParentLink, isPres
 
 // removeRows deletes the rows of id in tableFragment and returns them.
 func (state *machine) removeRows(id uint64) []*pb.Row {
+	return state.removePrefix(makeKey(tableFragment, id))
+}
+
+// removePrefix deletes the rows whose keys start with prefix and returns them.
+func (state *machine) removePrefix(prefix []byte) []*pb.Row {
 	var rows []*pb.Row
-	state.store.Scan(makeKey(tableFragment, id), nil, func(key, value []byte) bool {
+	state.store.Scan(prefix, nil, func(key, value []byte) bool {
 		rows = append(rows, &pb.Row{Key: append([]byte(nil), key...), Value: append([]byte(nil), value...)})
 		return true
 	})

@@ -40,8 +40,12 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 			continue // The file was written after its extents were staged.
 		}
 		edit.storeSlices(inode)
-		inode.LastMove = state.buildMoveRecord(inode.LastMove, candidate, command.TimeNs)
-		for _, row := range state.releaseFragment(inode, destination) {
+		inode.LastMove = state.buildMoveRecord(inode, candidate, command.TimeNs)
+		rows := state.releaseFragment(inode, destination)
+		if candidate.StartsLoan {
+			state.storeLoanBackup(&pb.Pointer{Fragment: inode.Id, Site: destination, Epoch: inode.Epoch}, rows)
+		}
+		for _, row := range rows {
 			if transferBytes >= maxTransferBytes {
 				state.appendTransfer(destination, transfer)
 				transfer, transferBytes = new(pb.Transfer), 0
@@ -58,14 +62,14 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 	return result
 }
 
-// buildMoveRecord returns the successor of previous. Both may be nil.
-func (state *machine) buildMoveRecord(previous *pb.MoveRecord, candidate *pb.ReleaseCandidate, timeNs int64) *pb.MoveRecord {
+// buildMoveRecord returns the successor of inode.LastMove. Both may be nil.
+func (state *machine) buildMoveRecord(inode *pb.Inode, candidate *pb.ReleaseCandidate, timeNs int64) *pb.MoveRecord {
 	if candidate.EndsLoan {
-		return previous.GetBeforeLoan()
+		return inode.LastMove.GetBeforeLoan()
 	}
 	record := &pb.MoveRecord{SourceSite: state.site, TimeNs: timeNs, ReversalCount: candidate.ReversalCount, Reason: candidate.Reason}
 	if candidate.StartsLoan {
-		record.IsLoan, record.BeforeLoan = true, previous
+		record.IsLoan, record.BeforeLoan, record.LoanId, record.LentVersion = true, inode.LastMove, candidate.LoanId, inode.Version
 	}
 	return record
 }
@@ -132,6 +136,7 @@ func (state *machine) applyInstall(command *pb.Install) *Result {
 
 func (state *machine) installFragment(inode *pb.Inode, source uint32) {
 	state.store.Delete(makeKey(tablePointer, inode.Id))
+	state.removeLoanBackup(inode.Id)
 	if fragment.IsDirectory(inode.Id) {
 		state.dropPin(inode.Id)
 	}

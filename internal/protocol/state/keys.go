@@ -34,6 +34,12 @@ const (
 	tablePendingReference = 'Q' // holder, extent -> Reference
 )
 
+// The tables of a lender.
+const (
+	tableLoanBackup = 'B' // fragment, row kind, suffix: its rows of tableFragment when it was lent
+	tableLoan       = 'L' // fragment -> Pointer to the borrower
+)
+
 // Kinds of rows in tableFragment. rowInode sorts last, so a transfer installs a complete fragment.
 const (
 	rowContent    = 'c'

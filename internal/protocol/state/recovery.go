@@ -23,7 +23,7 @@ func (view View) GetRepairedSites() uint32 { return uint32(view.getCounter(count
 
 func (view View) isRemoved(site uint32) bool { return view.GetRemovedSites()&(1<<site) != 0 }
 
-// ListStranded returns the destination and the epoch of each fragment in an outbox for a removed site.
+// ListStranded returns the destination and the epoch of each fragment that is in an outbox for a removed site, or lent to one.
 func (view View) ListStranded() (stranded []*pb.Pointer) {
 	removedSites := view.GetRemovedSites()
 	view.ScanOutboxes(func(destination uint32, _ uint64, inode *pb.Inode) {
@@ -31,7 +31,7 @@ func (view View) ListStranded() (stranded []*pb.Pointer) {
 			stranded = append(stranded, &pb.Pointer{Fragment: inode.Id, Site: destination, Epoch: inode.Epoch})
 		}
 	})
-	return stranded
+	return append(stranded, view.listLoansTo(removedSites)...)
 }
 
 func (state *machine) applyRecover(command *pb.Recover) *Result {
@@ -44,8 +44,13 @@ func (state *machine) applyRecover(command *pb.Recover) *Result {
 	result := new(Result)
 	switch step := command.Step.(type) {
 	case *pb.Recover_Reclaim:
+		epochs := map[uint64]uint64{}
+		for _, listed := range step.Reclaim.Copies {
+			epochs[listed.Fragment] = listed.Epoch
+		}
 		for _, site := range fragment.ListSites(command.RemovedSites) {
-			result.Fragments = append(result.Fragments, state.reclaimOutbox(site, command)...)
+			result.Fragments = append(result.Fragments, state.reclaimOutbox(site, epochs, command)...)
+			result.Fragments = append(result.Fragments, state.reclaimLoans(site, epochs, command)...)
 		}
 	case *pb.Recover_Rebuild:
 		for _, directory := range step.Rebuild.Directories {
@@ -67,33 +72,37 @@ func (state *machine) applyRecover(command *pb.Recover) *Result {
 }
 
 // reclaimOutbox empties the outbox for destination, and returns the fragments that it has installed from it.
-func (state *machine) reclaimOutbox(destination uint32, command *pb.Recover) (reclaimed []uint64) {
-	epochs := map[uint64]uint64{}
-	for _, listed := range command.GetReclaim().Copies {
-		epochs[listed.Fragment] = listed.Epoch
-	}
+func (state *machine) reclaimOutbox(destination uint32, epochs map[uint64]uint64, command *pb.Recover) (reclaimed []uint64) {
 	trimmed, end := state.GetOutboxRange(destination)
 	var rows []*pb.Row
 	for sequence := trimmed + 1; sequence <= end; sequence++ {
 		for _, row := range decodeRow[pb.Transfer](state.GetTransfer(destination, sequence)).Rows {
-			if row.Key[rowKindIndex] != rowInode {
-				rows = append(rows, row)
+			if rows = append(rows, row); row.Key[rowKindIndex] != rowInode {
 				continue
 			}
-			inode := decodeRow[pb.Inode](row.Value)
-			if epochs[inode.Id] == inode.Epoch && state.GetPointer(inode.Id).GetEpoch() == inode.Epoch && hasAllRows(inode, rows) {
-				for _, row := range rows {
-					state.store.Set(row.Key, row.Value)
-				}
-				state.assignExtents(inode, destination)
-				state.restoreFragment(inode, command)
-				reclaimed = append(reclaimed, inode.Id)
+			if state.reclaimFragment(rows, destination, epochs, command) {
+				reclaimed = append(reclaimed, getKeyNumber(row.Key, 0))
 			}
 			rows = nil
 		}
 	}
 	state.trimOutbox(&pb.TrimOutbox{DestinationSite: destination, ThroughSequence: end})
 	return reclaimed
+}
+
+// reclaimFragment installs the rows that were released to destination, of which the inode is the last, if they
+// are complete and epochs has the epoch of that release for their fragment.
+func (state *machine) reclaimFragment(rows []*pb.Row, destination uint32, epochs map[uint64]uint64, command *pb.Recover) (isReclaimed bool) {
+	inode, rows := decodeRow[pb.Inode](rows[len(rows)-1].Value), rows[:len(rows)-1]
+	if epochs[inode.Id] != inode.Epoch || state.GetPointer(inode.Id).GetEpoch() != inode.Epoch || !hasAllRows(inode, rows) {
+		return false
+	}
+	for _, row := range rows {
+		state.store.Set(row.Key, row.Value)
+	}
+	state.assignExtents(inode, destination)
+	state.restoreFragment(inode, command)
+	return true
 }
 
 // assignExtents moves the extents of a reclaimed inode from the remaining sites to the removed destination, which may

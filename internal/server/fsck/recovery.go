@@ -27,7 +27,7 @@ type RepairReport struct {
 	Restored []string `json:"restored"`
 	// Rebuilt has the lost directories that exist again, with only the entries whose children have survived.
 	Rebuilt []string `json:"rebuilt"`
-	// Reclaimed has what was taken back from a handoff to a removed site. Changes at that site are lost.
+	// Reclaimed has what was taken back from a handoff or a loan to a removed site. Changes at that site are lost.
 	Reclaimed []string `json:"reclaimed"`
 	// Relinked has the new names of fragments that had survived without one.
 	Relinked []string `json:"relinked"`
