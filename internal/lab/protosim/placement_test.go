@@ -47,7 +47,7 @@ func (fixture *placementFixture) requireOwner(expected uint32, when string) {
 func (fixture *placementFixture) borrowAll() {
 	ids := append([]uint64{fixture.directory}, fixture.files...)
 	fixture.far.runTask(func() {
-		fixture.far.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: 2, IsLoan: true}}})
+		fixture.far.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: 2, IsLoan: true, LoanId: testLoanID}}})
 	})
 	fixture.runFor(time.Second)
 	fixture.requireOwner(2, "during the loan")

@@ -90,7 +90,7 @@ func TestSiteLossDuringLoan(t *testing.T) {
 		lost, incomplete []string
 	}{
 		"lender":   {lostSite: 1, incomplete: []string{"/source/a"}},
-		"borrower": {lostSite: 2, lost: []string{"/source"}},
+		"borrower": {lostSite: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runPlacementScenario(t, func(fixture *placementFixture) {

@@ -136,7 +136,10 @@ func (load *workload) loadRandomFragments(mount *mount) {
 
 func (load *workload) borrowRandomFragments(mount *mount) {
 	ids := load.drawShardFragments()
-	mount.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: mount.site.number, IsLoan: true}}})
+	mount.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: mount.site.number, IsLoan: true, LoanId: ids[0]}}})
+	if len(ids)%2 == 0 {
+		mount.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{LoanId: ids[0], EndsLoans: true}}})
+	}
 }
 
 func (load *workload) createRandomly(mount *mount) {

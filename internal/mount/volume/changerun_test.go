@@ -104,3 +104,22 @@ func TestLookaheadIsBoundedByTheCostOfTheRun(t *testing.T) {
 		t.Error("the walk outlasts its run")
 	}
 }
+
+func TestRunRecordsItsLoansUntilItEnds(t *testing.T) {
+	const start = clock.Instant(time.Hour)
+	var run changeRun
+	run.recordChange(nil, 0, start)
+	ids := []uint64{fragment.NewID(1, 0, 1, false), fragment.NewID(1, 0, 2, false), fragment.NewID(1, 3, 1, false)}
+	loans, isFirst := run.recordLoans(start, ids[:2], start)
+	run.recordChange(nil, 0, start.Add(time.Second))
+	if later, isSecondFirst := run.recordLoans(start, ids[2:], start.Add(time.Second)); !isFirst || isSecondFirst || later != loans || len(loans.fragmentByShard) != 2 {
+		t.Errorf("the requests have the loans %v and %v, expected the same, for 2 shards", loans, later)
+	}
+	if remaining := run.getRemainingTime(start, start.Add(maxChangeGap)); remaining != time.Second {
+		t.Errorf("the run lasts for another %v, expected 1s", remaining)
+	}
+	remaining := run.getRemainingTime(start, start.Add(2*maxChangeGap))
+	if late, _ := run.recordLoans(start, ids, start.Add(maxChangeGap)); remaining != 0 || late != nil {
+		t.Errorf("the ended run lasts for %v and has the loans %v, expected 0 and nil", remaining, late)
+	}
+}

@@ -43,6 +43,7 @@ type Leader struct {
 	collector     *orphanCollector
 	handoffs      *handoffManager
 	placer        *placer
+	loans         *loanAuditor
 	mutations     *mutationServer
 	inspector     *inspector
 	recovery      *siteRecovery
@@ -110,6 +111,6 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 		children: children, pins: pins, pinGrantor: pinGrantor, drafts: drafts, executor: executor, prefetch: prefetch,
 		siteCache: siteCache, reads: reads, stager: stager, compactor: compactor, auditor: auditor, copies: copies, sealer: sealer,
 		collector: collector, handoffs: handoffs, placer: placer, mutations: mutations, inspector: inspector, recovery: recovery,
-		heartbeats: heartbeats, lister: lister,
+		heartbeats: heartbeats, loans: &loanAuditor{term, peers, rpc}, lister: lister,
 	}
 }

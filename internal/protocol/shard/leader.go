@@ -174,7 +174,7 @@ func (leader *Leader) SetSites(sites []uint32) {
 
 // runMaintenance starts the periodic work. None of it blocks this task.
 func (leader *Leader) runMaintenance() {
-	var transactionLock, pinLock, orphanLock, gatherLock, compactionLock, copyLock task.Mutex
+	var transactionLock, pinLock, orphanLock, gatherLock, loanLock, compactionLock, copyLock task.Mutex
 	leader.scheduler.Sleep(leader.drawDuration(lease.RenewalInterval / 8))
 	for isFirst := true; ; isFirst = false {
 		leader.heartbeats.sendHeartbeats()
@@ -186,6 +186,7 @@ func (leader *Leader) runMaintenance() {
 		pinLock.TryGo(leader.scheduler, leader.pins.collectPins)
 		orphanLock.TryGo(leader.scheduler, leader.collector.collectOrphans)
 		gatherLock.TryGo(leader.scheduler, leader.placer.gatherExtents)
+		loanLock.TryGo(leader.scheduler, leader.loans.auditLoans)
 		compactionLock.TryGo(leader.scheduler, leader.compactor.compactDueFiles)
 		copyLock.TryGo(leader.scheduler, leader.copies.completeCopies)
 		if isFirst { // The freezes and pending references of this term start their own tasks.

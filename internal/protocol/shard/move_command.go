@@ -18,7 +18,7 @@ func (placer *placer) serveMove(request *pb.Message) *pb.Reply {
 		return failure
 	}
 	if command.IsLoan {
-		return placer.serveLoan(command.DestinationSite, command.Fragments)
+		return placer.serveLoan(command)
 	}
 	reply := &pb.Reply{Space: placer.peers.getSpace(command.DestinationSite)}
 	var candidates []*pb.ReleaseCandidate

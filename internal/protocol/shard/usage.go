@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/placement"
@@ -69,6 +71,8 @@ type placer struct {
 	usage usageBuffer
 	// checkedParents has the directories that followDescendants has examined within demandRecheckInterval.
 	checkedParents map[uint64]bool
+	// endedLoans has the loan IDs of the runs that have ended.
+	endedLoans *simplelru.LRU[uint64, struct{}]
 }
 
 func newPlacer(
@@ -79,7 +83,7 @@ func newPlacer(
 	return &placer{
 		termContext: term, demand: demand, writes: writes, moves: moves, peers: peers, resolver: resolver, children: children, pins: pins,
 		backoff: backoff, gatherer: gatherer, handoffs: handoffs,
-		usage: usageBuffer{}, checkedParents: map[uint64]bool{},
+		usage: usageBuffer{}, checkedParents: map[uint64]bool{}, endedLoans: newLRU[uint64, struct{}](maxRecentCount),
 	}
 }
 
