@@ -51,12 +51,13 @@ func TestChangedFileReturnsToItsExtentsDuringTheRun(t *testing.T) {
 	})
 }
 
-func TestBackupOfAPermanentLoanIsDropped(t *testing.T) {
+func TestBackupOfAKeptOrUnlinkedLoanIsDropped(t *testing.T) {
 	runPlacementScenario(t, func(fixture *placementFixture) {
 		fixture.borrowAll()
 		fixture.far.runTask(func() { fixture.far.requestMove(fixture.files[:3], 2, true) })
+		fixture.far.runTask(func() { fixture.far.removeEntry(subject{fixture.directory, "8"}) })
 		fixture.runFor(10 * time.Second)
-		fixture.requireBackupCount(1+len(fixture.files)-3, "after three files were kept")
+		fixture.requireBackupCount(1+len(fixture.files)-4, "after three files were kept and one unlinked")
 	})
 }
 

@@ -109,7 +109,9 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 	}
 	if !hasUsers || isCovered {
 		// Raising could undo a truncation, whose size is no older than this request.
-		cache.raiseSize(attributes, use, func(size *sizeState) bool { return hasUsers && use == SizeFromKernel && size.isTruncatedSince(receivedAt) })
+		cache.raiseSize(attributes, use, func(size *sizeState) bool {
+			return hasUsers && use == SizeFromKernel && size.isTruncatedSince(receivedAt)
+		})
 	}
 	switch {
 	case hasUsers && use == SizeFromKernel:

@@ -4,13 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // loanCheckInterval is how often a lender asks about the loans that have not returned.
 const loanCheckInterval = 5 * time.Second
 
-// loanAuditor drops the backup of a loan that ends without a return: the borrower keeps the fragment, deletes
+// loanAuditor drops the backup of a loan that ends without a return: the borrower keeps the fragment, unlinks
 // it, or hands it to a third site. A return drops the backup when it is installed.
 type loanAuditor struct {
 	*termContext
@@ -58,6 +59,7 @@ func (auditor *loanAuditor) dropEndedLoans(borrower uint32, loans []*pb.Pointer)
 func (auditor *loanAuditor) serveCheckLoans(lender uint32, check *pb.CheckLoans) *pb.Reply {
 	isInTransfer := auditor.listInTransfer()
 	return &pb.Reply{Fragments: slices.DeleteFunc(check.Fragments, func(id uint64) bool {
-		return isInTransfer[id] || getLender(auditor.view.GetHeader(id)) == lender
+		inode := auditor.view.GetHeader(id)
+		return isInTransfer[id] || getLender(inode) == lender && !state.IsOrphan(inode)
 	})}
 }

@@ -198,15 +198,21 @@ func TestCommitTouchesOnlyItsOwnSlices(t *testing.T) {
 
 // The pages of a file span several transfers, and its destination can be lost between two of them.
 func TestPagedFileIsReclaimedOnlyWhole(t *testing.T) {
-	for trimmedCount, expectedSliceCount := range []int{100_000, 0} {
-		file := newWrittenFile(true)
+	for _, test := range []struct {
+		trimmedCount, expectedSliceCount int
+		hasBackup                        bool
+	}{{0, 100_000, false}, {1, 0, false}, {1, 100_000, true}} {
+		trimmedCount, expectedSliceCount, file := test.trimmedCount, test.expectedSliceCount, newWrittenFile(true)
 		change := makeStridedChange(&pb.Extent{Sequence: 1, Site: 1}, 0, 0, 100_000, 10, 10)
 		file.applyOperations(makeCommit(file.id, change))
 		file.releaseFragment(2, &pb.ReleaseCandidate{Fragment: file.id, Epoch: 1, StartsLoan: true})
+		if !test.hasBackup {
+			file.applyCommand(&pb.Command{Kind: &pb.Command_DropLoanBackups{DropLoanBackups: &pb.DropLoanBackups{Loans: []*pb.Pointer{file.GetLoan(file.id)}}}})
+		}
 		file.applyCommand(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: &pb.TrimOutbox{DestinationSite: 2, ThroughSequence: uint64(trimmedCount)}}})
 		reclaim := &pb.Recover_Reclaim{Reclaim: &pb.ReclaimFragments{Copies: []*pb.Pointer{{Fragment: file.id, Epoch: 2}}}}
 		file.applyCommand(&pb.Command{Kind: &pb.Command_Recover{Recover: &pb.Recover{RemovedSites: 1 << 2, Step: reclaim}}})
-		if sliceCount := len(file.GetInode(file.id).GetSlices()); sliceCount != expectedSliceCount || file.IsOwned(file.id) != (trimmedCount == 0) {
+		if sliceCount := len(file.GetInode(file.id).GetSlices()); sliceCount != expectedSliceCount || file.IsOwned(file.id) != (expectedSliceCount > 0) {
 			t.Errorf("after %d trimmed transfers the source has %d slices, expected %d", trimmedCount, sliceCount, expectedSliceCount)
 		}
 	}
