@@ -61,10 +61,16 @@ func (fixture *mountFixture) getPath(name string) string {
 	return filepath.Join(fixture.mountPoint, name)
 }
 
+// newCommandIn returns a command with the working directory name. exec.Cmd.Dir would enter it between vfork and exec,
+// when the parent's thread cannot be preempted. A garbage collection would then stop the nodes, which run in this process.
+func (fixture *mountFixture) newCommandIn(name string, arguments ...string) *exec.Cmd {
+	return exec.Command("env", append([]string{"--chdir", fixture.getPath(name)}, arguments...)...)
+}
+
 // newShellCommand returns a command that runs script in the mount, with roamfs as $0.
 func (fixture *mountFixture) newShellCommand(user uint32, groups []uint32, script string) *exec.Cmd {
-	command := exec.Command("sh", "-ec", script, string(harness.Program))
-	command.Dir, command.Env = fixture.mountPoint, []string{"LC_ALL=C", "PATH=/usr/bin:/bin", "SITE=" + fixture.cluster.GetConfig(1).Sites[0].Name}
+	command := fixture.newCommandIn(".", "sh", "-ec", script, string(harness.Program))
+	command.Env = []string{"LC_ALL=C", "PATH=/usr/bin:/bin", "SITE=" + fixture.cluster.GetConfig(1).Sites[0].Name}
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: user, Gid: user, Groups: groups}}
 	return command
 }
@@ -124,9 +130,7 @@ func TestCommandsResolvePaths(t *testing.T) {
 		os.MkdirAll(fixture.getPath("shot/empty"), 0o755), os.WriteFile(fixture.getPath("shot/\xff"), []byte("123"), 0o644),
 		os.Symlink(fixture.getPath("shot"), outsideLink), os.Symlink(outsideLink, fixture.getPath("link"))))
 	runCommand := func(arguments ...string) *exec.Cmd {
-		command := exec.Command(string(harness.Program), arguments...)
-		command.Dir = fixture.getPath("shot/empty")
-		return command
+		return fixture.newCommandIn("shot/empty", append([]string{string(harness.Program)}, arguments...)...)
 	}
 	for _, path := range []string{"../\xff", outsideLink + "/\xff", "../../link/\xff", "../../../mount point/shot/\xff"} {
 		expectOutput(t, runCommand("where", path), true, "3 B at ")
