@@ -268,7 +268,11 @@ func (sim *simulation) waitForIdleMounts() {
 	sim.waitForNoError(30*time.Second+fragment.OrphanTimeout, func() error {
 		for _, mount := range sim.mounts {
 			if mount.taskCount > 0 {
-				return errors.New(formatTrace("mount %d has %d stuck tasks; its unresolved mutations are %v", []any{mount.id, mount.taskCount, mount.unresolved}))
+				var mutations []*pb.Mutation
+				for _, record := range mount.unresolved {
+					mutations = append(mutations, record.mutation)
+				}
+				return errors.New(formatTrace("mount %d has %d stuck tasks; its unresolved mutations are %v", []any{mount.id, mount.taskCount, mutations}))
 			}
 		}
 		return nil

@@ -65,6 +65,15 @@ check_mutant deduplication RandomRuns 'applied twice|was applied but reported' \
 check_mutant abandoned-mutations RefusedMutation 'after its mount' \
   protocol/state/history.go 'abandoned != nil &&' 'false &&'
 
+check_mutant joined-read-without-lease RandomRuns 'stale or wrong read|times went back' \
+  protocol/holder/read.go 'current.number > lastEarlierNumber &&' 'lastEarlierNumber >= 0 &&'
+
+check_mutant abandoned-sequence RefusedMutation 'after its mount' \
+  protocol/holder/mutate.go 'table.lastAbandoned > mutation.Floor ||' 'false ||'
+
+check_mutant kept-lease-without-patch RandomRuns 'stale or wrong read' \
+  protocol/lease/cache_mutation.go 'cached.serial = 0' ''
+
 check_mutant pin-revocation RandomRuns 'stale pin' \
   protocol/state/conflict.go '(changesPermissions || operation.GetChangeLink() != nil)' 'changesPermissions'
 

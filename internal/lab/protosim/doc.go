@@ -1,7 +1,7 @@
 // Package protosim tests the shard protocol by seeded simulation. It contains only tests.
 //
-// One goroutine runs the real shard.Leader, state.Apply, lease.Cache and Raft core of several sites,
-// with simulated clocks, links and disks, model mounts and a model of the extent replicas. A run is
+// One goroutine runs the real shard.Leader, state.Apply, holder.Session and Raft core of several sites,
+// with simulated clocks, links and disks, and models of package volume and of the extent replicas. A run is
 // a function of its seed.
 //
 // Linearizability is checked by constructing the linearization. A mutation takes effect on a

@@ -102,7 +102,7 @@ func (group *group) announceLeader(leader *replica, term uint64) {
 		}
 		for _, mount := range sim.mounts {
 			if mount.site == group.site {
-				mount.scheduleEvent(0, mount.shards[group.shard].resendRequests)
+				mount.deliverAnnouncement(group.shard, group.getLeaderNode())
 			}
 		}
 	})
@@ -123,17 +123,40 @@ func (group *group) findReceiver() *replica {
 func (group *group) deliverMessage(message *pb.Message) {
 	switch receiver := group.findReceiver(); {
 	case receiver == nil || receiver.leader == nil:
-		if message.From.Mount == 0 {
-			group.held = append(group.held, heldMessage{message, group.site.sim.loop.GetElapsedTime() + holdTimeout})
-		}
+		group.held = append(group.held, heldMessage{message, group.site.sim.loop.GetElapsedTime() + holdTimeout})
 	case !receiver.node.isIsolated:
-		receiver.Post(func() {
-			if receiver.leader != nil {
-				receiver.leader.Receive(message)
-				receiver.runTimers()
-			}
-		})
+		receiver.deliverMessage(message)
 	}
+}
+
+func (replica *replica) deliverMessage(message *pb.Message) {
+	replica.Post(func() {
+		if replica.leader != nil {
+			replica.leader.Receive(message)
+			replica.runTimers()
+		} else if message.From.Mount != 0 && message.RequestId != 0 && message.GetReply() == nil && !replica.node.isIsolated {
+			redirect := &pb.Reply{Code: pb.Code_CODE_NOT_LEADER, LeaderNode: replica.group.getLeaderNode()}
+			replica.group.site.sim.network.sendOverNode(message.To.Site, replica.node.machine.Node, &pb.Message{
+				From: message.To, To: message.From, RequestId: message.RequestId, Body: &pb.Message_Reply{Reply: redirect},
+			})
+		}
+	})
+}
+
+func (node *node) receiveFromMount(message *pb.Message) {
+	for _, replica := range node.replicas {
+		if replica.group.shard == message.To.Shard && !node.isIsolated {
+			replica.deliverMessage(message)
+		}
+	}
+}
+
+// getLeaderNode returns the node of the announced leader, or 0.
+func (group *group) getLeaderNode() uint32 {
+	if group.leader == nil {
+		return 0
+	}
+	return group.leader.node.machine.Node
 }
 
 // getGroup returns the shard of id at this site.

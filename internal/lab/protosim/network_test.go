@@ -101,6 +101,11 @@ func isHeartbeat(message *pb.Message) bool {
 
 // sendMessage sends message from sourceSite, which differs from message.From.Site after a forward.
 func (network *network) sendMessage(sourceSite uint32, message *pb.Message) {
+	network.sendOverNode(sourceSite, 0, message)
+}
+
+// sendOverNode is sendMessage that names the node at the other end of a mount's connection.
+func (network *network) sendOverNode(sourceSite, node uint32, message *pb.Message) {
 	sim, encoded, to := network.sim, state.Encode(message), message.To.Site
 	sim.hashEvent(encoded)
 	if !isHeartbeat(message) {
@@ -122,22 +127,24 @@ func (network *network) sendMessage(sourceSite uint32, message *pb.Message) {
 		sim.traceMessage("send", message)
 		sim.loop.Schedule(network.delays[link{sourceSite, to}]+sim.loop.DrawDelay(quality.latency), func() {
 			if !network.isCut(sourceSite, to) {
-				network.deliverMessage(decodeMessage(encoded))
+				network.deliverMessage(node, decodeMessage(encoded))
 			}
 		})
 	}
 }
 
-func (network *network) deliverMessage(message *pb.Message) {
+func (network *network) deliverMessage(node uint32, message *pb.Message) {
 	sim := network.sim
 	sim.traceMessage("receive", message)
 	switch to := message.To; {
 	case to.Mount != 0:
 		if index := slices.IndexFunc(sim.mounts, func(mount *mount) bool { return mount.id == to.Mount }); index >= 0 {
-			sim.mounts[index].deliverMessage(message)
+			sim.mounts[index].deliverMessage(node, message)
 		}
 	case to.Node != 0:
 		sim.extents.receiveVerdicts(message)
+	case message.From.Mount != 0 && node != 0:
+		sim.getSite(to.Site).nodes[node-1].receiveFromMount(message)
 	default:
 		sim.getSite(to.Site).groups[to.Shard].deliverMessage(message)
 	}

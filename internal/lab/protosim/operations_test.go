@@ -1,37 +1,39 @@
 package protosim
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+func (asked query) convertQuery(id uint64) holder.Query {
+	return holder.Query{
+		Name: asked.name, List: asked.list, Content: !fragment.IsDirectory(id), Uncached: asked.isUncached,
+		NeedsLease: asked.needsLease, IsExact: asked.isExact, IsWalk: asked.isWalk, IsLocalOnly: asked.isLocalOnly,
+	}
+}
+
+func convertView(answer holder.View) view {
+	return view{inode: answer.Inode, child: answer.Entry.GetChild(), entries: answer.Entries, content: answer.Content}
+}
+
 // readCached answers asked from a lease, and checks the answer.
 func (mount *mount) readCached(id uint64, asked query) (result view, isCached bool) {
-	cache, now := mount.getShard(id).cache, mount.Now()
-	var expiry clock.Instant
-	if asked.name != "" {
-		var entry *pb.Entry
-		entry, expiry = cache.GetEntry(id, asked.name, now)
-		result.child = entry.GetChild()
-	} else if result.inode, _, expiry = cache.GetInode(id, now); asked.list && expiry != 0 {
-		result.entries, expiry = cache.ListEntries(id, now)
-	}
-	isCached = expiry != 0
-	if isCached && result.inode.GetInlineLength() > 0 {
-		result.content, isCached = cache.GetContent(id, result.inode.DataVersion)
-	}
+	answer, isCached := mount.session.Peek(id, asked.convertQuery(id))
 	if !isCached {
-		if result, isCached = mount.readLeasedPin(id, asked); !isCached {
+		if answer, isCached = mount.session.PeekPinned(id, asked.convertQuery(id)); !isCached {
 			return view{}, false
 		}
 		mount.sim.counts["read of a leased pin"]++
 	}
+	result = convertView(answer)
 	mount.sim.model.checkView(mount, id, mount.sim.takeTick(), asked, result)
 	mount.checkVersion(result.inode, mount.returnedVersions[id])
 	for _, slice := range result.inode.GetSlices() {
@@ -42,67 +44,47 @@ func (mount *mount) readCached(id uint64, asked query) (result view, isCached bo
 	return result, true
 }
 
-func (mount *mount) readLeasedPin(directory uint64, asked query) (result view, isCached bool) {
-	cache, now := mount.getShard(directory).cache, mount.Now()
-	if result.inode, _ = cache.GetPin(directory, now); result.inode == nil || asked.name == "" {
-		return result, result.inode != nil && !asked.list
-	}
-	result.child = cache.GetLastPinnedEntry(directory, asked.name, now).GetChild()
-	return result, result.child != 0 && mount.getShard(result.child).cache.HasLink(result.child, directory, asked.name, now)
-}
-
 // readFragment returns a checked view, or the reply that failed.
 func (mount *mount) readFragment(id uint64, asked query) (result view, failure *pb.Reply) {
 	if result, isCached := mount.readCached(id, asked); isCached && !asked.isUncached {
 		mount.sim.counts["cached read"]++
 		return result, nil
 	}
-	sim, cache, startTick := mount.sim, mount.getShard(id).cache, mount.sim.takeTick()
-	minVersion := mount.returnedVersions[id]
-	read := &pb.Read{
-		Name: []byte(asked.name), List: asked.list, Content: !fragment.IsDirectory(id), Uncached: asked.isUncached,
-		KnownDataVersion: cache.GetKnownDataVersion(id), NeedsLease: asked.needsLease, IsWalk: asked.isWalk, IsLocalOnly: asked.isLocalOnly,
-		BringsAttributes: asked.list && startTick%2 == 0,
+	sim, startTime, startTick, minVersion := mount.sim, mount.sim.loop.GetElapsedTime(), mount.sim.takeTick(), mount.returnedVersions[id]
+	answer, err := mount.readView(id, asked)
+	reply := mount.checkReply(id, asked, startTime, new(pb.Reply), err)
+	isDeclined := asked.isPrefetch && reply.Errno == uint32(syscall.EBUSY) || asked.isLocalOnly && reply.Errno == uint32(syscall.EAGAIN)
+	switch {
+	case reply.Code == pb.Code_CODE_ERRNO && !isDeclined:
+		sim.reportViolation("read of %s by mount %d failed: %v", fragment.Format(id), mount.id, reply)
+	case reply.Code != pb.Code_CODE_OK:
+		return view{}, reply
+	case answer.IsPathOnly:
+		return mount.finishWalk(convertView(answer), asked, startTick)
+	case answer.IsPinned:
+		sim.counts["pinned read"]++
 	}
-	if !asked.isUncached && sim.drawChance(0.3) {
-		read.BringsNeighbors = true
-	}
-	for ; ; read.KnownDataVersion = 0 {
-		message := &pb.Message{Fragment: id, Body: &pb.Message_Read{Read: read}}
-		if asked.isPrefetch {
-			message.Class = pb.Class_CLASS_PREFETCH
-		}
-		reply := mount.callShard(message)
-		isDeclined := asked.isPrefetch && reply.Errno == uint32(syscall.EBUSY) || asked.isLocalOnly && reply.Errno == uint32(syscall.EAGAIN)
-		if reply.Code == pb.Code_CODE_ERRNO && !isDeclined {
-			sim.reportViolation("read of %s by mount %d failed: %v", fragment.Format(id), mount.id, reply)
-		} else if reply.Code != pb.Code_CODE_OK {
-			return view{}, reply
-		}
-		if grant := reply.Grants[0]; grant.IsPathOnly {
-			return mount.finishWalk(grant, asked, startTick)
-		} else if cache.Complete(grant, read) {
-			result = mount.buildView(grant, asked)
-			sim.model.checkView(mount, id, startTick, asked, result)
-			mount.checkVersion(result.inode, minVersion)
-			return result, nil
-		} else if read.KnownDataVersion == 0 {
-			sim.reportViolation("the reply to %v lacks the entries or the content: %v", message, reply)
-		}
-	}
+	result = convertView(answer)
+	sim.model.checkView(mount, id, startTick, asked, result)
+	mount.checkVersion(result.inode, minVersion)
+	return result, nil
 }
 
-func (mount *mount) buildView(grant *pb.Grant, asked query) view {
-	if grant.IsPinned {
-		mount.sim.counts["pinned read"]++
+func (mount *mount) readView(id uint64, asked query) (holder.View, error) {
+	converted := asked.convertQuery(id)
+	if !asked.isPrefetch {
+		return mount.session.Read(context.Background(), id, converted)
 	}
-	result := view{inode: grant.Inode, entries: grant.Entries, content: grant.InlineContent}
-	if index := slices.IndexFunc(grant.Entries, func(entry *pb.Entry) bool { return string(entry.Name) == asked.name }); index >= 0 {
-		result.child = grant.Entries[index].Child
-	} else if asked.name != "" && !grant.HasAllEntries {
-		mount.sim.reportViolation("the grant %v lacks the entry %q", grant, asked.name)
+	read := &pb.Read{Name: []byte(asked.name), List: asked.list, Content: converted.Content, Uncached: asked.isUncached, IsWalk: asked.isWalk}
+	reply, err := mount.session.Call(context.Background(), &pb.Message{Fragment: id, Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Read{Read: read}})
+	if err != nil {
+		return holder.View{}, err
 	}
-	return result
+	answer, isAnswered := holder.BuildView(reply.Grants[0], converted)
+	if !isAnswered {
+		mount.sim.reportViolation("the reply to %v lacks the entries or the content: %v", read, reply)
+	}
+	return answer, nil
 }
 
 // walkPath resolves the path that id has in the model, from the root.
@@ -144,52 +126,57 @@ func (mount *mount) lockSubjects(subjects ...subject) (unlock func()) {
 	}
 }
 
-// numberMutation sets the fields of mutation that make it apply at most once and in order.
-func (mount *mount) numberMutation(mutation *pb.Mutation) {
-	affected := fragment.ListAffected(mutation)
-	mount.lastSequence++
-	mutation.Mount, mutation.Site, mutation.Sequence, mutation.Floor = mount.id, mount.site.number, mount.lastSequence, mount.lastSequence
-	abandoned := &pb.Abandoned{ThroughSequence: mount.lastAbandoned}
-	for _, other := range mount.unresolved {
-		if slices.ContainsFunc(fragment.ListAffected(other), func(id uint64) bool { return slices.Contains(affected, id) }) {
-			mutation.Floor, abandoned.Unresolved = min(mutation.Floor, other.Sequence), append(abandoned.Unresolved, other.Sequence)
-		}
-	}
-	if mount.lastAbandoned > mutation.Floor {
-		mutation.Abandoned = abandoned
+// registerMutation tells the model about a mutation that the session has numbered. The session makes a confirmation by itself.
+func (mount *mount) registerMutation(mutation *pb.Mutation) {
+	key, records := mutationID{mount.id, mutation.Sequence}, mount.sim.model.mutations
+	if index := slices.IndexFunc(mount.unresolved, func(record *mutationRecord) bool { return record.mutation == mutation }); index >= 0 {
+		records[key] = mount.unresolved[index]
+	} else if records[key] == nil {
+		records[key] = &mutationRecord{mutation: mutation, startTick: mount.sim.takeTick()}
 	}
 }
 
-// sendMutation numbers and sends record.mutation, and checks its outcome.
 func (mount *mount) sendMutation(record *mutationRecord) *pb.Reply {
-	sim, mutation := mount.sim, record.mutation
-	affected := fragment.ListAffected(mutation)
-	mount.numberMutation(mutation)
-	mount.unresolved = append(mount.unresolved, mutation)
-	record.startTick, sim.model.mutations[mutationID{mount.id, mutation.Sequence}] = sim.takeTick(), record
-	for _, shard := range mount.shards {
-		if record.treeSource != 0 {
-			break
-		}
-		if kept := shard.cache.BeginMutation(mutation, mount.Now()); shard == mount.getShard(affected[0]) {
-			mutation.Kept = kept
-		} else {
-			mutation.KeptElsewhere = append(mutation.KeptElsewhere, kept...)
-		}
+	return mount.sendInterruptible(context.Background(), record)
+}
+
+// sendInterruptible sends record.mutation until ctx ends, and checks its outcome.
+func (mount *mount) sendInterruptible(ctx context.Context, record *mutationRecord) (reply *pb.Reply) {
+	sim, startTime, affected := mount.sim, mount.sim.loop.GetElapsedTime(), fragment.ListAffected(record.mutation)
+	mount.unresolved, record.startTick = append(mount.unresolved, record), sim.takeTick()
+	var err error
+	if record.treeSource != 0 {
+		reply, err = mount.session.MutateWithRecall(ctx, record.mutation)
+	} else {
+		reply, err = mount.session.Mutate(ctx, record.mutation, func([]uint64) {})
 	}
-	reply := mount.callShard(&pb.Message{Fragment: affected[0], Body: &pb.Message_Mutation{Mutation: mutation}})
-	for _, kept := range mutation.KeptElsewhere {
-		mount.getShard(kept.Fragment).cache.DropKeptLease(mutation, kept)
-	}
-	mount.unresolved = slices.DeleteFunc(mount.unresolved, func(other *pb.Mutation) bool { return other == mutation })
-	if reply.Code == pb.Code_CODE_UNREACHABLE {
-		mount.lastAbandoned = max(mount.lastAbandoned, mutation.Sequence)
-	}
+	mount.unresolved = slices.DeleteFunc(mount.unresolved, func(other *mutationRecord) bool { return other == record })
+	reply = mount.checkReply(affected[0], record.mutation, startTime, reply, err)
 	sim.model.checkOutcome(record, reply)
 	for _, id := range affected {
 		sim.checkCaches(id)
 	}
+	if holder.IsOutcomeUnknown(err) && len(record.writes) > 0 {
+		mount.confirmCommit(record)
+	}
 	return reply
+}
+
+// confirmCommit asks for the outcome of a refused commit until it is known, and checks it.
+func (mount *mount) confirmCommit(commit *mutationRecord) {
+	for {
+		mount.scheduler.Sleep(time.Second)
+		err := mount.session.ConfirmCommit(context.Background(), commit.mutation, func([]uint64) {})
+		if holder.IsOutcomeUnknown(err) {
+			continue
+		}
+		mount.sim.counts["confirmation of a commit"]++
+		commit.hasFailed = errors.Is(err, holder.ErrFenced)
+		if isApplied := commit.appliedTick != 0; err == nil && !isApplied || commit.hasFailed && isApplied {
+			mount.sim.reportViolation("the confirmation of %v gave %v, but is_applied is %t", commit.mutation, err, isApplied)
+		}
+		return
+	}
 }
 
 // applyMutation sends mutation while it holds the locks on its subjects and on others.

@@ -12,13 +12,13 @@ import (
 )
 
 // finishWalk is readFragment after a grant with is_path_only. It verifies a guessed entry as package volume does.
-func (mount *mount) finishWalk(grant *pb.Grant, asked query, startTick uint64) (result view, failure *pb.Reply) {
-	directory := grant.Inode.Id
+func (mount *mount) finishWalk(result view, asked query, startTick uint64) (_ view, failure *pb.Reply) {
+	directory := result.inode.Id
 	if !asked.isWalk {
 		mount.sim.reportViolation("the read %+v of %s got only its path", asked, fragment.Format(directory))
 	}
 	mount.sim.counts["read by a path lease"]++
-	if result = mount.buildView(grant, asked); result.child != 0 {
+	if result.child != 0 {
 		child, _ := mount.readFragment(result.child, query{isWalk: fragment.IsDirectory(result.child), isLocalOnly: true})
 		if !slices.ContainsFunc(child.inode.GetLinks(), func(link *pb.ParentLink) bool {
 			return link.Directory == directory && string(link.Name) == asked.name
@@ -44,8 +44,7 @@ func (sim *simulation) startChangingDirectory() *changingDirectory {
 	sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: longOneWayDelay})
 	directory := &changingDirectory{sim: sim, writer: sim.startMount(1, largeCacheBytes), reader: sim.startMount(2, largeCacheBytes)}
 	directory.id, _ = directory.writer.createPopulated("library")
-	usage := &directory.reader.getShard(directory.id).usage
-	*usage = append(*usage, &pb.Usage{Directory: directory.id, OwnerSite: 1, PassiveUses: 1})
+	directory.reader.session.AddUsage(fragment.GetShard(directory.id), &pb.Usage{Directory: directory.id, OwnerSite: 1, PassiveUses: 1})
 	sim.runFor(time.Second)
 	for range 2 {
 		directory.walkNames()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -77,7 +78,7 @@ func TestWalksInCutNeedNoRequests(t *testing.T) {
 		}
 		heal()
 		sim.runFor(time.Second)
-		if inode, _ := walker.getShard(fragment.RootID).cache.GetPin(fragment.RootID, walker.Now()); inode != nil {
+		if _, isLeased := walker.session.PeekPinned(fragment.RootID, holder.Query{}); isLeased {
 			sim.reportViolation("the pin of the root is still leased after the heal")
 		}
 		sim.checkRecovery()
@@ -156,7 +157,7 @@ func TestPinnedDirectoryKeepsTheNewestTimes(t *testing.T) {
 		walker := sim.startMount(2, largeCacheBytes)
 		var before, during view
 		walker.runTask(func() { before, _ = walker.readFragment(parent, query{}) })
-		walker.getShard(parent).cache.Forget(parent)
+		walker.session.Forget(parent)
 		heal = sim.network.cutSite(1)
 		crashSite(walker.site)()
 		sim.runFor(6 * time.Second)

@@ -112,7 +112,7 @@ func TestSeriesOfChangesRecallsTheFilesOfADirectoryTogether(t *testing.T) {
 				far.readFragment(file, query{})
 			}
 		})
-		far.getShard(fixture.directory).usage = []*pb.Usage{{Directory: fixture.directory, OwnerSite: 1, PassiveUses: 10}}
+		far.session.AddUsage(fragment.GetShard(fixture.directory), &pb.Usage{Directory: fixture.directory, OwnerSite: 1, PassiveUses: 10})
 		fixture.runFor(2 * time.Second)
 		duration := owner.measureTask(func() {
 			for _, file := range fixture.files {

@@ -1,6 +1,7 @@
 package protosim
 
 import (
+	"context"
 	"syscall"
 	"testing"
 	"time"
@@ -48,12 +49,16 @@ func TestRefusedMutationCannotFollowTheNextOne(t *testing.T) {
 			return isLockDropped && update.GetSetLock() != nil
 		}
 		user.startTask(func() { user.setLock(file, pb.LockType_LOCK_TYPE_SHARED) })
-		user.startTask(func() { user.setAttributes(file, &pb.SetAttributes{Mode: new(uint32(0o600))}) })
+		ctx, interrupt := context.WithCancel(t.Context())
+		user.startTask(func() {
+			chmod := &pb.Operation{Fragment: file, Kind: &pb.Operation_SetAttributes{SetAttributes: &pb.SetAttributes{Mode: new(uint32(0o600))}}}
+			user.sendInterruptible(ctx, &mutationRecord{mutation: makeUpdate(chmod)})
+		})
 		sim.runFor(100 * time.Millisecond)
-		shard := user.getShard(file)
-		shard.finishRequest(shard.requests[delayed.RequestId], &pb.Reply{Code: pb.Code_CODE_UNREACHABLE})
+		interrupt()
+		sim.runFor(100 * time.Millisecond)
 		user.runTask(func() { user.setAttributes(file, &pb.SetAttributes{Mode: new(uint32(0o644))}) })
-		sim.network.deliverMessage(delayed)
+		sim.network.deliverMessage(0, delayed)
 		sim.runFor(time.Second)
 		sim.forbidsErrors, isLockDropped = true, false
 		sim.waitForSettlement()
@@ -83,7 +88,7 @@ func TestDelayedPushDoesNotReviveDeletedDirectory(t *testing.T) {
 			user.removeEntry(subject{parent, "a"})
 		})
 		sim.waitUntil("the directory is deleted", time.Minute, func() bool { return sim.findOwner(child) == 0 })
-		sim.network.deliverMessage(delayed)
+		sim.network.deliverMessage(0, delayed)
 		sim.runFor(time.Second)
 		user.runTask(func() { user.readFragment(child, query{}) })
 	})

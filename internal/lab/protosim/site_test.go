@@ -202,7 +202,7 @@ func (env *environment) HasFreeSpace() bool   { return !env.getSite().isFull }
 
 func (env *environment) Send(message *pb.Message) {
 	if site := env.getSite(); !env.replica.node.isIsolated {
-		site.sim.network.sendMessage(site.number, message)
+		site.sim.network.sendOverNode(site.number, env.replica.node.machine.Node, message)
 	}
 }
 

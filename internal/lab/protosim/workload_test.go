@@ -1,6 +1,7 @@
 package protosim
 
 import (
+	"context"
 	"slices"
 	"syscall"
 	"time"
@@ -98,13 +99,14 @@ func (load *workload) drawName() subject {
 
 func (load *workload) readRandomly(mount *mount) {
 	sim, id := load.sim, load.drawAnyFragment()
-	asked := query{isUncached: sim.drawChance(0.05), isPrefetch: sim.drawChance(0.1)}
+	asked := query{isUncached: sim.drawChance(0.05), isPrefetch: sim.drawChance(0.1), isExact: sim.drawChance(0.5)}
 	if fragment.IsDirectory(id) && sim.drawChance(0.5) {
 		asked.name = drawElement(sim, workloadNames)
 	} else {
 		asked.list = fragment.IsDirectory(id) && sim.drawChance(0.6)
 	}
 	asked.needsLease = !fragment.IsDirectory(id) && !asked.isPrefetch && mount.sim.takeTick()%4 == 0
+	asked.isUncached = asked.isUncached || asked.needsLease
 	asked.isWalk = fragment.IsDirectory(id) && !asked.list && mount.sim.takeTick()%3 != 0
 	mount.readFragment(id, asked)
 }
@@ -127,7 +129,9 @@ func (load *workload) openRandomFile(mount *mount) {
 func (load *workload) loadRandomFragments(mount *mount) {
 	ids := load.drawShardFragments()
 	request := &pb.Load{Fragments: ids, MaxContent: uint32(load.sim.random.IntN(32)), MaxEntries: uint32(load.sim.random.IntN(8)), ListedFileBytes: 1 << 10, AvoidsWan: load.sim.drawChance(0.2)}
-	mount.callShard(&pb.Message{Fragment: ids[0], Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Load{Load: request}})
+	startTime := load.sim.loop.GetElapsedTime()
+	_, err := mount.session.Load(context.Background(), request, pb.Class_CLASS_PREFETCH)
+	mount.checkReply(ids[0], request, startTime, new(pb.Reply), err)
 	if fragment.IsDirectory(ids[0]) {
 		set := &pb.StoredWorkingSet{Name: []byte(drawElement(load.sim, workloadNames)), Content: make([]byte, load.sim.random.IntN(2))}
 		mount.callShard(&pb.Message{Fragment: ids[0], Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_WorkingSet{WorkingSet: set}})
@@ -215,8 +219,8 @@ func (load *workload) reportUsage(mount *mount) {
 		if uint32(fragment.GetSequence(directory))%load.sim.siteCount+1 != mount.site.number {
 			continue
 		}
-		for _, shard := range mount.shards {
-			shard.usage = append(shard.usage, &pb.Usage{Directory: directory, OwnerSite: load.sim.findOwner(directory), Writes: 1})
+		for shard := range load.sim.shardCount {
+			mount.session.AddUsage(shard, &pb.Usage{Directory: directory, OwnerSite: load.sim.findOwner(directory), Writes: 1})
 		}
 	}
 }

@@ -45,8 +45,8 @@ func (mount *mount) getWriteLease(id uint64) *writeLease {
 	return mount.writeLeases[id]
 }
 
-// requestRelease handles a probe.
-func (mount *mount) requestRelease(id, fence uint64) {
+// RequestRelease handles a probe.
+func (mount *mount) RequestRelease(id, fence uint64) {
 	held := mount.getWriteLease(id)
 	held.recalledFence = max(held.recalledFence, fence)
 	mount.changed.Notify()
@@ -72,7 +72,7 @@ func (mount *mount) acquireWriteLease(id uint64, truncate bool) (result view, fa
 			return view{}, reply
 		}
 		held.deferredProbeCount = 0
-		if result, failure = mount.readFragment(id, query{list: fragment.IsDirectory(id)}); failure != nil {
+		if result, failure = mount.readFragment(id, query{list: fragment.IsDirectory(id), isExact: true}); failure != nil {
 			return view{}, failure
 		}
 		if writer := result.inode.Writer; writer.GetMount() == mount.id && writer.Fence > held.abandonedFence {
@@ -86,8 +86,8 @@ func (mount *mount) forgetWriteLease(id uint64) { mount.getWriteLease(id).active
 
 // mayBuffer reports whether a read lease names this mount as the writer of id.
 func (mount *mount) mayBuffer(id, fence uint64) bool {
-	inode, _, expiry := mount.getShard(id).cache.GetKeptInode(id, mount.Now())
-	return expiry != 0 && inode.Writer.GetMount() == mount.id && inode.Writer.Fence == fence
+	kept, isCached := mount.session.PeekKept(id, false)
+	return isCached && kept.Inode.Writer.GetMount() == mount.id && kept.Inode.Writer.Fence == fence
 }
 
 // waitForRecall waits for a request to release fence, or at most for timeout, and reports whether there is one.

@@ -168,7 +168,7 @@ func (shard *shard) joinFetchLocked(id uint64, query Query, isRepeated, mayWaitF
 		if view, isCached := shard.peekLocked(id, query, now); isCached {
 			return view, nil, false
 		}
-		if mayWaitForMutations && shard.isKeptLocked(id, now) {
+		if mayWaitForMutations && shard.isKeptLocked(id, now) && (!query.IsExact || !shard.isWriterLocked(id)) {
 			return View{}, nil, false
 		}
 		mayJoin := query.List || !table.unleased.Contains(id, now)
@@ -203,6 +203,11 @@ func (shard *shard) buildReadLocked(id uint64, query Query) *pb.Read {
 		read.Content, read.IsContentOptional = true, !query.Content
 	}
 	return read
+}
+
+func (shard *shard) isWriterLocked(id uint64) bool {
+	inode, _ := shard.cache.GetRetained(id)
+	return inode.GetWriter().GetMount() == shard.session.address.Mount
 }
 
 func (shard *shard) isKeptLocked(id uint64, now clock.Instant) bool {

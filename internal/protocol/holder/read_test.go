@@ -55,14 +55,35 @@ func TestReadOfUnleasedRemoteDirectoryWaitsForNoEarlierRequest(t *testing.T) {
 	site.requireVersion(second, 1)
 }
 
-func TestDirectoryReadWaitsForOwnMutationInsteadOfReplacingItsLease(t *testing.T) {
-	site := newFixture(t)
-	site.startRead(testDirectory)
-	site.sendGrants(site.takeRequest(), makeGrant(testDirectory, 1, 7))
+func (site *fixture) startCreate() {
 	site.Go(func() {
 		mutation := &pb.Mutation{Kind: &pb.Mutation_Create{Create: &pb.Create{Directory: testDirectory, Name: []byte("name")}}}
 		_, _ = site.session.Mutate(context.Background(), mutation, func([]uint64) {})
 	})
+	site.scheduler.Run()
+}
+
+func TestExactReadUnderWriteLeaseWaitsForNoOwnMutation(t *testing.T) {
+	site, outcome := newFixture(t), new(readOutcome)
+	site.startRead(testDirectory)
+	grant := makeGrant(testDirectory, 1, 7)
+	grant.Inode.Writer = &pb.Writer{Mount: site.session.GetMountID()}
+	site.sendGrants(site.takeRequest(), grant)
+	site.startCreate()
+	site.takeRequest()
+	site.Go(func() {
+		outcome.view, outcome.err = site.session.Read(context.Background(), testDirectory, Query{IsExact: true})
+	})
+	site.scheduler.Run()
+	site.sendGrants(site.takeRequest(), makeGrant(testDirectory, 1, 0))
+	site.requireVersion(outcome, 1)
+}
+
+func TestDirectoryReadWaitsForOwnMutationInsteadOfReplacingItsLease(t *testing.T) {
+	site := newFixture(t)
+	site.startRead(testDirectory)
+	site.sendGrants(site.takeRequest(), makeGrant(testDirectory, 1, 7))
+	site.startCreate()
 	outcome, patch := site.startRead(testDirectory), makeGrant(testDirectory, 2, 7)
 	patch.IsPatch = true
 	site.sendGrants(site.takeRequest(), patch)

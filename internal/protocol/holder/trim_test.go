@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"context"
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -32,5 +33,19 @@ func TestFullCacheKeepsTheOnlyFragmentOfAShardWhileItIsUsed(t *testing.T) {
 		if !useFragment(fragment.RootID) {
 			t.Fatalf("the root was evicted after %d files", sequence+1)
 		}
+	}
+}
+
+func TestTrimEndsWhenOnlyFragmentsOfUnresolvedMutationsRemain(t *testing.T) {
+	site := newFixture(t)
+	site.startRead(testFile)
+	site.sendGrants(site.takeRequest(), makeGrant(testFile, 1, 1))
+	site.Go(func() {
+		_, _ = site.session.Mutate(context.Background(), &pb.Mutation{Kind: &pb.Mutation_Update{Update: &pb.Operation{Fragment: testFile}}}, func([]uint64) {})
+	})
+	site.scheduler.Run()
+	site.session.trimCaches(1<<20, site.Now())
+	if _, isKept := site.session.PeekKept(testFile, false); !isKept {
+		t.Error("the trim ended the lease that the mutation keeps")
 	}
 }

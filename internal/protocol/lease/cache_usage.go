@@ -36,10 +36,12 @@ func (cache *Cache) markUsed(cached *object) {
 	cache.recency.MoveToFront(cached.element)
 }
 
-// GetOldestUse returns when the least recently used fragment was used, and false if there is none.
+// GetOldestUse returns when the least recently used fragment that Trim can remove was used, and false if there is none.
 func (cache *Cache) GetOldestUse() (clock.Instant, bool) {
-	if element := cache.recency.Back(); element != nil {
-		return element.Value.(*object).lastUse, true
+	for element := cache.recency.Back(); element != nil; element = element.Prev() {
+		if cached := element.Value.(*object); cached.mutationCount == 0 {
+			return cached.lastUse, true
+		}
 	}
 	return 0, false
 }
