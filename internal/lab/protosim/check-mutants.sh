@@ -66,7 +66,7 @@ check_mutant abandoned-mutations RefusedMutation 'after its mount' \
   protocol/state/history.go 'abandoned != nil &&' 'false &&'
 
 check_mutant joined-read-without-lease RandomRuns 'stale or wrong read|times went back' \
-  protocol/holder/read.go 'current.number > lastEarlierNumber &&' 'lastEarlierNumber >= 0 &&'
+  protocol/holder/fetches.go 'return number > readStart' 'return true'
 
 check_mutant abandoned-sequence RefusedMutation 'after its mount' \
   protocol/holder/mutate.go 'table.lastAbandoned > mutation.Floor ||' 'false ||'

@@ -8,17 +8,14 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// fetchTable coalesces the concurrent misses of one shard.
-type fetchTable struct {
-	running map[fetchKey]*fetch
-	// lastNumber is the number of the latest fetch. Numbers increase.
-	lastNumber uint64
-	// unleased has only remote directories. For a local one, a request costs more than the wait for another.
-	unleased    lease.UnleasedSet
+// fetchState coalesces the concurrent misses of one shard.
+type fetchState struct {
+	// FetchTable has only remote directories as unleased. For a local one, a request costs more than the wait for another.
+	FetchTable
+	running     FetchIndex[fetchKey, *fetch]
 	lastListing listingRecord
 }
 
@@ -30,7 +27,7 @@ type fetchKey struct {
 
 // fetch is one Read request.
 type fetch struct {
-	number uint64
+	number FetchNumber
 	read   *pb.Read
 	// subject is what the sender asked for. key may be broader.
 	subject, key fetchKey
@@ -88,13 +85,13 @@ func (session *Session) peekAfterMutations(ctx context.Context, id uint64, query
 }
 
 func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View, error) {
-	var lastEarlierNumber uint64
+	var readStart FetchNumber
 	mayWaitForMutations := fragment.IsDirectory(id)
 	for isRepeated := false; ; isRepeated = true {
 		shard.mutex.Lock()
 		if !isRepeated {
 			shard.missCount++
-			lastEarlierNumber = shard.fetches.lastNumber
+			readStart = shard.fetches.GetLastNumber()
 		}
 		view, current, isSender := shard.joinFetchLocked(id, query, isRepeated, mayWaitForMutations)
 		shard.mutex.Unlock()
@@ -119,7 +116,7 @@ func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View
 		if view, isCached := shard.session.Peek(id, query); isCached && !query.Uncached {
 			return view, nil
 		}
-		if current.number > lastEarlierNumber && current.grant.GetInode().GetId() == id {
+		if current.number.MayAnswer(readStart) && current.grant.GetInode().GetId() == id {
 			if view, isAnswered := BuildView(current.grant, query); isAnswered {
 				shard.advanceTimes(&view)
 				return view, nil
@@ -171,15 +168,14 @@ func (shard *shard) joinFetchLocked(id uint64, query Query, isRepeated, mayWaitF
 		if mayWaitForMutations && shard.isKeptLocked(id, now) && (!query.IsExact || !shard.isWriterLocked(id)) {
 			return View{}, nil, false
 		}
-		mayJoin := query.List || !table.unleased.Contains(id, now)
+		mayJoin := query.List || !table.Unleased.Contains(id, now)
 		if running := table.running[key]; running != nil && mayJoin && (!isRepeated || running.subject == subject) {
 			return View{}, running, false
 		}
 	}
-	table.lastNumber++
-	current = &fetch{number: table.lastNumber, subject: subject, key: key, read: shard.buildReadLocked(id, query), done: make(Event)}
+	current = &fetch{number: table.TakeNumber(), subject: subject, key: key, read: shard.buildReadLocked(id, query), done: make(Event)}
 	if table.running == nil {
-		table.running = map[fetchKey]*fetch{}
+		table.running = FetchIndex[fetchKey, *fetch]{}
 	}
 	if !query.Uncached {
 		table.running[key] = current
@@ -223,7 +219,7 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 	defer shard.mutex.Unlock()
 	if current.grant = FindGrant(reply, id); current.grant != nil {
 		if current.grant.OwnerSite != shard.session.address.Site {
-			shard.fetches.unleased.RecordGrant(current.grant, shard.env.Now())
+			shard.fetches.Unleased.RecordGrant(current.grant, shard.env.Now())
 		}
 		if _, isAnswered := BuildView(current.grant, query); !isAnswered {
 			shard.cache.Complete(current.grant, &pb.Read{List: fragment.IsDirectory(id), Content: query.Content})
@@ -231,9 +227,7 @@ func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, curren
 	} else if err == nil {
 		err = fmt.Errorf("the reply for %s lacks its grant: %w", fragment.Format(id), syscall.EIO)
 	}
-	if shard.fetches.running[current.key] == current {
-		delete(shard.fetches.running, current.key)
-	}
+	shard.fetches.running.Remove(current.key, current)
 	current.err = err
 	shard.env.Notify(current.done)
 	return err

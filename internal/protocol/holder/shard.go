@@ -56,7 +56,7 @@ type shard struct {
 	lastRenewal    clock.Instant
 
 	invalidations invalidationTable
-	fetches       fetchTable
+	fetches       fetchState
 }
 
 // request is an element of shard.requests until its reply arrives or its caller gives up.

@@ -56,7 +56,7 @@ func (leader *Leader) startRequest(request *pb.Message) {
 	leader.scheduler.Go(func() {
 		leader.waitForLeaderLease()
 		reply := leader.serveRequest(request)
-		if request.GetRead() != nil || request.GetTreeRequest() != nil { // A Load brings at most maxPeerListing entries.
+		if request.GetRead() != nil || request.GetTreeRequest() != nil { // A Load brings at most lease.MaxPeerListing entries.
 			leader.lister.pageListings(reply)
 		}
 		delete(leader.requests, key)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -20,7 +21,7 @@ type PagingLimits struct {
 	PageBytes, CopyBytes int
 }
 
-var defaultPagingLimits = PagingLimits{StepLength: 8192, BatchLength: 2048, MaxWholeLength: maxPeerListing, PageBytes: 256 << 10, CopyBytes: 4 << 20}
+var defaultPagingLimits = PagingLimits{StepLength: 8192, BatchLength: 2048, MaxWholeLength: lease.MaxPeerListing, PageBytes: 256 << 10, CopyBytes: 4 << 20}
 
 // entryWatch collects the changes of an owned directory. They make a scan that has taken many steps a snapshot.
 type entryWatch struct {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -25,7 +26,7 @@ func getFetchSubject(id uint64, read *pb.Read) fetchSubject {
 
 // fetch is one read of a remote owner.
 type fetch struct {
-	number    uint64
+	number    holder.FetchNumber
 	mount     uint64
 	class     pb.Class
 	startedAt clock.Instant
@@ -48,7 +49,7 @@ func (request *fetch) isWriterOnly() bool {
 // waitForFetchSpacing lets the reads of an unleased directory that arrive close together share one fetch.
 func (proxy *siteCache) waitForFetchSpacing(subject fetchSubject) {
 	previous, now := proxy.subjectFetches[subject], proxy.env.Now()
-	if previous != nil && now.Sub(previous.startedAt) < fetchSpacing && proxy.unleased.Contains(subject.id, now) {
+	if previous != nil && now.Sub(previous.startedAt) < fetchSpacing && proxy.fetchTable.Unleased.Contains(subject.id, now) {
 		proxy.scheduler.Sleep(fetchSpacing - now.Sub(previous.startedAt))
 	}
 }
@@ -57,7 +58,7 @@ func (proxy *siteCache) waitForFetchSpacing(subject fetchSubject) {
 // nil. Without a lease, waiting only adds latency, but it bounds the listings on the link.
 func (proxy *siteCache) findJoinableFetch(subject fetchSubject) *fetch {
 	switch {
-	case !proxy.unleased.Contains(subject.id, proxy.env.Now()):
+	case !proxy.fetchTable.Unleased.Contains(subject.id, proxy.env.Now()):
 		return proxy.fetches[subject.id]
 	case subject.list:
 		return proxy.subjectFetches[subject]
@@ -77,8 +78,7 @@ func (proxy *siteCache) startFetch(id uint64, original *pb.Read, mount uint64, c
 	if proxy.loads[id] != nil {
 		read.BringsNeighbors = false // A mount is already loading this part of the tree.
 	}
-	proxy.fetchCount++
-	started := &fetch{number: proxy.fetchCount, mount: mount, class: max(class, pb.Class_CLASS_DEMAND), startedAt: proxy.env.Now()}
+	started := &fetch{number: proxy.fetchTable.TakeNumber(), mount: mount, class: max(class, pb.Class_CLASS_DEMAND), startedAt: proxy.env.Now()}
 	if proxy.listingFetches[id].isUsableFor(class) {
 		read.OmitsListing, read.BringsNeighbors = true, false
 	} else if fragment.IsDirectory(id) {
@@ -91,15 +91,9 @@ func (proxy *siteCache) startFetch(id uint64, original *pb.Read, mount uint64, c
 	proxy.scheduler.Go(func() {
 		started.reply = proxy.readOwner(id, read, started)
 		started.finished.Notify()
-		if proxy.subjectFetches[subject] == started {
-			delete(proxy.subjectFetches, subject)
-		}
-		if proxy.listingFetches[id] == started {
-			delete(proxy.listingFetches, id)
-		}
-		if proxy.fetches[id] == started {
-			delete(proxy.fetches, id)
-		}
+		proxy.subjectFetches.Remove(subject, started)
+		proxy.listingFetches.Remove(id, started)
+		proxy.fetches.Remove(id, started)
 		proxy.changed.Notify(id)
 	})
 	return started
@@ -113,7 +107,7 @@ func (proxy *siteCache) readOwner(id uint64, read *pb.Read, started *fetch) *pb.
 			return &pb.Reply{Code: reply.Code, Errno: reply.Errno, Detail: reply.Detail}
 		}
 		proxy.acceptReply(site, reply)
-		proxy.unleased.RecordGrant(reply.Grants[0], proxy.env.Now())
+		proxy.fetchTable.Unleased.RecordGrant(reply.Grants[0], proxy.env.Now())
 		if grant := reply.Grants[0]; proxy.cache.Complete(grant, read) {
 			grant.Serial, grant.PathSerial, grant.NameSerial = 0, 0, 0
 			return &pb.Reply{Grants: []*pb.Grant{grant}}

@@ -93,7 +93,7 @@ func (server *prefetchServer) buildGrants(load *pb.Load, session *lease.Session,
 		grants = append(grants, grant)
 		*budget -= grant.SizeVT()
 		isKnown := len(load.KnownDataVersions) > 0 && load.KnownDataVersions[index] == inode.DataVersion
-		if length := getDataLength(inode); isKnown || !includesData(load, inode) || length > max(*budget, 0) && len(grants) > 1 {
+		if length := getDataLength(inode); isKnown || !lease.IncludesData(load, inode) || length > max(*budget, 0) && len(grants) > 1 {
 			continue
 		}
 		*budget -= getDataLength(inode)

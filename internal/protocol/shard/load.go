@@ -4,12 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
-
-// maxLoadCount bounds Load.fragments.
-const maxLoadCount = 1024
 
 // remoteLoad is a Load that this site has sent to another.
 type remoteLoad struct {
@@ -76,9 +74,7 @@ func (proxy *siteCache) runRemoteLoad(running *remoteLoad, site uint32, class pb
 		proxy.acceptReply(site, reply)
 	}
 	for _, id := range running.request.Fragments {
-		if proxy.loads[id] == running {
-			delete(proxy.loads, id)
-		}
+		proxy.loads.Remove(id, running)
 	}
 	moved := running.request.CloneVT()
 	moved.Fragments = nil
@@ -98,15 +94,10 @@ func (proxy *siteCache) runRemoteLoad(running *remoteLoad, site uint32, class pb
 // isLoaded reports whether the site has a lease on id, with the entries or the content that load asks for.
 func (proxy *siteCache) isLoaded(id uint64, load *pb.Load) bool {
 	inode, _, expiry := proxy.cache.GetInode(id, proxy.env.Now())
-	return expiry != 0 && (!includesData(load, inode) || getDataLength(inode) == 0 || proxy.cache.GetKnownDataVersion(id) == inode.DataVersion)
+	return expiry != 0 && (!lease.IncludesData(load, inode) || getDataLength(inode) == 0 || proxy.cache.GetKnownDataVersion(id) == inode.DataVersion)
 }
 
 // getDataLength returns about the size of the entries or the inline content of inode.
 func getDataLength(inode *pb.Inode) int {
 	return int(inode.EntryCount)*expectedEntryBytes + int(inode.InlineLength)
-}
-
-// includesData reports whether load asks for the entries or the inline content of inode.
-func includesData(load *pb.Load, inode *pb.Inode) bool {
-	return inode.EntryCount <= uint64(min(load.MaxEntries, maxPeerListing)) && inode.InlineLength <= load.MaxContent
 }

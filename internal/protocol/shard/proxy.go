@@ -7,6 +7,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -34,16 +35,15 @@ type siteCache struct {
 	// reportedCacheBytes is this leader's part of the usage in Config.CacheBudget.
 	reportedCacheBytes int
 	// fetches has the read in flight that will bring a fragment.
-	fetches map[uint64]*fetch
-	// subjectFetches has the latest read in flight of each subject. fetchCount numbers the reads.
-	subjectFetches map[fetchSubject]*fetch
-	fetchCount     uint64
+	fetches holder.FetchIndex[uint64, *fetch]
+	// subjectFetches has the latest read in flight of each subject.
+	subjectFetches holder.FetchIndex[fetchSubject, *fetch]
 	// listingFetches has, by directory, the only read in flight that may bring a listing and files which it
 	// does not need. All reads in flight would otherwise do so when the directory becomes grantable.
-	listingFetches map[uint64]*fetch
-	unleased       lease.UnleasedSet
+	listingFetches holder.FetchIndex[uint64, *fetch]
+	fetchTable     holder.FetchTable
 	// loads has the latest Load in flight of each fragment.
-	loads           map[uint64]*remoteLoad
+	loads           holder.FetchIndex[uint64, *remoteLoad]
 	cachedSets      *simplelru.LRU[linkKey, cachedSet]
 	workingSetLocks task.MutexMap[linkKey]
 	pinLeaseLocks   task.MutexMap[uint64]

@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -70,11 +71,9 @@ func (proxy *siteCache) serveProxyRead(request *pb.Message) *pb.Reply {
 	if read.NeedsLease {
 		defer proxy.writers.demandLease(id)()
 	}
-	// joined may bring a lease. own began after this read, so it answers it without one too.
-	var joined, own *fetch
-	lastEarlierNumber, mount := proxy.fetchCount, getReader(request)
-	proxy.waitForFetchSpacing(getFetchSubject(id, read))
-	for hasTriedPin := false; ; proxy.waitForProgress(id, cmp.Or(own, joined)) {
+	pending := &proxyRead{request: request, mount: getReader(request), subject: getFetchSubject(id, read), start: proxy.fetchTable.GetLastNumber()}
+	proxy.waitForFetchSpacing(pending.subject)
+	for {
 		if read.NeedsLease {
 			proxy.grantor.waitUntilThawed(id) // No lease is granted during a local mount's mutation.
 		}
@@ -82,42 +81,82 @@ func (proxy *siteCache) serveProxyRead(request *pb.Message) *pb.Reply {
 		if proxy.view.IsOwned(id) {
 			return makeCode(pb.Code_CODE_NOT_OWNER)
 		}
-		writer, isRecalled := proxy.recalledWriters.Peek(id)
-		mayBlockFetch := isRecalled && writer.mount == mount
-		if own != nil && own.mount != mount && (mayBlockFetch || own.isWriterOnly()) {
-			own = proxy.startFetch(id, read, mount, request.Class)
+		proxy.replaceForeignFetch(pending)
+		if reply := proxy.findAnswer(pending); reply != nil {
+			return reply
 		}
-		isAnswered := own != nil && own.reply != nil
-		if isAnswered || !read.Uncached {
-			if reply := proxy.readCached(request); reply != nil {
-				return reply
-			}
+		proxy.selectFetch(pending)
+		proxy.waitForProgress(id, cmp.Or(pending.own, pending.joined))
+	}
+}
+
+// proxyRead is a mount's read of a remote fragment that is in progress.
+type proxyRead struct {
+	request *pb.Message
+	mount   uint64
+	subject fetchSubject
+	start   holder.FetchNumber
+	// joined may bring a lease. own began after this read, so it answers it without one too.
+	joined, own *fetch
+	hasTriedPin bool
+}
+
+// mayBlockFetches reports whether the fetches of other mounts may be waiting for the reader to release its write lease.
+func (proxy *siteCache) mayBlockFetches(pending *proxyRead) bool {
+	writer, isRecalled := proxy.recalledWriters.Peek(pending.subject.id)
+	return isRecalled && writer.mount == pending.mount
+}
+
+func (proxy *siteCache) startOwnFetch(pending *proxyRead) {
+	pending.own = proxy.startFetch(pending.subject.id, pending.request.GetRead(), pending.mount, pending.request.Class)
+}
+
+// replaceForeignFetch stops relying on another mount's fetch that may wait for the reader, or lacks that mount's buffered writes.
+func (proxy *siteCache) replaceForeignFetch(pending *proxyRead) {
+	if own := pending.own; own != nil && own.mount != pending.mount && (proxy.mayBlockFetches(pending) || own.isWriterOnly()) {
+		proxy.startOwnFetch(pending)
+	}
+}
+
+// findAnswer returns the reply from the site's lease, else from a path pin if the owner is silent, else from the own fetch, else nil.
+func (proxy *siteCache) findAnswer(pending *proxyRead) *pb.Reply {
+	request, own := pending.request, pending.own
+	isAnswered := own != nil && own.reply != nil
+	if isAnswered || !request.GetRead().Uncached {
+		if reply := proxy.readCached(request); reply != nil {
+			return reply
 		}
-		ownerSite := proxy.locator.locateFragment(id).Site
-		if !hasTriedPin && (proxy.peers.isCutOff(ownerSite) || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
-			hasTriedPin = true
-			if reply := proxy.readPinned(request); reply != nil {
-				return reply
-			}
-		} else if own == nil && joined == nil && proxy.peers.isRecovering(ownerSite) {
-			if reply := proxy.readPinnedAndFetch(request); reply != nil {
-				return reply
-			}
-		}
-		if isAnswered {
-			reply := &pb.Reply{Code: own.reply.Code, Errno: own.reply.Errno, Detail: own.reply.Detail, Grants: own.reply.Grants}
-			return proxy.peers.addLinkEstimate(reply, ownerSite)
-		}
-		if own == nil && joined == nil && !read.Uncached {
-			if inFlight := proxy.findJoinableFetch(getFetchSubject(id, read)); inFlight.isUsableFor(request.Class) {
-				joined = inFlight
-			}
-		}
-		if own == nil && (joined == nil || joined.reply != nil || mayBlockFetch) {
-			if own = proxy.subjectFetches[getFetchSubject(id, read)]; mayBlockFetch || read.NeedsLease || !own.isUsableFor(request.Class) || own.number <= lastEarlierNumber {
-				own = proxy.startFetch(id, read, mount, request.Class)
-			}
-		}
+	}
+	var reply *pb.Reply
+	ownerSite := proxy.locator.locateFragment(request.Fragment).Site
+	if !pending.hasTriedPin && (proxy.peers.isCutOff(ownerSite) || isAnswered && own.reply.Code == pb.Code_CODE_UNREACHABLE) {
+		pending.hasTriedPin, reply = true, proxy.readPinned(request)
+	} else if own == nil && pending.joined == nil && proxy.peers.isRecovering(ownerSite) {
+		reply = proxy.readPinnedAndFetch(request)
+	}
+	if reply == nil && isAnswered {
+		reply = &pb.Reply{Code: own.reply.Code, Errno: own.reply.Errno, Detail: own.reply.Detail, Grants: own.reply.Grants}
+		return proxy.peers.addLinkEstimate(reply, ownerSite)
+	}
+	return reply
+}
+
+// selectFetch first joins any fetch that may bring a lease. After that it shares or starts one that answers the read in any case.
+func (proxy *siteCache) selectFetch(pending *proxyRead) {
+	if pending.own != nil {
+		return
+	}
+	read, class, mayBlock := pending.request.GetRead(), pending.request.Class, proxy.mayBlockFetches(pending)
+	if inFlight := proxy.findJoinableFetch(pending.subject); pending.joined == nil && !read.Uncached && inFlight.isUsableFor(class) {
+		pending.joined = inFlight
+	}
+	if pending.joined != nil && pending.joined.reply == nil && !mayBlock {
+		return
+	}
+	if latest := proxy.subjectFetches[pending.subject]; !mayBlock && !read.NeedsLease && latest.isUsableFor(class) && latest.number.MayAnswer(pending.start) {
+		pending.own = latest
+	} else {
+		proxy.startOwnFetch(pending)
 	}
 }
 
@@ -134,37 +173,11 @@ func (proxy *siteCache) waitForProgress(id uint64, awaited *fetch) {
 
 // readCached returns nil unless the site's lease covers the read.
 func (proxy *siteCache) readCached(request *pb.Message) *pb.Reply {
-	id, read, mount, now := request.Fragment, request.GetRead(), getReader(request), proxy.env.Now()
-	inode, ownerSite, expiry := proxy.cache.GetInode(id, now)
-	if expiry == 0 || inode.Writer != nil && inode.Writer.Mount != mount {
+	mount, grant := getReader(request), proxy.cache.BuildGrant(request.Fragment, request.GetRead(), getMaxListing(request), proxy.env.Now())
+	if grant == nil || grant.Inode.Writer != nil && grant.Inode.Writer.Mount != mount {
 		return nil
-	}
-	grant := &pb.Grant{Inode: inode, OwnerSite: ownerSite}
-	isKnown := read.KnownDataVersion == inode.DataVersion
-	if fragment.IsDirectory(id) {
-		if !isKnown && (read.List || inode.EntryCount <= getMaxListing(request)) {
-			entries, expiry := proxy.cache.ListEntries(id, now)
-			grant.Entries, grant.HasAllEntries = entries, expiry != 0
-		}
-		if read.List && !isKnown && !grant.HasAllEntries {
-			return nil
-		}
-		if len(read.Name) > 0 && !grant.HasAllEntries {
-			entry, expiry := proxy.cache.GetEntry(id, string(read.Name), now)
-			if expiry == 0 {
-				return nil
-			}
-			grant.Entries = []*pb.Entry{{Name: read.Name, Child: entry.GetChild(), FileType: entry.GetFileType()}}
-		}
-	} else if read.Content && !isKnown {
-		content, found := proxy.cache.GetContent(id, inode.DataVersion)
-		if found || inode.InlineLength == 0 {
-			grant.InlineContent = append([]byte{}, content...)
-		} else if !read.IsContentOptional {
-			return nil
-		}
 	}
 	session := proxy.registry.getSession(getHolder(request.From))
 	proxy.grantor.leaseGrant(grant, session, mount)
-	return proxy.grantor.attachSession(proxy.peers.addLinkEstimate(&pb.Reply{Grants: []*pb.Grant{grant}}, ownerSite), session, request)
+	return proxy.grantor.attachSession(proxy.peers.addLinkEstimate(&pb.Reply{Grants: []*pb.Grant{grant}}, grant.OwnerSite), session, request)
 }

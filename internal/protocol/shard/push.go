@@ -27,7 +27,7 @@ const (
 // the first files of a directory, and the directories below it, which this site walks at LAN speed.
 func (server *prefetchServer) addNeighbors(reply *pb.Reply, read *pb.Read, session *lease.Session, site uint32) {
 	missed, stallBytes := reply.Grants[0], int(server.peers.getPeer(site).roundTripTime.Seconds()*float64(server.config.GetSendRate(site)))
-	entries := missed.Entries[:min(len(missed.Entries), maxPeerListing)]
+	entries := missed.Entries[:min(len(missed.Entries), lease.MaxPeerListing)]
 	server.setOutboxEnd(reply, session)
 	switch {
 	case !missed.HasAllEntries:
@@ -72,7 +72,7 @@ func (server *prefetchServer) pushDirectory(id uint64, peer *peer, fileBytes, bu
 		return nil, 0
 	}
 	inode := server.view.GetInode(id)
-	if inode == nil || inode.EntryCount > uint64(min(max(budget, 0)/expectedEntryBytes, maxPeerListing)) || len(server.view.GetIntents(id)) > 0 {
+	if inode == nil || inode.EntryCount > uint64(min(max(budget, 0)/expectedEntryBytes, lease.MaxPeerListing)) || len(server.view.GetIntents(id)) > 0 {
 		return nil, 0
 	}
 	grant := &pb.Grant{Inode: inode, OwnerSite: server.config.Site, Entries: server.view.ListEntries(id), HasAllEntries: true}

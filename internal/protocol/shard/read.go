@@ -7,15 +7,12 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 const (
-	// A lookup brings the whole directory up to this many entries. A peer shard gets more, because
-	// each further miss costs it a WAN round trip.
-	maxMountListing = 2048
-	maxPeerListing  = 1 << 17
 	// listingStarvationDelay is how long a listing waits for intents before it refuses new ones.
 	listingStarvationDelay = 50 * time.Millisecond
 )
@@ -115,9 +112,9 @@ func getMaxListing(request *pb.Message) uint64 {
 	case request.GetRead().OmitsListing:
 		return 0
 	case request.From.Mount == 0:
-		return maxPeerListing
+		return lease.MaxPeerListing
 	}
-	return maxMountListing
+	return lease.MaxMountListing
 }
 
 func (server *readServer) getOwnedContent(inode *pb.Inode) []byte {
@@ -163,7 +160,7 @@ func (server *readServer) waitUntilReadable(request *pb.Message) (inode *pb.Inod
 
 // serveLoad grants what is available. Failures are left to the read that needs the data.
 func (server *readServer) serveLoad(request *pb.Message, load *pb.Load) *pb.Reply {
-	if len(load.GetFragments()) > maxLoadCount || len(load.GetKnownDataVersions()) != 0 && len(load.KnownDataVersions) != len(load.Fragments) {
+	if len(load.GetFragments()) > lease.MaxLoadCount || len(load.GetKnownDataVersions()) != 0 && len(load.KnownDataVersions) != len(load.Fragments) {
 		return makeErrno(syscall.EINVAL)
 	}
 	reply, holder := new(pb.Reply), getHolder(request.From)

@@ -86,7 +86,7 @@ func (proxy *siteCache) revalidateTree(directory uint64, budget int) {
 // listShardFiles returns the first files of entries that are in this shard, as many as budget can revalidate.
 func (proxy *siteCache) listShardFiles(entries []*pb.Entry, budget int) (files []uint64) {
 	for _, entry := range entries {
-		if len(files) >= min(budget/revalidationBytes, maxLoadCount-1) {
+		if len(files) >= min(budget/revalidationBytes, lease.MaxLoadCount-1) {
 			break
 		}
 		if !fragment.IsDirectory(entry.Child) && fragment.GetShard(entry.Child) == proxy.config.Shard {
