@@ -170,7 +170,8 @@ func (fake *fakeCluster) handleCall(_ context.Context, request *pb.AdminRequest)
 	return &pb.AdminResponse{
 		Map: &pb.SiteMap{Shards: []*pb.ReplicaSet{{Voters: voters}}, MapGroup: &pb.ReplicaSet{}},
 		Nodes: []*pb.NodeStatus{
-			{Node: 1, Replicas: replicas, Leaders: []*pb.LeaderStatus{{Term: 1, HealthyVoters: voters}}}, {Node: 2, Replicas: replicas},
+			{Node: 1, IsVerified: true, CompleteExtentSets: []uint32{0}, Replicas: replicas, Leaders: []*pb.LeaderStatus{{Term: 1, HealthyVoters: voters}}},
+			{Node: 2, IsVerified: true, CompleteExtentSets: []uint32{0}, Replicas: replicas},
 		},
 	}, nil
 }
