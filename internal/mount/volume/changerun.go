@@ -49,7 +49,10 @@ type runProgress struct {
 }
 
 // runRecord has the times at which a directory was listed, visited by a walk, and borrowed for a change in it.
-type runRecord struct{ listedAt, walkedAt, borrowedAt clock.Instant }
+type runRecord struct {
+	listedAt, walkedAt, borrowedAt clock.Instant
+	traversal                      traversalStep
+}
 
 // loanScope is the directory top with its files and, if isRecursive is set, everything below it.
 type loanScope struct {
@@ -94,7 +97,7 @@ func (run *changeRun) hasListedLocked(directory uint64) bool {
 // recordChange counts a change. If it was remote, path leads from below the root to its directory, which has entryCount entries.
 //
 // The scope is the highest directory that the run has listed and that its remote changes do not lie
-// outside of. It is recursive once the run has also listed a directory below it.
+// outside of, or the start of the traversal that led there. It is recursive once the run has also listed a directory below it.
 func (run *changeRun) recordChange(path []uint64, entryCount uint64, now clock.Instant) (plan loanPlan) {
 	run.mutex.Lock()
 	defer run.mutex.Unlock()
@@ -120,7 +123,8 @@ func (run *changeRun) recordChange(path []uint64, entryCount uint64, now clock.I
 	if record := run.getRecordLocked(directory); isAffordable && now.Sub(record.borrowedAt) >= reborrowInterval {
 		record.borrowedAt, plan.borrowsDirectory = now, true
 	}
-	listed := slices.DeleteFunc(slices.Clone(path[max(commonLength-1, 0):]), func(id uint64) bool { return !run.hasListedLocked(id) })
+	topIndex := run.findTraversalStartLocked(path, max(commonLength-1, 0))
+	listed := slices.DeleteFunc(slices.Clone(path[topIndex:]), func(id uint64) bool { return !run.hasListedLocked(id) })
 	if len(listed) == 0 {
 		return plan
 	}
