@@ -21,6 +21,7 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 		child := found.Entry.GetChild()
 		if err == nil && child == 0 {
 			volume.observeLookup(ctx, directory, found, session.View{})
+			volume.observeMissingName(Name{directory, name}, found)
 		}
 		if err != nil || child == 0 {
 			return Entry{Expiry: found.Expiry, IsSealed: fragment.IsSealed(directory)}, err
@@ -66,6 +67,7 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 	}
 	if !fragment.IsSealed(directory) {
 		volume.changes.recordListing(directory, clock.Now())
+		volume.changes.recordTraversal(directory, prefetch.GetThread(ctx), view.Entries)
 	}
 	volume.observeAccess(ctx, prefetch.KindListing, directory, view)
 	volume.recordRecentListing(directory, view.Entries)

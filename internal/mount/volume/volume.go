@@ -78,6 +78,8 @@ type Volume struct {
 	creates     createHistory
 	changes     changeRun
 	lostCreates lostCreates
+	// missingNames is used by failed lookups.
+	missingNames missingNames
 	// releases has the key of each write lease that is being released on request.
 	releases      sync.Map
 	trees         treeCache

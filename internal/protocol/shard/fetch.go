@@ -72,7 +72,7 @@ func (proxy *siteCache) findJoinableFetch(subject fetchSubject) *fetch {
 func (proxy *siteCache) startFetch(id uint64, original *pb.Read, mount uint64, class pb.Class) *fetch {
 	read := &pb.Read{
 		Name: original.Name, List: original.List, Content: original.Content, Mount: mount, BringsNeighbors: original.BringsNeighbors,
-		KnownDataVersion: proxy.cache.GetKnownDataVersion(id), NeedsLease: original.NeedsLease,
+		KnownDataVersion: proxy.cache.GetKnownDataVersion(id), NeedsLease: original.NeedsLease, LeasesName: original.LeasesName,
 	}
 	read.IsWalk, read.BringsAttributes, read.ListedDirectory = original.IsWalk, original.BringsAttributes, original.ListedDirectory
 	if proxy.loads[id] != nil {

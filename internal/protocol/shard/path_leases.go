@@ -126,19 +126,19 @@ func (grantor *grantor) pushPathLeases(directory uint64) {
 			continue
 		}
 		grant := &pb.Grant{Inode: grantor.view.GetHeader(directory), OwnerSite: grantor.config.Site}
-		if grantor.serialParts(grant, session, nil, grantor.view.GetIntents(directory)); grant.PathSerial != 0 {
+		if grantor.leaseParts(grant, session, nil, grantor.view.GetIntents(directory)); grant.PathSerial != 0 {
 			reply := &pb.Reply{Session: session.Number, Grants: []*pb.Grant{grant}}
 			grantor.sendOneWay(grantor.getPeerAddress(peer.site), &pb.Message{RequestId: getPushID(peer.term), Body: &pb.Message_Reply{Reply: reply}})
 		}
 	}
 }
 
-// serialParts adds to grant the leases on the path of an owned directory and on name, if that
+// leaseParts adds to grant the leases on the path of an owned directory and on name, if that
 // is missing. A peer gets them where it has lost, or cannot have, the lease on the whole directory.
-func (grantor *grantor) serialParts(grant *pb.Grant, session *lease.Session, name []byte, intents []*pb.Intent) {
-	id := grant.Inode.GetId()
+func (grantor *grantor) leaseParts(grant *pb.Grant, session *lease.Session, read *pb.Read, intents []*pb.Intent) {
+	id, name := grant.Inode.GetId(), read.GetName()
 	pathKey := fragment.GetPathKey(id)
-	if session == nil || session.Holder.Mount != 0 || !fragment.HasParts(id) || grant.Serial != 0 && session.GetSerial(pathKey) == 0 {
+	if session == nil || session.Holder.Mount != 0 || !fragment.HasParts(id) || grant.Serial != 0 && session.GetSerial(pathKey) == 0 && !read.GetLeasesName() {
 		return
 	}
 	var prepared []*pb.Operation

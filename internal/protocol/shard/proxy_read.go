@@ -62,6 +62,12 @@ func (proxy *siteCache) readLocally(request *pb.Message) *pb.Reply {
 func (proxy *siteCache) serveProxyRead(request *pb.Message) *pb.Reply {
 	id, read := request.Fragment, request.GetRead()
 	proxy.registry.enrollReader(getHolder(request.From))
+	if read.LeasesName {
+		if !proxy.cache.IsMissing(id, read.Name, proxy.env.Now()) && proxy.subjectFetches[getFetchSubject(id, read)] == nil {
+			proxy.startFetch(id, read, 0, pb.Class_CLASS_PREFETCH)
+		}
+		return new(pb.Reply)
+	}
 	if reply := proxy.readByPathLease(request); reply != nil {
 		return reply
 	}

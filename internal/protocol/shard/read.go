@@ -71,7 +71,7 @@ func (server *readServer) serveOwnedRead(request *pb.Message) *pb.Reply {
 	if server.mayLease(request, inode, intents) {
 		server.grantor.leaseGrant(grant, session, mount)
 	}
-	server.grantor.serialParts(grant, session, read.Name, intents)
+	server.grantor.leaseParts(grant, session, read, intents)
 	switch {
 	case !fragment.IsDirectory(id):
 		if read.Content && read.KnownDataVersion != inode.DataVersion {

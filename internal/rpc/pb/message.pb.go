@@ -1362,8 +1362,11 @@ type Read struct {
 	// listed_directory, which is the fragment or its parent, states that the reader will ask for the attributes of all
 	// files in that directory. A reply that crosses the WAN brings those that the site lacks, and may pause their writers.
 	ListedDirectory uint64 `protobuf:"fixed64,130,opt,name=listed_directory,json=listedDirectory,proto3" json:"listed_directory,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// leases_name makes the sender's site lease the missing name by itself, even if it has the whole
+	// directory. A site that does not own the directory replies at once, without a grant.
+	LeasesName    bool `protobuf:"varint,131,opt,name=leases_name,json=leasesName,proto3" json:"leases_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -1492,6 +1495,13 @@ func (x *Read) GetListedDirectory() uint64 {
 		return x.ListedDirectory
 	}
 	return 0
+}
+
+func (x *Read) GetLeasesName() bool {
+	if x != nil {
+		return x.LeasesName
+	}
+	return false
 }
 
 // Grant is the state of a fragment at one instant between a request and its reply. Without a
@@ -4835,7 +4845,7 @@ const file_message_proto_rawDesc = "" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
 	"\tSiteSpace\x12.\n" +
 	"\x13move_capacity_bytes\x18\x01 \x01(\x04R\x11moveCapacityBytes\x12\x17\n" +
-	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\x83\x04\n" +
+	"\ais_full\x18\x02 \x01(\bR\x06isFull\"\xa5\x04\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\bR\x04list\x12\x18\n" +
@@ -4851,7 +4861,9 @@ const file_message_proto_rawDesc = "" +
 	"\ais_walk\x18F \x01(\bR\x06isWalk\x12\"\n" +
 	"\ris_local_only\x18G \x01(\bR\visLocalOnly\x12+\n" +
 	"\x11brings_attributes\x18H \x01(\bR\x10bringsAttributes\x12*\n" +
-	"\x10listed_directory\x18\x82\x01 \x01(\x06R\x0flistedDirectoryJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"\x10listed_directory\x18\x82\x01 \x01(\x06R\x0flistedDirectory\x12 \n" +
+	"\vleases_name\x18\x83\x01 \x01(\bR\n" +
+	"leasesNameJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xfe\x04\n" +
 	"\x05Grant\x12#\n" +

@@ -478,6 +478,7 @@ func (m *Read) CloneVT() *Read {
 	r.IsLocalOnly = m.IsLocalOnly
 	r.BringsAttributes = m.BringsAttributes
 	r.ListedDirectory = m.ListedDirectory
+	r.LeasesName = m.LeasesName
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3085,6 +3086,18 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeasesName {
+		i--
+		if m.LeasesName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.ListedDirectory != 0 {
 		i -= 8
@@ -6946,6 +6959,9 @@ func (m *Read) SizeVT() (n int) {
 	}
 	if m.ListedDirectory != 0 {
 		n += 10
+	}
+	if m.LeasesName {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11180,6 +11196,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ListedDirectory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeasesName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeasesName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20907,6 +20943,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ListedDirectory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeasesName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeasesName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
