@@ -329,13 +329,15 @@ func (x *GatewayContact) GetRoundTripNs() int64 {
 	return 0
 }
 
-// GatewayProbe is answered by one GatewayEcho. Both keep their order.
+// GatewayProbe is answered by one GatewayEcho on the same connection.
 type GatewayProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// contacts, if not empty, are all links of the sender's site.
 	Contacts []*GatewayContact `protobuf:"bytes,1,rep,name=contacts,proto3" json:"contacts,omitempty"`
 	// is_degraded asks the receiver to prefer another node of the sender's site.
-	IsDegraded    bool `protobuf:"varint,2,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	IsDegraded bool `protobuf:"varint,2,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	// number counts the probes of one direction of a session from 0.
+	Number        int64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *GatewayProbe) GetIsDegraded() bool {
 	return false
 }
 
+func (x *GatewayProbe) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type GatewayEcho struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// arrival_ns is the receiver's monotonic clock, with an arbitrary origin, when the probe arrived.
@@ -391,7 +400,9 @@ type GatewayEcho struct {
 	// received_bytes is what had arrived in the session by then, without signals.
 	ReceivedBytes int64 `protobuf:"varint,2,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	// is_degraded is that of GatewayProbe.
-	IsDegraded    bool `protobuf:"varint,3,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	IsDegraded bool `protobuf:"varint,3,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	// number is that of the probe.
+	Number        int64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +456,13 @@ func (x *GatewayEcho) GetIsDegraded() bool {
 		return x.IsDegraded
 	}
 	return false
+}
+
+func (x *GatewayEcho) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 // GatewayReport is a node's view of one link for which it acts as gateway.
@@ -593,17 +611,19 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x13\n" +
 	"\x05is_up\x18\x02 \x01(\bR\x04isUp\x12\x15\n" +
 	"\x06age_ns\x18\x03 \x01(\x03R\x05ageNs\x12\"\n" +
-	"\rround_trip_ns\x18\x04 \x01(\x03R\vroundTripNs\"c\n" +
+	"\rround_trip_ns\x18\x04 \x01(\x03R\vroundTripNs\"{\n" +
 	"\fGatewayProbe\x122\n" +
 	"\bcontacts\x18\x01 \x03(\v2\x16.roamfs.GatewayContactR\bcontacts\x12\x1f\n" +
 	"\vis_degraded\x18\x02 \x01(\bR\n" +
-	"isDegraded\"t\n" +
+	"isDegraded\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x03R\x06number\"\x8c\x01\n" +
 	"\vGatewayEcho\x12\x1d\n" +
 	"\n" +
 	"arrival_ns\x18\x01 \x01(\x03R\tarrivalNs\x12%\n" +
 	"\x0ereceived_bytes\x18\x02 \x01(\x03R\rreceivedBytes\x12\x1f\n" +
 	"\vis_degraded\x18\x03 \x01(\bR\n" +
-	"isDegraded\"\xb8\x01\n" +
+	"isDegraded\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x03R\x06number\"\xb8\x01\n" +
 	"\rGatewayReport\x12.\n" +
 	"\x06direct\x18\x01 \x01(\v2\x16.roamfs.GatewayContactR\x06direct\x12.\n" +
 	"\x06onward\x18\x02 \x03(\v2\x16.roamfs.GatewayContactR\x06onward\x12(\n" +

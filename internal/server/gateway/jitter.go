@@ -21,10 +21,11 @@ type jitter struct {
 func (j *jitter) getMargin() time.Duration { return max(j.estimate-toleratedJitter, 0) }
 
 // addSample measures jitter as a fall of the delay that exceeds what a link of rate can have drained.
-// A rise is no evidence, because a rate that is too high causes one too.
+// A rise is no evidence, because a rate that is too high causes one too. Nor is a repaired probe: an overflowing
+// buffer drops probes, and the margin would then hide its queue.
 func (j *jitter) addSample(sample probe, rate float64) {
 	previous := j.previous
-	if j.previous = sample; previous == (probe{}) {
+	if j.previous = sample; previous == (probe{}) || previous.isRepaired || sample.isRepaired {
 		return
 	}
 	elapsed, decrease := sample.sendTime-previous.sendTime, previous.getDelay()-sample.getDelay()

@@ -46,6 +46,8 @@ const (
 type probe struct {
 	sendTime                      time.Duration
 	sentBytes, retransmittedBytes int64
+	// laneRetransmittedBytes is the total of the probe's own connection.
+	laneRetransmittedBytes int64
 	// isPaced means that the pacer predicted a queue, so it was the pacer that limited the sender.
 	isPaced bool
 	// isQuiet means that almost nothing was in flight, so the probe waited for none of our bytes.
@@ -53,12 +55,17 @@ type probe struct {
 
 	arrivalTime   time.Duration // On the receiver's clock.
 	receivedBytes int64
+	// isRepaired means that its connection retransmitted before the echo, so it may have waited for that.
+	isRepaired bool
 	// queueDelay is set in pacer.busySamples.
 	queueDelay time.Duration
 }
 
 // getDelay returns the one-way delay plus the offset between the two clocks.
 func (p probe) getDelay() time.Duration { return p.arrivalTime - p.sendTime }
+
+// getWireBytes returns what had entered the link before the probe.
+func (p probe) getWireBytes() int64 { return p.sentBytes + p.retransmittedBytes }
 
 // pacer decides when a session may send. It does no I/O and takes time as a parameter.
 //
@@ -70,25 +77,27 @@ type pacer struct {
 	rate          float64 // Bytes per second.
 	roundTripTime time.Duration
 	// emptyTime is when the modelled queue runs empty.
-	emptyTime                 time.Duration
-	sentBytes, confirmedBytes int64
-	// retransmittedBytes is what TCP has repeated on the bulk lanes. The sender adds to it.
-	retransmittedBytes int64
+	emptyTime                                     time.Duration
+	sentBytes, confirmedBytes, retransmittedBytes int64
 	// bypassTime is when the bypass allowance is fully restored.
 	bypassTime time.Duration
 
 	// probes[:echoCount] have been echoed and are the candidates for the next sample.
 	probes        []probe
 	echoCount     int
+	probeCount    int64
 	lastProbeTime time.Duration
 
 	baseline baseline
 	jitter   jitter
 	overflow overflowDetector
+	recovery recoveryRate
 	// busySamples are the latest consecutive samples that found the bottleneck busy.
 	busySamples    []probe
 	lastSampleTime time.Duration
 	growth         float64
+	// isAtMinimum means that the last measurement was well below the recovery rate, without an overload.
+	isAtMinimum bool
 
 	plateau            plateau
 	rateBeforeOverload float64
@@ -139,6 +148,12 @@ func (p *pacer) noteSent(now time.Duration, byteCount int64) {
 	p.emptyTime = max(p.emptyTime, now) + p.getTransmissionTime(byteCount)
 }
 
+// noteRetransmitted takes what TCP has repeated on the bulk lanes, which occupies the bottleneck too.
+func (p *pacer) noteRetransmitted(now time.Duration, byteCount int64) {
+	p.retransmittedBytes += byteCount
+	p.emptyTime = max(p.emptyTime, now) + p.getTransmissionTime(byteCount)
+}
+
 // reserveBypass reports whether byteCount may be sent without waiting. Such traffic gets at most half
 // the link, so that a flood of it cannot build a queue in front of control messages.
 func (p *pacer) reserveBypass(now time.Duration, byteCount int64) bool {
@@ -151,13 +166,16 @@ func (p *pacer) reserveBypass(now time.Duration, byteCount int64) bool {
 
 func (p *pacer) isProbeDue(now time.Duration) bool { return now-p.lastProbeTime >= probeInterval }
 
-func (p *pacer) noteProbe(now time.Duration) {
+// noteProbe returns the number of the probe, counted from 0.
+func (p *pacer) noteProbe(now time.Duration, laneRetransmittedBytes int64) int64 {
 	p.lastProbeTime = now
 	p.probes = append(p.probes, probe{
-		sendTime: now, sentBytes: p.sentBytes, retransmittedBytes: p.retransmittedBytes,
+		sendTime: now, sentBytes: p.sentBytes, retransmittedBytes: p.retransmittedBytes, laneRetransmittedBytes: laneRetransmittedBytes,
 		isPaced: p.getQueueDelay(now) >= targetDelay/2,
 		isQuiet: p.isLinkQuiet(),
 	})
+	p.probeCount++
+	return p.probeCount - 1
 }
 
 // isLinkQuiet ignores what was sent during a recalibration. That traffic bypasses the pacer and may
@@ -170,13 +188,18 @@ func (p *pacer) isLinkQuiet() bool {
 	return p.getTransmissionTime(sentBytes-p.confirmedBytes) < busyDelay
 }
 
-// noteEcho takes the echo of the oldest unanswered probe. It returns false if there is none.
-func (p *pacer) noteEcho(now, arrivalTime time.Duration, receivedBytes int64) bool {
-	if p.echoCount == len(p.probes) {
-		return false
+// noteEcho takes the echo of the probe with number, and returns false if that has not been sent. A probe that
+// a later one has overtaken was waiting for a retransmission, so it is discarded.
+func (p *pacer) noteEcho(now time.Duration, number int64, arrivalTime time.Duration, receivedBytes, laneRetransmittedBytes int64) bool {
+	unanswered := p.probes[p.echoCount:]
+	overtakenCount := number - (p.probeCount - int64(len(unanswered)))
+	if overtakenCount < 0 || number >= p.probeCount {
+		return number < p.probeCount
 	}
+	p.probes = slices.Delete(p.probes, p.echoCount, p.echoCount+int(overtakenCount))
 	echoed := &p.probes[p.echoCount]
 	echoed.arrivalTime, echoed.receivedBytes, p.confirmedBytes = arrivalTime, receivedBytes, receivedBytes
+	echoed.isRepaired = laneRetransmittedBytes != echoed.laneRetransmittedBytes
 	if p.roundTripTime == 0 {
 		p.roundTripTime = now - echoed.sendTime
 	}
@@ -199,11 +222,11 @@ func (p *pacer) noteEcho(now, arrivalTime time.Duration, receivedBytes int64) bo
 func (p *pacer) replaySince(index int, queueDelay time.Duration) {
 	p.emptyTime = p.probes[index].sendTime + queueDelay
 	for ; index < len(p.probes); index++ {
-		endBytes := p.sentBytes
+		endBytes := p.sentBytes + p.retransmittedBytes
 		if index+1 < len(p.probes) {
-			endBytes = p.probes[index+1].sentBytes
+			endBytes = p.probes[index+1].getWireBytes()
 		}
-		p.emptyTime = max(p.emptyTime, p.probes[index].sendTime) + p.getTransmissionTime(endBytes-p.probes[index].sentBytes)
+		p.emptyTime = max(p.emptyTime, p.probes[index].sendTime) + p.getTransmissionTime(endBytes-p.probes[index].getWireBytes())
 	}
 }
 
@@ -215,12 +238,10 @@ func (p *pacer) applySample(sample probe) time.Duration {
 		// The path became longer, so the overload that reduced the rate was not real.
 		p.rate = max(p.rate, p.rateBeforeOverload)
 	}
-	if p.overflow.addSample(sample); p.overflow.isDetected {
-		// The repair of dropped probes looks like jitter, whose margin would then hide the full queue.
-		p.jitter = jitter{}
-	}
+	p.overflow.addSample(sample)
 	p.jitter.addSample(sample, p.rate)
 	queueDelay := max(sample.getDelay()-p.baseline.getDelay()-p.jitter.getMargin(), 0)
+	p.recovery.addSample(sample, queueDelay, 2*max(p.roundTripTime, 2*minEstimateSpan))
 	if sample.isQuiet {
 		p.busySamples, p.growth, p.plateau = p.busySamples[:0], minGrowth, plateau{}
 		p.isRecalibrating = p.isRecalibrating && !p.baseline.isConfirmed()
@@ -258,8 +279,12 @@ func (p *pacer) estimateRate(sample probe, queueDelay time.Duration) {
 	// Sent bytes are exact for a FIFO queue. Received bytes lag while TCP repairs a loss, but only they
 	// are right when the queue overflows.
 	byteCount := sample.sentBytes - first.sentBytes
-	if max(first.queueDelay, queueDelay) >= overloadDelay {
+	isOverloaded, minByteCount := max(first.queueDelay, queueDelay) >= overloadDelay, int64(min(p.recovery.getRate(), p.rate)*span.Seconds())
+	p.isAtMinimum = !isOverloaded && float64(byteCount) < recoveryShare*float64(minByteCount)
+	if isOverloaded {
 		byteCount = sample.receivedBytes - first.receivedBytes
+	} else {
+		byteCount = max(byteCount, minByteCount)
 	}
 	// Neither dropped bytes nor the jump at the end of a repair may raise the rate.
 	maxByteCount := int64(p.rate * span.Seconds())
@@ -276,6 +301,9 @@ func (p *pacer) estimateRate(sample probe, queueDelay time.Duration) {
 
 func (p *pacer) growRate(elapsed time.Duration) {
 	p.busySamples = p.busySamples[:0]
+	if rate, isHigher := p.recovery.takeRate(p.rate); isHigher {
+		p.rate, p.growth = rate, minGrowth
+	}
 	roundTrips := elapsed.Seconds() / max(p.roundTripTime, 2*sampleInterval).Seconds()
 	p.rate *= 1 + p.growth*roundTrips
 	p.growth = min(p.growth*math.Exp2(roundTrips), maxGrowth)
@@ -290,7 +318,7 @@ func (p *pacer) detectLongerPath(sendTime, queueDelay time.Duration) {
 	isConstant := queueDelay >= busyDelay && (queueDelay-p.plateau.queueDelay).Abs() < busyDelay
 	if !isConstant || p.rate > p.plateau.rate {
 		p.plateau = plateau{sendTime, queueDelay, p.rate}
-	} else if !p.isRecalibrating && sendTime-p.plateau.startTime > p.roundTripTime+2*minEstimateSpan && p.rate < 0.9*p.plateau.rate {
+	} else if !p.isRecalibrating && sendTime-p.plateau.startTime > p.roundTripTime+2*minEstimateSpan && (p.rate < 0.9*p.plateau.rate || p.isAtMinimum) {
 		p.isRecalibrating, p.recalibrationBytes = true, p.sentBytes
 	}
 }

@@ -31,7 +31,7 @@ type linkModel struct {
 
 type simulatedEcho struct {
 	returnTime, arrivalTime time.Duration
-	receivedBytes           int64
+	number, receivedBytes   int64
 }
 
 type simulation struct {
@@ -59,7 +59,7 @@ func (s *simulation) drawLossDelay() time.Duration {
 }
 
 func (s *simulation) sendProbe() {
-	s.pacer.noteProbe(s.now)
+	number := s.pacer.noteProbe(s.now, 0)
 	arrival := max(s.now, s.emptyTime) + s.rtt/2 + time.Duration(s.random.Int64N(int64(s.jitter)+1)) + s.drawLossDelay() + s.hostDelay
 	if phase := arrival % time.Second; phase < s.stallDuration {
 		arrival += s.stallDuration - phase
@@ -71,6 +71,7 @@ func (s *simulation) sendProbe() {
 		receivedBytes -= int64(inFlightBytes * (0.15 + 0.2*s.random.Float64()))
 	}
 	s.lastEcho = simulatedEcho{
+		number:        number,
 		returnTime:    max(s.lastArrival+s.rtt/2+s.drawLossDelay(), s.lastEcho.returnTime),
 		arrivalTime:   time.Hour + time.Duration(float64(s.lastArrival)*(1+s.clockDrift)),
 		receivedBytes: max(receivedBytes, s.lastEcho.receivedBytes),
@@ -89,7 +90,7 @@ func (s *simulation) runFor(duration time.Duration, hasData bool) (utilisation f
 	var busyDuration time.Duration
 	for endTime := s.now + duration; s.now < endTime; s.now += simulationStep {
 		for ; len(s.echoes) > 0 && s.echoes[0].returnTime <= s.now; s.echoes = s.echoes[1:] {
-			s.pacer.noteEcho(s.now, s.echoes[0].arrivalTime, s.echoes[0].receivedBytes)
+			s.pacer.noteEcho(s.now, s.echoes[0].number, s.echoes[0].arrivalTime, s.echoes[0].receivedBytes, 0)
 		}
 		if (hasData && s.pacer.isProbeDue(s.now)) || s.now%(idleProbeTicks*tickInterval) == 0 {
 			s.sendProbe()
@@ -206,15 +207,17 @@ func TestPacerDoesNotMistakeSchedulingDelayForItsOwnQueue(t *testing.T) {
 	}
 }
 
-func TestPacerAllowsNoJitterWhileTheBottleneckOverflows(t *testing.T) {
-	for lossRate, expectsMargin := range map[float64]bool{0.001: true, 0.1: false} {
-		s := newSimulation(linkModel{mbit: 1000, rtt: 150 * time.Millisecond, schedulingDelay: 40 * time.Millisecond})
-		for range 1000 {
-			s.runFor(probeInterval, true)
-			s.pacer.retransmittedBytes = int64(lossRate * float64(s.pacer.sentBytes))
-			if hasMargin := s.pacer.jitter.getMargin() > 0; s.now > 1500*time.Millisecond && hasMargin != expectsMargin {
-				t.Fatalf("the margin is %s after %s at a loss rate of %g", s.pacer.jitter.getMargin(), s.now, lossRate)
-			}
+func TestRepairedProbesDoNotCountAsJitter(t *testing.T) {
+	for _, isRepaired := range []bool{false, true} {
+		var measured jitter
+		for index := range time.Duration(100) {
+			isLate := index%2 == 1
+			sample := probe{sendTime: index * 200 * time.Millisecond, isRepaired: isLate && isRepaired}
+			sample.arrivalTime = sample.sendTime + 75*time.Millisecond + index%2*150*time.Millisecond
+			measured.addSample(sample, initialRate)
+		}
+		if hasMargin := measured.getMargin() > 0; hasMargin == isRepaired {
+			t.Errorf("the margin is %s with isRepaired=%t", measured.getMargin(), isRepaired)
 		}
 	}
 }

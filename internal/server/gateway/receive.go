@@ -82,7 +82,7 @@ func (g *Gateway) receiveRemoteSignal(conn *transport.Conn, signal *pb.GatewaySi
 		return l.acceptLane(conn, hello)
 	}
 	if s, found := g.sessionsByConn.Load(conn); found {
-		return s.(*session).receiveSignal(signal)
+		return s.(*session).receiveSignal(conn, signal)
 	}
 	return errSessionClosed
 }

@@ -130,7 +130,7 @@ func (s *session) sendQueuedChunk() (delay time.Duration, isSent bool) {
 	}
 	now := s.gateway.getTime()
 	if s.pacer.isProbeDue(now) {
-		s.sendProbe(nil)
+		s.sendProbe(s.getConn(probeLanes[s.pacer.probeCount%int64(len(probeLanes))]), nil)
 	}
 	if delay := s.pacer.getSendDelay(now); delay > 0 {
 		return min(delay, probeInterval), false
@@ -177,8 +177,10 @@ func (s *session) pollLane(l *lane) int {
 		s.close(err)
 		return 0
 	}
-	s.pacer.retransmittedBytes += state.RetransmittedBytes - l.retransmittedBytes
-	l.retransmittedBytes = state.RetransmittedBytes
+	if byteCount := state.RetransmittedBytes - l.retransmittedBytes; byteCount > 0 {
+		s.pacer.noteRetransmitted(s.gateway.getTime(), byteCount)
+		l.retransmittedBytes = state.RetransmittedBytes
+	}
 	if queuedBytes+state.UnsentBytes >= maxLaneBacklog {
 		return 0
 	}

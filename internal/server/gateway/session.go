@@ -19,6 +19,10 @@ const (
 	laneProbe = iota
 	laneControl
 	laneDemand
+	// The lanes from here on are opened for the first queued transfer.
+	laneSecondProbe
+	laneThirdProbe
+	laneFourthProbe
 	firstBulkLane
 	// A session starts with initialBulkLaneCount connections. The initial windows of more would flood a slow link.
 	initialBulkLaneCount = 16
@@ -45,6 +49,10 @@ const (
 	// congestionControl does not mistake random loss for congestion, unlike the usual default, cubic.
 	congestionControl = "bbr"
 )
+
+// probeLanes carry the probes of a busy session in turn. A lost packet holds back the later probes and echoes of its
+// connection for a round trip, which the pacer would take for a queue.
+var probeLanes = [...]int{laneProbe, laneSecondProbe, laneThirdProbe, laneFourthProbe}
 
 var errSessionClosed = errors.New("session is closed")
 
@@ -115,15 +123,15 @@ func (s *session) isUp() bool {
 	return s != nil && s.roundTripTime.Load() != 0 && s.silentTicks.Load() < suspectTicks && s.ctx.Err() == nil
 }
 
-func (s *session) receiveEcho(echo *pb.GatewayEcho) error {
-	now := s.gateway.getTime()
+func (s *session) receiveEcho(conn *transport.Conn, echo *pb.GatewayEcho) error {
+	now, retransmittedBytes := s.gateway.getTime(), getRetransmittedBytes(conn)
 	s.mutex.Lock()
 	previousRate := s.pacer.rate
-	isExpected := s.pacer.noteEcho(now, time.Duration(echo.GetArrivalNs()), echo.GetReceivedBytes())
+	isExpected := s.pacer.noteEcho(now, echo.GetNumber(), time.Duration(echo.GetArrivalNs()), echo.GetReceivedBytes(), retransmittedBytes)
 	rate, roundTripTime, hasQueue := s.pacer.rate, s.pacer.roundTripTime, !s.scheduler.isEmpty()
 	s.mutex.Unlock()
 	if !isExpected {
-		return errors.New("echo without a probe")
+		return fmt.Errorf("echo of probe %d, which has not been sent", echo.GetNumber())
 	}
 	if rate != previousRate {
 		s.link.rate.Store(int64(rate))
@@ -150,7 +158,7 @@ func (s *session) requestBulkLanes() {
 		s.sendControlSignal(&pb.GatewaySignal{Body: &pb.GatewaySignal_OpenBulkLanes{OpenBulkLanes: true}})
 		return
 	}
-	s.dialLanes(firstBulkLane, firstBulkLane+initialBulkLaneCount)
+	s.dialLanes(laneSecondProbe, firstBulkLane+initialBulkLaneCount)
 }
 
 // addLanesIfFast opens the remaining bulk lanes once the link has delivered enough to use them.
@@ -199,9 +207,12 @@ func (s *session) attachLane(index uint32, conn *transport.Conn) error {
 		s.close(conn.Err())
 		s.gateway.sessionsByConn.Delete(conn)
 	})
-	if index >= firstBulkLane {
+	switch {
+	case index >= firstBulkLane:
 		s.tuneBulkLane(conn)
-	} else {
+	case index >= laneSecondProbe:
+		conn.SetMinSilenceTimeout(bulkLaneTimeout)
+	default:
 		conn.SetMinSilenceTimeout(smallLaneTimeout)
 	}
 	// The mutex keeps the sender from using the lane before the hello.
@@ -214,7 +225,7 @@ func (s *session) attachLane(index uint32, conn *transport.Conn) error {
 		sendSignal(conn, &pb.GatewaySignal{Body: &pb.GatewaySignal_Hello{Hello: &pb.GatewayHello{Session: s.id, Lane: index}}})
 	}
 	if index == laneProbe {
-		s.sendProbe(nil)
+		s.sendProbe(conn, nil)
 	}
 	s.wakeSender()
 	return nil
@@ -251,10 +262,10 @@ func (s *session) runTick(contacts []*pb.GatewayContact) {
 }
 
 func (s *session) sendProbeIfAttached(contacts []*pb.GatewayContact) {
-	if s.lanes[laneProbe].conn.Load() != nil {
+	if conn := s.lanes[laneProbe].conn.Load(); conn != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.sendProbe(contacts)
+		s.sendProbe(conn, contacts)
 	}
 }
 
@@ -264,26 +275,32 @@ func (s *session) sendControlSignal(signal *pb.GatewaySignal) {
 	sendSignal(s.getConn(laneControl), signal)
 }
 
-// sendProbe needs the mutex, which keeps the probes in the order in which the pacer recorded them.
-func (s *session) sendProbe(contacts []*pb.GatewayContact) {
-	s.pacer.noteProbe(s.gateway.getTime())
-	probe := &pb.GatewayProbe{Contacts: contacts, IsDegraded: s.gateway.isDegraded(s.gateway.node)}
-	sendSignal(s.getConn(laneProbe), &pb.GatewaySignal{Body: &pb.GatewaySignal_Probe{Probe: probe}})
+// sendProbe needs the mutex.
+func (s *session) sendProbe(conn *transport.Conn, contacts []*pb.GatewayContact) {
+	probe := &pb.GatewayProbe{Number: s.pacer.noteProbe(s.gateway.getTime(), getRetransmittedBytes(conn)), Contacts: contacts, IsDegraded: s.gateway.isDegraded(s.gateway.node)}
+	sendSignal(conn, &pb.GatewaySignal{Body: &pb.GatewaySignal_Probe{Probe: probe}})
 }
 
-func (s *session) receiveSignal(signal *pb.GatewaySignal) error {
+func getRetransmittedBytes(conn *transport.Conn) int64 {
+	state, _ := conn.GetSendState() // It fails only for a closed connection, which closes the session.
+	return state.RetransmittedBytes
+}
+
+func (s *session) receiveSignal(conn *transport.Conn, signal *pb.GatewaySignal) error {
 	now := s.gateway.getTime()
 	switch body := signal.Body.(type) {
 	case *pb.GatewaySignal_Probe:
 		s.isRemoteDegraded.Store(body.Probe.GetIsDegraded())
-		echo := &pb.GatewayEcho{ArrivalNs: int64(now), ReceivedBytes: s.receivedBytes.Load(), IsDegraded: s.gateway.isDegraded(s.gateway.node)}
-		sendSignal(s.getConn(laneProbe), &pb.GatewaySignal{Body: &pb.GatewaySignal_Echo{Echo: echo}})
+		echo := &pb.GatewayEcho{
+			Number: body.Probe.GetNumber(), ArrivalNs: int64(now), ReceivedBytes: s.receivedBytes.Load(), IsDegraded: s.gateway.isDegraded(s.gateway.node),
+		}
+		sendSignal(conn, &pb.GatewaySignal{Body: &pb.GatewaySignal_Echo{Echo: echo}})
 		if contacts := body.Probe.GetContacts(); len(contacts) > 0 {
 			s.link.setOnward(decodeContacts(contacts, now))
 		}
 	case *pb.GatewaySignal_Echo:
 		s.isRemoteDegraded.Store(body.Echo.GetIsDegraded())
-		return s.receiveEcho(body.Echo)
+		return s.receiveEcho(conn, body.Echo)
 	case *pb.GatewaySignal_CancelCall:
 		s.cancelIncomingCall(body.CancelCall)
 	case *pb.GatewaySignal_OpenBulkLanes:
