@@ -114,6 +114,38 @@ margin hid the full queue. Treating any lasting delay as a queue did not prevent
 A drop from 1,000 to 2 Mbit/s in the simulator silenced a link for over 20 s. That was the emulator: each idle connection read one
 more segment of the old length (`a65b083`). The silence is now 0.6 to 1.2 s.
 
+## Packet loss and jitter between machines
+On VMs, a cold `shotbench read` had taken 14 to 18 s on some days. On quieter hosts it took 6.4 to 8.5 s, also with 1% of loss
+injected each way, but 16 s or more with 3%. The old model had no retransmissions and could not show that. `pacer_loss_test.go` now has
+in-order lanes, a drop-tail buffer and a congestion window, and showed the first four of these causes. Its utilisation at 150 ms and 1 Gbit/s, each row on top of the last:
+
+| Cause | Change | Case | Before | After |
+|---|---|---|---|---|
+| A lost probe holds back the later ones, and their delay counts as a queue. | Probes use four connections in turn, and an overtaken one is discarded. Six or eight gained little more. | 3% loss | 0.15 | 0.99 |
+| Retransmissions fill the buffer unseen. | They count toward the modelled queue. | Outages of 50 ms each second | 0.74, p90 queue 37 ms | 0.76, 18 ms |
+| Delivery stops while a burst is repaired: one estimate fell from 153 to 22 MB/s, and grew back in 1.7 s. | An empty queue restores 95% of the delivered rate. | The same | 0.76 | 0.91, 9 ms |
+| Over 2% of retransmissions switched the jitter margin off, so a noisy host collapsed. | Only probes whose own connection retransmitted are kept out of the jitter. | 3% loss and 40 ms of scheduling delay | 0.00 | 0.94 |
+| Jitter of each packet raises the delay of all, which keep their order. The pacer sent 5% less each round trip, and measured that. | Only an overload lowers the rate below 95% of the delivered one. | 2% loss and 20 ms of jitter | 0.04 | 0.79 to 0.90 |
+
+The last was found on the VMs, and then added to the model. Seconds for the cold read there:
+
+| Link | Before | After |
+|---|---|---|
+| 3% loss each way | 16.3, 16.8, and twice over the limit of 20 | 6.5, 8.0, 8.0, 8.0 |
+| 2% loss and 40 ms of jitter on the round trip | Twice over 20 | 9.7, 9.9 |
+
+`BenchmarkColdTransfer` on an idle VM, alternately, three runs each, did not change at 1 Gbit/s: 99.2 to 99.4% of the link, and a small call waited at most 17 ms more before
+and 18 ms after. The first transfer at 100 Mbit/s and 150 ms had a p50 of 9.9 to 10.5 ms before and 9.9 to 16.5 ms after.
+
+| Tried and not kept | Result in the model |
+|---|---|
+| Each return to the delivered rate lowers it by only 5% | After a drop to 400 Mbit/s, the buffer overflowed for over 7 s. |
+| The margin is switched off only if no recent probe met an empty queue | Jitter with loss reached 0.43 to 0.84, and a longer window hid full buffers. |
+| Repaired probes give no sample at all | At 100 Mbit/s the buffer stayed full, because every probe was repaired. |
+| A falling rate under a short delay raises the margin | 0.96 with jitter, but a queue of 20 to 50 ms after outages and changes of the path, with each of three detectors. |
+
+Jitter of 40 ms on each packet in one direction still gives 0.2 to 0.8 in the model. A link that becomes up to about 15% slower can keep a queue of up to 24 ms.
+
 ## What failed
 - Small demand messages bypassed the queue only while the *total* modelled queue was short. On the first
   transfer over 100 Mbit/s they fell behind bulk data, and waited up to 373–503 ms. With an allowance of their
