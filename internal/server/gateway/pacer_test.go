@@ -210,10 +210,10 @@ func TestPacerDoesNotMistakeSchedulingDelayForItsOwnQueue(t *testing.T) {
 func TestRepairedProbesDoNotCountAsJitter(t *testing.T) {
 	for _, isRepaired := range []bool{false, true} {
 		var measured jitter
-		for index := range time.Duration(100) {
+		for index := range 100 {
 			isLate := index%2 == 1
-			sample := probe{sendTime: index * 200 * time.Millisecond, isRepaired: isLate && isRepaired}
-			sample.arrivalTime = sample.sendTime + 75*time.Millisecond + index%2*150*time.Millisecond
+			sample := probe{sendTime: time.Duration(index) * 200 * time.Millisecond, isRepaired: isLate && isRepaired}
+			sample.arrivalTime = sample.sendTime + 75*time.Millisecond + time.Duration(index%2)*150*time.Millisecond
 			measured.addSample(sample, initialRate)
 		}
 		if hasMargin := measured.getMargin() > 0; hasMargin == isRepaired {
