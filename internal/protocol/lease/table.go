@@ -147,9 +147,9 @@ func (session *Session) IsRecalled(id uint64) bool { return session.recalls[id].
 // GetSerial returns the serial of the session's lease on id, or 0.
 func (session *Session) GetSerial(id uint64) uint64 { return session.leases[id].serial }
 
-// Renew extends the session by Duration. No element of expiries may be longer.
-func (session *Session) Renew(now clock.Instant, sentAtNs int64, expiries []*pb.Expiry) *pb.Renewal {
-	session.expiry = now.Add(Duration + DriftMargin)
+// Renew extends the session to Duration after the request with sentAtNs arrived at receivedAt. No element of expiries may be longer.
+func (session *Session) Renew(receivedAt clock.Instant, sentAtNs int64, expiries []*pb.Expiry) *pb.Renewal {
+	session.expiry = max(session.expiry, receivedAt.Add(Duration+DriftMargin))
 	renewal := &pb.Renewal{SentAtNs: sentAtNs, Expiries: expiries}
 	for _, id := range slices.Sorted(maps.Keys(session.recalls)) {
 		renewal.Recalls = append(renewal.Recalls, &pb.LeaseSerial{Fragment: id, Serial: session.recalls[id].serial})

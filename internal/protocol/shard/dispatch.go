@@ -20,6 +20,7 @@ func (leader *Leader) Receive(message *pb.Message) {
 		return
 	}
 	leader.peers.detectPause()
+	message.ReceivedAtNs = int64(leader.env.Now())
 	switch body := message.Body.(type) {
 	case nil:
 	case *pb.Message_Reply:
@@ -42,7 +43,7 @@ func (leader *Leader) startRequest(request *pb.Message) {
 	from := request.From
 	key := requestKey{from.Site, from.Shard, from.Node, from.Mount, request.RequestId}
 	if earlier := leader.requests[key]; earlier != nil {
-		earlier.SentAtNs = max(earlier.SentAtNs, request.SentAtNs)
+		earlier.SentAtNs, earlier.ReceivedAtNs = max(earlier.SentAtNs, request.SentAtNs), request.ReceivedAtNs
 		if from.Mount == 0 && from.Node == 0 {
 			leader.sendReply(request, &pb.Reply{Code: pb.Code_CODE_PENDING})
 		}

@@ -31,6 +31,8 @@ type execution struct {
 	changedPathSites uint32
 	// isAtomic makes operations without an origin one transaction.
 	isAtomic bool
+	// checkOrigin, if not nil, can fail local operations after all their waits.
+	checkOrigin func() (failure *pb.Reply)
 }
 
 // executeFunc is executor.executeOwn, for the components that the executor depends on.
@@ -103,7 +105,11 @@ func (executor *executor) attemptExecution(run *execution) (*state.Result, *pb.R
 	if len(participants) > 0 {
 		return executor.coordinator.coordinateTransaction(run, command, participants, frozen)
 	}
-	frozen.waitForAllHolders()
+	if frozen.waitForAllHolders(); run.checkOrigin != nil {
+		if failure := run.checkOrigin(); failure != nil {
+			return nil, failure
+		}
+	}
 	return executor.proposeCommand(&pb.Command{Kind: &pb.Command_Execute{Execute: command}}), nil
 }
 

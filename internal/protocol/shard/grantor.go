@@ -86,7 +86,8 @@ func (grantor *grantor) renewSession(session *lease.Session, request *pb.Message
 			expiries = append(expiries, &pb.Expiry{OwnerSite: peer.site, DurationNs: int64(min(remaining, lease.Duration))})
 		}
 	}
-	return session.Renew(now, request.SentAtNs, expiries)
+	// The holder counts from before that arrival. A late reply must not extend the leases of one that has died since.
+	return session.Renew(clock.Instant(request.ReceivedAtNs), request.SentAtNs, expiries)
 }
 
 // attachSession completes a reply whose grants have serials of session, which may be nil. The renewal

@@ -307,6 +307,8 @@ type Message struct {
 	// is_periodic marks a recurring heartbeat and its reply, which each hop may delay briefly to send
 	// several in one packet.
 	IsPeriodic bool `protobuf:"varint,15,opt,name=is_periodic,json=isPeriodic,proto3" json:"is_periodic,omitempty"`
+	// received_at_ns is not sent. A shard sets it to its own clock when this copy arrives.
+	ReceivedAtNs int64 `protobuf:"varint,110,opt,name=received_at_ns,json=receivedAtNs,proto3" json:"received_at_ns,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Message_Reply
@@ -435,6 +437,13 @@ func (x *Message) GetIsPeriodic() bool {
 		return x.IsPeriodic
 	}
 	return false
+}
+
+func (x *Message) GetReceivedAtNs() int64 {
+	if x != nil {
+		return x.ReceivedAtNs
+	}
+	return 0
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -4753,7 +4762,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05mount\x18\x03 \x01(\x06R\x05mount\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xac\x0e\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xd2\x0e\n" +
 	"\aMessage\x12#\n" +
 	"\x04from\x18\x01 \x01(\v2\x0f.roamfs.AddressR\x04from\x12\x1f\n" +
 	"\x02to\x18\x02 \x01(\v2\x0f.roamfs.AddressR\x02to\x12\x1d\n" +
@@ -4767,7 +4776,8 @@ const file_message_proto_rawDesc = "" +
 	"\vmay_forward\x18\b \x01(\bR\n" +
 	"mayForward\x12\x1f\n" +
 	"\vis_periodic\x18\x0f \x01(\bR\n" +
-	"isPeriodic\x12%\n" +
+	"isPeriodic\x12$\n" +
+	"\x0ereceived_at_ns\x18n \x01(\x03R\freceivedAtNs\x12%\n" +
 	"\x05reply\x18\x10 \x01(\v2\r.roamfs.ReplyH\x00R\x05reply\x12\"\n" +
 	"\x04read\x18\x11 \x01(\v2\f.roamfs.ReadH\x00R\x04read\x12.\n" +
 	"\bmutation\x18\x12 \x01(\v2\x10.roamfs.MutationH\x00R\bmutation\x121\n" +

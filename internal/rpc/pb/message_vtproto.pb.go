@@ -55,6 +55,7 @@ func (m *Message) CloneVT() *Message {
 	r.Expected = m.Expected.CloneVT()
 	r.MayForward = m.MayForward
 	r.IsPeriodic = m.IsPeriodic
+	r.ReceivedAtNs = m.ReceivedAtNs
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isMessage_Body }).CloneVT()
 	}
@@ -1760,6 +1761,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ReceivedAtNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedAtNs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsPeriodic {
 		i--
@@ -6324,6 +6332,9 @@ func (m *Message) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.ReceivedAtNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceivedAtNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9644,6 +9655,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Message_WorkingSet{WorkingSet: v}
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedAtNs", wireType)
+			}
+			m.ReceivedAtNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedAtNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadPage", wireType)
@@ -19386,6 +19416,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Message_WorkingSet{WorkingSet: v}
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedAtNs", wireType)
+			}
+			m.ReceivedAtNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedAtNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadPage", wireType)
