@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -45,29 +44,37 @@ func openRoot(path string) (int, error) {
 // Close releases the mount point.
 func (m *Mount) Close() error { return unix.Close(m.root) }
 
-// wrapError names the call. If the mount's process has died, it switches to its successor.
-func (m *Mount) wrapError(call, path string, err error) error {
+// getRoot returns the descriptor of the root. It first switches to the successor of a mount whose process has died.
+// Neither step sends a request.
+func (m *Mount) getRoot() int {
+	const flags = unix.AT_STATX_DONT_SYNC | unix.AT_EMPTY_PATH
+	var used, current unix.Statx_t
+	if unix.Statx(m.root, "", flags, 0, &used) != nil || unix.Statx(unix.AT_FDCWD, m.path, flags, 0, &current) != nil || current.Mnt_id == used.Mnt_id {
+		return m.root
+	}
+	if root, err := openRoot(m.path); err == nil {
+		if unix.Statx(root, "", flags, 0, &current) == nil && current.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+			_ = unix.Dup3(root, m.root, unix.O_CLOEXEC) // After a failure, the next call tries again.
+		}
+		_ = unix.Close(root) // An O_PATH descriptor has nothing to report.
+	}
+	return m.root
+}
+
+// wrapError names the call.
+func wrapError(call, path string, err error) error {
 	if err == nil {
 		return nil
-	}
-	if errors.Is(err, unix.ENOTCONN) {
-		if root, err := openRoot(m.path); err == nil {
-			var statistics unix.Statfs_t
-			if unix.Fstatfs(root, &statistics) == nil && statistics.Type == unix.FUSE_SUPER_MAGIC {
-				_ = unix.Dup3(root, m.root, unix.O_CLOEXEC) // After a failure, the next call tries again.
-			}
-			_ = unix.Close(root) // An O_PATH descriptor has nothing to report.
-		}
 	}
 	return &os.PathError{Op: call, Path: path, Err: err}
 }
 
 // OpenFile implements FileSystem.
 func (m *Mount) OpenFile(path string, flags int, method history.Method) (File, error) {
-	descriptor, err := unix.Openat(m.root, path, flags|unix.O_CLOEXEC, 0o644)
+	descriptor, err := unix.Openat(m.getRoot(), path, flags|unix.O_CLOEXEC, 0o644)
 	switch file := mountFile(descriptor); {
 	case err != nil:
-		return nil, m.wrapError("open", path, err)
+		return nil, wrapError("open", path, err)
 	case method == history.MethodPlain:
 		return file, nil
 	case method.IsMapping():
@@ -84,8 +91,8 @@ func (m *Mount) GetSize(path string) (int64, error) {
 }
 
 func (m *Mount) statPath(path string) (attributes unix.Stat_t, err error) {
-	err = unix.Fstatat(m.root, path, &attributes, 0)
-	return attributes, m.wrapError("stat", path, err)
+	err = unix.Fstatat(m.getRoot(), path, &attributes, 0)
+	return attributes, wrapError("stat", path, err)
 }
 
 // GetMode implements FileSystem.
@@ -96,29 +103,29 @@ func (m *Mount) GetMode(path string) (fs.FileMode, error) {
 
 // SetMode implements FileSystem.
 func (m *Mount) SetMode(path string, mode fs.FileMode) error {
-	return m.wrapError("chmod", path, unix.Fchmodat(m.root, path, uint32(mode), 0))
+	return wrapError("chmod", path, unix.Fchmodat(m.getRoot(), path, uint32(mode), 0))
 }
 
 // joinRoot returns path below the root's descriptor, for the calls that take no directory descriptor.
-func (m *Mount) joinRoot(path string) string { return fmt.Sprintf("/proc/self/fd/%d/%s", m.root, path) }
+func (m *Mount) joinRoot(path string) string { return fmt.Sprintf("/proc/self/fd/%d/%s", m.getRoot(), path) }
 
 // GetXattr implements FileSystem, for values of up to 256 bytes.
 func (m *Mount) GetXattr(path, name string) ([]byte, error) {
 	value := make([]byte, 256)
 	length, err := unix.Getxattr(m.joinRoot(path), name, value)
-	return value[:max(0, length)], m.wrapError("getxattr", path, err)
+	return value[:max(0, length)], wrapError("getxattr", path, err)
 }
 
 // SetXattr implements FileSystem.
 func (m *Mount) SetXattr(path, name string, value []byte) error {
-	return m.wrapError("setxattr", path, unix.Setxattr(m.joinRoot(path), name, value, 0))
+	return wrapError("setxattr", path, unix.Setxattr(m.joinRoot(path), name, value, 0))
 }
 
 // ListNames implements FileSystem.
 func (m *Mount) ListNames(path string) (names []string, err error) {
-	descriptor, err := unix.Openat(m.root, path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Openat(m.getRoot(), path, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, m.wrapError("opendir", path, err)
+		return nil, wrapError("opendir", path, err)
 	}
 	defer unix.Close(descriptor) //nolint:errcheck // A directory has no writes to report.
 	// The buffer holds a few entries, so that renames fall between the calls of one listing.
@@ -126,7 +133,7 @@ func (m *Mount) ListNames(path string) (names []string, err error) {
 	for {
 		length, err := unix.Getdents(descriptor, buffer)
 		if length <= 0 {
-			return names, m.wrapError("getdents", path, err)
+			return names, wrapError("getdents", path, err)
 		}
 		_, _, names = unix.ParseDirent(buffer[:length], -1, names)
 	}
@@ -134,17 +141,17 @@ func (m *Mount) ListNames(path string) (names []string, err error) {
 
 // MakeDirectory implements FileSystem.
 func (m *Mount) MakeDirectory(path string) error {
-	return m.wrapError("mkdir", path, unix.Mkdirat(m.root, path, 0o755))
+	return wrapError("mkdir", path, unix.Mkdirat(m.getRoot(), path, 0o755))
 }
 
 // Unlink implements FileSystem.
 func (m *Mount) Unlink(path string) error {
-	return m.wrapError("unlink", path, unix.Unlinkat(m.root, path, 0))
+	return wrapError("unlink", path, unix.Unlinkat(m.getRoot(), path, 0))
 }
 
 // Rename implements FileSystem.
 func (m *Mount) Rename(source, target string, flags uint) error {
-	return m.wrapError("rename", source, unix.Renameat2(m.root, source, m.root, target, flags))
+	return wrapError("rename", source, unix.Renameat2(m.getRoot(), source, m.getRoot(), target, flags))
 }
 
 // MoveTree implements FileSystem.
