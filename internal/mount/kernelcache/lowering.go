@@ -58,6 +58,8 @@ func (cache *Cache) lowerSize(ctx context.Context, attributes *volume.Attributes
 		return err
 	case err != nil && receivedAt > markedAt.addDuration(ReplyMargin):
 		return nil // No notification has raced with the request, so the kernel applies the size of its reply.
+	case errors.Is(err, syscall.EHOSTUNREACH): // The lookup needs the root's permissions too.
+		return fmt.Errorf("set the kernel's size of file %s: %w", fragment.Format(file), err)
 	case err != nil:
 		return fmt.Errorf("%w: set the kernel's size of file %s: %w", syscall.EIO, fragment.Format(file), err)
 	}

@@ -123,3 +123,17 @@ func TestAppendAtAnOutdatedSizeNeedsLoweringOnlyAfterATruncation(t *testing.T) {
 		})
 	}
 }
+
+// LookUpFile fails as it does while the permissions of the root cannot be checked.
+func (*leasedFile) LookUpFile(uint64, func(uint64, uint32)) (uint64, error) {
+	return 0, syscall.EHOSTUNREACH
+}
+
+func TestShortReadIsRefusedIfTheRootIsUnreachable(t *testing.T) {
+	file := openLeasedFile(100)
+	file.cache.updateNode(file.id, func(node *node) { node.pages.size.announced, node.pages.size.markedAt = SizeMarker, getNow() })
+	attributes := file.buildAttributes()
+	if err := file.cache.lowerSize(t.Context(), &attributes, 0, func() {}); volume.GetErrno(err) != syscall.EHOSTUNREACH {
+		t.Errorf("lowering the size returned %v, expected EHOSTUNREACH as the errno", err)
+	}
+}
