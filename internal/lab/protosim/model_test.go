@@ -135,7 +135,7 @@ func listSubjects(mutation *pb.Mutation) []subject {
 		return []subject{{update.Fragment, subjectLock}}
 	case update.GetSetAttributes() != nil && update.GetSetAttributes().Mode != nil:
 		return []subject{{update.Fragment, subjectMode}}
-	case update.GetSetAttributes() != nil || update.GetAcquireWrite().GetTruncate() || update.GetCommitWrite().GetChange() != nil:
+	case update.GetSetAttributes() != nil || update.GetAcquireWrite().GetTruncate() || update.GetCommitWrite().GetChange() != nil || update.GetWriteThrough() != nil:
 		return []subject{{update.Fragment, subjectContent}}
 	}
 	return subjects

@@ -22,3 +22,13 @@ func (env *environment) StoreExtent(claim *pb.ExtentClaim, data []byte, done fun
 		env.replica.Post(func() { env.runCallback(func() { done(err) }) })
 	})
 }
+
+// appendThrough appends one token to file without its write lease.
+func (mount *mount) appendThrough(file uint64) *pb.Reply {
+	defer mount.lockSubjects(subject{file, subjectContent})()
+	next := write{token: mount.sim.takeTick()}
+	operation := &pb.WriteThrough{Data: binary.BigEndian.AppendUint64(nil, next.token)}
+	return mount.sendMutation(&mutationRecord{
+		mutation: makeUpdate(&pb.Operation{Fragment: file, Kind: &pb.Operation_WriteThrough{WriteThrough: operation}}), writes: []write{next},
+	})
+}

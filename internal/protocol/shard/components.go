@@ -96,7 +96,7 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	backoff := newMoveBackoff(term)
 	gatherer := newExtentGatherer(term, stagingCounts, peers, executor, stager, backoff)
 	copies := newCopyManager(term, peers, rpc, resolver, pins, executor, stager, auditor)
-	sealer := newSealer(term, lister, peers, rpc, locator, resolver, registry, fencer, drafts)
+	sealer := newSealer(term, lister, peers, rpc, locator, resolver, registry, fencer, drafts, writers)
 	collector := newOrphanCollector(term, moves, peers, rpc, resolver, registry, executor, orphans, copies)
 	handoffs := newHandoffManager(term, table, cache, moves, peers, rpc, locator, grantor, fencer, pins, orphans, compactor, backoff)
 	placer := newPlacer(term, demand, writes, moves, peers, resolver, children, pins, backoff, gatherer, handoffs)

@@ -6,6 +6,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 )
 
@@ -73,6 +74,27 @@ func (queue *writerQueue) hasLeaseDemand(file uint64) bool { return queue.leaseD
 // waitForTurn queues the calling task among the writers of file, and returns the function that ends its turn.
 func (queue *writerQueue) waitForTurn(file uint64) (finish func()) {
 	return queue.turnLocks.Lock(queue.scheduler, file)
+}
+
+// waitForEarlierWriters precedes a freeze of ids. A writer must first recall leases, so each of a series of freezes could
+// overtake it. It does not wait for those of a frozen fragment, whose draft may be waiting for the caller's.
+func (queue *writerQueue) waitForEarlierWriters(ids []uint64) {
+	waiting := map[uint64]bool{}
+	for _, id := range ids {
+		if queue.turnLocks.IsLocked(id) {
+			waiting[id] = true
+			queue.scheduler.Go(func() {
+				queue.waitForTurn(id)()
+				delete(waiting, id)
+				queue.changed.Notify(id)
+			})
+		}
+	}
+	for _, id := range ids {
+		for waiting[id] && !state.IsFrozen(queue.view.GetHeader(id)) {
+			queue.waitForChange(id, livenessPollInterval)
+		}
+	}
 }
 
 // getDemandTurn identifies the turn that the reads of file with needs_lease have or wait for. It returns nil if there is none.

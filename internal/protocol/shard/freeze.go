@@ -31,15 +31,16 @@ type sealer struct {
 	registry *holderRegistry
 	fencer   *fencer
 	drafts   *draftWatcher
+	writers  *writerQueue
 }
 
 func newSealer(
 	term *termContext, lister *lister, peers *peerSet, rpc *rpcClient, locator *locator, resolver *intentResolver, registry *holderRegistry,
-	fencer *fencer, drafts *draftWatcher,
+	fencer *fencer, drafts *draftWatcher, writers *writerQueue,
 ) *sealer {
 	return &sealer{
 		termContext: term, lister: lister, peers: peers, rpc: rpc, locator: locator, resolver: resolver, registry: registry, fencer: fencer,
-		drafts: drafts,
+		drafts: drafts, writers: writers,
 	}
 }
 
@@ -98,6 +99,7 @@ func (sealer *sealer) serveFreeze(request *pb.Message) *pb.Reply {
 		return failure
 	}
 	ids := state.ListFreezeTargets(freeze.Targets)
+	sealer.writers.waitForEarlierWriters(ids)
 	for isProposed := false; ; isProposed = true {
 		sealer.waitForLeaderLease()
 		inodes := sealer.view.GetInodes(ids)

@@ -1,0 +1,104 @@
+package protosim
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// crashDuringRequest kills two mounts of site 1 that have read everything, one of them while request waits for the other.
+func (fixture *fixture) crashDuringRequest(request func(*mount)) {
+	reader, requester := fixture.sim.startMount(1, largeCacheBytes), fixture.sim.startMount(1, largeCacheBytes)
+	for _, started := range []*mount{reader, requester} {
+		started.runTask(func() { fixture.readAll(started) })
+	}
+	reader.crashProcess()
+	requester.startTask(func() { request(requester) })
+	fixture.sim.runFor(100 * time.Millisecond)
+	requester.crashProcess()
+}
+
+func (mount *mount) expectSuccess(description string, reply *pb.Reply) {
+	if reply.Code != pb.Code_CODE_OK {
+		mount.sim.reportViolation("%s returned %v", description, reply)
+	}
+}
+
+func TestLateReplyDoesNotRenewTheLeasesOfADeadMount(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		started.crashDuringRequest(func(requester *mount) { requester.appendThrough(started.sourceFile) })
+		sim.runFor(lease.Duration + 500*time.Millisecond)
+		survivor := started.mounts[0]
+		survivor.checkDuration("the create", time.Second, func() { survivor.createFragment(subject{started.source, "b"}, syscall.S_IFREG) })
+	})
+}
+
+func TestMountThatDiesDuringARecallGetsNoWriteLease(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		started.crashDuringRequest(func(requester *mount) { requester.saveFile(started.sourceFile, true) })
+		survivor := started.mounts[0]
+		survivor.checkDuration("the save", lease.Duration+1500*time.Millisecond, func() {
+			survivor.expectSuccess("the save", survivor.saveFile(started.sourceFile, true))
+		})
+	})
+}
+
+// keepDemandingLease makes each write of file wait for a slow recall. Call stop before the scenario ends.
+func (mount *mount) keepDemandingLease(file uint64) (stop func()) {
+	isStopped := false
+	mount.invalidationDelay = 400 * time.Millisecond
+	mount.startTask(func() {
+		for !isStopped {
+			if _, isCached := mount.readCached(file, query{}); !isCached {
+				mount.readFragment(file, query{isUncached: true, needsLease: true})
+			}
+			mount.scheduler.Sleep(5 * time.Millisecond)
+		}
+	})
+	return func() { isStopped = true }
+}
+
+func TestContendedAppendsShareATurn(t *testing.T) {
+	const writerCount = 30
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		defer started.mounts[0].keepDemandingLease(started.sourceFile)()
+		var writers []*mount
+		for index := range writerCount {
+			writers = append(writers, sim.startMount(uint32(1+index%3), largeCacheBytes))
+		}
+		sim.runFor(time.Second)
+		finishedCount := 0
+		for _, writer := range writers {
+			writer.startTask(func() {
+				writer.expectSuccess("the append", writer.appendThrough(started.sourceFile))
+				finishedCount++
+			})
+		}
+		sim.waitUntil("all appends return", 2*time.Second, func() bool { return finishedCount == writerCount })
+	})
+}
+
+func TestSeriesOfSnapshotsDoesNotStarveAWriter(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		sealer, writer, isStopped := sim.startMount(1, largeCacheBytes), started.mounts[1], false
+		defer started.mounts[2].keepDemandingLease(started.sourceFile)()
+		sealer.startTask(func() {
+			for index := 0; !isStopped; index++ {
+				sealer.sealTree(started.source, subject{started.target, fmt.Sprint("snapshot", index)}, 0)
+			}
+		})
+		for range 10 {
+			sim.runFor(300 * time.Millisecond)
+			writer.checkDuration("the append", 2*time.Second, func() { writer.expectSuccess("the append", writer.appendThrough(started.sourceFile)) })
+		}
+		isStopped = true
+	})
+}
