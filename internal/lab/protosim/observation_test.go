@@ -161,7 +161,7 @@ func (model *model) isFailureJustified(failed *mutationRecord, reply *pb.Reply) 
 	case reply.Code == pb.Code_CODE_CONFLICT:
 		return mutation.GetCreate() == nil && mutation.GetUpdate() == nil
 	case errno == syscall.EBUSY:
-		return mutation.GetPublish().GetSeal() != nil
+		return mutation.GetPublish().GetSeal() != nil || mutation.GetUpdate().GetWriteThrough() != nil
 	case errno == syscall.EROFS:
 		return slices.ContainsFunc(affected, model.isReadOnly)
 	case errno == syscall.EEXIST:

@@ -145,7 +145,8 @@ func (mount *mount) sendInterruptible(ctx context.Context, record *mutationRecor
 	sim, startTime, affected := mount.sim, mount.sim.loop.GetElapsedTime(), fragment.ListAffected(record.mutation)
 	mount.unresolved, record.startTick = append(mount.unresolved, record), sim.takeTick()
 	var err error
-	if record.treeSource != 0 {
+	isWriteThrough := record.mutation.GetUpdate().GetWriteThrough() != nil
+	if record.treeSource != 0 || isWriteThrough {
 		reply, err = mount.session.MutateWithRecall(ctx, record.mutation)
 	} else {
 		reply, err = mount.session.Mutate(ctx, record.mutation, func([]uint64) {})
@@ -156,7 +157,7 @@ func (mount *mount) sendInterruptible(ctx context.Context, record *mutationRecor
 	for _, id := range affected {
 		sim.checkCaches(id)
 	}
-	if holder.IsOutcomeUnknown(err) && len(record.writes) > 0 {
+	if holder.IsOutcomeUnknown(err) && len(record.writes) > 0 && !isWriteThrough {
 		mount.confirmCommit(record)
 	}
 	return reply

@@ -114,7 +114,9 @@ func (load *workload) readRandomly(mount *mount) {
 func (load *workload) walkRandomPath(mount *mount) { mount.walkPath(load.drawAnyFragment()) }
 
 func (load *workload) writeRandomFile(mount *mount) {
-	if file := load.drawFragment(false); file != 0 {
+	if file := load.drawFragment(false); file != 0 && load.sim.drawChance(0.3) {
+		mount.appendThrough(file)
+	} else if file != 0 {
 		mount.writeFile(file, load.sim.drawChance(0.1), mount.writeRandomly)
 	}
 }
