@@ -167,11 +167,20 @@ func (cache *Cache) waitForZeroing(file uint64, filled byteRange) {
 			return
 		}
 		for _, lookup := range lookups {
-			if stack, _ := procfs.Thread(lookup.thread).ReadFile("stack"); strings.Contains(stack, "invalidate_inode_pages2") {
+			if stack, _ := procfs.Thread(lookup.thread).ReadFile("stack"); hasPassedZeroing(stack) {
 				cache.updateNode(file, func(*node) { lookup.hasZeroed = true })
 			}
 		}
 	}
+}
+
+// hasPassedZeroing reports whether a lookup with this kernel stack waits for a READ that follows that step. Truncation
+// finds and locks the last page, zeroes it, and then locks the later ones until none is left, which readers keep adding.
+func hasPassedZeroing(stack string) bool {
+	calledFrames, _, isTruncating := strings.Cut(stack, "truncate_inode_pages_range")
+	hasFrame := func(name string) bool { return strings.Contains(calledFrames, name) }
+	return hasFrame("invalidate_inode_pages2") ||
+		isTruncating && hasFrame("folio_wait_bit") && !hasFrame("filemap_get_folio") && !hasFrame("partial_folio") && !hasFrame("writeback")
 }
 
 // isZeroedByLookup reports whether a lookup in progress may overwrite some of filled with zeros.
