@@ -107,7 +107,9 @@ func (m *Mount) SetMode(path string, mode fs.FileMode) error {
 }
 
 // joinRoot returns path below the root's descriptor, for the calls that take no directory descriptor.
-func (m *Mount) joinRoot(path string) string { return fmt.Sprintf("/proc/self/fd/%d/%s", m.getRoot(), path) }
+func (m *Mount) joinRoot(path string) string {
+	return fmt.Sprintf("/proc/self/fd/%d/%s", m.getRoot(), path)
+}
 
 // GetXattr implements FileSystem, for values of up to 256 bytes.
 func (m *Mount) GetXattr(path, name string) ([]byte, error) {
