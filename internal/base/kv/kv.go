@@ -24,4 +24,7 @@ type Store interface {
 	Reader
 	Set(key, value []byte)
 	Delete(key []byte)
+	// DeletePrefix deletes all rows whose key has prefix. Its cost does not depend on their number, but it slows
+	// later reads a little, so it is for long ranges only.
+	DeletePrefix(prefix []byte)
 }

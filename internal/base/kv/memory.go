@@ -49,3 +49,11 @@ func (memory *Memory) Set(key, value []byte) { memory.rows.ReplaceOrInsert(row{k
 
 // Delete implements Store.
 func (memory *Memory) Delete(key []byte) { memory.rows.Delete(row{key: key}) }
+
+// DeletePrefix implements Store.
+func (memory *Memory) DeletePrefix(prefix []byte) {
+	memory.Clone().Scan(prefix, nil, func(key, _ []byte) bool {
+		memory.Delete(key)
+		return true
+	})
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 const (
 	// maxDeliveryBytes is the size at which a Deliver message takes no further transfer.
 	maxDeliveryBytes = 4 << 20
+	// maxReleaseBytes is the size at which a release takes no further fragment. An entry counts as releasedEntryCost,
+	// because the time to apply a release depends on its rows more than on its bytes.
+	maxReleaseBytes   = 16 << 20
+	releasedEntryCost = 1 << 10
 	// freshContactAge is the oldest round trip after which a release may start.
 	freshContactAge = lease.RenewalInterval + 200*time.Millisecond
 )
@@ -53,6 +58,13 @@ func (handoffs *handoffManager) startChannel(peer *peer) {
 // releaseBatch releases the next staged moves and waits until the peer has installed them.
 func (handoffs *handoffManager) releaseBatch(peer *peer) (failure *pb.Reply) {
 	batch := peer.staged[:min(handoffs.getReleaseWindow(peer), len(peer.staged))]
+	byteCount := 0
+	if last := slices.IndexFunc(batch, func(attempt *move) bool {
+		byteCount += attempt.rowBytes
+		return byteCount >= maxReleaseBytes
+	}); last >= 0 {
+		batch = batch[:last+1]
+	}
 	peer.staged, peer.batchLength = peer.staged[len(batch):], len(batch)
 	released, failure := handoffs.releaseMoves(peer, batch)
 	if failure == nil {
@@ -73,7 +85,7 @@ func (handoffs *handoffManager) releaseMoves(peer *peer, batch []*move) (release
 	command := &pb.Release{DestinationSite: peer.site, TimeNs: handoffs.env.GetWallTime()}
 	ids := make([]uint64, len(batch))
 	for index, attempt := range batch {
-		ids[index], command.Candidates = attempt.candidate.Fragment, append(command.Candidates, attempt.candidate)
+		ids[index] = attempt.candidate.Fragment
 	}
 	destination := lease.Holder{Site: peer.site}
 	frozen := handoffs.grantor.freezeForHandoff(ids, peer.site)
@@ -88,7 +100,7 @@ func (handoffs *handoffManager) releaseMoves(peer *peer, batch []*move) (release
 		handoffs.scheduler.Sleep(livenessPollInterval)
 	}
 	peer.isOutboxEmpty = false
-	result := handoffs.proposeCommand(&pb.Command{Kind: &pb.Command_Release{Release: command}})
+	result := handoffs.proposeRelease(command, batch)
 	for _, id := range result.Fragments {
 		if session := handoffs.table.GetSession(destination); session != nil {
 			handoffs.table.Drop(session, id)

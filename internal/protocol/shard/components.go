@@ -41,6 +41,7 @@ type Leader struct {
 	copies        *copyManager
 	sealer        *sealer
 	collector     *orphanCollector
+	copier        *entryCopier
 	handoffs      *handoffManager
 	placer        *placer
 	loans         *loanAuditor
@@ -98,7 +99,8 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	copies := newCopyManager(term, peers, rpc, resolver, pins, executor, stager, auditor)
 	sealer := newSealer(term, lister, peers, rpc, locator, resolver, registry, fencer, drafts, writers)
 	collector := newOrphanCollector(term, moves, peers, rpc, resolver, registry, executor, orphans, copies)
-	handoffs := newHandoffManager(term, table, cache, moves, peers, rpc, locator, grantor, fencer, pins, orphans, compactor, backoff)
+	copier := newEntryCopier(term, peers, rpc)
+	handoffs := newHandoffManager(term, copier, resolver, table, cache, moves, peers, rpc, locator, grantor, fencer, pins, orphans, compactor, backoff)
 	placer := newPlacer(term, demand, writes, moves, peers, resolver, children, pins, backoff, gatherer, handoffs)
 	mutations := newMutationServer(term, stagingCounts, peers, rpc, resolver, registry, writers, sharing, grantor, locks, pinGrantor, executor, orphans, stager, compactor, placer)
 	inspector := newInspector(term, resolver, locks, executor, placer)
@@ -111,6 +113,6 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 		children: children, pins: pins, pinGrantor: pinGrantor, drafts: drafts, executor: executor, prefetch: prefetch,
 		siteCache: siteCache, reads: reads, stager: stager, compactor: compactor, auditor: auditor, copies: copies, sealer: sealer,
 		collector: collector, handoffs: handoffs, placer: placer, mutations: mutations, inspector: inspector, recovery: recovery,
-		heartbeats: heartbeats, loans: &loanAuditor{term, peers, rpc}, lister: lister,
+		heartbeats: heartbeats, loans: &loanAuditor{term, peers, rpc}, lister: lister, copier: copier,
 	}
 }

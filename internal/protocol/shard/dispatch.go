@@ -114,6 +114,10 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 		return leader.coordinator.serveQueryDecision(request.From.Site, body.QueryDecision)
 	case *pb.Message_Stage:
 		return leader.stager.serveStage(body.Stage)
+	case *pb.Message_CopyEntries:
+		return leader.copier.serveCopyEntries(request.From.Site, body.CopyEntries)
+	case *pb.Message_QueryEntryCopy:
+		return leader.copier.serveQueryEntryCopy(request.From.Site, body.QueryEntryCopy)
 	case *pb.Message_Deliver:
 		return leader.handoffs.serveDeliver(request.From.Site, body.Deliver)
 	case *pb.Message_PullMoves:

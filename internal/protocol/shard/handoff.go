@@ -34,6 +34,14 @@ type move struct {
 	hasRecalled bool
 	// hasCompacted states that the attempt has tried to drop the dead bytes of its file.
 	hasCompacted bool
+	// rowBytes estimates the cost of the rows that the release transfers.
+	rowBytes int
+	// entryCopy is nil unless the fragment is a large directory. isCopied states that it is fit for the next release.
+	entryCopy *outboundCopy
+	isCopied  bool
+	// releaseCount counts the releases with entryCopy that have not happened. endDraining is nil unless intents are refused.
+	releaseCount int
+	endDraining  func()
 	// failure is set if the attempt was cancelled because of the destination.
 	failure *pb.Reply
 	done    task.Signal
@@ -42,6 +50,8 @@ type move struct {
 // handoffManager stages, releases and delivers fragments to peers, and installs those that they deliver.
 type handoffManager struct {
 	*termContext
+	copier    *entryCopier
+	resolver  *intentResolver
 	table     *lease.Table
 	cache     *lease.Cache
 	moves     moveSet
@@ -60,12 +70,14 @@ type handoffManager struct {
 }
 
 func newHandoffManager(
-	term *termContext, table *lease.Table, cache *lease.Cache, moves moveSet, peers *peerSet, rpc *rpcClient,
+	term *termContext, copier *entryCopier, resolver *intentResolver,
+	table *lease.Table, cache *lease.Cache, moves moveSet, peers *peerSet, rpc *rpcClient,
 	locator *locator, grantor *grantor, fencer *fencer, pins *pinHolder, orphans *orphanTracker, compactor *compactor,
 	backoff *moveBackoff,
 ) *handoffManager {
 	return &handoffManager{
-		termContext: term, table: table, cache: cache, moves: moves, peers: peers, rpc: rpc, locator: locator, grantor: grantor,
+		termContext: term, copier: copier, resolver: resolver,
+		table: table, cache: cache, moves: moves, peers: peers, rpc: rpc, locator: locator, grantor: grantor,
 		fencer: fencer, pins: pins, orphans: orphans, compactor: compactor, backoff: backoff,
 	}
 }
@@ -99,7 +111,9 @@ func (handoffs *handoffManager) queueStaging(peer *peer, attempts ...*move) {
 	for ; peer.stagerCount < min(maxConcurrentStages, len(peer.unstaged)); peer.stagerCount++ {
 		handoffs.scheduler.Go(func() {
 			for len(peer.unstaged) > 0 {
-				handoffs.stageBatch(peer)
+				if handoffs.stageBatch(peer); len(peer.unstaged) > 0 {
+					handoffs.scheduler.Yield()
+				}
 			}
 			peer.stagerCount--
 		})
@@ -139,6 +153,9 @@ func (handoffs *handoffManager) waitForMoves(moves []*move) (failure *pb.Reply) 
 }
 
 func (handoffs *handoffManager) finishMove(attempt *move, failure *pb.Reply) {
+	if handoffs.retryRelease(attempt, failure) {
+		return
+	}
 	id := attempt.candidate.Fragment
 	if handoffs.view.IsOwned(id) && len(attempt.candidate.Staged) > 0 {
 		handoffs.env.SuggestAudit(attempt.peer.site, makeClaims(id, 0, attempt.candidate.Staged))
@@ -190,6 +207,11 @@ func (handoffs *handoffManager) stageBatch(peer *peer) {
 			handoffs.finishMove(attempt, failure)
 			continue
 		}
+		if handoffs.isLarge(inode) && !attempt.isCopied {
+			handoffs.copyBeforeStaging(attempt, inode)
+			continue
+		}
+		attempt.rowBytes = int(inode.InlineLength) + min(int(inode.EntryCount), handoffs.config.Paging.StepLength)*releasedEntryCost
 		if attempt.candidate.Epoch = inode.Epoch; attempt.candidate.StartsLoan {
 			batch = append(batch, attempt)
 			continue

@@ -92,7 +92,7 @@ type Status struct {
 	// These parts of MovesInFlight are not yet staged, wait for a recall, and are released but not yet
 	// acknowledged. The rest is staged and waits for the release window.
 	MovesStaging, MovesRecalling, MovesInTransfer int
-	// HandoffBytes is the size of the Stage and Deliver messages that were sent. It omits extents.
+	// HandoffBytes is the size of the Stage, CopyEntries and Deliver messages that were sent. It omits extents.
 	HandoffBytes uint64
 
 	ReleasedCount, InstalledCount, RecallCount, FenceCount, RefusalCount uint64
@@ -174,7 +174,7 @@ func (leader *Leader) SetSites(sites []uint32) {
 
 // runMaintenance starts the periodic work. None of it blocks this task.
 func (leader *Leader) runMaintenance() {
-	var transactionLock, pinLock, orphanLock, gatherLock, loanLock, compactionLock, copyLock task.Mutex
+	var transactionLock, pinLock, orphanLock, gatherLock, loanLock, compactionLock, copyLock, entryCopyLock task.Mutex
 	leader.scheduler.Sleep(leader.drawDuration(lease.RenewalInterval / 8))
 	for isFirst := true; ; isFirst = false {
 		leader.heartbeats.sendHeartbeats()
@@ -189,6 +189,7 @@ func (leader *Leader) runMaintenance() {
 		loanLock.TryGo(leader.scheduler, leader.loans.auditLoans)
 		compactionLock.TryGo(leader.scheduler, leader.compactor.compactDueFiles)
 		copyLock.TryGo(leader.scheduler, leader.copies.completeCopies)
+		entryCopyLock.TryGo(leader.scheduler, leader.copier.collectCopies)
 		if isFirst { // The freezes and pending references of this term start their own tasks.
 			leader.drafts.resumeWatches()
 			leader.copies.startPendingCopies()

@@ -150,16 +150,16 @@ func (recovery *siteRecovery) listSealedCopies() []uint64 {
 // detachPage returns the last fragment that it has read, or 0 at the end of the shard.
 func (recovery *siteRecovery) detachPage(after uint64) (last uint64, failure *pb.Reply) {
 	var ids []uint64
-	scanCount := 0
-	recovery.view.ScanFragments(after, func(inode *pb.Inode, _ []*pb.Entry) bool {
+	owned := recovery.view.ListOwned(after, maxDetachScanCount)
+	for index, inode := range recovery.view.GetInodes(owned) {
 		if state.DependsOnSites(inode, recovery.peers.removedSites) || len(state.ListExtentsAt(inode, recovery.peers.removedSites)) > 0 {
 			ids = append(ids, inode.Id)
 		}
-		if scanCount++; scanCount == maxDetachScanCount || len(ids) == scanBatchSize {
+		if index+1 == maxDetachScanCount || len(ids) == scanBatchSize {
 			last = inode.Id
+			break
 		}
-		return last == 0
-	})
+	}
 	return last, recovery.detachFragments(ids)
 }
 

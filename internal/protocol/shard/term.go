@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -34,6 +33,7 @@ type termContext struct {
 	// changed is notified for a fragment when it is changed, moved, thawed, recalled or cached.
 	changed      task.SignalMap[uint64]
 	entryWatches entryWatchSet
+	proposals    proposalQueue
 	// resumeTasks runs the tasks that a callback of env has woken.
 	resumeTasks func()
 }
@@ -71,7 +71,7 @@ func (term *termContext) getLocalAddress(id uint64) *pb.Address {
 
 func (term *termContext) sendOneWay(to *pb.Address, message *pb.Message) {
 	message.From, message.To = term.getOwnAddress(), to
-	if message.GetStage() != nil || message.GetDeliver() != nil {
+	if message.GetStage() != nil || message.GetDeliver() != nil || message.GetCopyEntries() != nil {
 		term.status.HandoffBytes += uint64(message.SizeVT())
 	}
 	term.env.Send(message)
@@ -131,38 +131,6 @@ func (term *termContext) awaitCallbackUntil(deadline clock.Instant, start func(f
 		}
 	})
 	term.scheduler.Wait(&finished, deadline)
-}
-
-// proposeCommand returns the result of command once it is applied.
-func (term *termContext) proposeCommand(command *pb.Command) *state.Result {
-	var result *state.Result
-	term.awaitCallback(func(finish func()) {
-		term.env.Propose(state.Encode(command), func(applied any, err error) {
-			if err == nil {
-				result = applied.(*state.Result)
-				term.entryWatches.recordChanges(result.ChangedEntries)
-				finish()
-			}
-		})
-	})
-	for _, id := range result.Fragments {
-		term.changed.Notify(id)
-	}
-	term.suggestAudits(result.Unreferenced)
-	return result
-}
-
-func (term *termContext) suggestAudits(claims []*pb.ExtentClaim) {
-	if len(claims) == 0 {
-		return
-	}
-	bySite := map[uint32][]*pb.ExtentClaim{}
-	for _, claim := range claims {
-		bySite[claim.Extent.Site] = append(bySite[claim.Extent.Site], claim)
-	}
-	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		term.env.SuggestAudit(site, bySite[site])
-	}
 }
 
 // waitForLeaderLease returns when the applied state is the shard's current state.

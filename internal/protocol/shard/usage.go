@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/placement"
+	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -73,6 +75,8 @@ type placer struct {
 	checkedParents map[uint64]bool
 	// endedLoans has the loan IDs of the runs that have ended.
 	endedLoans *simplelru.LRU[uint64, struct{}]
+	// demandLocks has the directories that followDemand is examining.
+	demandLocks task.MutexMap[uint64]
 }
 
 func newPlacer(
@@ -103,7 +107,7 @@ func (placer *placer) receiveUsage(holder lease.Holder, report []*pb.Usage) {
 func (placer *placer) observeUsage(site uint32, report []*pb.Usage) {
 	for _, usage := range report {
 		if demand, isDue := placer.demand.Observe(site, usage, placer.env.Now()); isDue && site != placer.config.Site {
-			placer.followDemand(demand)
+			placer.demandLocks.TryGo(placer.scheduler, demand.Directory, func() { placer.followDemand(demand) })
 		} else if site != placer.config.Site && usage.DescendantUses > 0 {
 			placer.followDescendants(usage.Directory, site)
 		}
@@ -139,16 +143,15 @@ func (placer *placer) getTimeSinceMove(inode *pb.Inode) time.Duration {
 // followDemand moves a directory and its files, as far as this shard owns them and their dwell
 // times have passed, and only if all of those fit. The root stays, because every site depends on it.
 func (placer *placer) followDemand(demand placement.Demand) {
-	var members []uint64
-	if demand.Directory != fragment.RootID {
-		members = append(members, demand.Directory)
-	}
-	members = appendFiles(placer.view, members, demand.Directory, math.MaxInt)
 	var candidates []*pb.ReleaseCandidate
 	var byteCount uint64
 	wallTime, nextCheck := placer.env.GetWallTime(), 2*demand.Duration
 	reason := fmt.Sprintf("the site dominated the use of its directory for %s", demand.Duration.Round(time.Second))
-	for _, id := range members {
+	for id := range placer.scanMembers(demand.Directory) {
+		if len(candidates)+len(placer.moves) >= maxMoveCount {
+			nextCheck = min(nextCheck, demand.Duration+demandRecheckInterval)
+			break
+		}
 		if placer.moves[id] != nil || placer.backoff.isBackingOff(id) {
 			nextCheck = min(nextCheck, demand.Duration+demandRecheckInterval)
 			continue
@@ -172,7 +175,31 @@ func (placer *placer) followDemand(demand placement.Demand) {
 		}
 		return
 	}
-	placer.handoffs.startMoves(placer.peers.getPeer(demand.Site), candidates)
+	for batch := range slices.Chunk(candidates, maxReleaseCount) {
+		placer.handoffs.startMoves(placer.peers.getPeer(demand.Site), batch)
+		placer.scheduler.Yield()
+	}
+}
+
+// scanMembers iterates over directory, unless it is the root, and over its files in this shard. Other events
+// are served between its steps.
+func (placer *placer) scanMembers(directory uint64) iter.Seq[uint64] {
+	return func(visit func(uint64) bool) {
+		if directory != fragment.RootID && !visit(directory) {
+			return
+		}
+		for last := (*pb.Entry)(nil); ; placer.scheduler.Yield() {
+			children := placer.view.ListChildren(directory, last, scanBatchSize)
+			for _, last = range children {
+				if !fragment.IsDirectory(last.Child) && !visit(last.Child) {
+					return
+				}
+			}
+			if len(children) < scanBatchSize {
+				return
+			}
+		}
+	}
 }
 
 // moveToWriter hands a file to the site that has just written its first extents, which saves

@@ -67,6 +67,10 @@ func Apply(site, shard uint32, store kv.Store, index uint64, encoded []byte) any
 		result = state.applyRelease(kind.Release)
 	case *pb.Command_Install:
 		result = state.applyInstall(kind.Install)
+	case *pb.Command_StoreEntries:
+		result = state.storeEntries(kind.StoreEntries)
+	case *pb.Command_DiscardEntryCopy:
+		state.discardEntryCopy(kind.DiscardEntryCopy)
 	case *pb.Command_TrimOutbox:
 		state.trimOutbox(kind.TrimOutbox)
 	case *pb.Command_UpdatePointers:

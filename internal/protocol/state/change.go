@@ -175,7 +175,7 @@ func (edit *change) commitWrites() *Result {
 	}
 	for _, inode := range edit.inodes {
 		if inode.isPurged {
-			edit.state.removeRows(inode.Id)
+			edit.state.deleteRows(inode.Inode)
 		} else {
 			edit.recordSlicePatch(inode, result)
 			edit.storeSlices(inode.Inode)

@@ -33,6 +33,9 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 		if inode == nil || inode.Epoch != candidate.Epoch || !IsMovable(inode, state.GetIntents(inode.Id), destination) {
 			continue
 		}
+		if delta := candidate.EntryDelta; delta != nil && delta.DataVersion != inode.DataVersion {
+			continue
+		}
 		edit := &change{state: state}
 		edit.loadAllSlices(inode)
 		unreferenced := RelocateExtents(inode.Id, inode.Slices, candidate.Staged, destination)
@@ -41,7 +44,7 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 		}
 		edit.storeSlices(inode)
 		inode.LastMove = state.buildMoveRecord(inode, candidate, command.TimeNs)
-		rows := state.releaseFragment(inode, destination)
+		rows := state.releaseFragment(inode, destination, candidate.EntryDelta)
 		if candidate.StartsLoan {
 			state.storeLoanBackup(&pb.Pointer{Fragment: inode.Id, Site: destination, Epoch: inode.Epoch}, rows)
 		}
@@ -52,6 +55,9 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 			}
 			transfer.Rows = append(transfer.Rows, row)
 			transferBytes += len(row.Key) + len(row.Value)
+		}
+		if candidate.EntryDelta != nil {
+			state.recordLeftEntries(inode, destination)
 		}
 		result.Fragments = append(result.Fragments, inode.Id)
 		result.Unreferenced = append(result.Unreferenced, unreferenced...)
@@ -74,8 +80,8 @@ func (state *machine) buildMoveRecord(inode *pb.Inode, candidate *pb.ReleaseCand
 	return record
 }
 
-// releaseFragment replaces inode by a pointer and returns the rows to transfer.
-func (state *machine) releaseFragment(inode *pb.Inode, destination uint32) []*pb.Row {
+// releaseFragment replaces inode by a pointer and returns the rows to transfer. With delta, those lack the entries.
+func (state *machine) releaseFragment(inode *pb.Inode, destination uint32, delta *pb.EntryDelta) (rows []*pb.Row) {
 	inode.Epoch++
 	state.indexLinks(inode, inode.Links, false)
 	if IsOrphan(inode) {
@@ -85,7 +91,11 @@ func (state *machine) releaseFragment(inode *pb.Inode, destination uint32) []*pb
 	state.store.Set(makeKey(tablePointer, inode.Id), Encode(&pb.Pointer{
 		Fragment: inode.Id, Site: destination, Epoch: inode.Epoch, SourceSite: state.site,
 	}))
-	rows := state.removeRows(inode.Id)
+	if delta == nil {
+		rows = state.removeRows(inode.Id)
+	} else {
+		rows = state.removeRowsExceptEntries(inode.Id, delta.Entries)
+	}
 	if fragment.IsDirectory(inode.Id) && !IsOrphan(inode) {
 		// This site may own fragments below the directory. The pin is dropped later if it does not.
 		inode.PinClock++
@@ -119,7 +129,7 @@ func (state *machine) applyInstall(command *pb.Install) *Result {
 			state.recordPartialFragment(command.SourceSite, transfer)
 		}
 		for _, row := range transfer.Rows {
-			state.store.Set(row.Key, row.Value)
+			state.installRow(row)
 			if row.Key[rowKindIndex] == rowInode {
 				inode := decodeRow[pb.Inode](row.Value)
 				state.installFragment(inode, command.SourceSite)
@@ -139,6 +149,7 @@ func (state *machine) installFragment(inode *pb.Inode, source uint32) {
 	state.removeLoanBackup(inode.Id)
 	if fragment.IsDirectory(inode.Id) {
 		state.dropPin(inode.Id)
+		state.adoptEntryCopy(inode)
 	}
 	state.indexLinks(inode, inode.Links, true)
 	state.requestPins(inode.Links)

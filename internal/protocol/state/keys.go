@@ -9,6 +9,7 @@ import (
 // The first byte of a key is its table. These values are part of the disk format.
 const (
 	tablePinRequest     = 'a' // directory: the log index at which the site last may have lacked a pin on it
+	tableEntryCopy      = 'e' // directory -> EntryCopy
 	tableFragment       = 'f' // fragment, row kind, suffix: the rows that a handoff carries
 	tableGatherRequest  = 'g' // fragment: it arrived on loan, or without some of its extents
 	tableChildLink      = 'l' // directory, name, 0, child -> file type: links of owned and pinned fragments
@@ -42,13 +43,14 @@ const (
 
 // Kinds of rows in tableFragment. rowInode sorts last, so a transfer installs a complete fragment.
 const (
-	rowContent    = 'c'
-	rowHistory    = 'd' // suffix: mount
-	rowEntry      = 'e' // suffix: name -> child, file type
-	rowSlicePage  = 'f' // suffix: end offset -> SlicePage
-	rowExtentUses = 'g' // suffix: extent -> number of slices
-	rowWorkingSet = 'h' // suffix: name -> StoredWorkingSet
-	rowInode      = 'i'
+	rowEntryChange = 'b' // suffix: name. Only transfers have it, and it sets or deletes a row of rowEntry.
+	rowContent     = 'c'
+	rowHistory     = 'd' // suffix: mount
+	rowEntry       = 'e' // suffix: name -> child, file type
+	rowSlicePage   = 'f' // suffix: end offset -> SlicePage
+	rowExtentUses  = 'g' // suffix: extent -> number of slices
+	rowWorkingSet  = 'h' // suffix: name -> StoredWorkingSet
+	rowInode       = 'i'
 )
 
 // Counters in tableCounter.

@@ -85,13 +85,7 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 		timeNs = max(edit.timeNs, directory.CtimeNs) // Buffered creates arrive in any order.
 	}
 	directory.MtimeNs, directory.CtimeNs = timeNs, timeNs
-	edit.addWrite(func() {
-		if key := makeEntryKey(directory.Id, entry.Name); entry.Child == 0 {
-			edit.state.store.Delete(key)
-		} else {
-			edit.state.store.Set(key, encodeEntry(entry))
-		}
-	})
+	edit.addWrite(func() { edit.state.storeEntry(directory.Id, entry) })
 	return nil
 }
 

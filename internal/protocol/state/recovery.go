@@ -94,11 +94,11 @@ func (state *machine) reclaimOutbox(destination uint32, epochs map[uint64]uint64
 // are complete and epochs has the epoch of that release for their fragment.
 func (state *machine) reclaimFragment(rows []*pb.Row, destination uint32, epochs map[uint64]uint64, command *pb.Recover) (isReclaimed bool) {
 	inode, rows := decodeRow[pb.Inode](rows[len(rows)-1].Value), rows[:len(rows)-1]
-	if epochs[inode.Id] != inode.Epoch || state.GetPointer(inode.Id).GetEpoch() != inode.Epoch || !hasAllRows(inode, rows) {
+	if epochs[inode.Id] != inode.Epoch || state.GetPointer(inode.Id).GetEpoch() != inode.Epoch || !state.hasAllRows(inode, rows) {
 		return false
 	}
 	for _, row := range rows {
-		state.store.Set(row.Key, row.Value)
+		state.installRow(row)
 	}
 	state.assignExtents(inode, destination)
 	state.restoreFragment(inode, command)
@@ -115,7 +115,7 @@ func (state *machine) assignExtents(inode *pb.Inode, destination uint32) {
 }
 
 // hasAllRows is false for a fragment that spans several transfers, of which the first ones were trimmed.
-func hasAllRows(inode *pb.Inode, rows []*pb.Row) bool {
+func (view View) hasAllRows(inode *pb.Inode, rows []*pb.Row) bool {
 	countByKind := map[byte]uint64{}
 	pagedCount := 0
 	for _, row := range rows {
@@ -123,7 +123,7 @@ func hasAllRows(inode *pb.Inode, rows []*pb.Row) bool {
 			pagedCount += len(decodePage(row.Value))
 		}
 	}
-	return countByKind[rowEntry] == inode.EntryCount && pagedCount == int(inode.OmittedSliceCount) &&
+	return (countByKind[rowEntry] == inode.EntryCount || view.hasLeftEntries(inode)) && pagedCount == int(inode.OmittedSliceCount) &&
 		(inode.InlineLength == 0 || countByKind[rowContent] == 1)
 }
 
@@ -135,6 +135,7 @@ func (state *machine) rebuildDirectory(directory *pb.RebuiltDirectory, command *
 		pointer == nil && fragment.GetHome(inode.Id) == state.site {
 		return false
 	}
+	state.discardEntryCopy(state.GetEntryCopy(inode.Id))
 	inode.EntryCount, inode.SubdirectoryCount = 0, 0
 	for _, entry := range directory.Entries {
 		if state.GetEntry(inode.Id, entry.Name).Child == 0 {

@@ -118,7 +118,21 @@ func (view View) ListEntriesAfter(directory uint64, after []byte, limit int) (en
 // ScanChildren calls visit, until it returns false, for the owned and pinned fragments of this
 // shard that have link. An empty link.Name matches every name.
 func (view View) ScanChildren(link *pb.ParentLink, visit func(*pb.Entry) bool) {
-	view.rows.Scan(makeLinkPrefix(link), nil, func(key, value []byte) bool {
+	view.scanChildren(link, nil, visit)
+}
+
+// ListChildren returns up to limit of the children that ScanChildren finds for directory, after the one in after, which may be nil.
+func (view View) ListChildren(directory uint64, after *pb.Entry, limit int) (children []*pb.Entry) {
+	start := makeLinkKey(&pb.ParentLink{Directory: directory, Name: after.GetName()}, after.GetChild()+1)
+	view.scanChildren(&pb.ParentLink{Directory: directory}, start, func(child *pb.Entry) bool {
+		children = append(children, child)
+		return len(children) < limit
+	})
+	return children
+}
+
+func (view View) scanChildren(link *pb.ParentLink, start []byte, visit func(*pb.Entry) bool) {
+	view.rows.Scan(makeLinkPrefix(link), start, func(key, value []byte) bool {
 		childIndex := len(key) - numberLength
 		return visit(&pb.Entry{
 			Name:     bytes.Clone(key[1+numberLength : childIndex-1]),
@@ -211,6 +225,20 @@ func (view View) IsReserved(sequence uint64) bool {
 		return false
 	})
 	return isReserved
+}
+
+// ListOwned returns up to limit owned fragments above after. It reads no entries.
+func (view View) ListOwned(after uint64, limit int) (ids []uint64) {
+	for len(ids) < limit {
+		next := view.listIDs(tableFragment, after, 1)
+		if len(next) == 0 {
+			break
+		}
+		if after = next[0]; view.IsOwned(after) {
+			ids = append(ids, after)
+		}
+	}
+	return ids
 }
 
 // ScanFragments calls visit for the owned fragments above after, in ID order, until it returns

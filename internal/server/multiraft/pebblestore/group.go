@@ -126,6 +126,13 @@ func (store *groupStore) Set(key, value []byte) { store.changeRow(key, row{value
 
 func (store *groupStore) Delete(key []byte) { store.changeRow(key, row{}) }
 
+func (store *groupStore) DeletePrefix(prefix []byte) {
+	store.writeChanges()
+	start := buildKey(store.group, kindRow, prefix)
+	stopOnError(store.openBatch().DeleteRange(start, convertToPrefixEnd(bytes.Clone(start)), nil))
+	store.cache.dropRows()
+}
+
 func (store *groupStore) changeRow(key []byte, changed row) {
 	if store.changes == nil {
 		store.changes = map[string]row{}

@@ -48,13 +48,16 @@ func TestGroupsBehaveLikeSeparateMemoryStores(t *testing.T) {
 		for step := range 30 {
 			index, key := rapid.IntRange(0, 1).Draw(t, "group"), keys.Draw(t, "key")
 			actual, expected := actualStores[index], expectedStores[index]
-			switch rapid.IntRange(0, 2).Draw(t, "operation") {
-			case 0:
+			switch rapid.IntRange(0, 6).Draw(t, "operation") {
+			case 0, 1, 2:
 				actual.Set(key, []byte{byte(step)})
 				expected.Set(key, []byte{byte(step)})
-			case 1:
+			case 3:
 				actual.Delete(key)
 				expected.Delete(key)
+			case 4:
+				actual.DeletePrefix(key)
+				expected.DeletePrefix(key)
 			default:
 				actual.Commit(&pb.RaftReplicaState{Group: actual.group})
 			}
