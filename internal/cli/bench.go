@@ -17,6 +17,7 @@ func newBenchCommand() *cobra.Command {
 		newBenchHandoverCommand(),
 		newBenchShapesCommand(),
 		newBenchToolsCommand(),
+		newBenchLargeDirectoryCommand(),
 		newBenchPublishCommand(),
 		newBenchOpensCommand(),
 		newBenchPromisesCommand(),

@@ -43,6 +43,13 @@ at tokyo. The programs must be installed. These cases use small trees of their o
 		bench.ListToolNames(), bench.Launcher.RunTools)
 }
 
+func newBenchLargeDirectoryCommand() *cobra.Command {
+	return newSuiteCommand("large-directory", "Measure how a directory of a million files delays the rest of its shard",
+		`Create a million empty files in one directory at vancouver, in a cluster with one shard. List them at
+vancouver and at tokyo, and move them to tokyo. Meanwhile each site reads and changes a file of its own
+every 2 ms. The longest of these calls is the stall.`, bench.LargeDirectoryCases, bench.Launcher.RunLargeDirectory)
+}
+
 type suiteFunction func(bench.Launcher, context.Context, bench.SuiteOptions) (*bench.SuiteReport, error)
 
 func newSuiteCommand(name, short, long string, caseNames []string, run suiteFunction) *cobra.Command {

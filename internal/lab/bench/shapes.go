@@ -48,6 +48,8 @@ type SuiteResult struct {
 	WANBytes int64 `json:"wan_bytes"`
 	// RooflineSeconds is Bytes divided by the bandwidth, plus four round trips.
 	RooflineSeconds float64 `json:"roofline_s,omitempty"`
+	// LongestStallMillis is the longest call on another file meanwhile.
+	LongestStallMillis float64 `json:"longest_stall_ms,omitempty"`
 }
 
 // SuiteReport is the output of "bench shapes --json" and "bench tools --json".
@@ -291,6 +293,9 @@ func (r *SuiteReport) PrintTable(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%.2f\t%s", result.Name, result.Seconds, formatMegabytes(result.WANBytes))
 		if result.Bytes > 0 {
 			fmt.Fprintf(table, "\t%s\t%.2f", formatMegabytes(result.Bytes), result.RooflineSeconds)
+		}
+		if result.LongestStallMillis > 0 {
+			fmt.Fprintf(table, "\t(longest stall: %.0f ms)", result.LongestStallMillis)
 		}
 		fmt.Fprintln(table)
 	}
