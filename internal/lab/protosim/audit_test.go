@@ -183,7 +183,7 @@ func (sim *simulation) findGarbage() error {
 			if ids := group.view.ListLoans(0, 1); len(ids) > 0 {
 				return fmt.Errorf("site %d keeps a backup of %s", site.number, fragment.Format(ids[0]))
 			}
-			if err := errors.Join(group.findGarbageRow(pathPins), findLeaderGarbage(reflect.ValueOf(group.leader.leader).Elem(), map[uintptr]bool{})); err != nil {
+			if err := errors.Join(group.findGarbageRow(pathPins), group.findStrayEntries(), findLeaderGarbage(reflect.ValueOf(group.leader.leader).Elem(), map[uintptr]bool{})); err != nil {
 				return fmt.Errorf("shard %d of site %d: %w", group.shard, site.number, err)
 			}
 		}

@@ -143,3 +143,15 @@ check_mutant extent-reference RandomSealing 'lacks the extent|missing or detache
 
 check_mutant pin-of-copy CopyOutlives 'the path of the copy fails|timeout of' \
   protocol/shard/pins.go 'return fragment.IsSealed(directory) && (' 'return false && ('
+
+check_mutant changes-during-scan ChangingDirectoryIsListed 'stale or wrong read' \
+  protocol/shard/lister.go 'scan.entries = listing.MergeChanges(scan.entries, scan.watch.takeChanges())' 'listing.MergeChanges(nil, nil)'
+
+check_mutant delta-after-earlier-commands ChangingDirectoryIsListed 'expected site 2' \
+  protocol/shard/propose.go '|| queue.unappliedCount == 0' '|| true'
+
+check_mutant entry-delta RandomPaging 'stale or wrong read|; expected|failed without cause' \
+  protocol/state/handoff.go '(inode.Id, delta.Entries)' '(inode.Id, nil)'
+
+check_mutant entry-copy-in-transfer RandomPaging 'stale or wrong read|; expected|failed without cause' \
+  protocol/shard/entry_copy.go ' || copier.view.GetReceived(entryCopy.Site) < reply.Sequence' ''

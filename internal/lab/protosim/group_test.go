@@ -73,6 +73,7 @@ func (group *group) publishCommands(index uint64) {
 		sim.noteStep()
 		sim.checkOwners(group.shard, result.Fragments)
 		sim.counts["handoff"] += min(len(command.GetRelease().GetCandidates()), len(result.Fragments))
+		sim.countPaging(command, result.Fragments)
 		if draft := command.GetCreateDraft(); draft != nil {
 			sim.model.addDraft(draft, result.Created)
 		}

@@ -153,24 +153,26 @@ func getProfile(seed uint64) profile { return profiles[seed%uint64(len(profiles)
 func runSeed(seed uint64) (*simulation, error) { return runProfile(seed, getProfile(seed)) }
 
 func runProfile(seed uint64, selected profile) (*simulation, error) {
-	return runSimulation(seed, getTraceOutput(), func(sim *simulation) {
-		sim.startCluster(topology{
-			siteCount: drawElement(sim, []uint32{2, 3, 3, 4}), shardCount: drawElement(sim, []uint32{1, 2, 2, 3}),
-			movesOnAccess: sim.drawChance(0.1) && selected.mayMoveOnAccess,
-			oneWayDelay:   sim.drawMilliseconds(0, 0, 4),
-		})
-		sim.extents.runSweeps()
-		load := newWorkload(sim)
-		load.populateTree()
-		for _, site := range sim.sites {
-			for range 1 + sim.random.IntN(2) {
-				load.startMount(site.number)
-			}
-		}
-		selected.run(sim, load)
-		load.isStopped = true
-		sim.checkRecovery()
+	return runSimulation(seed, getTraceOutput(), func(sim *simulation) { sim.runWorkload(selected) })
+}
+
+func (sim *simulation) runWorkload(selected profile) {
+	sim.startCluster(topology{
+		siteCount: drawElement(sim, []uint32{2, 3, 3, 4}), shardCount: drawElement(sim, []uint32{1, 2, 2, 3}),
+		movesOnAccess: sim.drawChance(0.1) && selected.mayMoveOnAccess,
+		oneWayDelay:   sim.drawMilliseconds(0, 0, 4),
 	})
+	sim.extents.runSweeps()
+	load := newWorkload(sim)
+	load.populateTree()
+	for _, site := range sim.sites {
+		for range 1 + sim.random.IntN(2) {
+			load.startMount(site.number)
+		}
+	}
+	selected.run(sim, load)
+	load.isStopped = true
+	sim.checkRecovery()
 }
 
 // runInParallel calls run for each index below count, on all cores, and reports the errors in order.

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft/raftsim"
@@ -46,6 +47,8 @@ type simulation struct {
 	// stepCount counts the instants with a send, a proposal, an apply or a staging, except for heartbeats.
 	stepCount    int
 	lastStepTime time.Duration
+	// paging is the zero value for the default limits. Set it before startCluster.
+	paging shard.PagingLimits
 	// forbidsErrors makes every refusal and every fence a violation.
 	forbidsErrors bool
 	// partitionTime, if not 0, is the start of the only cut, during which refusalLimit applies.

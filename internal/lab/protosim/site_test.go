@@ -163,6 +163,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 		Site:           group.site.number, Shard: group.shard, ShardCount: sim.shardCount, Term: term, Seed: sim.random.Uint64(), LeaseEnds: replica.leaseEnds,
 		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess, CacheBudget: &shard.CacheBudget{MaxBytes: 128 << 20},
 	}
+	config.Paging = sim.paging
 	config.RemovedSites, config.Sites = sim.getRemovedSiteMask(), fragment.ListSites(sim.getLostSiteMask()&^sim.getRemovedSiteMask())
 	for _, site := range sim.sites {
 		config.Sites = append(config.Sites, site.number)
@@ -183,7 +184,7 @@ func (replica *replica) stopLeader() {
 
 func (replica *replica) runTimers() {
 	if replica.leader != nil {
-		replica.timer.setDeadline(replica.leader.RunTimers())
+		replica.timer.setDeadline(replica.group.site.sim.delayNextStep(replica.leader.RunTimers(), replica.node.Now()))
 	}
 }
 

@@ -92,6 +92,10 @@ func (fixture *fixture) runFault(injected stepFault, site *site) {
 // runAtEachStep runs operation once without a fault, which counts its steps, and then once per step,
 // fault and site in siteNumbers.
 func runAtEachStep(t *testing.T, siteNumbers []uint32, operation func(*fixture)) {
+	runAtEachStepOf(t, newFixture, siteNumbers, operation)
+}
+
+func runAtEachStepOf(t *testing.T, newFixture func(*simulation) *fixture, siteNumbers []uint32, operation func(*fixture)) {
 	const seed, stepTimeout = 1, 600 * time.Millisecond
 	stepCount := 0
 	if _, err := runSimulation(seed, nil, func(sim *simulation) {
