@@ -153,5 +153,5 @@ check_mutant delta-after-earlier-commands ChangingDirectoryIsListed 'expected si
 check_mutant entry-delta RandomPaging 'stale or wrong read|; expected|failed without cause' \
   protocol/state/handoff.go '(inode.Id, delta.Entries)' '(inode.Id, nil)'
 
-check_mutant entry-copy-in-transfer RandomPaging 'stale or wrong read|; expected|failed without cause' \
+check_mutant entry-copy-in-transfer DestinationKeepsTheCopy 'with entries .*; expected' \
   protocol/shard/entry_copy.go ' || copier.view.GetReceived(entryCopy.Site) < reply.Sequence' ''

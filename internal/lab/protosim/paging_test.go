@@ -174,3 +174,19 @@ func TestSourceRestoresALargeDirectoryOfALostDestination(t *testing.T) {
 		})
 	}
 }
+
+func TestDestinationKeepsTheCopyOfADirectoryInTransfer(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		directory, near, _ := sim.startLargeDirectory(tinyPaging, 4)
+		sim.network.isDropped = func(message *pb.Message) bool { return message.GetDeliver() != nil }
+		near.runTask(func() { near.requestMove([]uint64{directory}, 2, false) })
+		sim.runFor(5 * time.Second)
+		sim.forbidsErrors = false
+		crashNode(sim.getSite(1).groups[0].leader.node) // The next leader does not know the copy.
+		sim.runFor(15 * time.Second)
+		sim.network.isDropped = nil
+		if sim.waitForSettlement(); sim.findOwner(directory) != 2 {
+			sim.reportViolation("site %d owns the directory, expected site 2", sim.findOwner(directory))
+		}
+	})
+}

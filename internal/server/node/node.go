@@ -63,6 +63,8 @@ type Config struct {
 	// MetadataCacheBytes bounds the memory for other sites' directories, attributes and small files.
 	// 0 means DefaultMetadataCacheBytes.
 	MetadataCacheBytes int
+	// Paging is that of shard.Config.
+	Paging shard.PagingLimits
 }
 
 // Node is a running storage node.
@@ -73,6 +75,7 @@ type Node struct {
 	startedAt        clock.Instant
 	directory        *os.File
 	cacheBudget      shard.CacheBudget
+	paging           shard.PagingLimits
 	prefetchThrottle *throttle
 
 	topology atomic.Pointer[topology]
@@ -115,6 +118,7 @@ func Start(config Config) (_ *Node, err error) {
 		clusterFile: config.Cluster, logger: config.Logger, startedAt: clock.Now(), mapOffered: make(chan struct{}, 1),
 		replicas: make([]atomic.Pointer[shardReplica], config.Cluster.ShardCount), failure: make(chan error, 1),
 		cacheBudget:      shard.CacheBudget{MaxBytes: cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes)},
+		paging:           config.Paging,
 		prefetchThrottle: newPrefetchThrottle(),
 	}
 	defer func() {

@@ -193,6 +193,7 @@ func (replica *shardReplica) restartLeader() {
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence, GetSendRate: replica.node.gateway.GetSendRate,
 			GetStarvationAllowance: replica.node.endpoint.GetStarvationAllowance,
 			CacheBudget:            &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordObjection,
+			Paging: replica.node.paging,
 		}, environment)
 		environment.leader = replica.leader
 		replica.isLeader.Store(true)
