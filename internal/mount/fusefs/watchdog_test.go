@@ -117,7 +117,7 @@ func TestWatchdogDropsThePagesAfterAPendingRead(t *testing.T) {
 		data, err := readWithSendfile(file, 3, 0)
 		expectBytes(t, "sendfile", data, err, "aaa")
 	})
-	waitUntil(t, "the last page is dropped", func() bool { return !isResident(t, mapping) })
+	waitUntil(t, "the last page is dropped and the size is the marker", func() bool { return !isResident(t, mapping) && hasMarker(t, file) })
 }
 
 func TestWatchdogRevokesTheFilesOfAKilledMountAndExits(t *testing.T) {

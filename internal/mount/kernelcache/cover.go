@@ -62,7 +62,7 @@ func (cache *Cache) extendCover(file uint64, pages *pageState, expiry clock.Inst
 	if expiry.Sub(now) <= expiryMargin || pages.revocationCount > 0 || pages.recallCount > invalidationCount {
 		return false
 	}
-	if pages.userCount > 0 && !cache.watchdog.Arm(&pages.watchdogSlot, file, max(pages.expiry, expiry)) {
+	if pages.userCount > 0 && !cache.armWatchdog(file, pages, max(pages.expiry, expiry)) {
 		return false
 	}
 	pages.expiry = max(pages.expiry, expiry)

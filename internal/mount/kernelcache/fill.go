@@ -82,7 +82,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	expiry := cache.backend.GetLeaseExpiry(file)
 	cache.updateNode(file, func(node *node) {
 		cache.adoptWatchdogMarker(file, node)
-		if isDrained = node.pages.size.isDraining && current.start >= node.pages.size.announced; isDrained {
+		if isDrained = node.pages.size.isDraining && current.start >= node.pages.size.announced && node.pages.watchdogSlot.RecordPadding(current.start); isDrained {
 			node.pages.commitFill(current, node.pages.size.announced, thread)
 			return
 		}
@@ -112,7 +112,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		case err != nil:
 		case pages.size.isZeroedByLookup(filled): // The failure lets the lookup finish. The kernel repeats a read-ahead.
 			err = fmt.Errorf("the kernel is still storing the size that file %s had under an expired lease: %w", fragment.Format(file), syscall.EHOSTUNREACH)
-		case current.isOutdated || !current.isCovered, isShort && (pages.preparedCount > 0 || pages.writeNumber != writeNumber):
+		case current.isOutdated || !current.isCovered, isShort && (pages.preparedCount > 0 || pages.writeNumber != writeNumber || !pages.watchdogSlot.RecordPadding(attributes.Size)):
 			err = errNotCovered
 		}
 		if current.isCovered = false; err != nil {

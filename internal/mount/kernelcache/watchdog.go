@@ -1,6 +1,7 @@
 package kernelcache
 
 import (
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 )
 
@@ -12,6 +13,11 @@ const _ = uint64(expiryMargin - watchdog.MinLeaseTime)
 
 // SetWatchdog must precede the first request.
 func (cache *Cache) SetWatchdog(table *watchdog.Table) { cache.watchdog = table }
+
+// armWatchdog returns false if the watchdog is revoking file. It requires the stripe's lock.
+func (cache *Cache) armWatchdog(file uint64, pages *pageState, expiry clock.Instant) bool {
+	return cache.watchdog.Arm(&pages.watchdogSlot, file, expiry) && (!pages.size.hasLastPage || pages.watchdogSlot.RecordPadding(pages.size.paddedSize))
+}
 
 // disarmWatchdog requires the stripe's lock.
 func (cache *Cache) disarmWatchdog(file uint64, node *node) {

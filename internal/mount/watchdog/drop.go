@@ -34,9 +34,10 @@ func newDropper(kernel notifier) *dropper {
 	return &dropper{kernel: kernel, fileThreads: make(chan struct{}, maxThreadCount), partThreads: make(chan struct{}, maxThreadCount)}
 }
 
-// dropPages returns when all pages of nodeID are dropped. Those that no request blocks go first.
-func (dropper *dropper) dropPages(nodeID uint64) {
-	dropper.dropRange(context.Background(), dropper.fileThreads, nodeID, 0, math.MaxInt64/int64(os.Getpagesize()))
+// dropPages returns when the pages of nodeID from offset on are dropped. Those that no request blocks go first.
+func (dropper *dropper) dropPages(nodeID, offset uint64) {
+	pageSize := int64(os.Getpagesize())
+	dropper.dropRange(context.Background(), dropper.fileThreads, nodeID, int64(offset)/pageSize, math.MaxInt64/pageSize)
 }
 
 // dropRange takes page numbers. ctx ends when a range that contains this one is dropped.

@@ -89,11 +89,12 @@ func (watcher *watcher) claimSlots(now clock.Instant) (nextDeadline clock.Instan
 	return nextDeadline
 }
 
-// revokeFile raises the size only once no READ of the file is pending, because the mount process may have
-// computed a short reply for the previous size, whose padding would become data.
+// revokeFile raises the size only once the padded pages are dropped, whose zeros would become data. That
+// waits for a short reply which the mount process has computed and not written.
 func (watcher *watcher) revokeFile(slot *sharedSlot, deadline clock.Instant) {
 	nodeID, marker := slot.nodeID.Load(), watcher.memory.sizeMarker
-	watcher.dropPages(nodeID)
+	watcher.revocations.Go(func() { watcher.dropPages(nodeID, 0) })
+	watcher.dropPages(nodeID, slot.paddingOffset.Load())
 	for slot.isRaisePostponed.Load() && slot.state.Load() == makeClaim(deadline, phaseDropping) && !watcher.isStopping.Load() {
 		time.Sleep(settleDuration)
 	}

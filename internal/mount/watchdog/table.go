@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,8 @@ type sharedSlot struct {
 	// state is 0 if the slot is free, a deadline if it is positive, and otherwise from makeClaim.
 	state  atomic.Int64
 	nodeID atomic.Uint64
+	// paddingOffset is at most the offset of each page that may be padded with zeros.
+	paddingOffset atomic.Uint64
 	// isRaisePostponed states that a caller will read the size after a reply that is not written yet.
 	isRaisePostponed atomic.Bool
 }
@@ -108,6 +111,7 @@ func (table *Table) Arm(slot *Slot, nodeID uint64, expiry clock.Instant) bool {
 			return false
 		}
 		slot.shared.nodeID.Store(nodeID)
+		slot.shared.paddingOffset.Store(math.MaxInt64)
 		slot.AllowRaise()
 	}
 	state := slot.shared.state.Load()
@@ -170,4 +174,16 @@ func (slot *Slot) AllowRaise() {
 	if slot.shared != nil {
 		slot.shared.isRaisePostponed.Store(false)
 	}
+}
+
+// RecordPadding has the watchdog raise the size only after it has dropped the pages from fileSize on, of which one may
+// be padded with zeros. It returns false if the watchdog has claimed slot, and may therefore not wait for them.
+func (slot *Slot) RecordPadding(fileSize uint64) bool {
+	if slot.shared == nil {
+		return true
+	}
+	if fileSize < slot.shared.paddingOffset.Load() {
+		slot.shared.paddingOffset.Store(fileSize)
+	}
+	return slot.shared.state.Load() >= 0
 }

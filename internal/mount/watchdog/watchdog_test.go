@@ -88,7 +88,7 @@ func TestFileIsRevokedOnlyAtTheEndOfItsLatestLease(t *testing.T) {
 		kernel.expectState(t, 1000, 0)
 		watcher.claimSlots(deadline)
 		kernel.expectState(t, 0, testMarker)
-		if table.Arm(slot, testNodeID, 2*testExpiry) || slot.PostponeRaise() || !slot.IsRaised() || !table.Disarm(slot) {
+		if table.Arm(slot, testNodeID, 2*testExpiry) || slot.PostponeRaise() || slot.RecordPadding(1) || !slot.IsRaised() || !table.Disarm(slot) {
 			t.Error("the slot does not report the revocation")
 		}
 		if !table.Arm(slot, testNodeID, 2*testExpiry) || table.memory.usedCount.Load() != 1 {
@@ -97,16 +97,19 @@ func TestFileIsRevokedOnlyAtTheEndOfItsLatestLease(t *testing.T) {
 	})
 }
 
-func TestLockedPagesDelayOnlyThemselvesAndTheSize(t *testing.T) {
-	runWithArmedFile(t, func(t *testing.T, _ *Table, _ *Slot, watcher *watcher, kernel *fakeKernel) {
-		for _, page := range []int64{0, 1, 2, 17, 500, 999} {
-			kernel.isLocked[page] = true
-		}
-		watcher.claimSlots(testExpiry)
-		kernel.expectState(t, 6, 0)
-		close(kernel.unlock)
-		kernel.expectState(t, 0, testMarker)
-	})
+func TestLockedPageDelaysOnlyItselfAndIfPaddedTheSize(t *testing.T) {
+	for lastLockedPage, expectedSize := range map[int64]uint64{998: testMarker, 999: 0} {
+		runWithArmedFile(t, func(t *testing.T, _ *Table, slot *Slot, watcher *watcher, kernel *fakeKernel) {
+			for _, page := range []int64{0, 1, 2, 17, 500, lastLockedPage} {
+				kernel.isLocked[page] = true
+			}
+			slot.RecordPadding(uint64(999*os.Getpagesize() + 1))
+			watcher.claimSlots(testExpiry)
+			kernel.expectState(t, 6, expectedSize)
+			close(kernel.unlock)
+			kernel.expectState(t, 0, testMarker)
+		})
+	}
 }
 
 func TestSizeIsNotRaisedWhilePostponedOrAfterDisarm(t *testing.T) {
