@@ -39,6 +39,18 @@ var ancestorChanges = []struct {
 	}},
 }
 
+// createAncestors creates the tree of ancestorChanges.
+func (mount *mount) createAncestors() (show, sequence, shot, other uint64) {
+	mount.runTask(func() {
+		show, other = mount.createFragment(subject{fragment.RootID, "a"}, syscall.S_IFDIR), mount.createFragment(subject{fragment.RootID, "b"}, syscall.S_IFDIR)
+		mount.createFragment(subject{other, "a"}, syscall.S_IFDIR)
+		sequence = mount.createFragment(subject{show, "a"}, syscall.S_IFDIR)
+		shot = mount.createFragment(subject{sequence, "a"}, syscall.S_IFDIR)
+		mount.moveFragments(2, shot)
+	})
+	return show, sequence, shot, other
+}
+
 func TestCutRightAfterChangeOfAncestorKeepsThePath(t *testing.T) {
 	runInParallel(t, *seedCount, func(index uint64) error {
 		seed := *firstSeed + index
@@ -47,14 +59,7 @@ func TestCutRightAfterChangeOfAncestorKeepsThePath(t *testing.T) {
 			sim.startCluster(topology{siteCount: 3, shardCount: 1 + sim.random.Uint32N(3)})
 			sim.forbidsErrors = true
 			creator, walker := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
-			var show, sequence, shot, other uint64
-			creator.runTask(func() {
-				show, other = creator.createFragment(subject{fragment.RootID, "a"}, syscall.S_IFDIR), creator.createFragment(subject{fragment.RootID, "b"}, syscall.S_IFDIR)
-				creator.createFragment(subject{other, "a"}, syscall.S_IFDIR)
-				sequence = creator.createFragment(subject{show, "a"}, syscall.S_IFDIR)
-				shot = creator.createFragment(subject{sequence, "a"}, syscall.S_IFDIR)
-				creator.moveFragments(2, shot)
-			})
+			show, sequence, shot, other := creator.createAncestors()
 			sim.waitForSettlement()
 			changer := sim.startMount(1+sim.random.Uint32N(sim.siteCount), largeCacheBytes)
 			if sim.drawChance(0.3) {

@@ -80,6 +80,9 @@ func (pins *pinGrantor) revokePins(operations []*pb.Operation) (unmark func(), f
 		if !state.RevokesPins(operation) {
 			continue
 		}
+		if failure := pins.probePinSites(operation.Fragment); failure != nil {
+			return unmark, failure
+		}
 		unmarks = append(unmarks, pins.revoking.markFragment(operation.Fragment))
 		// This site's own pin may have been leased before the directory moved here.
 		unmarks = append(unmarks, pins.grantor.endPinLeases(operation.Fragment))
@@ -91,6 +94,16 @@ func (pins *pinGrantor) revokePins(operations []*pb.Operation) (unmark func(), f
 		}
 	}
 	return unmark, nil
+}
+
+// probePinSites makes a round trip with each site that pins directory. A site that still receives but cannot
+// answer would otherwise lose its pin, and with it its paths, for a change that is refused.
+func (pins *pinGrantor) probePinSites(directory uint64) (failure *pb.Reply) {
+	inode := pins.view.GetHeader(directory)
+	if inode.GetEntryCount() == 0 {
+		return nil // No path leads through it.
+	}
+	return pins.sendRevocations(&pb.RevokePin{Directory: directory, IsDryRun: true}, inode.PinSites)
 }
 
 // checkPinSites fails if one of the sites in the bit set siteMask, which pin directory, is unreachable.
@@ -105,11 +118,14 @@ func (pins *pinGrantor) checkPinSites(directory uint64, siteMask uint32) (failur
 
 // revokeSitePins revokes the pins on directory of the sites in the bit set siteMask.
 func (pins *pinGrantor) revokeSitePins(directory *pb.Inode, siteMask uint32) (failure *pb.Reply) {
-	if failure := pins.checkPinSites(directory.Id, siteMask); failure != nil {
+	return pins.sendRevocations(&pb.RevokePin{Directory: directory.Id, PinClock: directory.PinClock}, siteMask)
+}
+
+func (pins *pinGrantor) sendRevocations(revoke *pb.RevokePin, siteMask uint32) (failure *pb.Reply) {
+	if failure := pins.checkPinSites(revoke.Directory, siteMask); failure != nil {
 		return failure
 	}
 	sites := fragment.ListSites(siteMask &^ pins.peers.removedSites)
-	revoke := &pb.RevokePin{Directory: directory.Id, PinClock: directory.PinClock}
 	pins.scheduler.RunAll(len(sites), func(index int) {
 		if reply := pins.rpc.callShard(pins.getPeerAddress(sites[index]), &pb.Message{Body: &pb.Message_RevokePin{RevokePin: revoke}}); reply.Code != pb.Code_CODE_OK {
 			failure = reply

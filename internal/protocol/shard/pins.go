@@ -51,6 +51,9 @@ func newPinHolder(
 }
 
 func (pins *pinHolder) serveRevokePin(revoke *pb.RevokePin) *pb.Reply {
+	if revoke.IsDryRun {
+		return new(pb.Reply)
+	}
 	defer pins.grantor.endPinLeases(revoke.Directory)()
 	pins.proposeCommand(&pb.Command{Kind: &pb.Command_RevokePin{RevokePin: revoke}})
 	pins.startRequestedPins() // The owner holds the request until its change is made.

@@ -29,14 +29,14 @@ func newRefusalChecker(term *termContext, requests requestSet, peers *peerSet, r
 
 // startRefusalChecks refuses the pending mutations of mounts that need an unreachable site. Such a mutation
 // may first be waiting for something else, above all for a new leader whose reset that site cannot confirm.
-// Its task goes on, so the outcome is unknown, as after any refusal.
+// Its task goes on, so the outcome is unknown, as after any refusal. A read with needs_lease waits for such mutations, so it is checked too.
 func (checker *refusalChecker) startRefusalChecks() {
 	if !slices.ContainsFunc(checker.peers.all, func(peer *peer) bool { return checker.peers.isUnreachable(peer.site) }) {
 		return
 	}
 	var keys []requestKey
 	for key, request := range checker.requests {
-		if key.mount != 0 && request.GetMutation() != nil {
+		if key.mount != 0 && (request.GetMutation() != nil || request.GetRead().GetNeedsLease()) {
 			keys = append(keys, key)
 		}
 	}
@@ -51,9 +51,12 @@ func (checker *refusalChecker) startRefusalChecks() {
 	}
 }
 
-// checkNeededSites asks the owners of the fragments of a mutation, and sends its refusal if one gives any.
+// checkNeededSites asks the owners of the fragments of request, and sends its refusal if one gives any.
 func (checker *refusalChecker) checkNeededSites(request *pb.Message) {
-	operations, _ := planOperations(request.GetMutation(), &pb.Inode{Id: request.Fragment})
+	operations := []*pb.Operation{{Fragment: request.Fragment, Kind: &pb.Operation_AcquireWrite{AcquireWrite: new(pb.AcquireWrite)}}}
+	if mutation := request.GetMutation(); mutation != nil {
+		operations, _ = planOperations(mutation, &pb.Inode{Id: request.Fragment})
+	}
 	checker.scheduler.RunAll(len(operations), func(index int) {
 		operation := operations[index]
 		if operation.GetCreateInode() != nil || fragment.GetShard(operation.Fragment) >= checker.config.ShardCount {

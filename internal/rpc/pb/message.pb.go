@@ -4531,9 +4531,11 @@ func (x *PullMoves) GetAfterSequence() uint64 {
 
 // RevokePin invalidates the receiver's path pin on directory, up to pin_clock.
 type RevokePin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	PinClock      uint64                 `protobuf:"varint,2,opt,name=pin_clock,json=pinClock,proto3" json:"pin_clock,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	PinClock  uint64                 `protobuf:"varint,2,opt,name=pin_clock,json=pinClock,proto3" json:"pin_clock,omitempty"`
+	// is_dry_run only asks for a reply.
+	IsDryRun      bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4580,6 +4582,13 @@ func (x *RevokePin) GetPinClock() uint64 {
 		return x.PinClock
 	}
 	return 0
+}
+
+func (x *RevokePin) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
 }
 
 // EnsurePathPinned is answered once the receiver's site owns or pins directory and all its ancestors.
@@ -5113,10 +5122,12 @@ const file_message_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"2\n" +
 	"\tPullMoves\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"F\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"d\n" +
 	"\tRevokePin\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1b\n" +
-	"\tpin_clock\x18\x02 \x01(\x04R\bpinClock\"O\n" +
+	"\tpin_clock\x18\x02 \x01(\x04R\bpinClock\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\"O\n" +
 	"\x10EnsurePathPinned\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
