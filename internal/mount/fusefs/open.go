@@ -10,6 +10,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
@@ -79,6 +80,7 @@ func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, 
 		NeedsNoLease: attributes.IsSealed || flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND,
 		IsAppending:  flags&syscall.O_APPEND != 0 && !isReadOnly(flags),
 		IsTruncated:  flags&syscall.O_TRUNC != 0 && request.Opcode == fusedev.OpOpen, IsCreated: request.Opcode == fusedev.OpCreate,
+		Opener: procfs.Thread(request.Pid),
 	}}
 	isContended := grant.Open(attributes, file.kind)
 	if attributes.IsSealed { // It has no writers and no recorded locks.

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 )
@@ -19,6 +20,7 @@ type pageState struct {
 	version dataVersion
 	// userCount counts the open handles through which the kernel may use the pages or its file size.
 	userCount int
+	openers   openerList
 	// writeCount counts the writes in progress that bypass the page cache.
 	writeCount int
 	// preparedCount counts those that may have changed the file. writeNumber increases at each change of it.
@@ -77,6 +79,8 @@ type HandleKind struct {
 	IsTruncated bool
 	// IsCreated states that the reply has the attributes, which the kernel applies in any case.
 	IsCreated bool
+	// Opener is the thread that opens it.
+	Opener procfs.Thread
 }
 
 // Open records a new handle, and brings the pages and the kernel's size in line with attributes, which
@@ -94,6 +98,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 			return
 		}
 		pages := &node.pages
+		pages.openers.addOpener(kind.Opener)
 		if pages.userCount++; pages.userCount == 1 {
 			pages.expiry = 0
 		}

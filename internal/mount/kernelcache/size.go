@@ -315,8 +315,11 @@ func (cache *Cache) recordMarker(file uint64, node *node) (marker uint64) {
 func (cache *Cache) waitForSizeReaders(file uint64, settleTime instant) {
 	var readers map[uint32]instant
 	var droppedAt instant
+	var openers openerList
+	var timeout time.Duration
 	cache.updateNode(file, func(node *node) {
 		size := &node.pages.size
+		openers, timeout = node.pages.openers, node.pages.getPreemptionTimeout()
 		if droppedAt = size.droppedAt; droppedAt != 0 {
 			settleTime = max(settleTime, droppedAt.addDuration(settleDuration))
 		}
@@ -325,6 +328,9 @@ func (cache *Cache) waitForSizeReaders(file uint64, settleTime instant) {
 		}
 		readers, size.readers = size.readers, nil
 	})
+	if timeout > 0 {
+		waitForPreemptedThreads(openers.listThreads(), procfs.Thread.ReadRunTime, timeout)
+	}
 	time.Sleep(settleTime.getRemainingTime())
 	for thread, repliedAt := range readers {
 		waitForThread(thread, repliedAt)

@@ -1,0 +1,35 @@
+package procfs
+
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+// ListSiblings returns the threads of the process of thread, or nil if it cannot read them.
+func (thread Thread) ListSiblings() (siblings []Thread) {
+	directory, err := thread.OpenFile("task")
+	if err != nil {
+		return nil
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(0) // A process that exits has no further threads.
+	for _, name := range names {
+		if number, err := strconv.ParseUint(name, 10, 32); err == nil {
+			siblings = append(siblings, Thread(number))
+		}
+	}
+	return siblings
+}
+
+// ReadRunTime returns the processor time of a thread that has or waits for a processor. isRunnable is false for
+// any other, and if the kernel does not report that time.
+func (thread Thread) ReadRunTime() (runTime time.Duration, isRunnable bool) {
+	if !thread.ReadStatus().IsRunnable() {
+		return 0, false
+	}
+	statistics, _ := thread.ReadFile("schedstat")
+	field, _, _ := strings.Cut(statistics, " ")
+	nanoseconds, _ := strconv.ParseInt(field, 10, 64)
+	return time.Duration(nanoseconds), nanoseconds > 0
+}
