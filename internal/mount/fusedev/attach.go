@@ -73,7 +73,8 @@ func prepareMountPoint(path string) (string, error) {
 	}
 	path = filepath.Join(parent, filepath.Base(path))
 	if _, err := findMount(path); err == nil {
-		if err := unix.Statfs(path, &unix.Statfs_t{}); !errors.Is(err, unix.ENOTCONN) {
+		// ECONNABORTED means that the connection has ended during the call, when its watchdog exited.
+		if err := unix.Statfs(path, &unix.Statfs_t{}); !errors.Is(err, unix.ENOTCONN) && !errors.Is(err, unix.ECONNABORTED) {
 			return "", errors.New("roamfs is already mounted there")
 		}
 		if err := DetachMountPoint(path); err != nil {
