@@ -106,7 +106,9 @@ func (fs *fileSystem) setAttributes(request request) error {
 			time.Sleep(fs.cache.GetChangeDelay(&attributes))
 		}
 	}
-	request.replyAttributes(new(fs.cache.BeginGrant()), &attributes)
+	if request.replyAttributes(new(fs.cache.BeginGrant()), &attributes); fragment.IsDirectory(request.id) {
+		fs.cache.RecordOwnChange(request.NodeId, &attributes, request.getThread())
+	}
 	return nil
 }
 

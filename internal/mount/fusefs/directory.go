@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -59,6 +60,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 		directory.listing, directory.hasListing, directory.grant = listing, true, grant
 	}
 	grant, listing := directory.grant, &directory.listing
+	fillsInodes := !fs.removals.isRemoving(request.Pid, time.Now())
 	output := fuse.NewDirEntryList(request.NewOutputBuffer(int(input.Size)), input.Offset)
 	for hasRoom := true; hasRoom && output.Offset < uint64(len(listing.Entries))+dotEntryCount; {
 		entry := getListedEntry(request.id, listing, output.Offset)
@@ -67,7 +69,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 			continue
 		}
 		lookup := output.AddDirLookupEntry(entry)
-		if hasRoom = lookup != nil; hasRoom && output.Offset > dotEntryCount {
+		if hasRoom = lookup != nil; hasRoom && fillsInodes && output.Offset > dotEntryCount {
 			fs.fillListedInode(request, lookup, &grant, entry, listing.Expiry)
 		}
 	}

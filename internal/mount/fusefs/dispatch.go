@@ -29,6 +29,7 @@ type fileSystem struct {
 	directories   handleTable[openDirectory]
 	locks         lockTracker
 	retries       retryTracker
+	removals      removalRun
 	truncations   truncationFilter
 	failedAppends failedAppends
 	mappings      *writeback.Tracker

@@ -136,6 +136,7 @@ func (fs *fileSystem) removeName(request request) error {
 	if err := fs.beginMutation(request, name); err != nil {
 		return err
 	}
+	defer func(start time.Time) { fs.removals.recordRemoval(request.Pid, start, time.Now()) }(time.Now())
 	if request.Opcode == fusedev.OpRmdir {
 		return fs.backend.RemoveDirectory(uninterruptible, request.getCaller(), name.Directory, name.Name)
 	}

@@ -15,6 +15,7 @@ type sentAttributes struct {
 	skipped permissions
 	// The kernel may still be applying a change of those until these times.
 	permissionsSettleAt, contentSettlesAt instant
+	ownChange                             ownChange
 	// expiry is the end of all timeouts that were given. recalledExpiry is its value at the latest recall.
 	expiry, recalledExpiry instant
 }
@@ -54,11 +55,6 @@ func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
 		}
 	}
 	sent.permissions, sent.content = getPermissions(attributes), getContentSerial(attributes)
-}
-
-// isChanging reports whether a reply must have no timeout, because the kernel may be storing a change.
-func (sent *sentAttributes) isChanging() bool {
-	return sent.contentSettlesAt != 0 && getNow() < sent.contentSettlesAt
 }
 
 // GetChangeDelay returns how long a reply with attributes must be withheld. The kernel marks an inode's
