@@ -21,6 +21,8 @@ func newBenchPublishCommand() *cobra.Command {
   versions  vancouver adds a version to an asset and flips its link "latest"; all other sites read the library
   assets    the same readers, while vancouver renames new assets into the library's top directory
   farm      vancouver runs ls -l on a directory into which tokyo writes frames and logs
+  large-farm
+            the same with 64 tasks instead of 8
   logs      tokyo runs ls -l on eight logs that have grown at vancouver
   stat      tokyo calls stat right after vancouver's write or chmod`,
 		Example:   "  roamfs bench publish --json\n  roamfs bench publish versions --sites 3",

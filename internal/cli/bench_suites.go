@@ -37,7 +37,8 @@ at tokyo. The programs must be installed. These cases use small trees of their o
   rm-read    rm -r of 300 files that the other site has read
   save       four saves by temporary file and rename
   tiles      two mounts write alternate blocks of one file
-  own-tree   tar x, chmod -R and rm -r of 3,000 files that the running site creates
+  own-tree   tar x, chmod -R and rm -r of 3,000 files that the running site creates; the roofline
+             is one replicated fdatasync per file in $TMPDIR, measured after each program
   fsync      overwrites with fsync, in files of 100 and of 100,000 ranges
   locks      32 callers take one flock, one after another and then all at once`,
 		bench.ListToolNames(), bench.Launcher.RunTools)

@@ -43,7 +43,8 @@ var publishCases = []struct {
 	run  func(publishRun, context.Context) error
 }{
 	{"versions", publishRun.measureVersions}, {"assets", publishRun.measureAssets},
-	{"farm", publishRun.measureFarmListing}, {"logs", publishRun.measureLogListing}, {"stat", publishRun.measureFirstStat},
+	{"farm", publishRun.measureFarm}, {"large-farm", publishRun.measureLargeFarm},
+	{"logs", publishRun.measureLogListing}, {"stat", publishRun.measureFirstStat},
 }
 
 // ListPublishNames returns the cases of RunPublish.
@@ -97,7 +98,7 @@ func (r publishRun) repeatTimed(ctx context.Context, prepare, measured func(inde
 func (r publishRun) addMedianTarget(name string, summary LoadSummary, limit time.Duration) {
 	r.report.Latencies[name] = summary
 	r.report.addTarget(fmt.Sprintf("%s takes at most %s", name, limit), summary.P50Millis <= limit.Seconds()*1e3,
-		"median %g ms, longest %g ms", summary.P50Millis, summary.MaxMillis)
+		"median %g ms, p99 %g ms, longest %g ms", summary.P50Millis, summary.P99Millis, summary.MaxMillis)
 }
 
 func formatAssetPath(root string, asset int) string { return fmt.Sprintf("%s/asset%d", root, asset) }

@@ -16,10 +16,13 @@ import (
 
 const (
 	farmTaskCount = 8
-	frameLength   = 256 * kibibyte
+	// largeFarmTaskCount tasks leave the directory no pause of a round trip.
+	largeFarmTaskCount = 64
+	frameLength        = 256 * kibibyte
 	// renderDuration is the pause of a task between its frames.
-	renderDuration     = 2 * time.Second
-	maxListingDuration = 400 * time.Millisecond
+	renderDuration       = 2 * time.Second
+	maxListingDuration   = 400 * time.Millisecond
+	maxFarmWriteDuration = 500 * time.Millisecond
 )
 
 func appendLine(path, line string) error {
@@ -31,36 +34,56 @@ func appendLine(path, line string) error {
 	return errors.Join(err, file.Close())
 }
 
-// renderFrames writes frames and log lines into directory until ctx ends, and counts the frames.
-func renderFrames(ctx context.Context, directory string, task int, frameCount *atomic.Int64) (err error) {
-	next := time.Now().Add(renderDuration * time.Duration(task) / farmTaskCount)
-	for frame := task; err == nil && sleepUntil(ctx, next); frame += farmTaskCount {
-		name := fmt.Sprintf("frame%d.exr", frame)
-		err = errors.Join(os.WriteFile(directory+"/"+name, make([]byte, frameLength), 0o644),
-			appendLine(fmt.Sprintf("%s/task%d.log", directory, task), name), appendLine(directory+"/render.log", name))
-		frameCount.Add(1)
+// renderFarm is taskCount tasks that write into one directory.
+type renderFarm struct {
+	taskCount  int
+	frameCount atomic.Int64
+	// frameWrites and logAppends have the latencies.
+	frameWrites, logAppends pacedLoad
+}
+
+// renderFrames writes frames and log lines into directory until ctx ends.
+func (farm *renderFarm) renderFrames(ctx context.Context, directory string, task int) (err error) {
+	next := time.Now().Add(renderDuration * time.Duration(task) / time.Duration(farm.taskCount))
+	for frame := task; err == nil && sleepUntil(ctx, next); frame += farm.taskCount {
+		name, start := fmt.Sprintf("frame%d.exr", frame), time.Now()
+		err = os.WriteFile(directory+"/"+name, make([]byte, frameLength), 0o644)
+		farm.frameWrites.addSample(start, err)
+		start = time.Now()
+		err = errors.Join(err, appendLine(fmt.Sprintf("%s/task%d.log", directory, task), name), appendLine(directory+"/render.log", name))
+		farm.logAppends.addSample(start, err)
+		farm.frameCount.Add(1)
 		next = time.Now().Add(renderDuration)
 	}
 	return err
 }
 
+func (r publishRun) measureFarm(ctx context.Context) error {
+	return r.measureFarmListing(ctx, "farm", farmTaskCount)
+}
+
+func (r publishRun) measureLargeFarm(ctx context.Context) error {
+	return r.measureFarmListing(ctx, "large-farm", largeFarmTaskCount)
+}
+
 // measureFarmListing runs ls -l at sourceSite, on a directory of that site into which destinationSite renders.
-func (r publishRun) measureFarmListing(ctx context.Context) error {
-	directory := r.getPath(sourceSite, 1, "shot/render")
+func (r publishRun) measureFarmListing(ctx context.Context, name string, taskCount int) error {
+	directory := r.getPath(sourceSite, 1, name+"/render")
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
 	rendering, stopRendering := context.WithCancel(ctx)
-	var farm errgroup.Group
-	var frameCount atomic.Int64
-	for task := range farmTaskCount {
-		farm.Go(func() error {
-			return renderFrames(rendering, r.getPath(destinationSite, 1+task%2, "shot/render"), task, &frameCount)
+	var tasks errgroup.Group
+	farm := &renderFarm{taskCount: taskCount}
+	for task := range taskCount {
+		tasks.Go(func() error {
+			return farm.renderFrames(rendering, r.getPath(destinationSite, 1+task%2, name+"/render"), task)
 		})
 	}
 	time.Sleep(renderDuration)
+	start := time.Now()
 	listings, err := r.repeatTimed(ctx, func(int) error { return nil }, func(int) error {
-		minCount := int(frameCount.Load())
+		minCount := int(farm.frameCount.Load())
 		output, err := exec.CommandContext(ctx, "ls", "-l", directory).Output()
 		if count := strings.Count(string(output), ".exr\n"); err == nil && count < minCount {
 			err = fmt.Errorf("ls -l %q shows %d frames, expected at least %d", directory, count, minCount)
@@ -68,8 +91,11 @@ func (r publishRun) measureFarmListing(ctx context.Context) error {
 		return err
 	})
 	stopRendering()
-	r.addMedianTarget("farm: ls -l", listings, maxListingDuration)
-	return errors.Join(err, farm.Wait())
+	err = errors.Join(err, tasks.Wait())
+	r.addMedianTarget(name+": ls -l", listings, maxListingDuration)
+	r.addMedianTarget(name+": writing a frame", summarizeLoads(start, time.Now(), &farm.frameWrites), maxFarmWriteDuration)
+	r.addMedianTarget(name+": appending to two logs", summarizeLoads(start, time.Now(), &farm.logAppends), maxFarmWriteDuration)
+	return err
 }
 
 // measureLogListing runs ls -l at destinationSite on logs that have all grown at sourceSite, in an unchanged directory.

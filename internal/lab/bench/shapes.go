@@ -46,7 +46,7 @@ type SuiteResult struct {
 	// Bytes is what the application read. WANBytes includes prefetching that outlasted it.
 	Bytes    int64 `json:"bytes,omitempty"`
 	WANBytes int64 `json:"wan_bytes"`
-	// RooflineSeconds is Bytes divided by the bandwidth, plus four round trips.
+	// RooflineSeconds is Bytes divided by the bandwidth, plus four round trips. For local changes, it is one commit per file.
 	RooflineSeconds float64 `json:"roofline_s,omitempty"`
 	// LongestStallMillis is the longest call on another file meanwhile.
 	LongestStallMillis float64 `json:"longest_stall_ms,omitempty"`

@@ -35,6 +35,9 @@ func (r *toolRun) measureOwnTree(ctx context.Context, name, site string, files t
 			_, err := runProgram(ctx, arguments...)
 			return err
 		})
+		if err == nil {
+			err = r.setCommitRoofline(len(files.listFiles()))
+		}
 		if err == nil && arguments[0] != "rm" {
 			err = files.verifyFiles(ctx, root)
 		}
@@ -43,6 +46,13 @@ func (r *toolRun) measureOwnTree(ctx context.Context, name, site string, files t
 		}
 	}
 	return checkRemoved(r.getCasePath(site, 3, name, site) + ".extracted")
+}
+
+// setCommitRoofline gives the latest result the time that this machine now needs for commitCount serial commits.
+func (r *toolRun) setCommitRoofline(commitCount int) error {
+	duration, err := measureCommitRoofline(r.scratch)
+	r.report.Results[len(r.report.Results)-1].RooflineSeconds = roundValue(float64(commitCount) * duration.Seconds())
+	return err
 }
 
 // measureSyncs times syncCount overwrites, each with fsync, in a new file of few ranges and in one of many.
