@@ -71,6 +71,18 @@ func (reader *rowReader) Scan(prefix, start []byte, visit func(key, value []byte
 	}
 }
 
+// findHighestKey returns the last key that starts with firstByte, or "" if there is none.
+func (reader *rowReader) findHighestKey(firstByte byte) string {
+	start := buildKey(reader.group, kindRow, []byte{firstByte})
+	iterator, err := reader.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: convertToPrefixEnd(bytes.Clone(start))})
+	stopOnError(err)
+	defer func() { stopOnError(iterator.Close()) }()
+	if !iterator.Last() {
+		return ""
+	}
+	return string(iterator.Key()[keyPrefixLength:])
+}
+
 // convertToPrefixEnd changes a row key into the lowest key above all that start with it. The kind
 // byte ends the carry.
 func convertToPrefixEnd(key []byte) []byte {
@@ -100,6 +112,9 @@ func (store *groupStore) Get(key []byte) ([]byte, bool) {
 	if !isKnown {
 		current.value, current.isFound = store.rowReader.Get(key)
 		store.cache.setRow(string(key), current)
+		if !current.isFound && len(key) > 0 {
+			store.cache.loadHighestKey(key[0], store.findHighestKey)
+		}
 	}
 	return current.value, current.isFound
 }
@@ -155,6 +170,9 @@ func (store *groupStore) writeChanges() {
 }
 
 func (store *groupStore) Commit(state *pb.RaftReplicaState) {
+	if store.batch == nil {
+		store.batch = store.database.NewBatch() // Nothing reads this one, so it needs no index.
+	}
 	store.writeChanges()
 	setState(store.openBatch(), state)
 	commitBatch(store.batch)

@@ -26,12 +26,17 @@ type rowCache struct {
 	// recent replaces older when it is full. It takes precedence for a key that both have.
 	recent, older map[string]row
 	recentBytes   int
+	// highestKeys maps the first byte of a key to a key that is not below any row with that byte. IDs
+	// ascend, so it answers most reads of a new fragment, and all reads of an empty table.
+	highestKeys map[byte]string
 	// The rows are outdated if storeGeneration, which is Store.generation, differs from generation.
 	storeGeneration *atomic.Uint64
 	generation      uint64
 }
 
-func (cache *rowCache) dropRows() { cache.recent, cache.older, cache.recentBytes = nil, nil, 0 }
+func (cache *rowCache) dropRows() {
+	cache.recent, cache.older, cache.recentBytes, cache.highestKeys = nil, nil, 0, nil
+}
 
 func (cache *rowCache) dropIfOutdated() {
 	if current := cache.storeGeneration.Load(); current != cache.generation {
@@ -42,6 +47,11 @@ func (cache *rowCache) dropIfOutdated() {
 
 func (cache *rowCache) getRow(key []byte) (cached row, isCached bool) {
 	cache.dropIfOutdated()
+	if len(key) > 0 {
+		if highest, isKnown := cache.highestKeys[key[0]]; isKnown && string(key) > highest {
+			return row{}, true
+		}
+	}
 	if cached, isCached = cache.recent[string(key)]; isCached {
 		return cached, true
 	}
@@ -51,9 +61,25 @@ func (cache *rowCache) getRow(key []byte) (cached row, isCached bool) {
 	return cached, isCached
 }
 
+// loadHighestKey calls findHighestKey unless the highest key that starts with firstByte is known.
+func (cache *rowCache) loadHighestKey(firstByte byte, findHighestKey func(firstByte byte) string) {
+	if _, isKnown := cache.highestKeys[firstByte]; isKnown {
+		return
+	}
+	if cache.highestKeys == nil {
+		cache.highestKeys = map[byte]string{}
+	}
+	cache.highestKeys[firstByte] = findHighestKey(firstByte)
+}
+
 // setRow copies the value, which may be part of a large command.
 func (cache *rowCache) setRow(key string, current row) {
 	cache.dropIfOutdated()
+	if current.isFound && len(key) > 0 {
+		if highest, isKnown := cache.highestKeys[key[0]]; isKnown && key > highest {
+			cache.highestKeys[key[0]] = key
+		}
+	}
 	length := len(key) + len(current.value)
 	if length > maxCachedRowLength {
 		delete(cache.recent, key)
