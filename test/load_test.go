@@ -25,3 +25,10 @@ func TestOtherWorkContinuesDuringMove(t *testing.T) {
 		t.Errorf("got %+v, expected reads that cross the link of 150 ms", reads)
 	}
 }
+
+func TestSaveCostIsMeasured(t *testing.T) {
+	report := runFailureScenario[bench.SaveCostReport](t, "save-cost", "--threads", "4", "--duration", "1s")
+	if len(report.Phases) != 1 || report.Phases[0].Operations == 0 || report.Phases[0].NodeCPUMillis <= 0 {
+		t.Errorf("the phases are %+v, expected one with saves and CPU time", report.Phases)
+	}
+}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -91,6 +92,32 @@ func TestWipedNodeVotesBeforeItHasExtentsAndASecondDiskIsLost(t *testing.T) {
 	test.restartNode(1, 0)
 	test.WaitUntilHealthy()
 	test.StopNode(3)
+	test.verifyMetadataAndFiles()
+}
+
+func TestOutdatedDiskVotesButDoesNotCountAsACopy(t *testing.T) {
+	t.Parallel()
+	test := startCopyTest(t)
+	directory, backup := test.GetDataDirectory(1), filepath.Join(t.TempDir(), "backup")
+	test.StopNode(1)
+	if err := os.CopyFS(backup, os.DirFS(directory)); err != nil {
+		t.Fatal(err)
+	}
+	test.StartNode(1)
+	// Without node 2, each commit needs a write of node 1, so node 3 witnesses its later generations.
+	test.WaitUntilHealthy()
+	test.StopNode(2)
+	test.files = append(test.files, test.mount.saveFiles(t, 10)...)
+	test.StartNode(2)
+	waitUntilFullyReplicated(t, test.Cluster, len(test.files))
+
+	test.wipeNode(1)
+	if err := os.Rename(backup, directory); err != nil {
+		t.Fatal(err)
+	}
+	test.blockedNode = 1
+	test.StartNode(1)
+	test.waitUntilOnlyExtentsAreCopied(1)
 	test.verifyMetadataAndFiles()
 }
 

@@ -110,6 +110,35 @@ func TestGetReturnsTheLatestWriteOfManyRows(t *testing.T) {
 	actual.Commit(&pb.RaftReplicaState{Group: 1})
 }
 
+func TestGetFindsRowsAboveTheFormerHighestKey(t *testing.T) {
+	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil)
+	requireNoError(t, err)
+	defer store.Close()
+	group, state := store.OpenGroup(1), &pb.RaftReplicaState{Group: 1}
+	// The value is too long for the cache, so only the highest key or the database can answer.
+	value := make([]byte, maxCachedRowLength)
+	requireFound := func(key string, expected bool) {
+		t.Helper()
+		if _, isFound := group.Get([]byte(key)); isFound != expected {
+			t.Fatalf("Get of %q found a row: %v, expected %v", key, isFound, expected)
+		}
+	}
+	group.Set([]byte("a2"), value)
+	requireFound("a1", false)
+	group.Commit(state)
+	requireFound("a2", true)
+	requireFound("a3", false)
+
+	ingestion, err := store.StartIngestion(1)
+	requireNoError(t, err)
+	requireNoError(t, ingestion.AddRow([]byte("a4"), value))
+	requireNoError(t, ingestion.Sync())
+	ingestion.Commit(state)
+	requireNoError(t, ingestion.Close())
+	requireFound("a3", false)
+	requireFound("a4", true)
+}
+
 // crashModel writes random rows, some of which are large enough to be stored outside the LSM tree.
 // The rows of a group are a function of its applied index.
 type crashModel struct {
