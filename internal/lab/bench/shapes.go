@@ -293,6 +293,8 @@ func (r *SuiteReport) PrintTable(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%.2f\t%s", result.Name, result.Seconds, formatMegabytes(result.WANBytes))
 		if result.Bytes > 0 {
 			fmt.Fprintf(table, "\t%s\t%.2f", formatMegabytes(result.Bytes), result.RooflineSeconds)
+		} else if result.RooflineSeconds > 0 {
+			fmt.Fprintf(table, "\t\t%.2f", result.RooflineSeconds)
 		}
 		if result.LongestStallMillis > 0 {
 			fmt.Fprintf(table, "\t(longest stall: %.0f ms)", result.LongestStallMillis)
