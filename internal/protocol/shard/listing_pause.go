@@ -20,6 +20,8 @@ const (
 	// each entry, but at most a round trip.
 	minLeaseUseDuration = 25 * time.Millisecond
 	statDuration        = 500 * time.Microsecond
+	// maxPauseRoundTrip keeps a congested link from stretching a pause.
+	maxPauseRoundTrip = 200 * time.Millisecond
 	// maxPausedEntryCount is the largest directory whose writers are paused.
 	maxPausedEntryCount = 4096
 )
@@ -107,11 +109,11 @@ func (server *readServer) findListedDirectory(request *pb.Message) *pb.Inode {
 // pauseWriters serves Read.listed_directory before the read. It returns when the directory and its files can be
 // leased, or after about a round trip.
 func (server *readServer) pauseWriters(request *pb.Message) {
-	directory := server.findListedDirectory(request)
-	if directory == nil {
+	directory, peer := server.findListedDirectory(request), server.peers.getPeer(request.From.Site)
+	if directory == nil || peer == nil {
 		return
 	}
-	roundTripTime := server.peers.getPeer(request.From.Site).roundTripTime
+	roundTripTime := min(peer.roundTripTime, maxPauseRoundTrip)
 	pause := server.writers.pauses.startPause(directory.Id, roundTripTime)
 	if pause == nil {
 		return
