@@ -79,3 +79,40 @@ with two. Longer polling removes the second wake-up. With 250 µs the texture ph
 policy beside which the kernel wakes the caller in place. It gave 16, 18, 17, 16 µs against 26, 24, 28, 26, but means of 28 to 35 against 31 to 38, and no gain in 43 further runs.
 An idle machine, where a request takes 45 µs, should gain most, and was not available: `BenchmarkSequentialRequests` compares both at that commit. It needs root and two of the
 runtime's private functions, and any other thread on that core can starve a reply, so it is not kept on a guess.
+
+## On an idle machine
+
+An idle VM of 8 cores, whose host is not idle: the same run varies by up to 2x over minutes. A C server that answers `statfs` at once gives the floors,
+in µs per call with 30 µs between calls.
+
+| Server | µs |
+|---|---|
+| Sleeps in `read` | 80 to 88 |
+| Polls on another core | 16 to 30 |
+| Polls, while a second thread sleeps on the device | 40 to 43 |
+| Polls, while a `SCHED_IDLE` thread keeps the caller's core awake | 22 to 33 |
+| Both threads pinned to one core | 9 to 11 |
+| Only the server pinned to the caller's core, under `SCHED_IDLE` | 22 to 77; the scheduler moves the caller away |
+| Sleeps, with this kernel's module parameter `fuse.wake_here` (off by default, and for the whole machine) | 15, with 4 µs of work |
+
+So the guess that serving on the caller's core gains most on an idle machine was wrong: `0ac2645` took 30 to 34 µs there, against 34 to 36. Pinning
+the application's thread would work, but its children inherit that. A trace of the mount shows 67 µs per failed lookup: 15 for the caller to wake the second reader,
+6 in the handler, and 46 for the caller's wake-up and its own work.
+
+**A second reader that sleeps on a timer** while the first polls took the texture paths from 1.75-3.63 s to 1.47-2.07 s, but the two phases before it from
+0.42-0.52 s to 0.50-0.79 s. Presumably their page reads arrive in pairs. The whole load did not gain, and it is not kept.
+
+**Looking names up ahead** (`lookahead`) takes the wake-ups off the application's path instead. A thread that has probed a numbered series up to some number is expected
+to probe its next series as far. Threads of the mount then look those names up through the mount point, from the top down, and the application finds them in the kernel's
+cache from where they meet. It knows no file format, records nothing, and works on the first load too.
+
+| Scene at scale 0.5, one site, seconds | Texture paths | Whole load |
+|---|---|---|
+| Local tmpfs | 0.20, 0.20 | 0.59, 0.58 |
+| Before: first load on a mount, three alternating runs | 1.73, 1.62, 1.80 | 3.08, 3.03, 3.28 |
+| With `lookahead` | 0.81, 0.78, 0.81 | 2.22, 2.21, 2.16 |
+| Before: second load | 2.30, 2.85, 2.28 | 4.25, 4.20, 3.69 |
+| With `lookahead` | 1.44, 0.82, 1.09 | 2.68, 1.93, 2.29 |
+
+In a prototype, 2, 4 and 8 threads gave 1.00, 0.91 and 1.00 s on those 8 cores. The second loads are slower because the restarted nodes were rebalancing their leaders then:
+a new leader invalidates its shard, whose names get no timeout for the next 2 s, as after a recall.

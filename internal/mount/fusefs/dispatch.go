@@ -11,6 +11,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/mount/lookahead"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/mount/writeback"
 )
@@ -34,6 +35,7 @@ type fileSystem struct {
 	failedAppends failedAppends
 	mappings      *writeback.Tracker
 	internalNames *internalNames
+	lookahead     *lookahead.Workers
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
 }
@@ -99,6 +101,7 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 		truncations: newTruncationFilter(), mappings: writeback.New(mount.device, writeback.DefaultLimits),
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(),
 	}
+	fs.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: fs.device.UseOwnMount, GetPath: fs.cache.GetKernelPath})
 	fs.cache.SetBackend(cacheBackend{backend, fs})
 	return fs
 }

@@ -5,7 +5,7 @@
 //   - The kernel checks permissions; root squash adds checks. The kernel caches no writes, except in shared memory mappings.
 //   - Handles bypass the page cache. Those of sealed files do not, nor read-only ones with Mount.HasCachedReads.
 //   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
-//   - The process uses its own mount only to look up internalNames.
+//   - The process uses its own mount only to look up internalNames, and the names that package lookahead predicts.
 package fusefs
 
 import (

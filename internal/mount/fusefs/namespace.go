@@ -35,7 +35,10 @@ func (fs *fileSystem) lookUpName(request request) error {
 		fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory)
 		fs.fillInode(request.getKernelName(name.Name), output, &grant, &entry.Attributes)
 	}
-	output.SetEntryTimeout(grant.AddLookup(request.getKernelName(name.Name), entry.Attributes.ID, entry.Expiry, request.getThread()))
+	timeout := grant.AddLookup(request.getKernelName(name.Name), entry.Attributes.ID, entry.Expiry, request.getThread())
+	if output.SetEntryTimeout(timeout); entry.Attributes.ID == 0 {
+		fs.lookahead.RecordMissingName(request.Pid, request.NodeId, name.Name, timeout > 0)
+	}
 	request.finishGrant(&grant)
 	return nil
 }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -143,4 +146,20 @@ func (cache *Cache) isForgotten(id uint64) bool {
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	return stripe.nodes[id] == nil && len(stripe.aliases[id]) == 0
+}
+
+// GetKernelPath returns the path from the root that the kernel was last given for the directory nodeID. It may be outdated.
+func (cache *Cache) GetKernelPath(nodeID uint64) (path string, isKnown bool) {
+	table := &cache.dentries
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	for path = "."; nodeID != fuse.FUSE_ROOT_ID; {
+		names := table.names[nodeID]
+		if len(names) == 0 || len(path) > unix.PathMax { // Outdated dentries can form a cycle.
+			return "", false
+		}
+		name := names[len(names)-1]
+		path, nodeID = name.Name+"/"+path, name.DirectoryNodeID
+	}
+	return path, true
 }
