@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/guhl-pictures/roamfs/internal/base/experiment"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -92,15 +90,6 @@ func (device *Device) Serve(ctx context.Context, handle Handler) error {
 		device: device, handle: handle, waiters: waiters, unpark: make(chan struct{}),
 		readerLimit: int32(min(max(coreShare, idleReaderCount), maxReaderCount)), mayPoll: coreShare > 0,
 		interrupts: interruptTable{cancels: map[uint64]context.CancelFunc{}},
-	}
-	if experiment.Readers > 0 {
-		server.readerLimit = int32(experiment.Readers)
-	}
-	if experiment.NoPoll > 0 {
-		server.mayPoll = false
-	}
-	if experiment.GC > 0 {
-		debug.SetGCPercent(experiment.GC)
 	}
 	server.ctx, server.stop = context.WithCancelCause(ctx)
 	server.addReader()
@@ -221,7 +210,7 @@ func (worker *worker) receiveRequest() bool {
 	pollLimit := worker.getPollLimit()
 	for start := time.Now(); worker.ctx.Err() == nil; {
 		switch {
-		case time.Since(start) < pollLimit && (experiment.Spin == 0 || time.Since(start) < time.Duration(experiment.Spin)*time.Microsecond || worker.readerCount.Load() <= idleReaderCount):
+		case time.Since(start) < pollLimit:
 			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		case worker.readerCount.Load() > idleReaderCount:
 			if !worker.parkIfAbove(idleReaderCount) {

@@ -3,7 +3,6 @@ package core
 import (
 	"cmp"
 	"fmt"
-	"github.com/guhl-pictures/roamfs/internal/base/experiment"
 	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -21,8 +20,6 @@ type peer struct {
 	isRecordChanged                bool // the log has an older copy
 
 	hasConfirmed bool // found the disk of this node's current run up to date
-	lazy         []*pb.RaftMessage
-	lazyTime     clock.Instant
 	lastSend     clock.Instant
 	needsEcho    bool // applies to the next health report
 
@@ -71,18 +68,6 @@ func (node *Node) getEnvelope(remote *peer, lane Lane) *pb.RaftEnvelope {
 }
 
 func (node *Node) sendEnvelopes() {
-	for _, remote := range node.peers {
-		if len(remote.lazy) > 0 && int(node.now.Sub(remote.lazyTime).Milliseconds()) >= experiment.Lazy {
-			envelope := node.getEnvelope(remote, LaneLog)
-			envelope.Messages, remote.lazy = append(envelope.Messages, remote.lazy...), nil
-		}
-	}
-	if experiment.Hold > 0 && node.writer.isWriting && node.now.Sub(node.writer.startTime) < 5e6 {
-		for _, remote := range node.pendingPeers {
-			node.sendEnvelope(remote, LaneControl)
-		}
-		return
-	}
 	for _, remote := range node.pendingPeers {
 		remote.isPending = false
 		for lane := range laneCount {

@@ -3,7 +3,6 @@ package core
 import (
 	"errors"
 	"fmt"
-	"github.com/guhl-pictures/roamfs/internal/base/experiment"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -76,17 +75,6 @@ func (node *Node) sendMessage(group uint32, message *raftpb.Message) {
 		Context:     message.GetContext(),
 		Entries:     encodeEntries(message.GetEntries()),
 	})
-	if experiment.Lazy > 0 && message.GetType() == raftpb.MsgApp && (remote.node == 3 || remote.node == 2 && node.config.Node == 3) {
-		last := len(envelope.Messages) - 1
-		if len(remote.lazy) == 0 {
-			remote.lazyTime = node.now
-		}
-		remote.lazy = append(remote.lazy, envelope.Messages[last])
-		if envelope.Messages = envelope.Messages[:last]; last == 0 {
-			remote.envelopes[lane] = nil
-		}
-		return
-	}
 	if remote.envelopeSize += getDataSize(message.GetEntries()); remote.envelopeSize >= maxMessageSize {
 		node.sendEnvelope(remote, LaneLog)
 	}

@@ -15,15 +15,9 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"github.com/guhl-pictures/roamfs/internal/base/experiment"
 	"log/slog"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"sync"
-	"syscall"
-	"time"
-	"unsafe"
 
 	"github.com/guhl-pictures/roamfs/internal/base/diskio"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -97,21 +91,10 @@ func (log *Log) Append(batch core.Batch, done func(core.Placement)) {
 }
 
 func (log *Log) runWriter() {
-	if experiment.Procs > 0 {
-		runtime.GOMAXPROCS(experiment.Procs)
-	}
-	if experiment.GC > 0 {
-		debug.SetGCPercent(experiment.GC)
-	}
 	for request := range log.requests {
-		start := time.Now()
 		placement, err := log.writeBatch(request.batch)
 		if err != nil {
 			diskio.ExitProcess(log.logger, log.onFailure.CheckWrite(fmt.Errorf("write the Raft log: %w", err)))
-		}
-		if rest := time.Duration(experiment.Pace)*time.Microsecond - time.Since(start); rest > 100*time.Microsecond && len(request.batch.Records) > 1 {
-			ts := syscall.NsecToTimespec(int64(rest))
-			syscall.Nanosleep(&ts, nil)
 		}
 		request.done(placement)
 	}
@@ -127,19 +110,6 @@ func (log *Log) writeBatch(batch core.Batch) (core.Placement, error) {
 	frame, placement := encodeFrame(log.buffer, batch, active.segment, active.offset)
 	if cap(frame) <= maxKeptBufferSize {
 		log.buffer = frame
-	}
-	if experiment.Direct > 0 {
-		if directFor != active.segment {
-			direct.Close()
-			direct, _ = os.OpenFile(active.file.Name(), os.O_WRONLY|syscall.O_DIRECT|syscall.O_DSYNC, 0)
-			directFor = active.segment
-		}
-		off := -uintptr(unsafe.Pointer(&aligned[0])) & 4095
-		n := copy(aligned[off:], frame)
-		_, err := direct.WriteAt(aligned[off:][:n], active.offset)
-		active.offset += int64(len(frame))
-		log.requestSpare()
-		return placement, err
 	}
 	if _, err := active.file.WriteAt(frame, active.offset); err != nil {
 		return placement, err
@@ -193,7 +163,3 @@ func (log *Log) findSegment(number uint64) *segment {
 	}
 	return nil
 }
-
-var direct *os.File
-var directFor *segment
-var aligned [20 << 20]byte
