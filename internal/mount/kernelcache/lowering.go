@@ -154,8 +154,8 @@ func (cache *Cache) finishLookups(file uint64) {
 	cache.updateNode(file, func(node *node) { node.pages.isFinishingLookups = false })
 }
 
-// waitForZeroing returns when no lookup can overwrite filled, or after ReplyMargin. One can outlast its lease
-// behind the READ of another page. Its kernel stack, which only root can read, shows whether it has passed that step.
+// waitForZeroing returns when no lookup can overwrite filled, when one needs its pages for that, or after ReplyMargin. One can
+// outlast its lease behind the READ of another page. Its kernel stack, which only root can read, shows its step.
 func (cache *Cache) waitForZeroing(file uint64, filled byteRange) {
 	for deadline := getNow().addDuration(ReplyMargin); getNow() < deadline; time.Sleep(threadPollInterval) {
 		var lookups []*sizeLookup
@@ -169,25 +169,47 @@ func (cache *Cache) waitForZeroing(file uint64, filled byteRange) {
 			return
 		}
 		for _, lookup := range lookups {
-			if stack, _ := procfs.Thread(lookup.thread).ReadFile("stack"); hasPassedZeroing(stack) {
+			stack, _ := procfs.Thread(lookup.thread).ReadFile("stack")
+			switch step := parseLookupStep(stack); {
+			case step == stepAfterZeroing:
 				cache.updateNode(file, func(*node) { lookup.hasZeroed = true })
+			case step == stepLocksLastPage && lookup.overlapsPadding(filled):
+				return // Readers can take the page's lock before it several times, so each failure must be quick.
 			}
 		}
 	}
 }
 
-// hasPassedZeroing reports whether a lookup with this kernel stack waits for a READ that follows that step. Truncation
-// finds and locks the last page, zeroes it, and then locks the later ones until none is left, which readers keep adding.
-func hasPassedZeroing(stack string) bool {
+// lookupStep is where a lookup that stores a size waits for a READ. Its truncation finds and locks the last page,
+// zeroes it, and locks the later ones until none is left. It then drops the others.
+type lookupStep int
+
+const (
+	stepUnknown lookupStep = iota
+	stepLocksLastPage
+	stepAfterZeroing
+)
+
+func parseLookupStep(stack string) lookupStep {
 	calledFrames, _, isTruncating := strings.Cut(stack, "truncate_inode_pages_range")
 	hasFrame := func(name string) bool { return strings.Contains(calledFrames, name) }
-	return hasFrame("invalidate_inode_pages2") ||
-		isTruncating && hasFrame("folio_wait_bit") && !hasFrame("filemap_get_folio") && !hasFrame("partial_folio") && !hasFrame("writeback")
+	switch {
+	case hasFrame("invalidate_inode_pages2"):
+		return stepAfterZeroing
+	case !isTruncating || !hasFrame("folio_wait_bit") || hasFrame("partial_folio") || hasFrame("writeback"):
+		return stepUnknown
+	case hasFrame("filemap_get_folio"):
+		return stepLocksLastPage
+	}
+	return stepAfterZeroing
+}
+
+// overlapsPadding reports whether filled has bytes that the size of lookup makes the padding of the last page.
+func (lookup *sizeLookup) overlapsPadding(filled byteRange) bool {
+	return lookup.size%uint64(os.Getpagesize()) != 0 && filled.start < lookup.size && lookup.size < filled.end
 }
 
 // isZeroedByLookup reports whether a lookup in progress may overwrite some of filled with zeros.
 func (size *sizeState) isZeroedByLookup(filled byteRange) bool {
-	return slices.ContainsFunc(size.lookups, func(lookup *sizeLookup) bool {
-		return !lookup.hasZeroed && lookup.size%uint64(os.Getpagesize()) != 0 && filled.start < lookup.size && lookup.size < filled.end
-	})
+	return slices.ContainsFunc(size.lookups, func(lookup *sizeLookup) bool { return !lookup.hasZeroed && lookup.overlapsPadding(filled) })
 }
