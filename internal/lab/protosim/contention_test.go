@@ -10,9 +10,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// crashDuringRequest kills two mounts of site 1 that have read everything, one of them while request waits for the other.
-func (fixture *fixture) crashDuringRequest(request func(*mount)) {
-	reader, requester := fixture.sim.startMount(1, largeCacheBytes), fixture.sim.startMount(1, largeCacheBytes)
+// crashDuringRequest kills two mounts of site that have read everything, one of them while request waits for the other.
+func (fixture *fixture) crashDuringRequest(site uint32, request func(*mount)) {
+	reader, requester := fixture.sim.startMount(site, largeCacheBytes), fixture.sim.startMount(site, largeCacheBytes)
 	for _, started := range []*mount{reader, requester} {
 		started.runTask(func() { fixture.readAll(started) })
 	}
@@ -31,7 +31,7 @@ func (mount *mount) expectSuccess(description string, reply *pb.Reply) {
 func TestLateReplyDoesNotRenewTheLeasesOfADeadMount(t *testing.T) {
 	runScenario(t, func(sim *simulation) {
 		started := newFixture(sim)
-		started.crashDuringRequest(func(requester *mount) { requester.appendThrough(started.sourceFile) })
+		started.crashDuringRequest(1, func(requester *mount) { requester.appendThrough(started.sourceFile) })
 		sim.runFor(lease.Duration + 500*time.Millisecond)
 		survivor := started.mounts[0]
 		survivor.checkDuration("the create", time.Second, func() { survivor.createFragment(subject{started.source, "b"}, syscall.S_IFREG) })
@@ -39,14 +39,20 @@ func TestLateReplyDoesNotRenewTheLeasesOfADeadMount(t *testing.T) {
 }
 
 func TestMountThatDiesDuringARecallGetsNoWriteLease(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
-		started := newFixture(sim)
-		started.crashDuringRequest(func(requester *mount) { requester.saveFile(started.sourceFile, true) })
-		survivor := started.mounts[0]
-		survivor.checkDuration("the save", lease.Duration+1500*time.Millisecond, func() {
-			survivor.expectSuccess("the save", survivor.saveFile(started.sourceFile, true))
+	for name, site := range map[string]uint32{"at the owner": 1, "at another site": 2} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(sim *simulation) {
+				started := newFixture(sim)
+				started.crashDuringRequest(site, func(requester *mount) { requester.saveFile(started.sourceFile, true) })
+				survivor := started.mounts[0]
+				survivor.checkDuration("two saves", lease.Duration+1500*time.Millisecond, func() {
+					survivor.expectSuccess("the first save", survivor.saveFile(started.sourceFile, true))
+					survivor.scheduler.Sleep(100 * time.Millisecond)
+					survivor.expectSuccess("the second save", survivor.saveFile(started.sourceFile, true))
+				})
+			})
 		})
-	})
+	}
 }
 
 // keepDemandingLease makes each write of file wait for a slow recall. Call stop before the scenario ends.

@@ -174,6 +174,19 @@ func (rpc *rpcClient) sendProbes(site uint32, probe *pb.Probe, maxCount int) boo
 	return rpc.callMount(lease.Holder{Site: site, Mount: probe.Mount}, &pb.Message{Body: &pb.Message_Probe{Probe: probe}}, maxCount) != nil
 }
 
+// checkWriterIsAlive fails with CODE_BUSY if the request of mount for the write lease of file has waited long, and
+// mount no longer answers. Mounts that have died together would otherwise get it, and be fenced, one after the other.
+func (rpc *rpcClient) checkWriterIsAlive(mount lease.Holder, file uint64, waitStart clock.Instant) (failure *pb.Reply) {
+	maxProbeCount := minProbeCount
+	if peer := rpc.peers.getPeer(mount.Site); peer != nil {
+		maxProbeCount += int(peer.roundTripTime / probeInterval)
+	}
+	if rpc.env.Now().Sub(waitStart) > suspicionTimeout && !rpc.sendProbes(mount.Site, &pb.Probe{Mount: mount.Mount, Fragment: file}, maxProbeCount) {
+		return makeCode(pb.Code_CODE_BUSY)
+	}
+	return nil
+}
+
 // callMount returns the answer of mount to one of at most maxCount copies of request, or nil.
 func (rpc *rpcClient) callMount(mount lease.Holder, request *pb.Message, maxCount int) *pb.Reply {
 	call := rpc.openCall(request)

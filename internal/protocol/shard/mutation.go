@@ -247,24 +247,12 @@ func (server *mutationServer) attachExtents(run *execution) (unmark func(), fail
 
 // waitForWriteLease ends the current write lease for the AcquireWrite of run.
 func (server *mutationServer) waitForWriteLease(run *execution) (failure *pb.Reply) {
-	run.checkOrigin = func() *pb.Reply { return server.checkWriterIsAlive(run) }
+	run.checkOrigin = func() *pb.Reply {
+		return server.rpc.checkWriterIsAlive(lease.Holder{Site: run.origin.Site, Mount: run.origin.Mount}, run.operations[0].Fragment, run.receivedAt)
+	}
 	if failure := server.executor.waitForConflicts(run.operations, run.origin, true); failure != nil {
 		return failure
 	}
 	server.writers.yieldToLeaseDemands(run.operations[0].Fragment)
-	return nil
-}
-
-// checkWriterIsAlive fails with CODE_BUSY if run has waited long, and its mount no longer answers. Mounts that
-// have died together would otherwise get the write lease, and be fenced, one after the other.
-func (server *mutationServer) checkWriterIsAlive(run *execution) (failure *pb.Reply) {
-	probe := &pb.Probe{Mount: run.origin.Mount, Fragment: run.operations[0].Fragment}
-	maxProbeCount := minProbeCount
-	if peer := server.peers.getPeer(run.origin.Site); peer != nil {
-		maxProbeCount += int(peer.roundTripTime / probeInterval)
-	}
-	if server.env.Now().Sub(run.receivedAt) > suspicionTimeout && !server.rpc.sendProbes(run.origin.Site, probe, maxProbeCount) {
-		return makeCode(pb.Code_CODE_BUSY)
-	}
 	return nil
 }

@@ -133,13 +133,19 @@ func (proxy *siteCache) propagateRecalls(site uint32, session uint64, invalidati
 // serveProxyMutation sends a local mutation to the owner. The other mounts' leases are recalled
 // first, so the site can keep its own and the owner need not spend a round trip on a recall.
 func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
-	original := request.GetMutation()
+	original, receivedAt := request.GetMutation(), proxy.env.Now()
 	if update := original.GetUpdate(); update.GetAcquireWrite() != nil || update.GetWriteThrough() != nil {
 		proxy.waitForLeaseDemands(request.Fragment, request.From.Mount)
 	}
 	affected := proxy.listRemoteAffected(original)
 	frozen := proxy.grantor.freezeFragments(affected, func(id uint64) *lease.Session { return proxy.grantor.getKeptSession(request, id) })
 	frozen.waitForHolders(proxy.registry.waitForMountRecovery) // No peer has a lease from this site on a remote fragment.
+	if original.GetUpdate().GetAcquireWrite() != nil {
+		if failure := proxy.rpc.checkWriterIsAlive(getHolder(request.From), request.Fragment, receivedAt); failure != nil {
+			frozen.thawFragments()
+			return failure
+		}
+	}
 	if !slices.Equal(affected, proxy.listRemoteAffected(original)) {
 		frozen.thawFragments() // The site must not keep a lease on a fragment that has left it and is not frozen.
 		return makeCode(pb.Code_CODE_NOT_OWNER)
