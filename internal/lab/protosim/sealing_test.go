@@ -284,3 +284,21 @@ func TestCopyOutlivesItsSourceAndTheSiteThatSealedIt(t *testing.T) {
 		}
 	})
 }
+
+// The rename waits for the freeze, while the seal of the same mount reads the renamed root.
+func TestSealOutlivesItsMountsRenameOfAnInnerSeal(t *testing.T) {
+	runInParallel(t, 40, func(stepCount uint64) error {
+		_, err := runSimulation(1, nil, func(sim *simulation) {
+			started := newFixture(sim)
+			sealer, inner := started.mounts[0], subject{started.source, "b"}
+			sealer.runTask(func() { sealer.sealTree(started.target, inner, 0) })
+			sealer.runTask(func() { _, _ = sealer.readFragment(sealer.lookUpEntry(inner).Child, query{}) })
+			sealer.startTask(func() { sealer.sealTree(started.source, subject{started.target, "c"}, 0) })
+			sim.runUntilStep(int(stepCount)+1, time.Second)
+			sealer.runTask(func() { sealer.renameEntry(inner, subject{started.source, "d"}, false) })
+			sim.extents.runSweeps()
+			sim.checkRecovery()
+		})
+		return err
+	})
+}

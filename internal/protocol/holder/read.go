@@ -86,7 +86,8 @@ func (session *Session) peekAfterMutations(ctx context.Context, id uint64, query
 
 func (shard *shard) fetchView(ctx context.Context, id uint64, query Query) (View, error) {
 	var readStart FetchNumber
-	mayWaitForMutations := fragment.IsDirectory(id)
+	// A sealed root has no listing to keep, and its mutation may be waiting for the seal that reads it.
+	mayWaitForMutations := fragment.IsDirectory(id) && !fragment.IsSealed(id)
 	for isRepeated := false; ; isRepeated = true {
 		shard.mutex.Lock()
 		if !isRepeated {
