@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/base/tomlfile"
@@ -31,11 +30,8 @@ const (
 	probesPerCore    = 32
 	refusalLimit     = 5 * time.Second
 	minUsablePercent = 90
-	// refusalRetryInterval is the pause before a refused file is tried again after the heal. Below minUnlimitedCoreCount
-	// those attempts would starve the nodes, so they are limited to limitedRetryRate per second.
-	refusalRetryInterval  = 50 * time.Millisecond
-	minUnlimitedCoreCount = 8
-	limitedRetryRate      = 1000
+	// refusalRetryInterval is the pause before a refused file is tried again after the heal.
+	refusalRetryInterval = 50 * time.Millisecond
 )
 
 // SplitOwnershipOptions configures RunSplitOwnership.
@@ -296,14 +292,10 @@ func (r *splitRun) measureRecovery(ctx context.Context, files []setFile) (err er
 	if err := r.simulation.HealNetwork(); err != nil {
 		return err
 	}
-	retries := rate.NewLimiter(rate.Inf, limitedRetryRate/10)
-	if runtime.GOMAXPROCS(0) < minUnlimitedCoreCount {
-		retries.SetLimit(limitedRetryRate)
-	}
 	r.probeFiles(files, len(files)+1, func(file setFile, side *client.Client, _ int) error {
 		for {
 			_, err := side.Stat(ctx, file.set.getFilePath(file.index))
-			if !errors.Is(err, syscall.EHOSTUNREACH) || time.Since(healTime) > statusTimeout || !sleepUntil(ctx, time.Now().Add(refusalRetryInterval)) || retries.Wait(ctx) != nil {
+			if !errors.Is(err, syscall.EHOSTUNREACH) || time.Since(healTime) > statusTimeout || !sleepUntil(ctx, time.Now().Add(refusalRetryInterval)) {
 				return err
 			}
 		}
