@@ -22,6 +22,8 @@ const (
 	// maxUpdateScale bounds the factor by which both grow while a commit takes longer than the pause. The rate
 	// of the repair then stays the same.
 	maxUpdateScale = 8
+	// storeDelay separates the hints of a long log from its storing. The requests that waited for a heal run meanwhile.
+	storeDelay = 600 * time.Millisecond
 )
 
 // pointerRepairer updates the stored pointers from the peers' move logs, and serves this shard's log.
@@ -44,7 +46,11 @@ func newPointerRepairer(term *termContext, peers *peerSet, rpc *rpcClient, locat
 
 // pullMoves repairs pointers from the move log of peer, up to the sequence number end unless a pull fails.
 func (repairer *pointerRepairer) pullMoves(peer *peer, end uint64) {
-	for _, reply := range repairer.learnMoves(peer, end) {
+	replies := repairer.learnMoves(peer, end)
+	if len(replies) > 0 && len(replies[0].Moves) > maxUpdateScale*maxMovesPerUpdate {
+		repairer.scheduler.Sleep(storeDelay)
+	}
+	for _, reply := range replies {
 		sequence := reply.Sequence - uint64(len(reply.Moves))
 		for moves := reply.Moves; len(moves) > 0 && !repairer.peers.isRemoved(peer.site); {
 			count := min(len(moves), repairer.updateScale*maxMovesPerUpdate)
@@ -99,7 +105,7 @@ func (repairer *pointerRepairer) repairPointers(site uint32, moves []*pb.Pointer
 	start := repairer.env.Now()
 	repairer.proposeCommand(&pb.Command{Kind: &pb.Command_UpdatePointers{UpdatePointers: update}})
 	commitTime := repairer.env.Now().Sub(start)
-	repairer.updateScale = min(1+int(commitTime/updatePause), maxUpdateScale)
+	repairer.updateScale = min(1+int(commitTime/updatePause), repairer.updateScale+1, maxUpdateScale)
 	repairer.scheduler.Sleep(pause - commitTime)
 }
 

@@ -152,6 +152,7 @@ func (replica *shardReplica) Apply(store kv.Store, index uint64, command []byte)
 	replica.node.prefetchThrottle.recordOtherWork(clock.Now())
 	result := state.Apply(replica.node.site, replica.number, store, index, command)
 	replica.leaseEnds.RecordResult(result.(*state.Result), clock.Now())
+	replica.yieldProcessor() // The followers of a node apply their batches at the same heartbeat.
 	return result
 }
 
