@@ -61,6 +61,9 @@ in more than this change. These are single runs of intermediate versions:
   report a higher percentile than they judge themselves by.
 - **A factor of four is never chance.** With all disks at up to 1 s a write, a window holds two or three writes, and one seed of five
   moved a leader. Where the peers are above the limit themselves, the difference must now last for 1.4 s.
+- **A budget keeps overload from feeding itself.** On 8 cores `pointer-storm` degraded nodes for a scheduling delay of 34 against 6.6 ms, and for an apply lag
+  that their own load caused. One demotion at a site of three gives the others half as much again. While the peers' scheduling delay exceeds 5 ms, an outlier
+  must now last for 10 s, or 3 s if it is severe. The next eleven runs had no election after the heal.
 
 ## Failed writes
 

@@ -49,6 +49,36 @@ was answered. An overdue request now causes one such message per heartbeat inter
 alone could overtake the reply that grants the write lease, and a contended write would wait 250 ms for the next probe.
 The cost is one more connection per mount and node.
 
+## All machines short of CPU
+
+`bench split-ownership --handoffs 64 --rounds destinations` runs 18 nodes, 6 mounts and the emulator on a VM of 2 cores. At 37e32e0 one run
+never saw all links up: it logged 4,132 route changes in the minute after its start. Another still refused calls a minute after the heal.
+In a profile after the heal, TLS handshakes took 21% of the samples and TCP connects 5%, besides the emulator's share.
+[wan-pacing.md](wan-pacing.md) had dismissed them after one profile with 3.5%.
+
+The loop: a session that is silent for 1.5 s closes. Its successor needs 19 handshakes, and the first of them is attempted every 250 ms for
+5 s, so up to 20 run at once. After 0.7 s of silence the gateway also dropped all messages, heartbeats included, although the session was open.
+
+| Option | Result |
+|---|---|
+| Longer fixed timeouts | Not built. They delay every failover on a healthy machine. |
+| Double the timeout after each needless reconnection | Not built. A flapping link looks the same. |
+| Stretch the refusal timeout too | Not built. A starved site cannot tell a cut from a backlog, and P3 must hold in both. |
+| **Stretch only the timeouts whose expiry costs CPU time, by the lateness of the process's own timer** | Built (`clock.StarvationMeter`). It is 0 on a healthy machine. |
+
+Each cell is one run on one of two VMs: the route changes, and the time from the heal until all files serve. The VMs' speed varied.
+The parts of a step were not measured separately.
+
+| Step | Slower VM | Faster VM |
+|---|---|---|
+| Before | 4,132, failed | 1,873, failed; 651, 17 s |
+| The allowance for connections, handshakes, redials and elections. Four attempts at a time. A suspect session as the last route. | 956, 530 and 501, all failed | 327, 8.7 s; 399, 8.9 s; 320, 12 s |
+| Cheaper cache records ([pointer-repair.md](pointer-repair.md)), and the scenario without its limit of 1,000 retries a second | 565 and 1,060, failed; 628, 16 s | 530, 14 s; 324, 8.8 s; 482, 14 s |
+| The allowance for repeated requests, and hints before stored pointers | 359, 9.7 s; 405, 17 s; 615, 13 s | 432, 11 s; 303, 9.2 s; 215, 5.1 s |
+
+With all profiles of its test on 2 cores, `bench promises` had 267 violations before, 100 after the first step and 2 at the third, both calls of 10.4 and 10.6 s on contended
+files. Those runs were single ones. The limit of 10 s depends on the machine's speed there, so the test still runs only `general` below 8 cores.
+
 ## Full caches
 
 A mount trimmed the cache of each shard by the same share. With 256 shards, the root is often alone in its shard, so it was

@@ -111,3 +111,29 @@ changes to the write path had landed in between, so those runs do not prove that
 
 Not fixed: 0.2 to 0.4 s after the heal, tokyo's p99 is 16 to 36 ms. That is when all overlapping
 connection attempts of the gateways reach their TLS handshakes, which is the likely cause.
+
+## A regression, and its causes
+At 25e8103 the repair took 10.5 to 13 s on 8 cores, against 4.6 and 5.1 s at b8319d9 on the same VMs, and tokyo's p99 rose to 4.3 s. I had expected health
+demotions to be the cause. They aborted runs, but a run without any was as slow. Profiles and counts of each shard's messages showed these:
+
+11. **Cache records.** Each fetched file was saved on three nodes, each time with a page of its own, a write and two index updates: 11% of the machine, besides
+    page faults. A record of up to 2 KiB is now part of its row, and one update stores a batch. That alone gained nothing, because Pebble's flushes and
+    lookups took the place of the writes. They are therefore also paced, to 1,024 a second from each node to each other one.
+12. **Loads of guessed directories** had the priority of a read, escaped the throttle, and brought up to 64 directories with their files. They now bring four.
+13. **One commit per 128 pointers** made the repair as slow as the log. An entry now grows with the commit time, up to 1,024 pointers.
+14. **Hints waited for the storing** of the previous pull. Requests followed stale pointers for seconds, and their repetitions went to every peer.
+    The whole log is now learnt first.
+15. **Storing starts 600 ms later**, and a replica yields between entries. After 14, the applies coincided with the reads that had waited for the heal.
+
+| With | Repair on 8 cores (s) | Messages | p99 ratio at tokyo on 32 cores |
+|---|---|---|---|
+| b8319d9 | 4.6, 5.1 | 2,274, 2,044 | 1.51 (8.0 to 12.1 ms) |
+| None | 13.1 | 4,937 | 4.85 |
+| 11 without pacing, and 12 | 14.6, 11.3, 10.9 | 11,558, 4,605, 8,318 | |
+| 11 and 12 | 8.7, 5.3 | 11,254, 1,215 | |
+| 11 to 13 | 5.3, 4.1 | 1,341, 1,104 | |
+| 11 to 14 | 3.5, 4.0, 3.6, 3.9 | 587 to 1,073 | 3.59, 5.90, 2.16, 2.91 |
+| The same without guesses; without records; without both and pushes | | | 1.35; 1.66; 1.17 |
+| 11 to 15 | | | 2.80, 1.42, 1.96; with `GOGC=400` 1.64 |
+
+The first row's ratio benefits from a higher p99 before the heal, which is now 5 to 7 ms. On 8 cores the machine is saturated for 4 s, and the p99 misses its target in all versions.

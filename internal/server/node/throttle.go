@@ -15,7 +15,7 @@ const (
 	prefetchCoreDivisor = 32
 	minPrefetchCores    = 0.25
 	// maxPrefetchPause keeps the prefetching of a shard from stopping. A starved process adds up to maxStarvedPrefetchPause.
-	maxPrefetchPause        = 100 * time.Millisecond
+	maxPrefetchPause        = 200 * time.Millisecond
 	maxStarvedPrefetchPause = 400 * time.Millisecond
 	// throttleBurst is how far the work may be ahead of its share.
 	throttleBurst = 20 * time.Millisecond

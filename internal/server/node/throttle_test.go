@@ -32,3 +32,10 @@ func TestThrottleAppliesOnlyBesideOtherWork(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadOfDirectoriesWithTheirFilesIsThrottled(t *testing.T) {
+	load := &pb.Load{Fragments: []uint64{1}, ListedFileBytes: 1}
+	if queued := getPriority(&pb.Message{Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_Load{Load: load}}); queued != priorityPrefetch {
+		t.Errorf("got priority %d, expected %d", queued, priorityPrefetch)
+	}
+}
