@@ -2,6 +2,7 @@ package protosim
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -106,5 +107,87 @@ func TestSeriesOfSnapshotsDoesNotStarveAWriter(t *testing.T) {
 			writer.checkDuration("the append", 2*time.Second, func() { writer.expectSuccess("the append", writer.appendThrough(started.sourceFile)) })
 		}
 		isStopped = true
+	})
+}
+
+// runContendedStep makes one call on file, as a mount that reads it through the page cache and writes it does.
+func (mount *mount) runContendedStep(file uint64) {
+	sim := mount.sim
+	switch percentile := sim.random.IntN(100); {
+	case percentile < 40:
+		mount.readFragment(file, query{isUncached: true, needsLease: true})
+	case percentile < 60:
+		mount.readFragment(file, query{})
+	case percentile < 90:
+		mount.appendThrough(file)
+	default:
+		mount.saveFile(file, true)
+	}
+}
+
+func TestCallsOnAContendedFileProgressDuringMovesAndFailovers(t *testing.T) {
+	const limit = 8 * time.Second
+	runInParallel(t, (*seedCount+9)/10, func(index uint64) error {
+		_, err := runSimulation(*firstSeed+index, getTraceOutput(), func(sim *simulation) {
+			started := newFixture(sim)
+			file, isStopped := started.sourceFile, false
+			callStarts := make([]time.Duration, 18)
+			for client := range callStarts {
+				caller := sim.startMount(uint32(1+client%3), largeCacheBytes)
+				caller.startTask(func() {
+					for !isStopped {
+						callStarts[client] = sim.loop.GetElapsedTime()
+						caller.runContendedStep(file)
+						caller.scheduler.Sleep(sim.drawDuration(500 * time.Millisecond))
+					}
+				})
+			}
+			mover := started.mounts[0]
+			mover.startTask(func() {
+				for !isStopped {
+					mover.requestMove([]uint64{file}, uint32(1+sim.random.IntN(3)), false)
+					mover.scheduler.Sleep(sim.drawDuration(2 * time.Second))
+				}
+			})
+			for range 2 {
+				undo := pauseRandomNode(drawElement(sim, sim.sites))
+				sim.runFor(sim.drawDuration(4 * time.Second))
+				undo()
+				for range 10 {
+					sim.runFor(time.Second)
+					if duration := sim.loop.GetElapsedTime() - slices.Min(callStarts); duration > limit {
+						sim.reportViolation("a call has taken %v, expected at most %v", duration, limit)
+					}
+				}
+			}
+			isStopped = true
+		})
+		if err != nil {
+			return fmt.Errorf("-seed %d: %w", *firstSeed+index, err)
+		}
+		return nil
+	})
+}
+
+// The write that causes a pull freezes the file early. It must not then queue behind a read that waits for the thaw.
+func TestPullDoesNotDeadlockWithDemandedLeases(t *testing.T) {
+	runInParallel(t, 20, func(index uint64) error {
+		_, err := runSimulation(*firstSeed+index, getTraceOutput(), func(sim *simulation) {
+			started := newFixture(sim)
+			reader, writer, isStopped := started.mounts[0], started.mounts[1], false
+			reader.runTask(func() { reader.writeFile(started.sourceFile, true, func(*buffer) *pb.Reply { return nil }) }) // Files with extents move later.
+			sim.runFor(time.Minute)
+			reader.startTask(func() {
+				for count := 0; !isStopped; count++ {
+					reader.readFragment(started.sourceFile, query{isUncached: true, needsLease: true})
+					reader.scheduler.Sleep(time.Duration(1+count%4/3*3) * 20 * time.Millisecond)
+				}
+			})
+			for range 12 {
+				writer.checkDuration("the append", 2*time.Second, func() { writer.appendThrough(started.sourceFile) })
+			}
+			isStopped = true
+		})
+		return err
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 )
@@ -16,6 +17,10 @@ const demandedLeaseDuration = 40 * time.Millisecond
 
 // maxDemandYield bounds the delay of one writer by a stream of such reads.
 const maxDemandYield = 5 * demandedLeaseDuration
+
+// maxTurnDuration bounds the wait of writers for reads that overlap without end, and that of a seal for writers.
+// It outlasts the recall of a dead holder's lease.
+const maxTurnDuration = lease.Duration + time.Second
 
 // writerQueue orders the writers of each file, and the reads that need a lease on it.
 type writerQueue struct {
@@ -46,12 +51,7 @@ func newWriterQueue(term *termContext, peers *peerSet) *writerQueue {
 // writers, which lasts until demandedLeaseDuration after all of them have called finish.
 func (queue *writerQueue) demandLease(file uint64) (finish func()) {
 	unmark := queue.leaseDemands.markFragment(file)
-	queue.demandLocks.TryGo(queue.scheduler, file, func() {
-		defer queue.waitForTurn(file)()
-		for queue.hasLeaseDemand(file) {
-			queue.waitForChange(file, livenessPollInterval)
-		}
-	})
+	queue.startDemandTurn(file)
 	return func() {
 		queue.scheduler.Go(func() {
 			queue.scheduler.Sleep(demandedLeaseDuration)
@@ -59,6 +59,19 @@ func (queue *writerQueue) demandLease(file uint64) (finish func()) {
 			queue.changed.Notify(file)
 		})
 	}
+}
+
+// startDemandTurn queues the turn of the reads of file, unless they have one. After maxTurnDuration, they take another.
+func (queue *writerQueue) startDemandTurn(file uint64) {
+	queue.demandLocks.TryGo(queue.scheduler, file, func() {
+		defer queue.waitForTurn(file)()
+		for deadline := queue.env.Now().Add(maxTurnDuration); queue.hasLeaseDemand(file); queue.waitForChange(file, livenessPollInterval) {
+			if queue.env.Now() > deadline {
+				queue.scheduler.Go(func() { queue.startDemandTurn(file) })
+				return
+			}
+		}
+	})
 }
 
 // yieldToLeaseDemands delays the writer whose turn it is. A read with needs_lease is answered as soon as the
@@ -79,7 +92,7 @@ func (queue *writerQueue) waitForTurn(file uint64) (finish func()) {
 // waitForEarlierWriters precedes a freeze of ids. A writer must first recall leases, so each of a series of freezes could
 // overtake it. It does not wait for those of a frozen fragment, whose draft may be waiting for the caller's.
 func (queue *writerQueue) waitForEarlierWriters(ids []uint64) {
-	waiting := map[uint64]bool{}
+	waiting, deadline := map[uint64]bool{}, queue.env.Now().Add(maxTurnDuration)
 	for _, id := range ids {
 		if queue.turnLocks.IsLocked(id) {
 			waiting[id] = true
@@ -91,7 +104,7 @@ func (queue *writerQueue) waitForEarlierWriters(ids []uint64) {
 		}
 	}
 	for _, id := range ids {
-		for waiting[id] && !state.IsFrozen(queue.view.GetHeader(id)) {
+		for waiting[id] && queue.env.Now() < deadline && !state.IsFrozen(queue.view.GetHeader(id)) {
 			queue.waitForChange(id, livenessPollInterval)
 		}
 	}

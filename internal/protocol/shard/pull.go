@@ -76,7 +76,8 @@ func (placer *placer) followWrite(id uint64, mutation *pb.Mutation, result *stat
 // that pull's first release, which then overlap those of the mutation. thaw must be called before the reply is made.
 func (placer *placer) recallBeforePull(id uint64, mutation *pb.Mutation) (thaw func()) {
 	peer, now := placer.peers.getPeer(mutation.Site), placer.env.Now()
-	if peer == nil || countWriteRoundTrips(mutation) == 0 {
+	// A WriteThrough has yet to queue behind the reads that need a lease, which would wait for the thaw.
+	if peer == nil || countWriteRoundTrips(mutation) == 0 || mutation.GetUpdate().GetWriteThrough() != nil {
 		return func() {}
 	}
 	inode := placer.view.GetHeader(id)
