@@ -135,6 +135,8 @@ b8319d9 passed this check, and still lost a SQLite commit, served stale mappings
 - **The first attempt at the deadlock failed.** Four files in a directory with others, used in 45% of the steps, never hung b8319d9 in one
   run. Clients that use nothing but one directory of four files hung it after 20 s, and in the next run after 9 s, until a cut ended it.
 - **Unread refused writes are pruned** like refused replacements. Before, one check had not ended after 3 minutes and 3.5 GB. It takes 2.6 s.
+- **Pruned failures are added back one at a time.** One refused truncation had taken effect, so the search ran with all 39 failures of its file, and timed out. Each
+  failure that gets the search further is now added first. That history is linearizable, in 2.3 s. Only a linearization that was found ends the check early.
 - **`EIO` needs a lease that a fault can have ended.** It was accepted from any write on a descriptor that had been open during any fault.
   Now the descriptor must have had unsaved writes or a lock then, or the write itself must overlap the fault.
 

@@ -32,7 +32,7 @@ func (c *checker) checkContent(operations []*history.Operation) {
 	unpruned := entries
 	entries = dropUnreadFailures(unpruned, func(porcupine.Operation) bool { return false })
 	if len(entries) < len(unpruned) && !hasFixedSize(unpruned) {
-		if c.isLinearizable(specification, entries) {
+		if c.isLinearizableWithFewFailures(specification, entries, unpruned) {
 			return
 		}
 		entries = dropUnreadFailures(unpruned, func(failure porcupine.Operation) bool {

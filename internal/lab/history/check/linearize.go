@@ -56,20 +56,25 @@ func (c *checker) isLinearizable(specification porcupine.Model, entries []porcup
 	return porcupine.CheckOperationsTimeout(specification, entries, c.searchTimeout) == porcupine.Ok
 }
 
-// checkLinearizable reports a violation of rule unless entries have a linearization.
-func (c *checker) checkLinearizable(rule Rule, specification porcupine.Model, entries []porcupine.Operation) {
+// findLongestLinearization returns the indexes of the longest partial linearization, unless the result is porcupine.Ok.
+func (c *checker) findLongestLinearization(specification porcupine.Model, entries []porcupine.Operation) (result porcupine.CheckResult, longest []int) {
 	if c.isLinearizable(specification, entries) {
-		return
+		return porcupine.Ok, nil
 	}
 	result, details := porcupine.CheckOperationsVerbose(specification, entries, c.searchTimeout)
-	if result == porcupine.Ok {
-		return
-	}
-	var longest []int
 	for _, partial := range details.PartialLinearizations()[0] {
 		if len(partial) > len(longest) {
 			longest = partial
 		}
+	}
+	return result, longest
+}
+
+// checkLinearizable reports a violation of rule unless entries have a linearization.
+func (c *checker) checkLinearizable(rule Rule, specification porcupine.Model, entries []porcupine.Operation) {
+	result, longest := c.findLongestLinearization(specification, entries)
+	if result == porcupine.Ok {
+		return
 	}
 	blocked, evidence := findBlockedOperation(entries, longest)
 	message := fmt.Sprintf("no linearization includes %s", blocked)

@@ -125,6 +125,12 @@ func TestHistoriesWithManyRefusedWrites(t *testing.T) {
 			b.addRead("b", buildHole(refusedCount-1), refused)
 			b.addRead("b", buildHole(refusedCount))
 		})},
+		"only the size shows one of many": {"", afterRefusals(refusedCount-1, func(b *builder, _ history.Run) {
+			b.addOperation("b", history.Operation{Kind: history.KindSize, Size: refusedCount})
+		})},
+		"the size shows none": {RuleLinearizable, afterRefusals(2, func(b *builder, _ history.Run) {
+			b.addOperation("b", history.Operation{Kind: history.KindSize, Size: 4})
+		})},
 		"only the size shows one": {"", afterRefusals(2, func(b *builder, _ history.Run) {
 			b.addOperation("b", history.Operation{Kind: history.KindSize, Size: 3})
 		})},

@@ -28,6 +28,32 @@ func dropUnreadFailures(entries []porcupine.Operation, isKept func(failure porcu
 	})
 }
 
+// isLinearizableWithFewFailures reports whether it finds a linearization of pruned and some of the other elements of
+// unpruned, which is then one of unpruned. Where the search is blocked, it adds a failure that gets it further.
+func (c *checker) isLinearizableWithFewFailures(specification porcupine.Model, pruned, unpruned []porcupine.Operation) bool {
+	search := func(entries []porcupine.Operation) (result porcupine.CheckResult, blockedNs int64) {
+		result, longest := c.findLongestLinearization(specification, entries)
+		blocked, _ := findBlockedOperation(entries, longest)
+		return result, buildEntry(blocked).Return
+	}
+	isIncluded := map[any]bool{}
+	for _, entry := range pruned {
+		isIncluded[entry.Input] = true
+	}
+	result, blockedNs := search(pruned)
+	for index := len(unpruned) - 1; index >= 0 && result == porcupine.Illegal; index-- {
+		failure := unpruned[index]
+		if isIncluded[failure.Input] || failure.Call > blockedNs {
+			continue
+		}
+		extended := append(slices.Clip(pruned), failure)
+		if nextResult, nextBlockedNs := search(extended); nextResult != porcupine.Illegal || nextBlockedNs > blockedNs {
+			pruned, result, blockedNs, isIncluded[failure.Input], index = extended, nextResult, nextBlockedNs, true, len(unpruned)
+		}
+	}
+	return result == porcupine.Ok
+}
+
 // hasFixedSize reports whether entries begin with a truncation that precedes all other mutations, and
 // those are writes within its size.
 func hasFixedSize(entries []porcupine.Operation) bool {
