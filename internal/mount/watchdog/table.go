@@ -135,24 +135,30 @@ func (table *Table) Disarm(slot *Slot) (isRaised bool) {
 	if shared == nil {
 		return false
 	}
-	for waitCount := time.Duration(0); ; {
+	for isFreed := false; !isFreed; {
 		state := shared.state.Load()
 		if getPhase(state) == phaseRaising {
-			if waitCount++; waitCount*raisePollInterval < raiseTimeout {
-				time.Sleep(raisePollInterval)
-				continue
-			}
-			table.killWatchdog()
+			state = table.waitForRaise(shared)
 		}
-		if shared.state.CompareAndSwap(state, 0) {
-			isRaised = getPhase(state) >= phaseRaising
-			break
-		}
+		isRaised, isFreed = getPhase(state) >= phaseRaising, shared.state.CompareAndSwap(state, 0)
 	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	slot.shared, table.freeSlots = nil, append(table.freeSlots, shared)
 	return isRaised
+}
+
+// waitForRaise returns the state of slot once the watchdog has raised its size, or has been killed.
+func (table *Table) waitForRaise(slot *sharedSlot) (state int64) {
+	for deadline := time.Now().Add(raiseTimeout); time.Now().Before(deadline); time.Sleep(raisePollInterval) {
+		if state = slot.state.Load(); getPhase(state) != phaseRaising {
+			return state
+		}
+	}
+	if state = slot.state.Load(); getPhase(state) == phaseRaising {
+		table.killWatchdog()
+	}
+	return state
 }
 
 // IsRaised reports whether the watchdog may have raised the size of the file of slot.

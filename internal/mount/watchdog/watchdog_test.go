@@ -135,3 +135,14 @@ func BenchmarkArmAndDisarm(b *testing.B) {
 		table.Disarm(slot)
 	}
 }
+
+func TestDisarmKillsAWatchdogThatStallsWhileRaising(t *testing.T) {
+	runWithArmedFile(t, func(t *testing.T, table *Table, slot *Slot, _ *watcher, _ *fakeKernel) {
+		isKilled := false
+		table.killWatchdog = func() { isKilled = true }
+		slot.shared.state.Store(makeClaim(testExpiry, phaseRaising))
+		if isRaised := table.Disarm(slot); !isRaised || !isKilled {
+			t.Errorf("isRaised is %t and isKilled is %t, expected both", isRaised, isKilled)
+		}
+	})
+}
