@@ -87,6 +87,29 @@ Two sites 150 ms apart took turns to append through `open(path, "a+")`. With pau
 Leaving out the marker for such descriptors was rejected: the position would be plausible but still wrong, and `sendfile` would end early.
 Failing the write with `EINTR` to have it repeated was too, because stdio does not repeat it.
 
+## A truncation that a GETATTR undid
+
+`TestOpenDescriptorsSeeLocalTruncations` gave zeros or `EIO` in about one of four runs at a load average of 60, and twice it hung. A truncation lowers the known bound of the kernel's size, so
+attributes that were read just before it ask for a raise. The check for a truncation came before a wait for the pages, and the raise after it. Both are now under one lock
+(`TestOlderAttributesDoNotUndoATruncation`). Afterwards 24 runs passed, four at a time on 8 cores.
+
+## A thread that stalls with the padded page
+
+`filemap_splice_read` takes its pages and then reads the size. A disk file system writes an append into that same page, so a late reader finds data. A direct write removes the page instead, and
+the marker has no bytes at all.
+
+| Option | Result |
+|---|---|
+| Keep these calls out of the page cache | Only `O_DIRECT` does that, which is the caller's choice. A kernel patch that does it for every direct handle has been posted; Linux 7.3 here still uses pages. |
+| Serve `FUSE_COPY_FILE_RANGE` | Not built. It helps one of the three calls, and the kernel then truncates the destination's pages with its size marked unstable. |
+| `membarrier` as a grace period | Not built. It does not wait for a preempted thread. |
+| Evict with `posix_fadvise`, which fails for a page in use | Not built. A local write has removed the page before its request arrives, and a pipe holds pages for any time. |
+| Wait until each runnable thread of the file's last four openers has run for 100 µs | Built (`preemption.go`), for at most 1 s. It misses a process that inherited its descriptor, or is in another PID namespace. |
+
+I could not provoke the zeros. Eight threads at nice 15 shared one core with a busy loop, and made 6.7 million `sendfile` calls at the end of a file during 372 appends, with none even
+without that wait. The kernel ran with `preempt=none`, which could not be changed, so only a stall of the virtual CPU can separate the two steps there. The wait is for preemptible kernels,
+and rests on their source and a unit test. In that experiment it raised the time of an append from 23 to 62 ms.
+
 ## Figures
 
 Two mounts at one site, three alternating runs.
@@ -100,7 +123,7 @@ Two mounts at one site, three alternating runs.
 
 ## What the kernel forces
 
-- Pages have no timeout, so a paused or killed mount process leaves them in use.
+- Pages have no timeout, so a paused or killed mount process leaves them in use. [Another process](mount-watchdog.md) drops them.
 - `stat`, `SEEK_END` and `filemap_splice_read` read the size some instructions after their check, under no lock. The marker is set 20 ms after the
   last such check can have happened, and later, up to 250 ms, while a thread that was just answered is runnable.
 - `fuse_direct_io` removes the pages of a write before it sends the request, so not even their reference counts show who still holds the padded one.

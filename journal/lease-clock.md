@@ -29,5 +29,14 @@ paused is therefore in exactly the state of one that was not, and only a round t
 |---|---|
 | Count a forward step of the wall clock as elapsed time | A grantor would end leases early at any other step. For holders alone it is safe, but a daemon steps seconds after the resume, when a heartbeat has long revealed the pause. |
 | Read the host's clock through `ptp_kvm` | It is the host's wall clock, needs a module and a device, and exists only on KVM. Not tried. |
+| KVM's flag `PVCLOCK_GUEST_STOPPED` | QEMU sets it on resume, but the guest kernel clears it at its next reading of that clock (`pvclock_clocksource_read`), and only resets its own watchdogs. No process is told. |
+| The emulated real-time clock | It follows the host's wall clock, in whole seconds, and only root can read it. The Firecracker guests used here have neither it, nor `ptp_kvm`, nor `vmclock`. |
+
+Even a signal that a process could read would not close the gap. The kernel answers from its names, attributes and pages without running the mount, and applications resume in the same
+instant as the mount does. Their first calls come before any check. A paused process is different, because there the kernel's own clock ends the timeouts.
+
+So consider two runs that are equal up to the pause: one without it, and one in which the lease expires meanwhile and another site writes. The guest's memory and clocks are the same in both
+when the next read begins. Any system that answers that read without a message answers the same in both, and is stale in the second. One that always asks has no read leases.
+The alternative is an owner that never lets a lease expire, and then one dead machine blocks all writers.
 
 Writes are unaffected, because they are fenced in the log. docs/guarantees.md states the assumption.

@@ -56,6 +56,21 @@ The holder renewed a revoked pin at its next maintenance round, after the change
 No protocol closes the window during the change: a holder that is cut off then cannot know which permissions apply. My first version skipped suspect
 sites. Seed 137 of `TestCutRightAfterChangeOfAncestorKeepsThePath` showed that a site can answer a prepare while its heartbeats are still missing.
 
+## A change in a one-way cut took the path
+A site that still received, but whose messages were lost, got the revocation and could not renew its pin. The change was refused, and the path was lost all the same
+(`TestChangeOfAncestorInOneWayCutKeepsThePath`, all 6 kinds of change).
+
+| Option | Result |
+|---|---|
+| The owner sends the pin back after a failed change | Not built. Without acknowledgements a real connection soon carries nothing. |
+| Trust a recent heartbeat | Not built. The cut can be 650 ms old. |
+| A round trip with each holder before any pin is revoked (chosen) | 0 of 6. It adds a round trip, except for an empty directory. |
+
+What remains is a cut that begins during the change, and that is forced. Take the last message that the holder needs to know the outcome, and lose it: the holder is in the same
+state whether the owner has committed or not. Answering with the old name or the new one is then wrong in one case, and with both breaks P5. Letting the holder decide only moves that doubt to the owner,
+and from there to every other holder. For a `chmod` alone, the holder could allow what both modes allow. That was not built: the kernel asks for a permission check and for `stat` with one request,
+and `stat` has no right answer.
+
 ## A deep path overloaded its site
 Each anchor request walked to the root by nested calls, so `mkdir -p` of 600 levels opened 180,000. That overflowed the request tables, no walk
 finished, and the durable requests started them again. Requests for one directory now share its walk, and its success counts for a second:

@@ -78,10 +78,10 @@ does not count as extending, so the kernel never raises the size for it, and the
 **The checker reported this only as `complete`,** because its search ran out of time among the refused writes. Without the unread ones, the file's history is illegal
 with that read and linearizable without it. A timed-out search must therefore be examined, never dismissed.
 
-### Wrong error: `EIO` from `sendfile` (seed 4100301, open)
+### Wrong error: `EIO` from `sendfile` (seed 4100301, fixed in d2a20b8)
 
 The call began 0.1 s after the end of its mount's isolation. It returned the right bytes of the whole file, and then `EIO` instead of the end of the file or `EHOSTUNREACH`.
-The mount's log has a refused READ of that file during the call, so the kernel probably reported that page's failure. Not reproduced.
+The mount's log has a refused READ of that file during the call, and a refused lookup of the size was wrapped in `EIO`.
 
 ### Latency: appends of 10.6 and 19.8 s (seeds 4100101 and 4100203, open)
 

@@ -52,6 +52,11 @@ The timeout cannot be shorter while heartbeats, and the polls of an idle gateway
 On real processes at 150 ms, a leader was killed 2.2 s into a cut, and an `open` waited behind a local `mkdir`. Its refusal took 5.73 s before and 2.90 s after.
 `TestFailoverInCutDelaysNoSystemCall` fails the leader at random times, and `TestFailoverInCutDelaysNoRefusal` no longer exempts moves.
 
+## A read behind a local mutation
+
+A read with `needs_lease` waits for its site's mutations of the file. One that began 2.7 s into a cut and waited for the session of a dead mount delayed the read's refusal to 5.47 s
+(`TestReadThatNeedsALeaseIsRefusedInTime`). The check of waiting mutations now covers those reads. A random seed had once shown 5.03 s; that this was its cause is inferred.
+
 ## A node's own pause or restart
 
 A rename was refused with no cut, on a mount that had been paused. The mount was the first suspect, but the text was a shard's: its leader had been

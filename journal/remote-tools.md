@@ -20,7 +20,7 @@ to delete, and left directories of large files at a round trip each.
 
 A loan also makes a wrong guess cheap, so the guess could become simpler. It needs no order of names and no limit on file sizes. The scope is the
 highest directory that the mount has listed and that contains all remote changes of the streak. Each remote change allows 256 more entries ahead, about what
-moves in its round trip. The price is that a cut during a loan separates files from their extents.
+moves in its round trip. The price is that a cut during a loan separates files from their extents; see [loan-backups.md](loan-backups.md).
 
 | `bench tools`, 2,000 files of 240 MB in 441 directories; one run on tmpfs, at a load average of 230 | At the owner's site | Remote | On the link |
 |---|---|---|---|
