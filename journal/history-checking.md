@@ -202,3 +202,9 @@ next broadcast of leaderships, 4.2 s later. So that node had no hint of the shar
 and both are fixed. A `Peer` still counted as down during `OnConnect`, and dropped the announcement that this triggers
 (`TestPeerThatWasDownDeliversWhatOnConnectCausesToBeSent`). And a closed connection could deliver an older announcement after it
 (`TestWatcherIgnoresOvertakenUpdate`). A broadcast every 500 ms would have hidden both, at a cost that grows with the square of a site's nodes.
+
+## EIO at the kill of a mount
+
+A `pread` that was in progress when its mount was killed returned `EIO`, once in about 40 runs, and the checker accepted only `ENOTCONN` and `ECONNABORTED`.
+The checker was wrong. `fuse_dev_do_write` ends a request with `EIO` if copying its reply fails, which a fatal signal causes. A minimal server that was killed 60 times
+gave 6 `EIO`, 50 `ECONNABORTED` and 4 `ENOTCONN`. The checker now accepts `EIO` on the killed mount only, from a call that returns within 500 ms of the kill.

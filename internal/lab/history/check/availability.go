@@ -130,13 +130,20 @@ func isErrorOfDeadMount(operation *history.Operation) bool {
 	return false
 }
 
+// isCopyFailureOfKill reports whether operation failed with EIO and was in progress when fault killed its mount. The
+// kernel gives that error if the signal interrupts its copy of a request or a reply (fuse_dev_do_read, fuse_dev_do_write).
+func isCopyFailureOfKill(fault *history.Fault, operation *history.Operation) bool {
+	const killDuration = 500 * time.Millisecond
+	return operation.Errno == syscall.EIO && fault.StartNs < operation.ReturnNs && operation.ReturnNs < fault.StartNs+int64(killDuration)
+}
+
 func (c *checker) checkError(operation *history.Operation) {
 	canBeRefused := false
 	for _, fault := range c.Faults {
 		switch {
 		case !canSeparateFromOwner(fault, operation):
 		case fault.Kind == history.FaultMountKill:
-			if isDuringFault(fault, c.getOpenTime(operation), operation.ReturnNs) && isErrorOfDeadMount(operation) {
+			if isDuringFault(fault, c.getOpenTime(operation), operation.ReturnNs) && isErrorOfDeadMount(operation) || isCopyFailureOfKill(fault, operation) {
 				return
 			}
 		case fault.Kind != history.FaultMountPause && isDuringFault(fault, operation.CallNs, operation.ReturnNs):

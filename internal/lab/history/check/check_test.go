@@ -359,18 +359,20 @@ func TestErrorsAndDurations(t *testing.T) {
 	}
 	const refusal = syscall.EHOSTUNREACH
 	runCases(t, history.ClassFile, map[string]historyCase{
-		"refusal":                     {"", callDuring(history.FaultPartition, "b", 0, refusal, 4*time.Second)},
-		"late refusal":                {RuleRefusal, callDuring(history.FaultPartition, "", 0, refusal, RefusalLimit+1)},
-		"call waits for the heal":     {RuleRefusal, callDuring(history.FaultPartition, "b", 0, 0, 6*time.Second)},
-		"EIO without unsaved writes":  {RuleRefusal, callDuring(history.FaultPartition, "", 0, syscall.EIO, 0)},
-		"ENOENT":                      {RuleFalseENOENT, callDuring(history.FaultPartition, "", 0, syscall.ENOENT, 0)},
-		"refusal on the owner's side": {RuleAvailable, callDuring(history.FaultPartition, "a", 0, refusal, 0)},
-		"refusal long after the heal": {RuleAvailable, callDuring(history.FaultPartition, "", 6*time.Second+RecoveryLimit, refusal, 0)},
-		"error while a node is down":  {RuleAvailable, callDuring(history.FaultTolerated, "", 0, refusal, 0)},
-		"error after a clock jump":    {RuleAvailable, callDuring(history.FaultClockJump, "", 0, refusal, 0)},
-		"killed mount":                {"", callDuring(history.FaultMountKill, "", 0, syscall.ENOTCONN, 0)},
-		"slow call":                   {RuleProgress, callDuring(history.FaultPartition, "", 0, 0, StallLimit+1)},
-		"slow call on a paused mount": {"", callDuring(history.FaultMountPause, "", 0, 0, StallLimit+1)},
+		"refusal":                       {"", callDuring(history.FaultPartition, "b", 0, refusal, 4*time.Second)},
+		"late refusal":                  {RuleRefusal, callDuring(history.FaultPartition, "", 0, refusal, RefusalLimit+1)},
+		"call waits for the heal":       {RuleRefusal, callDuring(history.FaultPartition, "b", 0, 0, 6*time.Second)},
+		"EIO without unsaved writes":    {RuleRefusal, callDuring(history.FaultPartition, "", 0, syscall.EIO, 0)},
+		"ENOENT":                        {RuleFalseENOENT, callDuring(history.FaultPartition, "", 0, syscall.ENOENT, 0)},
+		"refusal on the owner's side":   {RuleAvailable, callDuring(history.FaultPartition, "a", 0, refusal, 0)},
+		"refusal long after the heal":   {RuleAvailable, callDuring(history.FaultPartition, "", 6*time.Second+RecoveryLimit, refusal, 0)},
+		"error while a node is down":    {RuleAvailable, callDuring(history.FaultTolerated, "", 0, refusal, 0)},
+		"error after a clock jump":      {RuleAvailable, callDuring(history.FaultClockJump, "", 0, refusal, 0)},
+		"killed mount":                  {"", callDuring(history.FaultMountKill, "", 0, syscall.ENOTCONN, 0)},
+		"EIO at the kill of a mount":    {"", callDuring(history.FaultMountKill, "", 0, syscall.EIO, 0)},
+		"EIO after the kill of a mount": {RuleAvailable, callDuring(history.FaultMountKill, "", time.Second, syscall.EIO, 0)},
+		"slow call":                     {RuleProgress, callDuring(history.FaultPartition, "", 0, 0, StallLimit+1)},
+		"slow call on a paused mount":   {"", callDuring(history.FaultMountPause, "", 0, 0, StallLimit+1)},
 		"call never returns": {RuleHang, func(b *builder) {
 			b.addRead("b")
 			b.addRead("a").ReturnNs = 0
