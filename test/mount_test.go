@@ -27,7 +27,11 @@ type mountFixture struct {
 }
 
 func newMountFixture(t *testing.T) *mountFixture {
-	cluster, directory := testcluster.Start(t, testcluster.Options{}), t.TempDir()
+	return newMountFixtureWithOptions(t, testcluster.Options{})
+}
+
+func newMountFixtureWithOptions(t *testing.T, options testcluster.Options) *mountFixture {
+	cluster, directory := testcluster.Start(t, options), t.TempDir()
 	fixture := &mountFixture{
 		t: t, cluster: cluster, clusterPath: cluster.WriteConfig(1), mountPoint: filepath.Join(directory, "mount point"),
 		certificatePath: cluster.WriteCertificate(pki.Identity{Role: pki.RoleMount, Site: 1, Name: "workstation"}),

@@ -74,6 +74,18 @@ check_mutant abandoned-sequence RefusedMutation 'after its mount' \
 check_mutant kept-lease-without-patch RandomRuns 'stale or wrong read' \
   protocol/lease/cache_mutation.go 'cached.serial = 0' ''
 
+check_mutant acknowledgement-before-invalidation RandomRuns 'stale or wrong read' \
+  protocol/holder/recall.go 'shard.session.handler.InvalidateFragments(fragments)' 'shard.env.Go(func() { shard.session.handler.InvalidateFragments(fragments) })'
+
+check_mutant relay-recall-wait 'RelaysServe' 'stale or wrong read' \
+  protocol/relay/relay.go 'deadline > relay.host.Now();' 'false;'
+
+check_mutant relay-expiry IsolatedFromItsLeader 'stale or wrong read' \
+  protocol/lease/cache_session.go 'remaining := expiry.Sub(now) - DriftMargin' 'remaining := expiry.Sub(0)'
+
+check_mutant relay-reset RelayStops 'stale or wrong read' \
+  protocol/relay/serve.go 'relay.ownerSites |= 1 << grant.OwnerSite' ''
+
 check_mutant pin-revocation RandomRuns 'stale pin' \
   protocol/state/conflict.go '(changesPermissions || operation.GetChangeLink() != nil)' 'changesPermissions'
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -135,7 +136,7 @@ func (replica *replica) deliverMessage(message *pb.Message) {
 		if replica.leader != nil {
 			replica.leader.Receive(message)
 			replica.runTimers()
-		} else if message.From.Mount != 0 && message.RequestId != 0 && message.GetReply() == nil && !replica.node.isIsolated {
+		} else if message.From.Mount != 0 && message.From.Mount <= lease.MaxMountID && message.RequestId != 0 && message.GetReply() == nil && !replica.node.isIsolated {
 			redirect := &pb.Reply{Code: pb.Code_CODE_NOT_LEADER, LeaderNode: replica.group.getLeaderNode()}
 			replica.group.site.sim.network.sendOverNode(message.To.Site, replica.node.machine.Node, &pb.Message{
 				From: message.To, To: message.From, RequestId: message.RequestId, Body: &pb.Message_Reply{Reply: redirect},

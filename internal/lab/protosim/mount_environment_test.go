@@ -65,11 +65,9 @@ func (mount *mount) GetRecallWait(uint64) (wait func()) {
 	return nil
 }
 
-func (mount *mount) InvalidateFragments([]uint64) { mount.sleepForInvalidation() }
-func (mount *mount) InvalidateShard(uint32)       { mount.sleepForInvalidation() }
-func (*mount) WaitForCloses(uint64)               {}
-func (*mount) ListWritable() []uint64             { return nil }
-func (*mount) RunMaintenance()                    {}
+func (*mount) WaitForCloses(uint64)   {}
+func (*mount) ListWritable() []uint64 { return nil }
+func (*mount) RunMaintenance()        {}
 
 func (mount *mount) ListReferenced(orphans []uint64) []uint64 {
 	return slices.DeleteFunc(slices.Clone(orphans), func(id uint64) bool { return !mount.isOpen[id] })

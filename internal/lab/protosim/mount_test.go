@@ -46,6 +46,7 @@ type mount struct {
 	changed        task.Signal
 	isOpen         map[uint64]bool
 	writeLeases    map[uint64]*writeLease
+	kernelCache    map[uint64][]kernelEntry
 	// returnedVersions has the highest version of each fragment that a read has returned.
 	returnedVersions map[uint64]uint64
 }
@@ -55,6 +56,7 @@ func (sim *simulation) startMount(siteNumber uint32, cacheBytes int) *mount {
 	created := &mount{
 		machineClock: sim.newClock(), sim: sim, site: sim.getSite(siteNumber), id: uint64(100*sim.counts["mount"]) + uint64(siteNumber),
 		lockedSubjects: map[subject]bool{}, isOpen: map[uint64]bool{}, writeLeases: map[uint64]*writeLease{}, returnedVersions: map[uint64]uint64{},
+		kernelCache: map[uint64][]kernelEntry{},
 	}
 	created.scheduler = task.NewScheduler(created.Now)
 	created.TaskRuntime = holder.NewTaskRuntime(created.scheduler)
@@ -66,16 +68,8 @@ func (sim *simulation) startMount(siteNumber uint32, cacheBytes int) *mount {
 		Site: siteNumber, ShardCount: sim.shardCount, Mount: created.id, CacheBytes: cacheBytes, FirstRenewalDelay: sim.drawDuration(lease.RenewalInterval),
 	}, created, created)
 	sim.mounts = append(sim.mounts, created)
-	created.scheduleEvent(0, func() { created.Go(created.runTimers) })
+	created.scheduleEvent(0, func() { created.Go(func() { created.session.RunTimerTask(created.scheduler, &created.timerReset) }) })
 	return created
-}
-
-func (mount *mount) runTimers() {
-	for {
-		if !mount.scheduler.Wait(&mount.timerReset, mount.Now().Add(mount.session.GetTimerDelay())) {
-			mount.session.RunTimers()
-		}
-	}
 }
 
 // scheduleEvent runs function and then the runnable tasks after delay, or after the pause that covers that time.

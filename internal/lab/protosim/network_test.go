@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/multiraft/raftsim"
@@ -137,6 +138,8 @@ func (network *network) deliverMessage(node uint32, message *pb.Message) {
 	sim := network.sim
 	sim.traceMessage("receive", message)
 	switch to := message.To; {
+	case to.Mount > lease.MaxMountID || to.Node != 0 && message.From.Mount != 0:
+		sim.getSite(to.Site).nodes[max(to.Node, lease.GetRelayNode(to.Mount))-1].deliverToRelay(message)
 	case to.Mount != 0:
 		if index := slices.IndexFunc(sim.mounts, func(mount *mount) bool { return mount.id == to.Mount }); index >= 0 {
 			sim.mounts[index].deliverMessage(node, message)

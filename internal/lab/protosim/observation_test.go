@@ -119,6 +119,7 @@ func (sim *simulation) checkCaches(id uint64) {
 		}
 	}
 	for _, holder := range sim.mounts {
+		holder.checkKernelCache(id)
 		for _, asked := range queries {
 			holder.readCached(id, asked)
 		}

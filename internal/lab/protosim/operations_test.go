@@ -67,6 +67,7 @@ func (mount *mount) readFragment(id uint64, asked query) (result view, failure *
 	result = convertView(answer)
 	sim.model.checkView(mount, id, startTick, asked, result)
 	mount.checkVersion(result.inode, minVersion)
+	mount.storeInKernel(id, kernelEntry{asked, result, answer.Expiry})
 	return result, nil
 }
 
@@ -149,7 +150,7 @@ func (mount *mount) sendInterruptible(ctx context.Context, record *mutationRecor
 	if record.treeSource != 0 || isWriteThrough {
 		reply, err = mount.session.MutateWithRecall(ctx, record.mutation)
 	} else {
-		reply, err = mount.session.Mutate(ctx, record.mutation, func([]uint64) {})
+		reply, err = mount.session.Mutate(ctx, record.mutation, mount.dropFromKernel)
 	}
 	mount.unresolved = slices.DeleteFunc(mount.unresolved, func(other *mutationRecord) bool { return other == record })
 	reply = mount.checkReply(affected[0], record.mutation, startTime, reply, err)
@@ -167,7 +168,7 @@ func (mount *mount) sendInterruptible(ctx context.Context, record *mutationRecor
 func (mount *mount) confirmCommit(commit *mutationRecord) {
 	for {
 		mount.scheduler.Sleep(time.Second)
-		err := mount.session.ConfirmCommit(context.Background(), commit.mutation, func([]uint64) {})
+		err := mount.session.ConfirmCommit(context.Background(), commit.mutation, mount.dropFromKernel)
 		if holder.IsOutcomeUnknown(err) {
 			continue
 		}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/relay"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -161,6 +162,7 @@ func (sim *simulation) runWorkload(selected profile) {
 		siteCount: drawElement(sim, []uint32{2, 3, 3, 4}), shardCount: drawElement(sim, []uint32{1, 2, 2, 3}),
 		movesOnAccess: sim.drawChance(0.1) && selected.mayMoveOnAccess,
 		oneWayDelay:   sim.drawMilliseconds(0, 0, 4),
+		relayPolicy:   drawElement(sim, []relay.Policy{{}, {}, eagerRelayPolicy}),
 	})
 	sim.extents.runSweeps()
 	load := newWorkload(sim)

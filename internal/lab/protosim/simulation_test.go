@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/relay"
 	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -24,6 +25,7 @@ const maxClockDrift = 0.01
 type topology struct {
 	siteCount, shardCount uint32
 	movesOnAccess         bool
+	relayPolicy           relay.Policy
 	// oneWayDelay applies to every WAN link. If it is 0, each link gets a random delay.
 	oneWayDelay time.Duration
 }

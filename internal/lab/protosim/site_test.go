@@ -99,6 +99,7 @@ func (node *node) crashProcess() {
 	node.machine.Crash()
 	for _, replica := range node.replicas {
 		replica.stopLeader()
+		replica.relay.stopRelay()
 	}
 	node.replicas = nil
 }
@@ -124,12 +125,14 @@ type replica struct {
 	leader    *shard.Leader
 	timer     timer
 	leaseEnds shard.LeaseEnds
+	relay     *relayHost
 }
 
 func (site *site) newReplica(process *raftsim.Process, raftGroup *core.Group) core.Application {
 	host := site.nodes[process.Machine.Node-1]
 	created := &replica{Executor: process.NewExecutor(), node: host, group: site.groups[raftGroup.GetNumber()], process: process, raftGroup: raftGroup}
 	created.timer = timer{clock: &host.machineClock, schedule: process.Schedule, run: func() { created.Post(created.runTimers) }}
+	created.relay = newRelayHost(created)
 	host.replicas = append(host.replicas, created)
 	return created
 }
@@ -164,6 +167,7 @@ func (replica *replica) SetLeadership(term uint64, isLeader bool) {
 		Logger: slog.New(slog.DiscardHandler), MovesOnAccess: sim.movesOnAccess, CacheBudget: &shard.CacheBudget{MaxBytes: 128 << 20},
 	}
 	config.Paging = sim.paging
+	config.RelayPolicy, config.SelectRelayNode = sim.relayPolicy, replica.selectRelayNode
 	config.RemovedSites, config.Sites = sim.getRemovedSiteMask(), fragment.ListSites(sim.getLostSiteMask()&^sim.getRemovedSiteMask())
 	for _, site := range sim.sites {
 		config.Sites = append(config.Sites, site.number)

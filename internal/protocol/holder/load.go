@@ -26,7 +26,13 @@ func (session *Session) Load(ctx context.Context, load *pb.Load, class pb.Class)
 	if len(request.Fragments) == 0 {
 		return 0, nil
 	}
-	reply, err := shard.exchangeMessages(ctx, &pb.Message{Class: class, Body: &pb.Message_Load{Load: request}})
+	message := &pb.Message{Class: class, Body: &pb.Message_Load{Load: request}}
+	if !load.IsForSite {
+		if reply := shard.callRelay(ctx, message); reply != nil {
+			return reply.WanBytes, nil
+		}
+	}
+	reply, err := shard.exchangeMessages(ctx, message)
 	if err != nil {
 		return 0, err
 	}

@@ -214,7 +214,15 @@ func (shard *shard) isKeptLocked(id uint64, now clock.Instant) bool {
 }
 
 func (shard *shard) runFetch(ctx context.Context, id uint64, query Query, current *fetch) error {
-	reply, err := shard.session.Call(ctx, &pb.Message{Fragment: id, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Read{Read: current.read}})
+	var reply *pb.Reply
+	var err error
+	request := &pb.Message{Fragment: id, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Read{Read: current.read}}
+	if !query.Uncached {
+		reply = shard.callRelay(ctx, request)
+	}
+	if reply == nil {
+		reply, err = shard.session.Call(ctx, request)
+	}
 
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()

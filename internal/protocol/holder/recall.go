@@ -163,7 +163,9 @@ func (shard *shard) runInvalidation(task *invalidation) {
 	}
 	shard.mutex.Unlock()
 	shard.env.Notify(task.done)
-	if task.needsAck {
-		shard.sendMessage(task.node, &pb.Message{Body: &pb.Message_RecallAck{RecallAck: task.ack}})
+	if ack := (&pb.Message{Body: &pb.Message_RecallAck{RecallAck: task.ack}}); task.needsAck && lease.IsRelayed(task.ack.Session) {
+		shard.sendToRelay(task.node, ack)
+	} else if task.needsAck {
+		shard.sendMessage(task.node, ack)
 	}
 }

@@ -40,7 +40,7 @@ type Handler interface {
 // Config identifies a Session.
 type Config struct {
 	Site, ShardCount uint32
-	// Mount is not 0, and was never used before.
+	// Mount is not 0, and was never used before. Only that of a relay is above lease.MaxMountID.
 	Mount uint64
 	// CacheBytes bounds the cached fragments.
 	CacheBytes int
@@ -93,6 +93,7 @@ func (session *Session) Close(newContext func() (context.Context, context.Cancel
 		confirmations = append(confirmations, confirmed)
 		session.env.Go(func() {
 			session.handler.InvalidateShard(shard.number)
+			shard.closeRelay()
 			ctx, cancel := newContext()
 			defer cancel()
 			_, _ = shard.exchangeMessages(ctx, &pb.Message{Body: &pb.Message_Heartbeat{Heartbeat: &pb.Heartbeat{Close: true}}})

@@ -57,6 +57,7 @@ type shard struct {
 
 	invalidations invalidationTable
 	fetches       fetchState
+	relay         relayClient
 }
 
 // request is an element of shard.requests until its reply arrives or its caller gives up.
@@ -90,8 +91,12 @@ func newShard(session *Session, number uint32) *shard {
 
 // sendMessage sends one copy of message with the current time. The caller must not hold the mutex.
 func (shard *shard) sendMessage(node uint32, message *pb.Message) {
+	shard.sendTo(node, shard.address, message)
+}
+
+func (shard *shard) sendTo(node uint32, to *pb.Address, message *pb.Message) {
 	shard.env.Send(node, &pb.Message{
-		From: shard.session.address, To: shard.address, RequestId: message.RequestId, SentAtNs: int64(shard.env.Now()),
+		From: shard.session.address, To: to, RequestId: message.RequestId, SentAtNs: int64(shard.env.Now()),
 		Class: message.Class, Fragment: message.Fragment, IsPeriodic: message.IsPeriodic, Body: message.Body,
 	})
 }
@@ -184,6 +189,10 @@ func (shard *shard) refuseRequestLocked(pending *request) {
 }
 
 func (shard *shard) receiveReply(node uint32, message *pb.Message) {
+	if message.From.GetNode() != 0 {
+		shard.receiveRelayReply(node, message)
+		return
+	}
 	requestID, reply := message.RequestId, message.GetReply()
 	if reply.Code == pb.Code_CODE_NOT_LEADER {
 		shard.followRedirect(node, reply.LeaderNode)
@@ -217,14 +226,16 @@ func (shard *shard) receiveReply(node uint32, message *pb.Message) {
 }
 
 func (shard *shard) acceptReplyLocked(node uint32, reply *pb.Reply) {
+	shard.endExpiredRelaysLocked()
 	shard.skipRenewalLocked(reply)
-	shard.startInvalidationLocked(node, reply.Session, shard.cache.Accept(shard.address.Site, reply), false)
+	shard.startInvalidationLocked(node, reply.Session, shard.cache.Accept(lease.GetGrantor(shard.address.Site, reply.Session), reply), false)
+	shard.recordHintLocked(reply)
 }
 
 func (shard *shard) applyRecalls(node uint32, recalls *pb.Recalls) {
 	shard.mutex.Lock()
-	isNewLeader := shard.recordAnswerLocked(node, recalls.Session)
-	shard.startInvalidationLocked(node, recalls.Session, shard.cache.Recall(shard.address.Site, recalls), len(recalls.Recalls) == 0)
+	isNewLeader := !lease.IsRelayed(recalls.Session) && shard.recordAnswerLocked(node, recalls.Session)
+	shard.startInvalidationLocked(node, recalls.Session, shard.cache.Recall(lease.GetGrantor(shard.address.Site, recalls.Session), recalls), len(recalls.Recalls) == 0)
 	shard.mutex.Unlock()
 	if isNewLeader {
 		shard.switchLeader(node)

@@ -47,3 +47,12 @@ func (runtime TaskRuntime) Notify(event Event) {
 	close(event)
 	runtime.signals.Notify(event)
 }
+
+// RunTimerTask runs the timers of session as a task of scheduler. Runtime.ResetTimer must notify reset.
+func (session *Session) RunTimerTask(scheduler *task.Scheduler, reset *task.Signal) {
+	for {
+		if !scheduler.Wait(reset, scheduler.Now().Add(session.GetTimerDelay())) {
+			session.RunTimers()
+		}
+	}
+}

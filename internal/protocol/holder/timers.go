@@ -105,9 +105,14 @@ func (shard *shard) runTick(current tick) (usedBytes int) {
 	if len(shard.requests) > 0 {
 		shard.session.isPolling.Store(true)
 	}
-	leader, usedBytes := shard.leader, shard.cache.GetUsedBytes()
+	leader, relayNode, usedBytes := shard.leader, shard.runRelayTickLocked(current), shard.cache.GetUsedBytes()
 	shard.mutex.Unlock()
 
+	if relayNode != 0 {
+		heartbeat := shard.session.newHeartbeat(nil)
+		heartbeat.IsPeriodic = true
+		shard.sendToRelay(relayNode, heartbeat)
+	}
 	for _, message := range messages {
 		shard.sendMessage(leader, message)
 	}

@@ -18,7 +18,7 @@ const (
 )
 
 // Cache is what one holder knows about the fragments of one shard number. A grantor is identified
-// by its site: a mount has one grantor, a peer shard has one per other site.
+// by its site: a peer shard has one per other site. A mount has its shard, and the relays of GetGrantor.
 //
 // Methods that return an expiry return 0 unless the result is covered by a lease at now.
 type Cache struct {

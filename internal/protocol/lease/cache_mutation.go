@@ -16,8 +16,8 @@ func (cache *Cache) BeginMutation(mutation *pb.Mutation, now clock.Instant) []*p
 	var kept []*pb.LeaseSerial
 	for _, id := range fragment.ListAffected(mutation) {
 		cached, _ := cache.getLeased(id, now)
-		if cached == nil {
-			continue
+		if cached == nil || IsRelayed(cached.session.number) {
+			continue // A relay sends no patch, so its lease is recalled.
 		}
 		names := fragment.ListChangedNames(mutation, id)
 		if slices.ContainsFunc(names, func(name string) bool { return cached.changingNames[name] > 0 }) {

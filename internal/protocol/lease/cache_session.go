@@ -21,11 +21,12 @@ type Invalidation struct {
 type heldSession struct {
 	number   uint64
 	hasEnded bool
+	lastUse  clock.Instant
 	expiries [fragment.MaxSite + 1]clock.Instant
 	// recallSerials and olderRecallSerials are two generations of recent recalls by fragment. Every
 	// recall that is in neither has a serial of at most forgottenSerial.
 	recallSerials, olderRecallSerials map[uint64]uint64
-	forgottenSerial                   uint64
+	forgottenSerial, maxRecallSerial  uint64
 }
 
 // enterSession returns the session with number, or nil if a later one has replaced it.
@@ -64,7 +65,7 @@ func (session *heldSession) rejectGrantsBelow(id, serial uint64) {
 		}
 		session.olderRecallSerials, session.recallSerials = session.recallSerials, map[uint64]uint64{}
 	}
-	session.recallSerials[id] = max(session.recallSerials[id], serial)
+	session.recallSerials[id], session.maxRecallSerial = max(session.recallSerials[id], serial), max(session.maxRecallSerial, serial)
 }
 
 func (cache *Cache) recallLeases(session *heldSession, recalls []*pb.LeaseSerial) {
@@ -92,4 +93,16 @@ func (cache *Cache) GetExpiry(grantorSite, ownerSite uint32) clock.Instant {
 		return session.expiries[ownerSite]
 	}
 	return 0
+}
+
+// ListExpiries returns the longest expiries that a holder of the grantor at grantorSite may give to its own holders.
+func (cache *Cache) ListExpiries(grantorSite uint32, now clock.Instant) (expiries []*pb.Expiry) {
+	if session := cache.sessions[grantorSite]; session != nil {
+		for site, expiry := range &session.expiries {
+			if remaining := expiry.Sub(now) - DriftMargin; remaining > 0 {
+				expiries = append(expiries, &pb.Expiry{OwnerSite: uint32(site), DurationNs: int64(min(remaining, Duration))})
+			}
+		}
+	}
+	return expiries
 }

@@ -32,7 +32,9 @@ func (cache *Cache) evictObjects(maxBytes int, excluded *object) {
 }
 
 func (cache *Cache) markUsed(cached *object) {
-	cached.lastUse = cache.lastRead
+	if cached.lastUse = cache.lastRead; cached.session != nil {
+		cached.session.lastUse = cache.lastRead
+	}
 	cache.recency.MoveToFront(cached.element)
 }
 

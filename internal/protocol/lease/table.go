@@ -195,6 +195,9 @@ func (table *Table) evictLeases() {
 	}
 }
 
+// CountHolders returns the number of sessions that have a lease on id, or an unacknowledged recall.
+func (table *Table) CountHolders(id uint64) int { return len(table.holders[id]) }
+
 // GetCounts returns the number of sessions and of leases.
 func (table *Table) GetCounts() (sessionCount, leaseCount int) {
 	return len(table.sessions), table.leaseCount

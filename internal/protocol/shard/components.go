@@ -6,6 +6,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/placement"
+	"github.com/guhl-pictures/roamfs/internal/protocol/relay"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -18,6 +19,7 @@ type Leader struct {
 	table         *lease.Table
 	moves         moveSet
 	requests      requestSet
+	readMeter     relay.Meter
 	peers         *peerSet
 	rpc           *rpcClient
 	locator       *locator

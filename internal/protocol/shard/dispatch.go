@@ -79,13 +79,13 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 		if !fragment.IsDirectory(request.Fragment) && (body.Read.GetList() || len(body.Read.GetName()) > 0) {
 			return makeErrno(syscall.ENOTDIR) // No grant would satisfy it.
 		}
-		return leader.serveAccess(request, leader.reads.serveOwnedRead, leader.siteCache.serveProxyRead)
+		return leader.addRelayHint(request, leader.serveAccess(request, leader.reads.serveOwnedRead, leader.siteCache.serveProxyRead))
 	case *pb.Message_ReadPage:
 		return leader.lister.serveReadPage(body.ReadPage)
 	case *pb.Message_Mutation:
 		return leader.serveMutation(request, body.Mutation)
 	case *pb.Message_Load:
-		return leader.reads.serveLoad(request, body.Load)
+		return leader.addRelayHint(request, leader.reads.serveLoad(request, body.Load))
 	case *pb.Message_WorkingSet:
 		return leader.serveWorkingSet(request, body.WorkingSet)
 	case *pb.Message_Inspect:

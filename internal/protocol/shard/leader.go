@@ -7,6 +7,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/relay"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -78,6 +79,9 @@ type Config struct {
 	CacheBudget *CacheBudget
 	// Paging is the zero value for the default limits. A simulation uses small ones.
 	Paging PagingLimits
+	// RelayPolicy says when mounts are directed to the node that SelectRelayNode returns for them, which may be 0.
+	RelayPolicy     relay.Policy
+	SelectRelayNode func(mount uint64) uint32
 	// MovesOnAccess hands a fragment to any site that reads or writes it. It exists to measure what
 	// the placement policy prevents, and makes shared fragments bounce between sites, so it is never
 	// right in production. See journal/placement.md.

@@ -219,6 +219,7 @@ func (ExtentVerdict) EnumDescriptor() ([]byte, []int) {
 }
 
 // Address names a mount if mount is set, else a node if node is set, else the leader of a shard.
+// Between a mount and a node, it names the relay of the shard on that node.
 type Address struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -968,6 +969,9 @@ type Reply struct {
 	Recovery *RecoveryReply `protobuf:"bytes,70,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// repaired_sites answers the Heartbeat of a peer. It has the sites of each finished Recover.
 	RepairedSites uint32 `protobuf:"fixed32,71,opt,name=repaired_sites,json=repairedSites,proto3" json:"repaired_sites,omitempty"`
+	// relay_node, if not 0, answers a mount's Read or Load while the shard is hot. For the next seconds, the
+	// mount should first ask the relay of this shard on that node.
+	RelayNode uint32 `protobuf:"varint,140,opt,name=relay_node,json=relayNode,proto3" json:"relay_node,omitempty"`
 	// These answer WriteThrough: the offset of its bytes, and whether the next write should be one too.
 	WriteOffset uint64 `protobuf:"varint,110,opt,name=write_offset,json=writeOffset,proto3" json:"write_offset,omitempty"`
 	IsContended bool   `protobuf:"varint,111,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
@@ -1199,6 +1203,13 @@ func (x *Reply) GetRecovery() *RecoveryReply {
 func (x *Reply) GetRepairedSites() uint32 {
 	if x != nil {
 		return x.RepairedSites
+	}
+	return 0
+}
+
+func (x *Reply) GetRelayNode() uint32 {
+	if x != nil {
+		return x.RelayNode
 	}
 	return 0
 }
@@ -4822,7 +4833,7 @@ const file_message_proto_rawDesc = "" +
 	"\vcheck_loans\x187 \x01(\v2\x12.roamfs.CheckLoansH\x00R\n" +
 	"checkLoans\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xa0\t\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xc0\t\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -4855,7 +4866,9 @@ const file_message_proto_rawDesc = "" +
 	"\x0fhandoff_cursors\x18( \x01(\v2\x16.roamfs.HandoffCursorsR\x0ehandoffCursors\x12%\n" +
 	"\x04tree\x18< \x01(\v2\x11.roamfs.TreeReplyR\x04tree\x121\n" +
 	"\brecovery\x18F \x01(\v2\x15.roamfs.RecoveryReplyR\brecovery\x12%\n" +
-	"\x0erepaired_sites\x18G \x01(\aR\rrepairedSites\x12!\n" +
+	"\x0erepaired_sites\x18G \x01(\aR\rrepairedSites\x12\x1e\n" +
+	"\n" +
+	"relay_node\x18\x8c\x01 \x01(\rR\trelayNode\x12!\n" +
 	"\fwrite_offset\x18n \x01(\x04R\vwriteOffset\x12!\n" +
 	"\fis_contended\x18o \x01(\bR\visContended\x12'\n" +
 	"\aentries\x18x \x03(\v2\r.roamfs.EntryR\aentries\"F\n" +

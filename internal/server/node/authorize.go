@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
@@ -18,7 +19,7 @@ const (
 // root squash to it.
 func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 	from, to := message.From, message.To
-	if from.GetMount() == 0 || from.Site != identity.Site || from.Node != 0 {
+	if from.GetMount() == 0 || from.Mount > lease.MaxMountID || from.Site != identity.Site || from.Node != 0 {
 		return fmt.Errorf("the sender {%v} is not a mount of the certificate's site %d", from, identity.Site)
 	}
 	switch body := message.Body.(type) {
@@ -46,13 +47,17 @@ func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 	default:
 		return fmt.Errorf("a mount may not send %T", body)
 	}
-	if to.GetSite() != identity.Site || to.Mount != 0 || to.Node != 0 {
+	if to.GetSite() != identity.Site || to.Mount != 0 || to.Node != 0 && !isRelayRequest(message) {
 		return fmt.Errorf("the destination {%v} is not a shard of the certificate's site %d", to, identity.Site)
 	}
 	if message.Expected != nil {
 		return fmt.Errorf("a mount may not send a pointer {%v}", message.Expected)
 	}
 	return nil
+}
+
+func isRelayRequest(message *pb.Message) bool {
+	return message.GetRead() != nil || message.GetLoad() != nil || message.GetHeartbeat() != nil || message.GetRecallAck() != nil
 }
 
 func authorizeTreeRequest(identity pki.Identity, request *pb.TreeRequest) error {

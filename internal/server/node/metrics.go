@@ -16,7 +16,7 @@ import (
 // counters has the metrics of the message path. Everything else is read from the parts when scraped.
 type counters struct {
 	registry                                                                      *prometheus.Registry
-	mountMessages, nodeMessages                                                   prometheus.Counter
+	mountMessages, nodeMessages, relayedReplies                                   prometheus.Counter
 	overloadMessages, leaderlessMessages, undeliverableMessages, rejectedMessages prometheus.Counter
 }
 
@@ -34,6 +34,7 @@ func newCounters(node *Node, credentials *pki.Credentials) *counters {
 	}, []string{"reason"})
 	return &counters{
 		registry: registry, mountMessages: received.WithLabelValues("mount"), nodeMessages: received.WithLabelValues("node"),
+		relayedReplies:   factory.NewCounter(prometheus.CounterOpts{Name: "roamfs_relayed_reads_total", Help: "Reads of hot shards that this node has served instead of their leaders."}),
 		overloadMessages: dropped.WithLabelValues("overload"), leaderlessMessages: dropped.WithLabelValues("no_leader"),
 		undeliverableMessages: dropped.WithLabelValues("disconnected"), rejectedMessages: dropped.WithLabelValues("rejected"),
 	}

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/relay"
 	"github.com/guhl-pictures/roamfs/internal/protocol/shard"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
@@ -65,6 +66,8 @@ type Config struct {
 	MetadataCacheBytes int
 	// Paging is that of shard.Config.
 	Paging shard.PagingLimits
+	// RelayPolicy says when other nodes serve the reads of a shard too. The zero value means relay.DefaultPolicy.
+	RelayPolicy relay.Policy
 }
 
 // Node is a running storage node.
@@ -77,6 +80,7 @@ type Node struct {
 	cacheBudget      shard.CacheBudget
 	paging           shard.PagingLimits
 	prefetchThrottle *throttle
+	relayPolicy      relay.Policy
 
 	topology atomic.Pointer[topology]
 	watcher  *sitemap.Watcher
@@ -115,7 +119,7 @@ type Node struct {
 // Start opens the data directory and starts to serve. It does not wait for other nodes.
 func Start(config Config) (_ *Node, err error) {
 	node := &Node{
-		clusterFile: config.Cluster, logger: config.Logger, startedAt: clock.Now(), mapOffered: make(chan struct{}, 1),
+		clusterFile: config.Cluster, relayPolicy: cmp.Or(config.RelayPolicy, relay.DefaultPolicy), logger: config.Logger, startedAt: clock.Now(), mapOffered: make(chan struct{}, 1),
 		replicas: make([]atomic.Pointer[shardReplica], config.Cluster.ShardCount), failure: make(chan error, 1),
 		cacheBudget:      shard.CacheBudget{MaxBytes: cmp.Or(config.MetadataCacheBytes, DefaultMetadataCacheBytes)},
 		paging:           config.Paging,

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 )
@@ -22,12 +23,13 @@ type router struct {
 	node   *Node
 	mounts *mountTable
 	held   heldMessages
+	relays relayTable
 	// requestCount is pb.NodeStatus.request_count.
 	requestCount atomic.Uint64
 }
 
 func newRouter(node *Node) *router {
-	return &router{node: node, mounts: newMountTable(), held: heldMessages{byShard: map[uint32][]heldMessage{}}}
+	return &router{node: node, mounts: newMountTable(), held: heldMessages{byShard: map[uint32][]heldMessage{}}, relays: relayTable{hosts: map[uint32]*relayHost{}}}
 }
 
 // receiveFromMount delivers a request only to a local leader: a mount is told where the leader is.
@@ -52,7 +54,9 @@ func (router *router) receiveFromMount(conn *transport.Conn, payload []byte) err
 	if isRequest(message) && message.GetHeartbeat() == nil {
 		router.requestCount.Add(1)
 	}
-	if replica := router.getLeadingReplica(message.To.Shard); replica != nil {
+	if message.To.Node != 0 {
+		router.deliverToRelay(message, len(payload))
+	} else if replica := router.getLeadingReplica(message.To.Shard); replica != nil {
 		router.deliverMessage(replica, message, len(payload))
 	} else {
 		router.redirectMessage(message)
@@ -97,7 +101,7 @@ func (router *router) sendMessage(message *pb.Message) {
 
 // redirectMessage handles a message for a shard that this node does not lead.
 func (router *router) redirectMessage(message *pb.Message) {
-	if message.From.GetMount() == 0 || message.From.Site != router.node.site {
+	if mount := message.From.GetMount(); mount == 0 || mount > lease.MaxMountID || message.From.Site != router.node.site {
 		router.routeEnvelope(newEnvelope(message, maxHopCount-1))
 		return
 	}
@@ -116,14 +120,20 @@ func (router *router) sendReply(request *pb.Message, reply *pb.Reply) {
 }
 
 func (router *router) routeEnvelope(message envelope) {
-	switch to := message.to; {
-	case to.mount != 0:
+	to := message.to
+	if relayNode := lease.GetRelayNode(to.mount); relayNode != 0 {
+		to.node = relayNode
+	}
+	switch {
+	case to.mount != 0 && to.mount <= lease.MaxMountID:
 		conn := router.mounts.getConn(mountRoute{to.mount, message.isPeriodic})
 		if conn == nil || !conn.SendDeferred(transport.ServiceShard, transport.NewPayload(message.payload), message.getMaxDelay()) {
 			router.node.metrics.undeliverableMessages.Inc()
 		}
 	case to.node == router.node.number:
-		if decoded := router.decodeEnvelope(message); decoded != nil {
+		if decoded := router.decodeEnvelope(message); decoded != nil && to.mount != 0 {
+			router.deliverToRelay(decoded, len(message.payload))
+		} else if decoded != nil {
 			router.node.auditor.receiveReply(decoded)
 		}
 	case to.node != 0:
