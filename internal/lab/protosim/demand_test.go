@@ -20,6 +20,7 @@ func (sim *simulation) runDemandsAmongWriters() {
 			for !isFinished {
 				if leased, failure := writer.acquireWriteLease(file, false); failure == nil {
 					writer.commitBuffer(&buffer{file: file, fence: leased.inode.Writer.Fence}, true)
+					writer.forgetWriteLease(file)
 				}
 			}
 		})

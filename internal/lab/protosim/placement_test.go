@@ -141,7 +141,7 @@ func checkTimeSlice(t *testing.T, isStreaming bool) {
 		writeUntilRecalled := func(writer *mount) {
 			writer.writeFile(file, false, func(*buffer) *pb.Reply {
 				start := fixture.loop.GetElapsedTime()
-				if writer.waitForRecall(file, writer.getWriteLease(file).activeFence, time.Second); writer == owner {
+				if writer.waitForRecall(file, writer.getWriteLease(file).Fence, time.Second); writer == owner {
 					heldDuration = fixture.loop.GetElapsedTime() - start
 				}
 				return nil

@@ -57,7 +57,7 @@ func (cluster treeCluster) Mutate(mutation *pb.Mutation) (*pb.Reply, error) {
 }
 
 func (cluster treeCluster) HoldDraft(draft uint64) (release func()) {
-	cluster.isOpen[draft], cluster.getWriteLease(draft).activeFence = true, 1
+	cluster.isOpen[draft], cluster.getWriteLease(draft).Fence = true, 1
 	return func() {
 		delete(cluster.isOpen, draft)
 		cluster.forgetWriteLease(draft)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -26,11 +27,10 @@ const maxDeferredProbes = 4
 
 // writeLease is what a mount knows about its write leases on one fragment.
 type writeLease struct {
-	// activeFence is the lease that a task will release, or 0.
-	activeFence uint64
-	// recalledFence is the highest that a probe named, and abandonedFence the highest that was
-	// released without a task.
-	recalledFence, abandonedFence uint64
+	// WriteLease.Fence is the lease that a task will release.
+	holder.WriteLease
+	// recalledFence is the highest that a probe named.
+	recalledFence uint64
 	// isUncertain is set once a failure may have left a lease that no task releases. Until then, a
 	// task that waits while it holds a lease is not rescued, so a deadlock shows.
 	isUncertain              bool
@@ -51,10 +51,10 @@ func (mount *mount) RequestRelease(id, fence uint64) {
 	held.recalledFence = max(held.recalledFence, fence)
 	mount.changed.Notify()
 	held.deferredProbeCount++
-	if !held.isUncertain || held.activeFence == fence || held.isReleasing || held.isAcquiring && held.deferredProbeCount <= maxDeferredProbes {
+	if !held.isUncertain || held.isReleasing || held.isAcquiring && held.deferredProbeCount <= maxDeferredProbes || held.RevokeUnlessAdopted(fence) {
 		return
 	}
-	held.isReleasing, held.abandonedFence = true, max(held.abandonedFence, fence)
+	held.isReleasing = true
 	mount.startTask(func() {
 		mount.commitBuffer(&buffer{file: id, fence: fence}, true)
 		held.isReleasing = false
@@ -75,14 +75,13 @@ func (mount *mount) acquireWriteLease(id uint64, truncate bool) (result view, fa
 		if result, failure = mount.readFragment(id, query{list: fragment.IsDirectory(id), isExact: true}); failure != nil {
 			return view{}, failure
 		}
-		if writer := result.inode.Writer; writer.GetMount() == mount.id && writer.Fence > held.abandonedFence {
-			held.activeFence = writer.Fence
+		if writer := result.inode.Writer; writer.GetMount() == mount.id && held.Adopt(writer.Fence) {
 			return result, nil
 		}
 	}
 }
 
-func (mount *mount) forgetWriteLease(id uint64) { mount.getWriteLease(id).activeFence = 0 }
+func (mount *mount) forgetWriteLease(id uint64) { mount.getWriteLease(id).Fence = 0 }
 
 // mayBuffer reports whether a read lease names this mount as the writer of id.
 func (mount *mount) mayBuffer(id, fence uint64) bool {

@@ -170,7 +170,7 @@ func (writer *directoryWriter) acquireIfUncontended(ctx context.Context, caller 
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	view, isLeased := writer.volume.session.PeekKept(writer.state.id, false)
-	if writer.fence != 0 || !isLeased || writer.volume.creates.isInBackoff(writer.state.id) {
+	if writer.Fence != 0 || !isLeased || writer.volume.creates.isInBackoff(writer.state.id) {
 		return
 	}
 	granted, _ := writer.acquireLease(ctx, caller, new(pb.AcquireWrite), 0)
@@ -201,7 +201,7 @@ func (writer *directoryWriter) addPending(pending *pendingCreate, flags int) (*H
 		return nil, 0
 	}
 	writer.lastUse, writer.lastCreateNs = clock.Now(), clock.GetWallTime().UnixNano()
-	create.File, create.DirectoryFence, create.TimeNs = writer.takeFileIDLocked(), writer.fence, writer.lastCreateNs
+	create.File, create.DirectoryFence, create.TimeNs = writer.takeFileIDLocked(), writer.Fence, writer.lastCreateNs
 	pending.inode = predictInode(create, pending.caller, directory.Inode)
 
 	// Nothing else knows the new ID yet, so the file's locks are free.

@@ -35,7 +35,7 @@ func (writer *fileWriter) runCommit(mode commitMode) error {
 // because the file is then gone.
 func (writer *fileWriter) commitOrDiscard(mode commitMode) error {
 	isCreate := writer.pending != nil
-	if err := writer.commitBuffer(mode); isCreate || writer.fence != 0 || !errors.Is(err, session.ErrFenced) {
+	if err := writer.commitBuffer(mode); isCreate || writer.Fence != 0 || !errors.Is(err, session.ErrFenced) {
 		return err
 	}
 	return nil
@@ -55,7 +55,7 @@ func (writer *fileWriter) commitInBackground() {
 		mode = commitAndKeep
 	}
 	// Handles learn of lost bytes from their failure field, and of a refusal from their own commit.
-	if err := writer.commitBuffer(mode); writer.fence != 0 && !session.IsOutcomeUnknown(err) {
+	if err := writer.commitBuffer(mode); writer.Fence != 0 && !session.IsOutcomeUnknown(err) {
 		writer.setTimer(delay)
 	}
 }
@@ -71,7 +71,7 @@ func (writer *fileWriter) commitBuffer(mode commitMode) error {
 	if err := writer.confirmAttempt(); err != nil {
 		return writer.handleFailure(mode, err, false)
 	}
-	if writer.fence == 0 || writer.pending == nil && (mode == commitCreateOnly || mode == commitAndKeep && !writer.buffer.IsDirty()) {
+	if writer.Fence == 0 || writer.pending == nil && (mode == commitCreateOnly || mode == commitAndKeep && !writer.buffer.IsDirty()) {
 		return nil
 	}
 	var change *pb.ContentChange
@@ -100,7 +100,7 @@ func (writer *fileWriter) commitBuffer(mode commitMode) error {
 }
 
 func (writer *fileWriter) buildAttempt(mode commitMode, change *pb.ContentChange) commitAttempt {
-	commit := &pb.CommitWrite{Fence: writer.fence, Change: change, Release: mode == commitAndRelease}
+	commit := &pb.CommitWrite{Fence: writer.Fence, Change: change, Release: mode == commitAndRelease}
 	if writer.pending == nil {
 		return commitAttempt{newCommitMutation(writer.state.id, commit), commit}
 	}

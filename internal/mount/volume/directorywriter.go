@@ -38,11 +38,11 @@ func (volume *Volume) getDirectoryWriter(state *inodeState) *directoryWriter {
 
 // peekLeasedLocked returns the committed directory while the write lease is held and not suspended.
 func (writer *directoryWriter) peekLeasedLocked() (view session.View, isHeld bool) {
-	if writer.fence == 0 {
+	if writer.Fence == 0 {
 		return session.View{}, false
 	}
 	view, isCached := writer.volume.session.PeekKept(writer.state.id, false)
-	return view, isCached && writer.volume.isWriterOf(view.Inode, writer.fence)
+	return view, isCached && writer.volume.isWriterOf(view.Inode, writer.Fence)
 }
 
 // peekEntry returns the entry of name if that is a buffered create under a valid lease.
@@ -157,7 +157,7 @@ func (writer *directoryWriter) runRelease() error {
 
 // releaseLease commits the buffered creates and then ends the lease. The caller holds operation.
 func (writer *directoryWriter) releaseLease() error {
-	if writer.fence == 0 {
+	if writer.Fence == 0 {
 		return nil
 	}
 	writer.mutex.Lock()
@@ -165,7 +165,7 @@ func (writer *directoryWriter) releaseLease() error {
 	writer.mutex.Unlock()
 	err := writer.commitCreates()
 	if err == nil {
-		_, err = writer.volume.sendCommit(writer.state.id, &pb.CommitWrite{Fence: writer.fence, Release: true})
+		_, err = writer.volume.sendCommit(writer.state.id, &pb.CommitWrite{Fence: writer.Fence, Release: true})
 	}
 	if session.IsOutcomeUnknown(err) {
 		writer.setTimer(commitRetryDelay)

@@ -97,7 +97,7 @@ func (writer *fileWriter) getAuthority() (id, fence uint64) {
 	if pending := writer.pending; pending != nil {
 		return pending.create.Directory, pending.create.DirectoryFence
 	}
-	return writer.state.id, writer.fence
+	return writer.state.id, writer.Fence
 }
 
 // resolveView returns the committed state of the file, given a view of the authority. isHeld is
@@ -115,7 +115,7 @@ func (writer *fileWriter) resolveView(authority session.View) (view session.View
 func (writer *fileWriter) viewBuffer(ctx context.Context, query session.Query, consume func(session.View, *filebuffer.Buffer)) (isConsumed bool, err error) {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	for writer.fence != 0 {
+	for writer.Fence != 0 {
 		authority, _ := writer.getAuthority()
 		view, isCached := writer.volume.session.PeekKept(authority, query.Content)
 		if !isCached || query.Uncached {
@@ -200,7 +200,7 @@ func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle, isL
 	default:
 		err = writer.waitForSpace()
 	}
-	if err == nil && writer.fence == 0 {
+	if err == nil && writer.Fence == 0 {
 		err = writer.acquireFileLease(ctx, handle.caller, &pb.AcquireWrite{IsStreaming: writer.runLength > 1, IsOptional: isLeaseOptional}, lockLossCount)
 	}
 	if errors.Is(err, errLockLost) && handle.getLockFailure() == nil {
@@ -218,7 +218,7 @@ func (writer *fileWriter) getSliceCount() int {
 // revalidateLease renews the read lease that a write needs, or finds that the write lease has ended.
 // It returns the inode if the write lease is held and the read lease is withheld.
 func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Inode, err error) {
-	if writer.fence == 0 {
+	if writer.Fence == 0 {
 		return nil, nil
 	}
 	if writer.pending != nil {
@@ -228,7 +228,7 @@ func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Ino
 	switch {
 	case err != nil:
 		return nil, err
-	case !writer.volume.isWriterOf(view.Inode, writer.fence):
+	case !writer.volume.isWriterOf(view.Inode, writer.Fence):
 		writer.discardBuffer(session.ErrFenced)
 		writer.endLease()
 	case view.Expiry == 0:

@@ -92,7 +92,7 @@ func (handle *Handle) truncateAtOpen(ctx context.Context) error {
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
 	// The acquisition may be queued behind that of another mount, which waits for this release.
-	if err := writer.commitBuffer(commitAndRelease); writer.fence != 0 {
+	if err := writer.commitBuffer(commitAndRelease); writer.Fence != 0 {
 		return err
 	}
 	acquire := &pb.AcquireWrite{Truncate: true, Cleared: handle.volume.getClearedPrivileges(ctx, handle.caller)}
@@ -139,7 +139,7 @@ func (handle *Handle) saveWrites() error {
 	var err error
 	if writer.hasUnsavedState() {
 		err = writer.commitOrDiscard(commitAndRelease)
-	} else if writer.fence != 0 {
+	} else if writer.Fence != 0 {
 		writer.setTimer(releaseDelay)
 	}
 	return cmp.Or(handle.getFailure(), err)

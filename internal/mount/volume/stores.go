@@ -25,7 +25,7 @@ func (handle *Handle) ApplyPatch(ctx context.Context, patch filebuffer.Patch) er
 		if err := writer.prepareChange(ctx, handle, false); err != nil {
 			return err
 		}
-		fence := writer.fence
+		fence := writer.Fence
 		current, err := handle.volume.readFile(ctx, handle.state.id, content, patch.Offset, nil, nil)
 		if err != nil {
 			return err
@@ -33,7 +33,7 @@ func (handle *Handle) ApplyPatch(ctx context.Context, patch filebuffer.Patch) er
 		patch.Apply(content[:current.length], patch.Offset)
 		var isApplied bool
 		err = writer.changeBuffer(ctx, handle, false, func(*pb.Inode) error {
-			if !current.attributes.IsBuffered || writer.fence != fence {
+			if !current.attributes.IsBuffered || writer.Fence != fence {
 				return errLeaseChanged
 			}
 			if isApplied = true; current.length > 0 {

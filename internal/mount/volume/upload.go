@@ -42,7 +42,7 @@ func (writer *fileWriter) writeLocked(data []byte, offset uint64, timeNs int64) 
 func (writer *fileWriter) startUploadsLocked(uploads []filebuffer.Upload) {
 	for _, upload := range uploads {
 		writer.uploads.runningCount++
-		go writer.runUpload(writer.buffer, upload, writer.fence)
+		go writer.runUpload(writer.buffer, upload, writer.Fence)
 	}
 }
 

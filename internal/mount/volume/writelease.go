@@ -7,6 +7,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/holder"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -31,11 +32,8 @@ type writeLease struct {
 
 	// mutex is never held during a request.
 	mutex sync.Mutex
-	// fence is the lease that this mount believes it holds, or 0. It changes under both locks.
-	// While it is not 0, the lease has a reference on state.
-	fence uint64
-	// revokedFence is the highest lease that was released on request without having been adopted.
-	revokedFence uint64
+	// WriteLease.Fence changes under both locks. While it is not 0, the lease has a reference on state.
+	holder.WriteLease
 	// acquisition is not nil while an AcquireWrite is in flight, and is closed after its adoption.
 	acquisition chan struct{}
 }
@@ -72,10 +70,9 @@ func (lease *writeLease) acquireLease(ctx context.Context, caller *pb.Credential
 
 // adoptLocked starts to use the lease with fence, unless that has been revoked.
 func (lease *writeLease) adoptLocked(fence uint64) bool {
-	if lease.fence != 0 || fence <= lease.revokedFence {
+	if !lease.Adopt(fence) {
 		return false
 	}
-	lease.fence = fence
 	lease.volume.states.retainState(lease.state.id)
 	return true
 }
@@ -84,7 +81,7 @@ func (lease *writeLease) endLocked() {
 	if lease.timer != nil {
 		lease.timer.Stop()
 	}
-	lease.fence = 0
+	lease.Fence = 0
 	lease.volume.states.releaseState(lease.state)
 }
 
@@ -97,7 +94,7 @@ func (lease *writeLease) setTimer(delay time.Duration) {
 	lease.timer = time.AfterFunc(delay, func() {
 		lease.operation.Lock()
 		defer lease.operation.Unlock()
-		if lease.fence != 0 && lease.volume.background.Err() == nil {
+		if lease.Fence != 0 && lease.volume.background.Err() == nil {
 			lease.onTimer()
 		}
 	})
@@ -115,10 +112,7 @@ func (lease *writeLease) checkAdopted(fence uint64) bool {
 		}
 		lease.mutex.Lock()
 	}
-	if lease.fence != fence {
-		lease.revokedFence = max(lease.revokedFence, fence)
-	}
-	return lease.fence == fence
+	return lease.RevokeUnlessAdopted(fence)
 }
 
 func newCommitMutation(id uint64, commit *pb.CommitWrite) *pb.Mutation {
@@ -160,7 +154,7 @@ func (volume *Volume) startRelease(id, fence uint64) {
 		// The write that acquired the lease holds operation until its bytes are in the buffer.
 		lease.operation.Lock()
 		defer lease.operation.Unlock()
-		if lease.fence == fence {
+		if lease.Fence == fence {
 			_ = release()
 		}
 	}()
