@@ -2,12 +2,15 @@ package session
 
 import "github.com/guhl-pictures/roamfs/internal/protocol/holder"
 
-// The types in the methods of Session.
 type (
+	// Handler receives the events of a Session.
 	Handler = holder.Handler
-	Query   = holder.Query
-	View    = holder.View
-	Link    = holder.Link
+	// Query selects the parts of a View.
+	Query = holder.Query
+	// View is the state of a fragment at one instant.
+	View = holder.View
+	// Link is one name of a directory.
+	Link = holder.Link
 )
 
 // MaxPathDepth is holder.MaxPathDepth.

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// A lookup brings the whole directory up to this many entries. A peer shard gets more, because
-	// each further miss costs it a WAN round trip.
+	// MaxMountListing is the number of entries up to which a lookup brings the whole directory.
 	MaxMountListing = 2048
-	MaxPeerListing  = 1 << 17
+	// MaxPeerListing is that number for a peer shard, which each further miss costs a WAN round trip.
+	MaxPeerListing = 1 << 17
 	// MaxLoadCount bounds Load.fragments.
 	MaxLoadCount = 1024
 )

@@ -294,7 +294,9 @@ func (node *Node) Run(ctx context.Context) error {
 	case err := <-node.failure:
 		return errors.Join(err, node.Close())
 	case <-ctx.Done():
+		node.router.relays.isClosing.Store(true)
 		node.transferLeaderships()
+		node.router.relays.waitForClose()
 		node.logger.Info("node stopping")
 		return node.Close()
 	}

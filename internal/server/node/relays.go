@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -14,14 +15,29 @@ import (
 
 const (
 	// maxRelayCount bounds the shards that one node relays. Their mounts use the leaders of further ones.
-	maxRelayCount   = 16
-	relayCacheBytes = 32 << 20
+	maxRelayCount     = 16
+	relayCacheBytes   = 32 << 20
+	relayCloseTimeout = time.Second
 )
 
 // relayTable has the running relays of a node, by shard.
 type relayTable struct {
 	mutex sync.RWMutex
 	hosts map[uint32]*relayHost
+	// isClosing makes the relays give up their leases.
+	isClosing atomic.Bool
+}
+
+// waitForClose waits, at most for relayCloseTimeout, until no change has to wait for the expiry of a relay's leases.
+func (table *relayTable) waitForClose() {
+	for deadline := clock.Now().Add(relayCloseTimeout); clock.Now() < deadline; time.Sleep(leadershipPollInterval) {
+		table.mutex.RLock()
+		hostCount := len(table.hosts)
+		table.mutex.RUnlock()
+		if hostCount == 0 {
+			return
+		}
+	}
 }
 
 // relayHost runs one relay.Relay on its own goroutine.
@@ -105,5 +121,5 @@ func (host *relayHost) Send(message *pb.Message) {
 
 func (host *relayHost) MayRelay() bool {
 	node := host.node
-	return node.applicationContext.Err() == nil && node.admission.isServing() && !node.isDegraded(node.number) && node.watcher.GetLeader(host.shard) != node.number
+	return !node.router.relays.isClosing.Load() && node.admission.isServing() && !node.isDegraded(node.number) && node.watcher.GetLeader(host.shard) != node.number
 }
