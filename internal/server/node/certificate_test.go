@@ -40,6 +40,8 @@ func TestForbiddenMessagesCloseTheConnection(t *testing.T) {
 		"unknown shard":     {mount, transport.ServiceShard, &pb.Message{From: from, To: &pb.Address{Site: 1, Shard: 4}, Body: read}},
 		"other's mutation":  {mount, transport.ServiceShard, &pb.Message{From: from, To: shard, Body: &pb.Message_Mutation{Mutation: &pb.Mutation{Site: 1, Mount: 8}}}},
 		"oversized":         {mount, transport.ServiceShard, &pb.Message{From: from, To: shard, Body: &pb.Message_Read{Read: &pb.Read{Name: make([]byte, 33<<20)}}}},
+		"relay as sender":   {mount, transport.ServiceShard, &pb.Message{From: &pb.Address{Site: 1, Mount: 1<<63 + 1}, To: shard, Body: read}},
+		"move to a relay":   {mount, transport.ServiceShard, &pb.Message{From: from, To: &pb.Address{Site: 1, Node: 1}, Body: &pb.Message_Move{Move: &pb.Move{}}}},
 		"Raft":              {mount, transport.ServiceRaft, &pb.Message{}},
 		"last hop":          {mount, transport.ServiceLastHop, &pb.Message{From: from, To: shard, Body: read}},
 		"gateway":           {mount, transport.ServiceGateway, &pb.Message{}},

@@ -14,6 +14,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
@@ -46,7 +47,7 @@ func newTestMount(c *testcluster.Cluster, site uint32) *testMount {
 }
 
 func newTestMountWithIdentity(c *testcluster.Cluster, identity pki.Identity) *testMount {
-	mount := &testMount{address: &pb.Address{Site: identity.Site, Mount: rand.Uint64() | 1}, clusterFile: c.GetConfig(identity.Site)}
+	mount := &testMount{address: &pb.Address{Site: identity.Site, Mount: 1 + rand.Uint64N(lease.MaxMountID)}, clusterFile: c.GetConfig(identity.Site)}
 	mount.watcher = sitemap.NewWatcher(sitemap.BuildInitial(mount.clusterFile, identity.Site), sitemap.Hooks{OnMap: mount.connectToNodes})
 	endpoint := c.NewEndpoint(identity)
 	endpoint.HandleMessages(transport.ServiceShard, pki.RoleNode, mount.receiveMessage)
