@@ -1,6 +1,7 @@
 # Client sessions
 
-`internal/mount/session` connects a mount to the shards of its site. Figures are from a 32-thread AMD EPYC
+`internal/mount/session` connects a mount to the shards of its site; its logic has since moved to
+`internal/protocol/holder` ([lease-holder.md](lease-holder.md)). Figures are from a 32-thread AMD EPYC
 virtual machine that other jobs kept at a load average of 75 to 155, with the nodes in the test process.
 
 ## One Connection, many sessions
