@@ -1,0 +1,59 @@
+# Many writers of one file
+
+## Problem
+
+`roamfs bench promises --groups 1 --clients 2` with all profiles failed 4 of 6 runs at 6469395, on idle VMs with 8 cores. Calls on the files that
+twelve mounts write took up to 18.0 s. One refusal was reported after 10.3 s. I took that for a defect of refusals in the kernel's queue, but the
+call had stalled for those 10.3 s before the cut, and was refused 3.1 s into it.
+
+The owner's queue was already in order of arrival. Its turns were long: a recall of the write lease, a commit, often a copy of its extent across
+the WAN, a recall of the readers, and a grant. A round of all writers took 4 to 9 s, and the kernel admits one write per file, so
+three threads of a mount waited for up to three rounds.
+
+## Options
+
+| Option | |
+|---|---|
+| Shorter turns | Not built. Two round trips remain for each writer, so the wait still grows with their number. |
+| Leases on byte ranges | Not built. They do nothing for appends, or for writers of one page. |
+| Send the bytes with each request for the lease, and let the owner choose | Not built. The mount must know beforehand: its own pages must be dropped before another mount can read a write that it has not buffered. |
+| **The owner executes small writes of a contended file** | Built (`WriteThrough`, `shard/writethrough.go`). |
+
+- A file is contended from when a mount wants to write while another has the lease, until its writer has not changed for 5 s. Programs that
+  alternate under a lock read first, which ends the other lease, so they keep buffering.
+- The owner declines the lease with `EBUSY`. The mount then writes through until a reply says that the contention has ended.
+- All waiting writes share one turn and one recall. In the simulation, 30 appends beside a reader with slow recalls take over 2 s without that.
+- Bytes that cannot be inline become an extent that the owner stores, so none crosses the WAN twice.
+- The writer's own lease is recalled like any other. The kernel's caches then need no second protocol.
+- The fifth write of a stream takes the lease, as do writes above 64 KiB and the stores of a mapping. A refused store is repeated, which
+  needs the confirmation that only commits have.
+
+## What remained
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Calls on unrelated files stalled for 6.3 s after mounts were killed | First taken for two fences, and then for a change of leader. A request of a dead mount had waited 3 s for another dead mount, and its reply renewed its whole session for 3 s. | A renewal counts from the arrival of its request. Simulated: 2.5 s more before, under 1 s now. |
+| The same for writers | The probe of a requester preceded the wait for recalls. | It follows it, at the owner and at the proxy. Simulated: 6.0 s before, under 4.5 s now. |
+| An append to a tree took 12.2 s | A freeze needs no recall, so each snapshot overtook the write that waited for the previous one. | A freeze waits for the writers that are queued. |
+| `EIO` from `sendfile` just after a heal | The lookup that lowers the size checks the root's permissions, whose shard had not answered yet. | That refusal keeps its `EHOSTUNREACH`. |
+| `sendfile` was refused after 6.0 s, with no cut in force | A lookup under an expired lease waited for a page's lock, which new READs took first. Each of 13 READs waited 250 ms before it failed. I had first blamed the second pass of the truncation; the kernel stacks refuted that. | A READ fails at once if that lookup waits for its page. |
+| Writes stalled for 14.9 s during a move | A deadlock that this change had introduced, between the recall before a pull and a `WriteThrough`. First taken for reads that kept their turn. | The simulation has the case. The turn of reads is also limited to 4 s. |
+
+## Figures
+
+VMs with 8 cores, `--groups 1 --clients 2`, all profiles. The counts are calls per run, of about 120,000 operations.
+
+| Commit | Runs that pass | Calls over 5 s | Over 7 s | Append to `shared/b/c/journal`, p90 |
+|---|---|---|---|---|
+| 6469395 | 2 of 6 | 54 to 110 | 7 to 46 | 3.3 to 4.6 s |
+| With `WriteThrough` alone | 3 of 3 | 17 to 28 | 2 to 4 | 0.89 s |
+| Later builds, each with some of the defects above | 31 of 36 | | | |
+
+`bench tools tiles`, three alternating runs on a VM: beside a writer at Tokyo 3.01 to 3.05 s before and 1.48 to 1.55 s now; at Vancouver 2.58 to 3.12 s
+and 2.43 to 2.60 s.
+
+## Not fixed
+
+One run (seed 970) had a write of 10.8 s on `shared/b/slots`. It ended after its mount's `close`, which took 9.7 s to save the stores of a mapping, while
+six mounts stored, a link flapped and the directory was being moved. Stores still take turns for the lease. Executing them at the owner needs a byte mask
+in `WriteThrough`, and a confirmation after a refusal. Without that confirmation, a cut would lose stores that are now kept.
