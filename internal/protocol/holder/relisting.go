@@ -36,8 +36,10 @@ func (listing *listingRecord) recordListing(directory uint64, thread uint32, now
 // last known inode of id, or nil.
 func (listing *listingRecord) predictStats(read *pb.Read, id uint64, thread uint32, retained *pb.Inode, now clock.Instant) {
 	age := now.Sub(listing.listedAt)
+	followsListing := thread == listing.thread && age < ListingUseTimeout
 	if fragment.IsDirectory(id) {
 		isRelisting := id == listing.directory && age < relistingTimeout
+		listing.hasStats = listing.hasStats || isRelisting && followsListing && len(read.Name) > 0
 		if read.BringsAttributes = isRelisting && !read.IsWalk; isRelisting && listing.hasStats {
 			read.ListedDirectory = id
 		}
@@ -45,7 +47,7 @@ func (listing *listingRecord) predictStats(read *pb.Read, id uint64, thread uint
 	}
 	// The owner checks the parent of an unknown file. The prefetcher brings the files of a first listing.
 	isListed := slices.ContainsFunc(retained.GetLinks(), func(link *pb.ParentLink) bool { return link.Directory == listing.directory })
-	if !read.Content && thread == listing.thread && age < ListingUseTimeout && (isListed || retained == nil && listing.isRepeated) {
+	if !read.Content && followsListing && (isListed || retained == nil && listing.isRepeated) {
 		listing.hasStats, read.ListedDirectory = true, listing.directory
 	}
 }

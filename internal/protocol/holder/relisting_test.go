@@ -39,3 +39,12 @@ func TestOnlyTheStatsOfAListingThreadNameTheListedDirectory(t *testing.T) {
 		}
 	}
 }
+
+func TestLookupAfterAListingWithoutALeaseNamesTheListedDirectory(t *testing.T) {
+	var listing listingRecord
+	directory, now, read := fragment.NewID(1, 0, 5, true), clock.Instant(time.Hour), &pb.Read{Name: []byte("frame")}
+	listing.recordListing(directory, 7, now)
+	if listing.predictStats(read, directory, 7, nil, now); read.ListedDirectory != directory {
+		t.Errorf("ListedDirectory = %d, expected %d", read.ListedDirectory, directory)
+	}
+}

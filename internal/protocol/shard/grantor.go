@@ -28,6 +28,8 @@ type contention struct {
 	withheldUntil clock.Instant
 	// pauseBeforeRecall is the time without mutations before the last one that recalled leases.
 	pauseBeforeRecall time.Duration
+	// lastStallEnd is the end of the last mutation that waited longer than mutationGap for a recall.
+	lastStallEnd clock.Instant
 }
 
 func getHolder(address *pb.Address) lease.Holder {
@@ -185,7 +187,8 @@ func (frozen *freeze) thawFragments() {
 		recent, found := grantor.contention.Get(id)
 		switch wasRecalled := slices.Contains(frozen.recalled, id); {
 		case wasRecalled && !found:
-			grantor.contention.Add(id, &contention{lastMutation: now, pauseBeforeRecall: math.MaxInt64})
+			recent = &contention{lastMutation: now, pauseBeforeRecall: math.MaxInt64}
+			grantor.contention.Add(id, recent)
 		case found:
 			if wasRecalled && now.Sub(recent.lastMutation) < maxWithholdDuration {
 				recent.withheldUntil = now.Add(min(max(withholdFactor*frozen.duration, minWithholdDuration), maxWithholdDuration))
@@ -194,6 +197,9 @@ func (frozen *freeze) thawFragments() {
 				recent.pauseBeforeRecall = frozen.startedAt.Sub(recent.lastMutation)
 			}
 			recent.lastMutation = now
+		}
+		if recent != nil && frozen.duration > mutationGap {
+			recent.lastStallEnd = now
 		}
 	}
 }

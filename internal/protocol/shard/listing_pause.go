@@ -20,6 +20,10 @@ const (
 	// each entry, but at most a round trip.
 	minLeaseUseDuration = 25 * time.Millisecond
 	statDuration        = 500 * time.Microsecond
+	// A pause waits closeTimeout for files to be closed before it recalls their writers, which would then wait for it too.
+	closeTimeout = 30 * time.Millisecond
+	// maxBacklogDuration is how long after a slow recall a pause waits for the mutations behind it.
+	maxBacklogDuration = 100 * time.Millisecond
 	// maxPauseRoundTrip keeps a congested link from stretching a pause.
 	maxPauseRoundTrip = 200 * time.Millisecond
 	// maxPausedEntryCount is the largest directory whose writers are paused.
@@ -114,31 +118,46 @@ func (server *readServer) pauseWriters(request *pb.Message) {
 		return
 	}
 	roundTripTime := min(peer.roundTripTime, maxPauseRoundTrip)
+	server.waitForStalledWriters(directory.Id)
 	pause := server.writers.pauses.startPause(directory.Id, roundTripTime)
 	if pause == nil {
 		return
 	}
 	for deadline := pause.end.Add(-minLeaseUseDuration); server.env.Now() < deadline; {
-		busy := server.recallWriters(directory.Id, getHolder(request.From))
+		now, recallStart := server.env.Now(), pause.start.Add(closeTimeout)
+		busy := server.findBusyFragment(directory.Id, getHolder(request.From), now >= recallStart)
 		if busy == 0 {
 			break
 		}
-		server.waitForChange(busy, deadline.Sub(server.env.Now()))
+		server.waitForChange(busy, min(deadline.Sub(now), closeTimeout))
 	}
 	useDuration := min(minLeaseUseDuration+time.Duration(directory.EntryCount)*statDuration, roundTripTime)
 	server.writers.pauses.setEnd(pause, server.env.Now().Add(useDuration))
 }
 
-// recallWriters starts to end the write leases on directory and on those of its files that holder has no lease on. It returns
-// one of these fragments that is being written or changed, or 0.
-func (server *readServer) recallWriters(directory uint64, holder lease.Holder) (busy uint64) {
+// waitForStalledWriters lets the mutations finish that have queued behind a slow recall of directory. A pause would stall them twice.
+func (server *readServer) waitForStalledWriters(directory uint64) {
+	if server.grantor.isFrozen(directory) {
+		server.waitForChange(directory, mutationGap)
+	}
+	for deadline := server.env.Now().Add(maxBacklogDuration); server.env.Now() < deadline; server.scheduler.Sleep(mutationGap / 4) {
+		recent, isFound := server.grantor.getContention(directory)
+		if now := server.env.Now(); !isFound || now.Sub(recent.lastStallEnd) >= maxBacklogDuration || now.Sub(recent.lastMutation) >= mutationGap {
+			return
+		}
+	}
+}
+
+// findBusyFragment returns directory or one of its files that holder has no lease on, if that is being written or changed, or else 0.
+// With recallsFiles, it starts to end the write leases on those files. It always does so for directory.
+func (server *readServer) findBusyFragment(directory uint64, holder lease.Holder, recallsFiles bool) (busy uint64) {
 	session := server.registry.getSession(holder)
 	ids := slices.DeleteFunc(appendFiles(server.view, []uint64{directory}, directory, maxPausedEntryCount), func(id uint64) bool {
 		return session == nil || session.GetSerial(id) != 0 && !server.grantor.isFrozen(id)
 	})
 	for _, id := range ids {
 		writer := server.view.GetHeader(id).GetWriter()
-		if writer != nil {
+		if writer != nil && (recallsFiles || id == directory) {
 			server.fencer.startWatch(getReleaseKey(id, writer))
 		}
 		if writer != nil || server.grantor.isFrozen(id) {
