@@ -38,6 +38,7 @@ three threads of a mount waited for up to three rounds.
 | `EIO` from `sendfile` just after a heal | The lookup that lowers the size checks the root's permissions, whose shard had not answered yet. | That refusal keeps its `EHOSTUNREACH`. |
 | `sendfile` was refused after 6.0 s, with no cut in force | A lookup under an expired lease waited for a page's lock, which new READs took first. Each of 13 READs waited 250 ms before it failed. I had first blamed the second pass of the truncation; the kernel stacks refuted that. | A READ fails at once if that lookup waits for its page. |
 | Writes stalled for 14.9 s during a move | A deadlock that this change had introduced, between the recall before a pull and a `WriteThrough`. First taken for reads that kept their turn. | The simulation has the case. The turn of reads is also limited to 4 s. |
+| `EIO` from a descriptor that was opened 12 s after the last store | The mount learned only after a heal that its buffered stores were lost, and failed all descriptors that were open by then. | It fails those that were open when it buffered the stores. |
 
 ## Figures
 

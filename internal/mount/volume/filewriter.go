@@ -50,8 +50,8 @@ type fileWriter struct {
 	unconfirmed *commitAttempt
 	// unsavedHandles have written since the last commit.
 	unsavedHandles map[*Handle]struct{}
-	// hasStores states that the buffer has stores of a memory mapping.
-	hasStores bool
+	// lastMappableHandle is the file's handleCount when the buffer last received stores of a memory mapping, or 0 if it has none.
+	lastMappableHandle uint64
 	// lastChange is when the previous change returned. runLength counts the latest changes that were less than maxStreamGap apart.
 	lastChange clock.Instant
 	runLength  int
@@ -240,7 +240,7 @@ func (writer *fileWriter) revalidateLease(ctx context.Context) (unleased *pb.Ino
 // resetBuffer replaces the buffer by an empty one.
 func (writer *fileWriter) resetBuffer() {
 	clear(writer.unsavedHandles)
-	writer.hasStores = false
+	writer.lastMappableHandle = 0
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	writer.buffer, writer.uploads.failed, writer.uploads.err = new(filebuffer.Buffer), nil, nil
@@ -253,8 +253,8 @@ func (writer *fileWriter) discardBuffer(cause error) {
 	for handle := range writer.unsavedHandles {
 		handle.failure.Store(&cause)
 	}
-	if writer.hasStores && cause != nil {
-		writer.recordStoreLoss(cause)
+	if writer.lastMappableHandle != 0 && cause != nil {
+		writer.state.recordStoreLoss(cause, writer.lastMappableHandle)
 	}
 	if len(writer.unsavedHandles) > 0 {
 		writer.volume.logger.Error("discarded unsaved writes", "path", writer.formatPath(), "error", cause)

@@ -26,8 +26,8 @@ type Handle struct {
 	// failure is set for good once bytes that were written through this handle are lost.
 	failure    atomic.Pointer[error]
 	isReleased atomic.Bool
-	// earlierStoreLoss is the file's storeLoss at the open.
-	earlierStoreLoss *error
+	// number is the file's handleCount after the open.
+	number uint64
 	// lockLoss is set for good once a lock that the handle relies on is lost. lockLossCount is the
 	// number of the file's losses that preceded the open.
 	lockLoss      atomic.Pointer[lockLoss]
@@ -41,7 +41,7 @@ func (volume *Volume) newHandle(caller *pb.Credentials, file uint64, flags int) 
 	if isWritable(flags) {
 		state.writableCount.Add(1)
 	}
-	return &Handle{volume: volume, state: state, caller: caller, flags: flags, earlierStoreLoss: state.storeLoss.Load()}
+	return &Handle{volume: volume, state: state, caller: caller, flags: flags, number: state.handleCount.Add(1)}
 }
 
 func (handle *Handle) closeState() {

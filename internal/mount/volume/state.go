@@ -24,8 +24,10 @@ type inodeState struct {
 	// writableCount counts the handles that are open for writing.
 	writableCount atomic.Int32
 
-	// storeLoss is the cause of the latest loss of stores into a mapping, or nil.
-	storeLoss atomic.Pointer[error]
+	// handleCount counts all handles that have been created, and so numbers them from 1.
+	handleCount atomic.Uint64
+	// storeLoss is the loss of stores into a mapping that fails the most handles, or nil.
+	storeLoss atomic.Pointer[storeLoss]
 
 	// Each of these is set at most once.
 	fileWriter      atomic.Pointer[fileWriter]

@@ -38,7 +38,7 @@ func (handle *Handle) ApplyPatch(ctx context.Context, patch filebuffer.Patch) er
 			}
 			if isApplied = true; current.length > 0 {
 				writer.writeLocked(content[:current.length], patch.Offset, clock.GetWallTime().UnixNano())
-				writer.hasStores = true
+				writer.lastMappableHandle = handle.state.handleCount.Load()
 			}
 			return nil
 		})
@@ -55,19 +55,30 @@ func (handle *Handle) ApplyPatch(ctx context.Context, patch filebuffer.Patch) er
 // reading and writing. The kernel does not tell through which of them a page was mapped.
 func (handle *Handle) ReportLostStores(cause error) {
 	handle.volume.logger.Error("discarded stores into a shared mapping", "path", handle.volume.session.FormatPath(handle.state.id), "error", cause)
-	handle.volume.getFileWriter(handle.state).recordStoreLoss(cause)
+	handle.state.recordStoreLoss(cause, handle.state.handleCount.Load())
 }
 
-func (writer *fileWriter) recordStoreLoss(cause error) {
+// storeLoss fails the handles whose number is at most lastHandle. A handle that was opened after the lost stores cannot have made them.
+type storeLoss struct {
+	cause      error
+	lastHandle uint64
+}
+
+func (state *inodeState) recordStoreLoss(cause error, lastHandle uint64) {
 	if GetErrno(cause) == syscall.EHOSTUNREACH { // That errno promises a retry.
 		cause = fmt.Errorf("%w: %w", syscall.EIO, cause)
 	}
-	writer.state.storeLoss.Store(&cause)
+	for {
+		previous := state.storeLoss.Load()
+		if previous != nil && previous.lastHandle > lastHandle || state.storeLoss.CompareAndSwap(previous, &storeLoss{cause, lastHandle}) {
+			return
+		}
+	}
 }
 
 func (handle *Handle) getStoreFailure() error {
-	if loss := handle.state.storeLoss.Load(); loss != handle.earlierStoreLoss && handle.flags&syscall.O_ACCMODE == syscall.O_RDWR {
-		return *loss
+	if loss := handle.state.storeLoss.Load(); loss != nil && handle.number <= loss.lastHandle && handle.flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		return loss.cause
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ func TestFencedStoresFailEachHandleThatMayHaveMadeThem(t *testing.T) {
 	file := carrier.GetFile()
 	mapper, reader, writer := far.openFile(file, syscall.O_RDWR), far.openFile(file, syscall.O_RDONLY), far.openFile(file, syscall.O_WRONLY)
 	requireErrno(t, carrier.ApplyPatch(ctx, filebuffer.Patch{Before: []byte("old"), After: []byte("new")}), 0)
+	openedAfterStore := far.openFile(file, syscall.O_RDWR)
 	cluster.GetLink(1, 2).SetDown(true)
 	near.replaceContent(file, "other")
 	cluster.GetLink(1, 2).SetDown(false)
@@ -35,7 +36,7 @@ func TestFencedStoresFailEachHandleThatMayHaveMadeThem(t *testing.T) {
 		requireErrno(t, mapper.Sync(ctx), syscall.EIO)
 		requireErrno(t, mapper.Flush(ctx, 0), syscall.EIO)
 	}
-	for _, handle := range []*Handle{reader, writer, far.openFile(file, syscall.O_RDWR)} {
+	for _, handle := range []*Handle{reader, writer, openedAfterStore, far.openFile(file, syscall.O_RDWR)} {
 		requireErrno(t, handle.Sync(ctx), 0)
 	}
 	far.requireContent(file, []byte("other"))
