@@ -66,6 +66,9 @@ A site that still received, but whose messages were lost, got the revocation and
 | Trust a recent heartbeat | Not built. The cut can be 650 ms old. |
 | A round trip with each holder before any pin is revoked (chosen) | 0 of 6. It adds a round trip, except for an empty directory. |
 
+In `bench promises --profiles general --faults clock-jump --duration 90s`, two runs each on 8 cores, the median rename of a shared directory took 0.94 and 0.89 s with that round trip,
+and 0.67 and 0.89 s without. A contended save by rename took 1.25 and 1.36 s, against 1.16 and 1.18 s. The longest call was 6.3 s, against 6.2 s.
+
 What remains is a cut that begins during the change, and that is forced. Take the last message that the holder needs to know the outcome, and lose it: the holder is in the same
 state whether the owner has committed or not. Answering with the old name or the new one is then wrong in one case, and with both breaks P5. Letting the holder decide only moves that doubt to the owner,
 and from there to every other holder. For a `chmod` alone, the holder could allow what both modes allow. That was not built: the kernel asks for a permission check and for `stat` with one request,
