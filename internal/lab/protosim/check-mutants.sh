@@ -129,7 +129,7 @@ check_mutant path-lease-recall RandomRuns 'stale or wrong read' \
 check_mutant name-lease-recall RandomRuns 'stale or wrong read' \
   protocol/shard/path_leases.go 'recalled = marked' ''
 
-check_mutant name-lease-of-writer RandomRuns 'stale or wrong read' \
+check_mutant name-lease-of-writer FindsABufferedCreate 'stale or wrong read' \
   protocol/shard/path_leases.go 'change.changesAllNames = true' ''
 
 check_mutant path-lease-after-move PathLeasesEnd 'stale or wrong read' \

@@ -178,3 +178,23 @@ func TestRepeatedListingBringsTheNewFiles(t *testing.T) {
 		}
 	})
 }
+
+func TestWalkFindsABufferedCreateOfALeasedMissingName(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		directory := sim.startChangingDirectory()
+		writer, reader := directory.writer, directory.reader
+		writer.runTask(func() {
+			leased, _ := writer.acquireWriteLease(directory.id, false)
+			defer writer.forgetWriteLease(directory.id)
+			granted := leased.inode.Writer
+			reader.startTask(func() {
+				if result, _ := reader.readFragment(directory.id, query{name: "b", isWalk: true}); result.child == 0 {
+					sim.reportViolation("stale or wrong read: the walk lacks the acknowledged create")
+				}
+			})
+			writer.sendBufferedCreate(subject{directory.id, "b"}, fragment.NewID(granted.HomeSite, 0, granted.FirstSequence, false), granted.Fence)
+			writer.commitBuffer(&buffer{file: directory.id, fence: granted.Fence}, true)
+		})
+		sim.waitForIdleMounts()
+	})
+}
