@@ -2,7 +2,7 @@
 
 ## Problem
 
-The seeded simulation ran the real servers against a model of the mount, which repeated its rules in 500 lines and had hidden
+The seeded simulation ran the real servers against a model of the mount, which repeated its rules and had hidden
 two deadlocks. The site cache repeated some of them a third time. And one goroutine served all reads of a directory and its
 files: with 64 clients reading one directory, its leader answered about 28,000 requests a second while eight nodes were idle.
 

@@ -18,13 +18,14 @@ const (
 
 var testFile, testDirectory = fragment.NewID(testSite, 0, 1, false), fragment.NewID(testSite, 0, 3, true)
 
-// fixture is a Session on tasks, whose only node the test scripts. Its clock stands still.
+// fixture is a Session on tasks, whose only node the test scripts. Only the test advances its clock.
 type fixture struct {
 	TaskRuntime
 	Handler
 	t       *testing.T
 	session *Session
 	sent    []*pb.Message
+	elapsed time.Duration
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -35,7 +36,7 @@ func newFixture(t *testing.T) *fixture {
 	return created
 }
 
-func (*fixture) Now() clock.Instant                { return clock.Instant(time.Minute) }
+func (site *fixture) Now() clock.Instant           { return clock.Instant(time.Minute + site.elapsed) }
 func (*fixture) ResetTimer()                       {}
 func (*fixture) HasNode(uint32) bool               { return true }
 func (*fixture) GetLeader(uint32) uint32           { return 1 }

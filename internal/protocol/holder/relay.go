@@ -33,6 +33,8 @@ type relayClient struct {
 type relayRequest struct {
 	id     uint64
 	sentAt clock.Instant
+	// mayCrossWAN states that a healthy relay can take longer than relaySilenceTimeout.
+	mayCrossWAN bool
 	// reply stays nil after a timeout.
 	reply *pb.Reply
 	done  Event
@@ -52,7 +54,7 @@ func (shard *shard) recordHintLocked(reply *pb.Reply) {
 
 // callRelay returns the relay's reply to a Read or a Load, or nil if the leader must answer it.
 func (shard *shard) callRelay(ctx context.Context, message *pb.Message) *pb.Reply {
-	pending, node := shard.admitRelayRequest()
+	pending, node := shard.admitRelayRequest(message.GetLoad() != nil && !message.GetLoad().AvoidsWan)
 	if pending == nil {
 		return nil
 	}
@@ -64,7 +66,7 @@ func (shard *shard) callRelay(ctx context.Context, message *pb.Message) *pb.Repl
 	return pending.reply
 }
 
-func (shard *shard) admitRelayRequest() (pending *relayRequest, node uint32) {
+func (shard *shard) admitRelayRequest(mayCrossWAN bool) (pending *relayRequest, node uint32) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	relay, site := &shard.relay, shard.address.Site
@@ -76,7 +78,7 @@ func (shard *shard) admitRelayRequest() (pending *relayRequest, node uint32) {
 	if now >= relay.hintExpiry || now < relay.backoffEnd || shard.cache.GetExpiry(site, site) <= now || shard.session.isClosed.Load() || !shard.env.IsConnected(relay.node) {
 		return nil, 0
 	}
-	pending = &relayRequest{id: shard.session.lastRequestID.Add(1), sentAt: now, done: make(Event)}
+	pending = &relayRequest{id: shard.session.lastRequestID.Add(1), sentAt: now, mayCrossWAN: mayCrossWAN, done: make(Event)}
 	relay.requests, shard.lastUse = append(relay.requests, pending), now
 	return pending, relay.node
 }
@@ -115,7 +117,8 @@ func (shard *shard) runRelayTickLocked(current tick) (node uint32) {
 		return 0
 	}
 	shard.endExpiredRelaysLocked()
-	if len(relay.requests) > 0 && current.now.Sub(max(relay.lastAnswer, relay.requests[0].sentAt)) >= relaySilenceTimeout {
+	oldest := slices.IndexFunc(relay.requests, func(pending *relayRequest) bool { return !pending.mayCrossWAN })
+	if oldest >= 0 && current.now.Sub(max(relay.lastAnswer, relay.requests[oldest].sentAt)) >= relaySilenceTimeout {
 		relay.backoffEnd = current.now.Add(relayBackoff)
 	}
 	shard.abandonRelayRequestsLocked(func(pending *relayRequest) bool {
