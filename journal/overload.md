@@ -79,6 +79,9 @@ The parts of a step were not measured separately.
 With all profiles of its test on 2 cores, `bench promises` had 267 violations before, 100 after the first step and 2 at the third, both calls of 10.4 and 10.6 s on contended
 files. Those runs were single ones. The limit of 10 s depends on the machine's speed there, so the test still runs only `general` below 8 cores.
 
+`TestBenchHandoverWithBackgroundLoad` then still had one refusal in 11 runs on 2 cores. It named a silence of 4.8 s on a working link, so the refusing leader had probably
+stalled itself, and its second to resume was too short. That second now grows by up to 2 s of the allowance. The cause is inferred, not traced.
+
 ## Full caches
 
 A mount trimmed the cache of each shard by the same share. With 256 shards, the root is often alone in its shard, so it was

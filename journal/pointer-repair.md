@@ -136,4 +136,7 @@ demotions to be the cause. They aborted runs, but a run without any was as slow.
 | The same without guesses; without records; without both and pushes | | | 1.35; 1.66; 1.17 |
 | 11 to 15 | | | 2.80, 1.42, 1.96; with `GOGC=400` 1.64 |
 
+Cold reads of an idle site do not pay for 12. With and without it, in three alternating runs on 32 cores, `bench shapes scatter` took 4.1 to 4.3 and 3.8 to 5.4 s,
+and `tenth` 2.1 to 2.2 and 2.2 to 2.4 s.
+
 The first row's ratio benefits from a higher p99 before the heal, which is now 5 to 7 ms. On 8 cores the machine is saturated for 4 s, and the p99 misses its target in all versions.

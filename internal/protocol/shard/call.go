@@ -86,8 +86,8 @@ func (rpc *rpcClient) scheduleRetry(call *call, site uint32) {
 	if site != rpc.config.Site && (call.template.Class >= pb.Class_CLASS_PREFETCH || call.template.GetDeliver() != nil || call.template.GetReadPage() != nil) {
 		interval *= bulkRetryFactor
 	}
-	if site != rpc.config.Site && rpc.config.GetStarvationAllowance != nil {
-		interval += min(rpc.config.GetStarvationAllowance()/starvationDivisor, maxRetryInterval)
+	if site != rpc.config.Site {
+		interval += min(rpc.peers.getStarvationAllowance()/starvationDivisor, maxRetryInterval)
 	}
 	call.retryCount++
 	call.retryAt = rpc.env.Now().Add(interval)

@@ -17,6 +17,8 @@ const (
 	suspicionTimeout = 1500 * time.Millisecond
 	// electionAllowance is the least part of fragment.RefusalTimeout that a new leader counts as spent.
 	electionAllowance = time.Second
+	// maxCatchUpTime bounds the part of the starvation allowance that follows a pause of the leader.
+	maxCatchUpTime = 2 * time.Second
 	// suspectProbeInterval bounds the time from a heal to the first heartbeat that crosses the link.
 	suspectProbeInterval = 100 * time.Millisecond
 	// recoveryRoundTrips is how long after a cut path pins still answer, so that paths to the
@@ -117,8 +119,21 @@ func (peers *peerSet) isResuming() bool {
 	return peers.resumptionEnd != 0 && peers.env.Now() < peers.resumptionEnd
 }
 
+// isCatchingUp extends isResuming on a starved node, which needs longer for a round trip, while the gateways reach site.
+func (peers *peerSet) isCatchingUp(site uint32) bool {
+	return peers.resumptionEnd != 0 && peers.getPeer(site) != nil &&
+		peers.env.Now() < peers.resumptionEnd.Add(min(peers.getStarvationAllowance(), maxCatchUpTime)) && peers.config.GetSiteSilence(site) < suspicionTimeout
+}
+
+func (peers *peerSet) getStarvationAllowance() time.Duration {
+	if peers.config.GetStarvationAllowance == nil {
+		return 0
+	}
+	return peers.config.GetStarvationAllowance()
+}
+
 func (peers *peerSet) isUnreachable(site uint32) bool {
-	if peers.isResuming() {
+	if peers.isResuming() || peers.isCatchingUp(site) {
 		return false
 	}
 	silence := peers.getSilence(site)
