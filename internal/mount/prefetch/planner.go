@@ -17,6 +17,13 @@ const (
 	// maxIdleStallCount is the number of consecutive WAN stalls without a request in flight that discards the evidence.
 	// The tree requests nothing twice, so it is outdated after failed loads or after a new leader has ended the leases.
 	maxIdleStallCount = 8
+	// After each maxLostCount WAN stalls on fragments that the mount has had, the tree forgets what it has loaded.
+	maxLostCount = 4
+	// Guesses pause when the tree outgrows the mount's cache with less than 1/minVisitedDivisor of it visited: they are
+	// then evicted before their use. The pause doubles from minSpeculationPause while that recurs.
+	minVisitedDivisor   = 8
+	minSpeculationPause = time.Second
+	maxSpeculationPause = time.Minute
 )
 
 // Kind is what an application did.
@@ -64,9 +71,9 @@ type evidence struct {
 	// startedRunCount counts the opens that did not continue a sequence, and continuedRunCount those whose successor did.
 	startedRunCount, continuedRunCount int
 	// readEnds has Access.Offset of the latest closes, with math.MaxUint64 for a file that was read whole.
-	readEnds         []uint64
-	meanInlineLength int64
-	idleStallCount   int
+	readEnds                  []uint64
+	meanInlineLength          int64
+	idleStallCount, lostCount int
 }
 
 // planner decides what to request.
@@ -85,6 +92,9 @@ type planner struct {
 	evidence
 	recorder
 	replays []*replay
+	// speculationPause is the length of the last pause, which ends at pausedUntil.
+	speculationPause time.Duration
+	pausedUntil      clock.Instant
 
 	// These belong to one call of planSpeculation.
 	candidates     candidateHeap
@@ -123,9 +133,9 @@ func (plan *planner) observeAccess(access *Access) {
 	isAfterPause := plan.now.Sub(plan.lastUse) > evidenceTimeout
 	if isAfterPause {
 		plan.clearCredit()
-	}
-	if isAfterPause || uint64(len(plan.files)+len(plan.directories)) > plan.maxNodeCount {
-		plan.evidence = evidence{tree: newTree(plan.view)}
+		plan.evidence, plan.speculationPause, plan.pausedUntil = evidence{tree: newTree(plan.view)}, 0, 0
+	} else if uint64(len(plan.files)+len(plan.directories)) > plan.maxNodeCount {
+		plan.discardFullTree()
 	}
 	if plan.lastUse = plan.now; access.Kind == KindClose {
 		plan.observeClose(access.Inode, access.Offset)
@@ -143,7 +153,7 @@ func (plan *planner) observeAccess(access *Access) {
 			stalled = plan.accounts[plan.site]
 		} else if stalled.isWAN {
 			plan.lastStalledSite = access.MissedSite
-			plan.countIdleStall()
+			plan.checkEvidence(access, stalled.roundTrip)
 		}
 		stalled.recordStall(access.MissedAt, access.time)
 	}
@@ -163,10 +173,31 @@ func (plan *planner) observeAccess(access *Access) {
 	}
 }
 
-func (plan *planner) countIdleStall() {
+// discardFullTree pauses the guesses if few of the tree's nodes were used.
+func (plan *planner) discardFullTree() {
+	switch {
+	case plan.now < plan.pausedUntil:
+	case minVisitedDivisor*(plan.fileVisitCount+plan.directoryVisitCount) < len(plan.files)+len(plan.directories):
+		plan.speculationPause = min(max(2*plan.speculationPause, minSpeculationPause), maxSpeculationPause)
+		plan.pausedUntil = plan.now.Add(plan.speculationPause)
+	default:
+		plan.speculationPause = 0
+	}
+	plan.evidence = evidence{tree: newTree(plan.view)}
+}
+
+// checkEvidence takes an access that has stalled on the WAN, and revises the evidence if it is outdated.
+func (plan *planner) checkEvidence(access *Access, roundTrip time.Duration) {
+	// A guess that arrives during the stall can have the time of a round before it.
+	if access.Kind == KindLookup && plan.wasLost(access.Inode.GetId(), access.MissedAt.Add(-roundTrip)) {
+		if plan.lostCount++; plan.lostCount%maxLostCount == 0 {
+			plan.forgetLoads()
+		}
+	}
 	if plan.idleStallCount++; plan.inFlightCount > 0 {
 		plan.idleStallCount = 0
-	} else if plan.idleStallCount == maxIdleStallCount {
+	}
+	if plan.idleStallCount == maxIdleStallCount {
 		plan.evidence = evidence{tree: newTree(plan.view)}
 	}
 }
@@ -206,6 +237,7 @@ func (plan *planner) observeFile(used *file, access *Access, stalled *account, i
 // planRequests returns the requests to start now. Each must be passed to finishRequest.
 func (plan *planner) planRequests(now clock.Instant) []*request {
 	plan.now = max(plan.now, now)
+	plan.roundTime = plan.now
 	plan.planRecordings()
 	if plan.now.Sub(plan.lastUse) < activeTimeout {
 		plan.planSegments()
@@ -213,7 +245,9 @@ func (plan *planner) planRequests(now clock.Instant) []*request {
 	plan.planReplays()
 	if plan.now.Sub(plan.lastUse) < activeTimeout {
 		plan.planSequences()
-		plan.planSpeculation()
+		if plan.now >= plan.pausedUntil {
+			plan.planSpeculation()
+		}
 	}
 	return plan.takeRequests()
 }

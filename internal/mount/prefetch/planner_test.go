@@ -233,6 +233,26 @@ func TestWasteOfUnpredictableReadsIsBoundedByTheStalls(t *testing.T) {
 	requireAtMost(t, "the traffic after the reads have stopped", sim.wanBytes-wanBytes, 0)
 }
 
+func TestGuessesPauseWhileTheyOverflowTheCacheUnused(t *testing.T) {
+	t.Parallel()
+	const fileCount, operationCount = 20_000, 400
+	fs, random := newFileSystem(), rand.New(rand.NewPCG(6, 0))
+	var operations []operation
+	for index := range fileCount {
+		path := fmt.Sprintf("archive/%d/%d", index%1000, index)
+		if fs.addFile(path, 1<<10); random.IntN(fileCount) < operationCount {
+			operations = append(operations, operation{path, wholeFile, tick})
+		}
+	}
+	sim := newModel(fs)
+	sim.plan = newPlanner(sim, Config{Site: ownSite, MetadataCacheBytes: 1 << 20, BlockCacheBytes: 1 << 20})
+	for chunk := range slices.Chunk(operations, 4) {
+		sim.runProcess(1, 4, chunk)
+		clear(sim.hasData) // The cache is too small for the tree.
+	}
+	requireAtMost(t, "the WAN traffic", sim.wanBytes, 150<<20)
+}
+
 func TestStreamReadsAheadOnlyOfSequentialReads(t *testing.T) {
 	const readLength, memoryLimit, siteLimit = 128 << 10, 2 << 20, 8 << 20
 	var sequential, strided Stream

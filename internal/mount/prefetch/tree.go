@@ -20,10 +20,12 @@ const (
 type node struct {
 	id uint64
 	// inode is nil until the mount has had it. Until then, site is a guess.
-	inode     *pb.Inode
-	site      uint32
-	isVisited bool
-	isLoading bool
+	inode *pb.Inode
+	site  uint32
+	// knownSince is the roundTime at which the tree first found a file's inode or a directory's listing in the mount, or 0.
+	knownSince clock.Instant
+	isVisited  bool
+	isLoading  bool
 	debt
 }
 
@@ -70,7 +72,9 @@ type file struct {
 
 // tree has the directories and files near those that the applications have used lately.
 type tree struct {
-	view        View
+	view View
+	// roundTime is when the last round of requests began.
+	roundTime   clock.Instant
 	directories map[uint64]*directory
 	files       map[uint64]*file
 	// roots has the directories without a known parent.
@@ -145,7 +149,34 @@ func (known *tree) refreshNode(target *node) Cached {
 	if cached.Inode != nil {
 		target.inode, target.site = cached.Inode, cached.Site
 	}
+	if target.knownSince == 0 && (cached.HasData || cached.Inode != nil && !fragment.IsDirectory(target.id)) {
+		target.knownSince = known.roundTime
+	}
 	return cached
+}
+
+// wasLost reports whether id, which an application has missed, was in the mount before a time and has not been opened or entered yet.
+func (known *tree) wasLost(id uint64, before clock.Instant) bool {
+	var missed node
+	if dir := known.directories[id]; dir != nil && !dir.isVisited {
+		missed = dir.node
+	} else if candidate := known.files[id]; candidate != nil && !candidate.isOpened {
+		missed = candidate.node
+	}
+	return !missed.isLoading && missed.knownSince != 0 && missed.knownSince < before
+}
+
+// forgetLoads makes all that has not been opened a candidate again, and keeps the visits. What the mount still has is not requested.
+func (known *tree) forgetLoads() {
+	for _, dir := range known.directories {
+		dir.isListed, dir.isExhausted, dir.hasFailed, dir.knownSince = false, false, false, 0
+	}
+	for _, candidate := range known.files {
+		if !candidate.isOpened {
+			candidate.inode, candidate.hasContent, candidate.knownSince = nil, false, 0
+			candidate.markPending()
+		}
+	}
 }
 
 func (known *tree) refreshFile(target *file) {
