@@ -39,3 +39,29 @@ func TestLoadOfDirectoriesWithTheirFilesIsThrottled(t *testing.T) {
 		t.Errorf("got priority %d, expected %d", queued, priorityPrefetch)
 	}
 }
+
+func TestPrefetchShareGrowsWithTheMountsThatWaitForTheWAN(t *testing.T) {
+	const maxCoreCount = 2
+	for _, test := range []struct {
+		name              string
+		mountCount        uint64
+		avoidsWAN         bool
+		delay             time.Duration
+		expectedCoreCount float64
+	}{
+		{"few mounts", mountsPerShare, false, 0, minPrefetchCores},
+		{"more mounts", 4 * mountsPerShare, false, remoteLoadEpoch, 4 * minPrefetchCores},
+		{"many mounts", 1000, false, 0, maxCoreCount},
+		{"guesses within the site", 1000, true, 0, minPrefetchCores},
+		{"old loads", 1000, false, 2 * remoteLoadEpoch, minPrefetchCores},
+	} {
+		limit, now := throttle{coreCount: minPrefetchCores, maxCoreCount: maxCoreCount}, clock.Instant(time.Hour)
+		for index := range 2 * test.mountCount {
+			from := &pb.Address{Mount: 1 + index%test.mountCount}
+			limit.recordMessage(&pb.Message{From: from, Body: &pb.Message_Load{Load: &pb.Load{AvoidsWan: test.avoidsWAN}}}, now)
+		}
+		if coreCount := limit.getCoreCount(now.Add(test.delay)); coreCount != test.expectedCoreCount {
+			t.Errorf("%s: prefetching may use %g cores, expected %g", test.name, coreCount, test.expectedCoreCount)
+		}
+	}
+}
