@@ -50,3 +50,5 @@ One of three nodes is wiped, with 16 shards and 2 GiB of extents, in one process
 | After (`c1d7344`) | 0.86, 0.84, 0.86 | 5.85, 5.04, 4.96 |
 
 The first column no longer depends on the extents: the tests reach it on a node that has no space for any.
+
+Two runs of `roamfs bench promises --profiles general --faults node-kill,node-wipe,node-rollback --duration 100s` at `7195c89`, with seeds 1 and 2, found no violation in 85,411 operations.
