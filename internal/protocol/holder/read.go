@@ -45,6 +45,8 @@ func (session *Session) Read(ctx context.Context, id uint64, query Query) (View,
 	view, isCached := shard.peekLocked(id, query, now)
 	if query.List && !query.IsExact {
 		shard.fetches.lastListing.recordListing(id, query.Thread, now)
+	} else if isCached && !query.Content {
+		shard.fetches.lastListing.recordCachedStat(view.Inode, query.Thread, now)
 	}
 	shard.mutex.Unlock()
 	if !isCached {

@@ -32,13 +32,28 @@ func (listing *listingRecord) recordListing(directory uint64, thread uint32, now
 	*listing = listingRecord{directory: directory, thread: thread, listedAt: now, isRepeated: isRepeated, hasStats: isRepeated && listing.hasStats}
 }
 
+// isFollowedBy reports whether a call of thread at now continues the listing.
+func (listing *listingRecord) isFollowedBy(thread uint32, now clock.Instant) bool {
+	return thread == listing.thread && now.Sub(listing.listedAt) < ListingUseTimeout
+}
+
+// containsFile reports whether inode, which may be nil, is a file of the listed directory.
+func (listing *listingRecord) containsFile(inode *pb.Inode) bool {
+	return !fragment.IsDirectory(inode.GetId()) &&
+		slices.ContainsFunc(inode.GetLinks(), func(link *pb.ParentLink) bool { return link.Directory == listing.directory })
+}
+
+// recordCachedStat records that a lease has answered thread's read of inode, which may be nil.
+func (listing *listingRecord) recordCachedStat(inode *pb.Inode, thread uint32, now clock.Instant) {
+	listing.hasStats = listing.hasStats || listing.isFollowedBy(thread, now) && listing.containsFile(inode)
+}
+
 // predictStats makes read, which is for a miss of id by thread, bring the attributes that "ls -l" will need next. retained is the
 // last known inode of id, or nil.
 func (listing *listingRecord) predictStats(read *pb.Read, id uint64, thread uint32, retained *pb.Inode, now clock.Instant) {
-	age := now.Sub(listing.listedAt)
-	followsListing := thread == listing.thread && age < ListingUseTimeout
+	followsListing := listing.isFollowedBy(thread, now)
 	if fragment.IsDirectory(id) {
-		isRelisting := id == listing.directory && age < relistingTimeout
+		isRelisting := id == listing.directory && now.Sub(listing.listedAt) < relistingTimeout
 		listing.hasStats = listing.hasStats || isRelisting && followsListing && len(read.Name) > 0
 		if read.BringsAttributes = isRelisting && !read.IsWalk; isRelisting && listing.hasStats {
 			read.ListedDirectory = id
@@ -46,8 +61,7 @@ func (listing *listingRecord) predictStats(read *pb.Read, id uint64, thread uint
 		return
 	}
 	// The owner checks the parent of an unknown file. The prefetcher brings the files of a first listing.
-	isListed := slices.ContainsFunc(retained.GetLinks(), func(link *pb.ParentLink) bool { return link.Directory == listing.directory })
-	if !read.Content && followsListing && (isListed || retained == nil && listing.isRepeated) {
+	if !read.Content && followsListing && (listing.containsFile(retained) || retained == nil && listing.isRepeated) {
 		listing.hasStats, read.ListedDirectory = true, listing.directory
 	}
 }

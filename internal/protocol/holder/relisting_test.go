@@ -48,3 +48,18 @@ func TestLookupAfterAListingWithoutALeaseNamesTheListedDirectory(t *testing.T) {
 		t.Errorf("ListedDirectory = %d, expected %d", read.ListedDirectory, directory)
 	}
 }
+
+func TestCachedStatAfterAListingPredictsTheNextOne(t *testing.T) {
+	const lister, other = 7, 8
+	directory, now := fragment.NewID(1, 0, 5, true), clock.Instant(time.Hour)
+	file := &pb.Inode{Id: fragment.NewID(1, 0, 6, false), Links: []*pb.ParentLink{{Directory: directory}}}
+	for thread, expected := range map[uint32]uint64{lister: directory, other: 0} {
+		var listing listingRecord
+		read := new(pb.Read)
+		listing.recordListing(directory, lister, now)
+		listing.recordCachedStat(file, thread, now)
+		if listing.predictStats(read, directory, other, nil, now.Add(time.Second)); read.ListedDirectory != expected {
+			t.Errorf("ListedDirectory = %d after a stat of thread %d, expected %d", read.ListedDirectory, thread, expected)
+		}
+	}
+}
