@@ -42,7 +42,7 @@ type Handle interface {
 	Write(ctx context.Context, data []byte, offset uint64) error
 	WriteAtEnd(ctx context.Context, data []byte, size uint64) error
 	Append(ctx context.Context, data []byte) (uint64, error)
-	ApplyPatch(ctx context.Context, patch filebuffer.Patch) error
+	ApplyPatches(ctx context.Context, listPatches func() []filebuffer.Patch) error
 	ReportLostStores(cause error)
 	Extend(ctx context.Context, size uint64) error
 	Seek(ctx context.Context, offset uint64, whence int) (uint64, error)

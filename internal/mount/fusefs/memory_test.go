@@ -264,15 +264,18 @@ func (file *memoryFile) Append(ctx context.Context, data []byte) (uint64, error)
 	return uint64(offset), nil
 }
 
-func (file *memoryFile) ApplyPatch(_ context.Context, patch filebuffer.Patch) error {
+func (file *memoryFile) ApplyPatches(_ context.Context, listPatches func() []filebuffer.Patch) error {
 	file.backend.mutex.Lock()
 	delay := file.backend.contention.StoreDelay
 	file.backend.mutex.Unlock()
 	time.Sleep(delay)
+	patches := listPatches()
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()
 	defer file.backend.mutex.Unlock()
-	patch.Apply(file.data, 0)
+	for _, patch := range patches {
+		patch.Apply(file.data, 0)
+	}
 	file.version++
 	return nil
 }

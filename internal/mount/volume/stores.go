@@ -13,32 +13,36 @@ import (
 
 var errLeaseChanged = errors.New("the write lease has changed since the read")
 
-// ApplyPatch writes the stores of a memory mapping, and leaves all other bytes and the size as they are.
+// ApplyPatches writes the stores of a memory mapping, and leaves all other bytes and the size as they are.
 // If it fails, it has written nothing. A later loss of the stores is reported as by ReportLostStores.
-func (handle *Handle) ApplyPatch(ctx context.Context, patch filebuffer.Patch) error {
+//
+// It calls listPatches after each acquisition of the write lease, and applies the last result in order. Patches that
+// arrive during the wait for a contended lease therefore need no further turn among the file's writers.
+func (handle *Handle) ApplyPatches(ctx context.Context, listPatches func() []filebuffer.Patch) error {
 	writer := handle.volume.getFileWriter(handle.state)
 	writer.operation.Lock()
 	defer writer.operation.Unlock()
-	// The whole range is rewritten under the lease, because a slice for each run of stored bytes would fragment the file.
-	content := make([]byte, len(patch.After))
 	for {
 		if err := writer.prepareChange(ctx, handle, false); err != nil {
 			return err
 		}
-		fence := writer.Fence
-		current, err := handle.volume.readFile(ctx, handle.state.id, content, patch.Offset, nil, nil)
+		fence, patches := writer.Fence, listPatches()
+		contents, isBuffered, err := handle.readPatchedRanges(ctx, patches)
 		if err != nil {
 			return err
 		}
-		patch.Apply(content[:current.length], patch.Offset)
 		var isApplied bool
 		err = writer.changeBuffer(ctx, handle, false, func(*pb.Inode) error {
-			if !current.attributes.IsBuffered || writer.Fence != fence {
+			if !isBuffered || writer.Fence != fence {
 				return errLeaseChanged
 			}
-			if isApplied = true; current.length > 0 {
-				writer.writeLocked(content[:current.length], patch.Offset, clock.GetWallTime().UnixNano())
-				writer.lastMappableHandle = handle.state.handleCount.Load()
+			isApplied = true
+			// The whole range is rewritten, because a slice for each run of stored bytes would fragment the file.
+			for index, content := range contents {
+				if len(content) > 0 {
+					writer.writeLocked(content, patches[index].Offset, clock.GetWallTime().UnixNano())
+					writer.lastMappableHandle = handle.state.handleCount.Load()
+				}
 			}
 			return nil
 		})
@@ -49,6 +53,24 @@ func (handle *Handle) ApplyPatch(ctx context.Context, patch filebuffer.Patch) er
 			return err
 		}
 	}
+}
+
+// readPatchedRanges returns the range of each patch, up to the end of file, with the stores of that patch and the earlier ones.
+// isBuffered states that all were read under the write lease.
+func (handle *Handle) readPatchedRanges(ctx context.Context, patches []filebuffer.Patch) (contents [][]byte, isBuffered bool, err error) {
+	for index, patch := range patches {
+		content := make([]byte, len(patch.After))
+		current, err := handle.volume.readFile(ctx, handle.state.id, content, patch.Offset, nil, nil)
+		if err != nil || !current.attributes.IsBuffered {
+			return nil, false, err
+		}
+		content = content[:current.length]
+		for _, applied := range patches[:index+1] {
+			applied.Apply(content, patch.Offset)
+		}
+		contents = append(contents, content)
+	}
+	return contents, true, nil
 }
 
 // ReportLostStores fails, for good, the writes, syncs and closes of each handle of the file that is open for

@@ -11,13 +11,27 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+func buildPatchLister(patches ...filebuffer.Patch) func() []filebuffer.Patch {
+	return func() []filebuffer.Patch { return patches }
+}
+
+func TestOverlappingPatchesAreAppliedInOrder(t *testing.T) {
+	_, near, far := startTwoSites(t)
+	ctx, handle := t.Context(), far.createFile(fragment.RootID, "file", []byte("......"))
+	requireErrno(t, handle.ApplyPatches(ctx, buildPatchLister(
+		filebuffer.Patch{Before: []byte("...."), After: []byte("A.BC")},
+		filebuffer.Patch{Offset: 2, Before: []byte("BC.."), After: []byte("BD.E")},
+	)), 0)
+	near.requireContent(handle.GetFile(), []byte("A.BD.E"))
+}
+
 func TestPatchChangesOnlyStoredBytesWithinTheFile(t *testing.T) {
 	_, near, far := startTwoSites(t)
 	ctx, handle := t.Context(), far.createFile(fragment.RootID, "file", []byte("......"))
 	requireErrno(t, handle.Sync(ctx), 0)
 	near.replaceContent(handle.GetFile(), "abcd")
-	requireErrno(t, handle.ApplyPatch(ctx, filebuffer.Patch{Offset: 1, Before: []byte("....."), After: []byte("S.T.U")}), 0)
-	requireErrno(t, handle.ApplyPatch(ctx, filebuffer.Patch{Offset: 5, Before: []byte("."), After: []byte("V")}), 0)
+	requireErrno(t, handle.ApplyPatches(ctx, buildPatchLister(filebuffer.Patch{Offset: 1, Before: []byte("....."), After: []byte("S.T.U")})), 0)
+	requireErrno(t, handle.ApplyPatches(ctx, buildPatchLister(filebuffer.Patch{Offset: 5, Before: []byte("."), After: []byte("V")})), 0)
 	near.requireContent(handle.GetFile(), []byte("aScT"))
 }
 
@@ -26,7 +40,7 @@ func TestFencedStoresFailEachHandleThatMayHaveMadeThem(t *testing.T) {
 	ctx, carrier := t.Context(), far.createDirtyFile(cluster, "file", []byte("old"))
 	file := carrier.GetFile()
 	mapper, reader, writer := far.openFile(file, syscall.O_RDWR), far.openFile(file, syscall.O_RDONLY), far.openFile(file, syscall.O_WRONLY)
-	requireErrno(t, carrier.ApplyPatch(ctx, filebuffer.Patch{Before: []byte("old"), After: []byte("new")}), 0)
+	requireErrno(t, carrier.ApplyPatches(ctx, buildPatchLister(filebuffer.Patch{Before: []byte("old"), After: []byte("new")})), 0)
 	openedAfterStore := far.openFile(file, syscall.O_RDWR)
 	cluster.GetLink(1, 2).SetDown(true)
 	near.replaceContent(file, "other")

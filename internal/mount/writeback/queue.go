@@ -15,6 +15,9 @@ const (
 	notificationPollInterval = time.Millisecond
 	// retryInterval separates the attempts to apply a patch while the owner is unreachable.
 	retryInterval = time.Second
+	// maxBatchCount and maxBatchBytes bound the patches that share one acquisition of the write lease.
+	maxBatchCount = 64
+	maxBatchBytes = 4 << 20
 )
 
 type queuedPatch struct {
@@ -122,9 +125,13 @@ func (file *mappedFile) applyQueue(attempt *applyAttempt) {
 	defer file.mutex.Unlock()
 	defer func() { file.attempt = nil }()
 	for len(file.queue) > 0 {
-		patch := file.queue[0]
+		handle, batchCount := file.queue[0].handle, 1
 		file.mutex.Unlock()
-		err := patch.handle.ApplyPatch(context.Background(), patch.Patch)
+		err := handle.ApplyPatches(context.Background(), func() []filebuffer.Patch {
+			batch := file.listBatch()
+			batchCount = len(batch)
+			return batch
+		})
 		file.mutex.Lock()
 		if errors.Is(err, syscall.EHOSTUNREACH) {
 			file.handleRefusalLocked(err)
@@ -132,10 +139,23 @@ func (file *mappedFile) applyQueue(attempt *applyAttempt) {
 			close(attempt.refused)
 			return
 		}
-		file.queue = file.queue[1:]
-		file.finishPatch(patch, err)
+		for _, patch := range file.queue[:batchCount] {
+			file.finishPatch(patch, err)
+		}
+		file.queue = file.queue[batchCount:]
 	}
 	file.queue = nil
+}
+
+// listBatch returns the first queued patches, at least one. Their handles can differ, since the kernel chooses those arbitrarily.
+func (file *mappedFile) listBatch() (batch []filebuffer.Patch) {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	for byteCount := 0; len(batch) < min(len(file.queue), maxBatchCount) && byteCount < maxBatchBytes; {
+		patch := file.queue[len(batch)].Patch
+		batch, byteCount = append(batch, patch), byteCount+len(patch.After)
+	}
+	return batch
 }
 
 func (file *mappedFile) handleRefusalLocked(cause error) {

@@ -31,7 +31,7 @@ type Kernel interface {
 // Handle is an open file. volume.Handle documents the methods.
 type Handle interface {
 	Read(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
-	ApplyPatch(ctx context.Context, patch filebuffer.Patch) error
+	ApplyPatches(ctx context.Context, listPatches func() []filebuffer.Patch) error
 	ReportLostStores(cause error)
 }
 

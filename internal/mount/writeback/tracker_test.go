@@ -24,8 +24,9 @@ type testFile struct {
 	*Tracker
 	hasNotification atomic.Bool
 	dropCount       atomic.Int32
-	// leaseGranted blocks ApplyPatch until it is closed.
+	// leaseGranted blocks ApplyPatches until it is closed.
 	leaseGranted chan struct{}
+	applyCount   atomic.Int32
 
 	mutex          sync.Mutex
 	content        []byte
@@ -53,12 +54,16 @@ func (file *testFile) Read(_ context.Context, buffer []byte, offset uint64) (int
 	return copy(buffer, file.content[offset:]), volume.Attributes{}, nil
 }
 
-func (file *testFile) ApplyPatch(_ context.Context, patch filebuffer.Patch) error {
+func (file *testFile) ApplyPatches(_ context.Context, listPatches func() []filebuffer.Patch) error {
 	<-file.leaseGranted
+	file.applyCount.Add(1)
+	patches := listPatches()
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	if file.applyErr == nil {
-		patch.Apply(file.content, 0)
+		for _, patch := range patches {
+			patch.Apply(file.content, 0)
+		}
 	}
 	return file.applyErr
 }
@@ -128,6 +133,23 @@ func TestWriteBackDoesNotBlockANotification(t *testing.T) {
 		}
 		close(file.leaseGranted)
 		file.expectState(t, "SW..", nil)
+	})
+}
+
+func TestStoresThatWaitForTheLeaseShareItsAcquisition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := newTestFile(DefaultLimits, []byte("old"))
+		file.leaseGranted = make(chan struct{})
+		file.hasNotification.Store(true)
+		for index := range byte(maxBatchCount + 1) {
+			file.storeFirstByte('0' + index)
+			synctest.Wait()
+		}
+		close(file.leaseGranted)
+		file.expectState(t, string(rune('0'+maxBatchCount))+"ld", nil)
+		if applyCount := file.applyCount.Load(); applyCount != 2 {
+			t.Errorf("%d patches took %d calls of ApplyPatches, expected 2", maxBatchCount+1, applyCount)
+		}
 	})
 }
 
