@@ -39,6 +39,8 @@ three threads of a mount waited for up to three rounds.
 | `sendfile` was refused after 6.0 s, with no cut in force | A lookup under an expired lease waited for a page's lock, which new READs took first. Each of 13 READs waited 250 ms before it failed. I had first blamed the second pass of the truncation; the kernel stacks refuted that. | A READ fails at once if that lookup waits for its page. |
 | Writes stalled for 14.9 s during a move | A deadlock that this change had introduced, between the recall before a pull and a `WriteThrough`. First taken for reads that kept their turn. | The simulation has the case. The turn of reads is also limited to 4 s. |
 | `EIO` from a descriptor that was opened 12 s after the last store | The mount learned only after a heal that its buffered stores were lost, and failed all descriptors that were open by then. | It fails those that were open when it buffered the stores. |
+| A `close` took 9.7 s to save two stores, and a write behind it 10.8 s | Each write-back took its own turn for the lease. That this run had two is inferred. | All queued patches share one acquisition. |
+| Calls on a directory stalled twice for over 4 s while a link flapped | Its `Deliver` was lost, and was repeated after up to 4.8 s, like one of 4 MiB. | The interval depends on its size. |
 
 ## Figures
 
@@ -53,8 +55,7 @@ VMs with 8 cores, `--groups 1 --clients 2`, all profiles. The counts are calls p
 `bench tools tiles`, three alternating runs on a VM: beside a writer at Tokyo 3.01 to 3.05 s before and 1.48 to 1.55 s now; at Vancouver 2.58 to 3.12 s
 and 2.43 to 2.60 s.
 
-## Not fixed
+## Not built
 
-One run (seed 970) had a write of 10.8 s on `shared/b/slots`. It ended after its mount's `close`, which took 9.7 s to save the stores of a mapping, while
-six mounts stored, a link flapped and the directory was being moved. Stores still take turns for the lease. Executing them at the owner needs a byte mask
-in `WriteThrough`, and a confirmation after a refusal. Without that confirmation, a cut would lose stores that are now kept.
+The stores of a mapping still take turns for the lease. Executing them at the owner needs a byte mask in `WriteThrough`, and a confirmation after a refusal.
+Without that confirmation, a cut would lose stores that are now kept.

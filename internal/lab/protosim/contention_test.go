@@ -191,3 +191,20 @@ func TestPullDoesNotDeadlockWithDemandedLeases(t *testing.T) {
 		return err
 	})
 }
+
+func TestLostDeliveryOfASmallFileIsRepeatedSoon(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		mover, file, dropCount := started.mounts[0], started.sourceFile, 0
+		sim.network.isDropped = func(message *pb.Message) bool {
+			if message.GetDeliver() == nil || dropCount == 2 {
+				return false
+			}
+			dropCount++
+			return true
+		}
+		mover.runTask(func() { mover.requestMove([]uint64{file}, 2, false) })
+		sim.waitUntil("the first Deliver is dropped", time.Minute, func() bool { return dropCount > 0 })
+		sim.waitUntil("site 2 owns the file", 2500*time.Millisecond, func() bool { return sim.getSite(2).getGroup(file).view.IsOwned(file) })
+	})
+}

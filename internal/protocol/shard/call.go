@@ -22,6 +22,8 @@ const (
 	// bulkRetryFactor stretches the intervals of requests that are large, or whose reply is, so that
 	// a queue on the link does not fill with duplicates.
 	bulkRetryFactor = 6
+	// deliveryBytesPerRetryFactor is the size of a Deliver message that adds 1 to its factor.
+	deliveryBytesPerRetryFactor = 128 << 10
 	// A starved node adds a part of its allowance to the interval, because the request or its reply is probably in a queue.
 	starvationDivisor = 2
 	// livenessPollInterval is how often a waiting task checks that its peer is still reachable.
@@ -83,14 +85,23 @@ func (rpc *rpcClient) scheduleRetry(call *call, site uint32) {
 		interval += 2 * peer.roundTripTime
 	}
 	interval = min(interval<<min(call.retryCount, 3), maxRetryInterval)
-	if site != rpc.config.Site && (call.template.Class >= pb.Class_CLASS_PREFETCH || call.template.GetDeliver() != nil || call.template.GetReadPage() != nil) {
-		interval *= bulkRetryFactor
+	if site != rpc.config.Site {
+		interval *= time.Duration(getRetryFactor(call.template))
 	}
 	if site != rpc.config.Site {
 		interval += min(rpc.peers.getStarvationAllowance()/starvationDivisor, maxRetryInterval)
 	}
 	call.retryCount++
 	call.retryAt = rpc.env.Now().Add(interval)
+}
+
+// getRetryFactor returns the multiplier of the retry interval of a request to another site.
+func getRetryFactor(request *pb.Message) int {
+	if request.Class >= pb.Class_CLASS_PREFETCH || request.GetReadPage() != nil {
+		return bulkRetryFactor
+	}
+	// No site serves the fragments of a lost Deliver until it is repeated.
+	return min(1+request.GetDeliver().SizeVT()/deliveryBytesPerRetryFactor, bulkRetryFactor)
 }
 
 // receiveNext returns the next reply, or nil after livenessPollInterval or when a retry is due.
