@@ -92,5 +92,6 @@ Ratios to `b8319d9` in two sets, at `9104ad2` and `7195c89`:
 | 16 | 0.85, 0.82 | 1.15, 1.12 | 0.95, 0.87 |
 | 64 | 0.86 | 1.11 | 0.95 |
 
-The mount has become more expensive since that release, and the cause is not isolated. Polling for 50 µs instead of 250 did not undo it.
+The mount has become more expensive since that release. In one profile of each on a busy machine of 32 cores, with 8 threads, its handlers took 0.37 ms per save in both,
+and waiting for requests 0.68 ms against 0.35. That is the longer polling of [warm-loads.md](warm-loads.md), although 50 µs instead of 250 did not undo the difference on 8 cores.
 No single item is left above a sixth of the nodes' time. The next large step is one log entry for a save instead of two.
