@@ -47,7 +47,7 @@ at tokyo. The programs must be installed. These cases use small trees of their o
 func newBenchLargeDirectoryCommand() *cobra.Command {
 	return newSuiteCommand("large-directory", "Measure how a directory of a million files delays the rest of its shard",
 		`Create a million empty files in one directory at vancouver, in a cluster with one shard. List them at
-vancouver and at tokyo, and move them to tokyo. Meanwhile each site reads and changes a file of its own
+vancouver and at tokyo, and move them to tokyo. Meanwhile each site writes and syncs a file of its own
 every 2 ms. The longest of these calls is the stall.`, bench.LargeDirectoryCases, bench.Launcher.RunLargeDirectory)
 }
 

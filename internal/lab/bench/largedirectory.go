@@ -28,9 +28,10 @@ var LargeDirectoryCases = []string{"list", "move"}
 type largeDirectoryRun struct {
 	*clientCluster
 	report *SuiteReport
-	// names is the sorted listing. probers has a client at each site, which owns a file with its name.
-	names   []string
-	probers map[string]*client.Client
+	// names is the sorted listing.
+	names []string
+	// probes each write and sync a file of one site.
+	probes []func() error
 }
 
 // RunLargeDirectory lists and moves one large directory, and measures how long that delays other files of its shard.
@@ -38,7 +39,7 @@ func (l Launcher) RunLargeDirectory(ctx context.Context, options SuiteOptions) (
 	if err := options.checkSuite(LargeDirectoryCases); err != nil {
 		return nil, err
 	}
-	run := &largeDirectoryRun{report: &SuiteReport{Scenario: "large-directory", Seed: options.Seed}, probers: map[string]*client.Client{}}
+	run := &largeDirectoryRun{report: &SuiteReport{Scenario: "large-directory", Seed: options.Seed}}
 	for index := range max(int(largeDirectoryLength*options.Scale), 1) {
 		run.names = append(run.names, fmt.Sprintf("frame.%09d.exr", index))
 	}
@@ -75,13 +76,30 @@ func (l Launcher) RunLargeDirectory(ctx context.Context, options SuiteOptions) (
 	})
 }
 
+// addProbe keeps its file open, because a path would depend on the root at another site.
+func (r *largeDirectoryRun) addProbe(ctx context.Context, site string) error {
+	prober, err := r.dialClient(site)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(prober.WriteFile(ctx, site, nil, 0o644), prober.Hold(ctx, site, site, nil)); err != nil {
+		return err
+	}
+	file, err := prober.OpenFile(ctx, site, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	probe := func() error {
+		_, err := file.WriteAt([]byte(site), 0)
+		return errors.Join(err, file.Sync())
+	}
+	r.probes = append(r.probes, probe)
+	return probe()
+}
+
 func (r *largeDirectoryRun) createFiles(ctx context.Context) error {
 	for _, site := range []string{sourceSite, destinationSite} {
-		prober, err := r.dialClient(site)
-		if r.probers[site] = prober; err == nil {
-			err = errors.Join(prober.WriteFile(ctx, site, nil, 0o644), prober.Hold(ctx, site, site, nil))
-		}
-		if err != nil {
+		if err := r.addProbe(ctx, site); err != nil {
 			return err
 		}
 	}
@@ -123,23 +141,11 @@ func (r *largeDirectoryRun) listDuringChanges(ctx context.Context) error {
 	return err
 }
 
-// measureStalls records a case with the longest read or change of the probed files meanwhile.
+// measureStalls records a case with the longest probe meanwhile.
 func (r *largeDirectoryRun) measureStalls(ctx context.Context, name string, run func() error) error {
-	var probes []func() error
-	for site, prober := range r.probers {
-		probes = append(probes, func() error {
-			_, err := prober.Locate(ctx, site) // No lease answers it.
-			return err
-		}, func() error { return prober.Chmod(ctx, site, 0o644) })
-	}
-	for _, probe := range probes {
-		if err := probe(); err != nil { // This one may wait for a lease on the root.
-			return err
-		}
-	}
 	var longest time.Duration
 	result, err := r.measureCase(name, func() (_ int64, err error) {
-		longest, err = repeatDuring(ctx, run, probes...)
+		longest, err = repeatDuring(ctx, run, r.probes...)
 		return 0, err
 	})
 	result.LongestStallMillis = roundValue(longest.Seconds() * 1e3)
