@@ -1,11 +1,11 @@
 package shard
 
 import (
-	"slices"
 	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -13,10 +13,13 @@ import (
 const (
 	// maxDeliveryBytes is the size at which a Deliver message takes no further transfer.
 	maxDeliveryBytes = 4 << 20
-	// maxReleaseBytes is the size at which a release takes no further fragment. An entry counts as releasedEntryCost,
-	// because the time to apply a release depends on its rows more than on its bytes.
-	maxReleaseBytes   = 16 << 20
+	// maxBatchBytes is the size at which the batch of one round trip takes no further fragment. An entry counts as
+	// releasedEntryCost, because the time to apply a release depends on its rows more than on its bytes.
+	maxBatchBytes     = 16 << 20
 	releasedEntryCost = 1 << 10
+	// These bound the part of a batch that one log entry releases.
+	maxReleaseLength = 512
+	maxReleaseBytes  = 4 << 20
 	// freshContactAge is the oldest round trip after which a release may start.
 	freshContactAge = lease.RenewalInterval + 200*time.Millisecond
 )
@@ -55,16 +58,18 @@ func (handoffs *handoffManager) startChannel(peer *peer) {
 	})
 }
 
+// takeMoves returns up to maxCount of the first moves, and ends at the one with which they reach maxBytes.
+func takeMoves(moves []*move, maxCount, maxBytes int) []*move {
+	count := 0
+	for byteCount := 0; count < min(maxCount, len(moves)) && byteCount < maxBytes; count++ {
+		byteCount += moves[count].rowBytes
+	}
+	return moves[:count]
+}
+
 // releaseBatch releases the next staged moves and waits until the peer has installed them.
 func (handoffs *handoffManager) releaseBatch(peer *peer) (failure *pb.Reply) {
-	batch := peer.staged[:min(handoffs.getReleaseWindow(peer), len(peer.staged))]
-	byteCount := 0
-	if last := slices.IndexFunc(batch, func(attempt *move) bool {
-		byteCount += attempt.rowBytes
-		return byteCount >= maxReleaseBytes
-	}); last >= 0 {
-		batch = batch[:last+1]
-	}
+	batch := takeMoves(peer.staged, handoffs.getReleaseWindow(peer), maxBatchBytes)
 	peer.staged, peer.batchLength = peer.staged[len(batch):], len(batch)
 	released, failure := handoffs.releaseMoves(peer, batch)
 	if failure == nil {
@@ -82,7 +87,6 @@ func (handoffs *handoffManager) releaseBatch(peer *peer) (failure *pb.Reply) {
 // releaseMoves commits the release of those moves that are still possible, and returns their number.
 // The destination keeps its leases: nobody can change the fragments before it installs them.
 func (handoffs *handoffManager) releaseMoves(peer *peer, batch []*move) (releasedCount int, failure *pb.Reply) {
-	command := &pb.Release{DestinationSite: peer.site, TimeNs: handoffs.env.GetWallTime()}
 	ids := make([]uint64, len(batch))
 	for index, attempt := range batch {
 		ids[index] = attempt.candidate.Fragment
@@ -100,15 +104,19 @@ func (handoffs *handoffManager) releaseMoves(peer *peer, batch []*move) (release
 		handoffs.scheduler.Sleep(livenessPollInterval)
 	}
 	peer.isOutboxEmpty = false
-	result := handoffs.proposeRelease(command, batch)
-	for _, id := range result.Fragments {
-		if session := handoffs.table.GetSession(destination); session != nil {
-			handoffs.table.Drop(session, id)
+	for len(batch) > 0 {
+		part := takeMoves(batch, maxReleaseLength, maxReleaseBytes)
+		released := handoffs.proposeRelease(peer.site, part).Fragments
+		for _, id := range released {
+			if session := handoffs.table.GetSession(destination); session != nil {
+				handoffs.table.Drop(session, id)
+			}
+			handoffs.orphans.forgetFragment(id)
 		}
-		handoffs.orphans.forgetFragment(id)
+		handoffs.status.ReleasedCount += uint64(len(released))
+		batch, releasedCount = batch[len(part):], releasedCount+len(released)
 	}
-	handoffs.status.ReleasedCount += uint64(len(result.Fragments))
-	return len(result.Fragments), nil
+	return releasedCount, nil
 }
 
 // deliverOutbox sends the outbox to peer, in order, and trims what the peer has installed.
@@ -142,13 +150,7 @@ func (handoffs *handoffManager) serveDeliver(source uint32, deliver *pb.Deliver)
 		return makeErrno(syscall.EINVAL)
 	}
 	if deliver.FirstSequence+uint64(len(deliver.Transfers)) > handoffs.view.GetReceived(source)+1 {
-		result := handoffs.proposeCommand(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source, Deliver: deliver, RecordsPartial: true}}})
-		for _, id := range result.Fragments {
-			handoffs.cache.Forget(id)
-			handoffs.locator.forgetHint(id)
-		}
-		handoffs.rpc.wakeCalls(result.Fragments)
-		handoffs.status.InstalledCount += uint64(len(result.Fragments))
+		result := handoffs.installTransfers(source, deliver)
 		handoffs.pins.startRequestedPins()
 		handoffs.startPinningArrivals(peer, result)
 		if int(deliver.MoveCount) > len(result.Fragments) {
@@ -158,4 +160,21 @@ func (handoffs *handoffManager) serveDeliver(source uint32, deliver *pb.Deliver)
 	return &pb.Reply{
 		Sequence: handoffs.view.GetReceived(source), ReleaseWindow: uint32(handoffs.grantWindow(peer, int(deliver.MoveCount))), UnpinnedCount: uint32(peer.unpinnedCount),
 	}
+}
+
+// installTransfers gives each transfer its own log entry, so that other requests are served between them.
+func (handoffs *handoffManager) installTransfers(source uint32, deliver *pb.Deliver) *state.Result {
+	installed := new(state.Result)
+	for index := range deliver.Transfers {
+		part := &pb.Deliver{FirstSequence: deliver.FirstSequence + uint64(index), Transfers: deliver.Transfers[index : index+1]}
+		result := handoffs.proposeCommand(&pb.Command{Kind: &pb.Command_Install{Install: &pb.Install{SourceSite: source, Deliver: part, RecordsPartial: true}}})
+		for _, id := range result.Fragments {
+			handoffs.cache.Forget(id)
+			handoffs.locator.forgetHint(id)
+		}
+		handoffs.rpc.wakeCalls(result.Fragments)
+		handoffs.status.InstalledCount += uint64(len(result.Fragments))
+		installed.Fragments, installed.Parents = append(installed.Fragments, result.Fragments...), append(installed.Parents, result.Parents...)
+	}
+	return installed
 }

@@ -62,9 +62,10 @@ func (handoffs *handoffManager) retryRelease(attempt *move, failure *pb.Reply) b
 	return true
 }
 
-// proposeRelease proposes command with the candidates of batch. The delta of a copy is taken when no earlier
+// proposeRelease proposes the release of batch to site. The delta of a copy is taken when no earlier
 // command can change the directory any more, so a stream of changes does not keep it from moving.
-func (handoffs *handoffManager) proposeRelease(command *pb.Release, batch []*move) *state.Result {
+func (handoffs *handoffManager) proposeRelease(site uint32, batch []*move) *state.Result {
+	command := &pb.Release{DestinationSite: site, TimeNs: handoffs.env.GetWallTime()}
 	buildCommand := func() *pb.Command {
 		for _, attempt := range batch {
 			if attempt.entryCopy != nil {

@@ -204,7 +204,7 @@ func (edit *change) purgeOrphan(inode *changedInode) {
 		if inode.Epoch == 1 {
 			return // No other site has a pointer.
 		}
-		state.store.Delete(makeKey(tableGatherRequest, inode.Id))
+		state.clearGatherRequest(inode.Id)
 		tombstone := &pb.Pointer{Fragment: inode.Id, Epoch: inode.Epoch + 1}
 		if fragment.GetHome(inode.Id) != state.site {
 			state.store.Set(makeKey(tablePointer, inode.Id), Encode(tombstone))

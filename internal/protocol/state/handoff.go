@@ -87,7 +87,7 @@ func (state *machine) releaseFragment(inode *pb.Inode, destination uint32, delta
 	if IsOrphan(inode) {
 		state.store.Delete(makeKey(tableOrphan, inode.Id))
 	}
-	state.store.Delete(makeKey(tableGatherRequest, inode.Id))
+	state.clearGatherRequest(inode.Id)
 	state.store.Set(makeKey(tablePointer, inode.Id), Encode(&pb.Pointer{
 		Fragment: inode.Id, Site: destination, Epoch: inode.Epoch, SourceSite: state.site,
 	}))
@@ -104,6 +104,14 @@ func (state *machine) releaseFragment(inode *pb.Inode, destination uint32, delta
 	}
 	rows[len(rows)-1].Value = Encode(inode)
 	return rows
+}
+
+// clearGatherRequest deletes only a row that exists, because each periodic scan of the table passes all its tombstones.
+func (state *machine) clearGatherRequest(id uint64) {
+	key := makeKey(tableGatherRequest, id)
+	if _, isRequested := state.store.Get(key); isRequested {
+		state.store.Delete(key)
+	}
 }
 
 func (state *machine) appendTransfer(destination uint32, transfer *pb.Transfer) {

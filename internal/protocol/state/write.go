@@ -113,7 +113,7 @@ func (edit *change) adoptExtents(inode *pb.Inode, operation *pb.AdoptExtents) er
 	edit.loadAllSlices(inode)
 	edit.unreferenced = append(edit.unreferenced, RelocateExtents(inode.Id, inode.Slices, extents, edit.state.site)...)
 	if len(extents) == 0 || len(ListForeignExtents(inode.Slices, edit.state.site)) == 0 {
-		edit.addWrite(func() { edit.state.store.Delete(makeKey(tableGatherRequest, inode.Id)) })
+		edit.addWrite(func() { edit.state.clearGatherRequest(inode.Id) })
 		if move := inode.LastMove; move.GetIsLoan() {
 			inode.LastMove = &pb.MoveRecord{SourceSite: move.SourceSite, TimeNs: move.TimeNs, Reason: "kept after a loan"}
 		}

@@ -83,7 +83,8 @@ func isBulk(message *pb.Message) bool {
 	if read := message.GetRead(); read != nil {
 		return message.From.GetMount() == 0 && read.BringsNeighbors && fragment.IsDirectory(message.Fragment)
 	}
-	if message.GetWorkingSet() != nil || len(message.GetLoad().GetFragments()) >= minBulkLength {
+	if message.GetWorkingSet() != nil ||
+		len(message.GetLoad().GetFragments())+len(message.GetMove().GetFragments())+len(message.GetInspect().GetFragments()) >= minBulkLength {
 		return true
 	}
 	return len(message.GetReply().GetGrants()) >= minBulkLength || len(message.GetTreeRequest().GetFreeze().GetTargets()) >= minBulkLength
