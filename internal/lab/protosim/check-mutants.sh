@@ -100,7 +100,7 @@ check_mutant extent-claim-of-compaction RandomRuns 'missing or detached extent' 
 
 check_mutant recall-outside-stager CommitDoesNotWait 'timeout of' \
   protocol/shard/handoff.go 'handoffs.recallBeforeStaging(attempt, inode)' \
-  'handoffs.fencer.recallWriter(inode.Id, inode.Writer); handoffs.queueStaging(peer, attempt)'
+  'handoffs.fencer.recallWriter(inode.Id, inode.Writer); handoffs.queueStaging(channel, attempt)'
 
 check_mutant lease-kept-without-freeze LeavesDuringAForwarded 'stale or wrong read' \
   protocol/shard/proxy.go '!slices.Equal(affected, proxy.listRemoteAffected(original))' 'false'

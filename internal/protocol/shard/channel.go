@@ -26,6 +26,9 @@ const (
 
 // channel is the state of the handoffs between this shard and one peer.
 type channel struct {
+	*peer
+	// lock belongs to the task that releases and delivers.
+	lock task.Mutex
 	// unstaged and staged are queues. moveCount also counts the moves that a task has taken from them.
 	unstaged, staged []*move
 	moveCount        int
@@ -41,20 +44,26 @@ type channel struct {
 	pinned        task.Signal
 }
 
+func (handoffs *handoffManager) getChannel(peer *peer) *channel {
+	handoffs.channels[peer.site].peer = peer
+	return &handoffs.channels[peer.site]
+}
+
 // startChannel makes sure that a task releases the staged moves and empties the outbox.
 func (handoffs *handoffManager) startChannel(peer *peer) {
-	if peer.isOutboxEmpty && len(peer.staged) == 0 {
+	channel := handoffs.getChannel(peer)
+	if channel.isOutboxEmpty && len(channel.staged) == 0 {
 		return
 	}
-	handoffs.channelLocks.TryGo(handoffs.scheduler, peer.site, func() {
-		failure := handoffs.deliverOutbox(peer)
-		for failure == nil && len(peer.staged) > 0 {
-			failure = handoffs.releaseBatch(peer)
+	channel.lock.TryGo(handoffs.scheduler, func() {
+		failure := handoffs.deliverOutbox(channel)
+		for failure == nil && len(channel.staged) > 0 {
+			failure = handoffs.releaseBatch(channel)
 		}
-		for _, attempt := range peer.staged {
+		for _, attempt := range channel.staged {
 			handoffs.finishMove(attempt, failure)
 		}
-		peer.staged = nil
+		channel.staged = nil
 	})
 }
 
@@ -68,16 +77,16 @@ func takeMoves(moves []*move, maxCount, maxBytes int) []*move {
 }
 
 // releaseBatch releases the next staged moves and waits until the peer has installed them.
-func (handoffs *handoffManager) releaseBatch(peer *peer) (failure *pb.Reply) {
-	batch := takeMoves(peer.staged, handoffs.getReleaseWindow(peer), maxBatchBytes)
-	peer.staged, peer.batchLength = peer.staged[len(batch):], len(batch)
-	released, failure := handoffs.releaseMoves(peer, batch)
+func (handoffs *handoffManager) releaseBatch(channel *channel) (failure *pb.Reply) {
+	batch := takeMoves(channel.staged, handoffs.getReleaseWindow(channel), maxBatchBytes)
+	channel.staged, channel.batchLength = channel.staged[len(batch):], len(batch)
+	released, failure := handoffs.releaseMoves(channel, batch)
 	if failure == nil {
 		handoffs.status.MovesInTransfer += released
-		failure = handoffs.deliverOutbox(peer)
+		failure = handoffs.deliverOutbox(channel)
 		handoffs.status.MovesInTransfer -= released
 	}
-	peer.batchLength = 0
+	channel.batchLength = 0
 	for _, attempt := range batch {
 		handoffs.finishMove(attempt, failure)
 	}
@@ -86,27 +95,27 @@ func (handoffs *handoffManager) releaseBatch(peer *peer) (failure *pb.Reply) {
 
 // releaseMoves commits the release of those moves that are still possible, and returns their number.
 // The destination keeps its leases: nobody can change the fragments before it installs them.
-func (handoffs *handoffManager) releaseMoves(peer *peer, batch []*move) (releasedCount int, failure *pb.Reply) {
+func (handoffs *handoffManager) releaseMoves(channel *channel, batch []*move) (releasedCount int, failure *pb.Reply) {
 	ids := make([]uint64, len(batch))
 	for index, attempt := range batch {
 		ids[index] = attempt.candidate.Fragment
 	}
-	destination := lease.Holder{Site: peer.site}
-	frozen := handoffs.grantor.freezeForHandoff(ids, peer.site)
+	destination := lease.Holder{Site: channel.site}
+	frozen := handoffs.grantor.freezeForHandoff(ids, channel.site)
 	defer frozen.thawFragments()
 	handoffs.status.MovesRecalling += len(batch)
 	frozen.waitForAllHolders()
 	handoffs.status.MovesRecalling -= len(batch)
-	for handoffs.peers.getSilence(peer.site) > freshContactAge {
-		if handoffs.peers.isUnreachable(peer.site) {
-			return 0, makeRefusal("%s", handoffs.peers.describeSilence(peer.site))
+	for handoffs.peers.getSilence(channel.site) > freshContactAge {
+		if handoffs.peers.isUnreachable(channel.site) {
+			return 0, makeRefusal("%s", handoffs.peers.describeSilence(channel.site))
 		}
 		handoffs.scheduler.Sleep(livenessPollInterval)
 	}
-	peer.isOutboxEmpty = false
+	channel.isOutboxEmpty = false
 	for len(batch) > 0 {
 		part := takeMoves(batch, maxReleaseLength, maxReleaseBytes)
-		released := handoffs.proposeRelease(peer.site, part).Fragments
+		released := handoffs.proposeRelease(channel.site, part).Fragments
 		for _, id := range released {
 			if session := handoffs.table.GetSession(destination); session != nil {
 				handoffs.table.Drop(session, id)
@@ -120,24 +129,24 @@ func (handoffs *handoffManager) releaseMoves(peer *peer, batch []*move) (release
 }
 
 // deliverOutbox sends the outbox to peer, in order, and trims what the peer has installed.
-func (handoffs *handoffManager) deliverOutbox(peer *peer) (failure *pb.Reply) {
-	for !peer.isOutboxEmpty {
-		trimmed, end := handoffs.view.GetOutboxRange(peer.site)
-		if peer.isOutboxEmpty = trimmed == end; peer.isOutboxEmpty {
+func (handoffs *handoffManager) deliverOutbox(channel *channel) (failure *pb.Reply) {
+	for !channel.isOutboxEmpty {
+		trimmed, end := handoffs.view.GetOutboxRange(channel.site)
+		if channel.isOutboxEmpty = trimmed == end; channel.isOutboxEmpty {
 			break
 		}
-		deliver := &pb.Deliver{FirstSequence: trimmed + 1, MoveCount: uint32(peer.moveCount)}
+		deliver := &pb.Deliver{FirstSequence: trimmed + 1, MoveCount: uint32(channel.moveCount)}
 		for sequence, byteCount := trimmed+1, 0; sequence <= end && byteCount < maxDeliveryBytes; sequence++ {
-			transfer := handoffs.view.GetTransfer(peer.site, sequence)
+			transfer := handoffs.view.GetTransfer(channel.site, sequence)
 			deliver.Transfers, byteCount = append(deliver.Transfers, transfer), byteCount+len(transfer)
 		}
-		reply := handoffs.rpc.callShard(handoffs.getPeerAddress(peer.site), &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Deliver{Deliver: deliver}})
+		reply := handoffs.rpc.callShard(handoffs.getPeerAddress(channel.site), &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Deliver{Deliver: deliver}})
 		if reply.Code != pb.Code_CODE_OK {
 			return reply
 		}
-		peer.lastContact = handoffs.env.Now()
-		peer.outboundGrant = windowGrant{window: int(reply.ReleaseWindow), unpinnedCount: int(reply.UnpinnedCount), expiresAt: peer.lastContact.Add(grantValidity)}
-		trim := &pb.TrimOutbox{DestinationSite: peer.site, ThroughSequence: reply.Sequence}
+		channel.lastContact = handoffs.env.Now()
+		channel.outboundGrant = windowGrant{window: int(reply.ReleaseWindow), unpinnedCount: int(reply.UnpinnedCount), expiresAt: channel.lastContact.Add(grantValidity)}
+		trim := &pb.TrimOutbox{DestinationSite: channel.site, ThroughSequence: reply.Sequence}
 		handoffs.proposeCommand(&pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: trim}})
 	}
 	return nil
@@ -149,16 +158,17 @@ func (handoffs *handoffManager) serveDeliver(source uint32, deliver *pb.Deliver)
 	if peer == nil {
 		return makeErrno(syscall.EINVAL)
 	}
+	channel := handoffs.getChannel(peer)
 	if deliver.FirstSequence+uint64(len(deliver.Transfers)) > handoffs.view.GetReceived(source)+1 {
 		result := handoffs.installTransfers(source, deliver)
 		handoffs.pins.startRequestedPins()
-		handoffs.startPinningArrivals(peer, result)
+		handoffs.startPinningArrivals(channel, result)
 		if int(deliver.MoveCount) > len(result.Fragments) {
-			handoffs.scheduler.Wait(&peer.pinned, handoffs.env.Now().Add(pinCheckTimeout))
+			handoffs.scheduler.Wait(&channel.pinned, handoffs.env.Now().Add(pinCheckTimeout))
 		}
 	}
 	return &pb.Reply{
-		Sequence: handoffs.view.GetReceived(source), ReleaseWindow: uint32(handoffs.grantWindow(peer, int(deliver.MoveCount))), UnpinnedCount: uint32(peer.unpinnedCount),
+		Sequence: handoffs.view.GetReceived(source), ReleaseWindow: uint32(handoffs.grantWindow(channel, int(deliver.MoveCount))), UnpinnedCount: uint32(channel.unpinnedCount),
 	}
 }
 

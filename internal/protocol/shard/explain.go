@@ -14,7 +14,7 @@ import (
 func (placer *placer) explainPlacement(inode *pb.Inode) string {
 	switch attempt := placer.moves[inode.Id]; {
 	case attempt != nil:
-		return fmt.Sprintf("moving to %s: %s", placer.formatSites(attempt.peer.site), attempt.candidate.Reason)
+		return fmt.Sprintf("moving to %s: %s", placer.formatSites(attempt.channel.site), attempt.candidate.Reason)
 	case inode.Seal != nil:
 		return `staying: a sealed tree never moves, and "roamfs seal --copy-at" adds copies`
 	case inode.HoldSite != 0:

@@ -161,40 +161,40 @@ func (grantor *grantor) freezeWholeFragments(ids []uint64, getExempt func(id uin
 func exemptNobody(uint64) *lease.Session { return nil }
 
 // waitForAllHolders returns when no holder can use a recalled lease.
-func (frozen *freeze) waitForAllHolders() {
-	frozen.waitForHolders(frozen.grantor.registry.waitForRecovery)
+func (freeze *freeze) waitForAllHolders() {
+	freeze.waitForHolders(freeze.grantor.registry.waitForRecovery)
 }
 
 // waitForHolders is waitForAllHolders, with the function that waits for the leases of earlier terms.
-func (frozen *freeze) waitForHolders(waitForEarlierTerms func()) {
-	if len(frozen.ids) > 0 {
+func (freeze *freeze) waitForHolders(waitForEarlierTerms func()) {
+	if len(freeze.ids) > 0 {
 		waitForEarlierTerms()
-		frozen.grantor.waitForRecalls(frozen.ids)
-		frozen.grantor.waitForRecalls(frozen.partKeys)
-		frozen.duration = frozen.grantor.env.Now().Sub(frozen.startedAt)
+		freeze.grantor.waitForRecalls(freeze.ids)
+		freeze.grantor.waitForRecalls(freeze.partKeys)
+		freeze.duration = freeze.grantor.env.Now().Sub(freeze.startedAt)
 	}
 }
 
-func (frozen *freeze) thawFragments() {
-	grantor := frozen.grantor
+func (freeze *freeze) thawFragments() {
+	grantor := freeze.grantor
 	now := grantor.env.Now()
-	for _, thaw := range frozen.partThaws {
+	for _, thaw := range freeze.partThaws {
 		thaw()
 	}
-	for index, id := range frozen.ids {
-		frozen.thaws[index]()
+	for index, id := range freeze.ids {
+		freeze.thaws[index]()
 		grantor.changed.Notify(id)
 		recent, found := grantor.contention.Get(id)
-		switch wasRecalled := slices.Contains(frozen.recalled, id); {
+		switch wasRecalled := slices.Contains(freeze.recalled, id); {
 		case wasRecalled && !found:
 			recent = &contention{lastMutation: now, pauseBeforeRecall: math.MaxInt64}
 			grantor.contention.Add(id, recent)
 		case found:
 			if wasRecalled && now.Sub(recent.lastMutation) < maxWithholdDuration {
-				recent.withheldUntil = now.Add(min(max(withholdFactor*frozen.duration, minWithholdDuration), maxWithholdDuration))
+				recent.withheldUntil = now.Add(min(max(withholdFactor*freeze.duration, minWithholdDuration), maxWithholdDuration))
 			}
 			if wasRecalled {
-				recent.pauseBeforeRecall = frozen.startedAt.Sub(recent.lastMutation)
+				recent.pauseBeforeRecall = freeze.startedAt.Sub(recent.lastMutation)
 			}
 			recent.lastMutation = now
 		}

@@ -26,7 +26,7 @@ const (
 // copy has no authority, and the destination frees it once the owner no longer claims it.
 type move struct {
 	candidate *pb.ReleaseCandidate
-	peer      *peer
+	channel   *channel
 	isDone    bool
 	// isPull states that a writer at the destination is waiting for the fragment.
 	isPull bool
@@ -65,8 +65,8 @@ type handoffManager struct {
 	compactor *compactor
 	backoff   *moveBackoff
 
-	// channelLocks is indexed by site.
-	channelLocks task.MutexMap[uint32]
+	// channels is indexed by site.
+	channels [fragment.MaxSite + 1]channel
 }
 
 func newHandoffManager(
@@ -88,11 +88,12 @@ func (handoffs *handoffManager) startMoves(peer *peer, candidates []*pb.ReleaseC
 	if peer == nil {
 		return nil // Its site has been removed meanwhile.
 	}
+	channel := handoffs.getChannel(peer)
 	var all, started []*move
 	for _, candidate := range candidates {
 		attempt := handoffs.moves[candidate.Fragment]
 		if attempt == nil && len(handoffs.moves) < maxMoveCount {
-			attempt = &move{candidate: candidate, peer: peer}
+			attempt = &move{candidate: candidate, channel: channel}
 			handoffs.moves[candidate.Fragment] = attempt
 			started = append(started, attempt)
 		}
@@ -100,22 +101,22 @@ func (handoffs *handoffManager) startMoves(peer *peer, candidates []*pb.ReleaseC
 			all = append(all, attempt)
 		}
 	}
-	peer.moveCount += len(started)
+	channel.moveCount += len(started)
 	handoffs.status.MovesStaging += len(started)
-	handoffs.queueStaging(peer, started...)
+	handoffs.queueStaging(channel, started...)
 	return all
 }
 
-func (handoffs *handoffManager) queueStaging(peer *peer, attempts ...*move) {
-	peer.unstaged = append(peer.unstaged, attempts...)
-	for ; peer.stagerCount < min(maxConcurrentStages, len(peer.unstaged)); peer.stagerCount++ {
+func (handoffs *handoffManager) queueStaging(channel *channel, attempts ...*move) {
+	channel.unstaged = append(channel.unstaged, attempts...)
+	for ; channel.stagerCount < min(maxConcurrentStages, len(channel.unstaged)); channel.stagerCount++ {
 		handoffs.scheduler.Go(func() {
-			for len(peer.unstaged) > 0 {
-				if handoffs.stageBatch(peer); len(peer.unstaged) > 0 {
+			for len(channel.unstaged) > 0 {
+				if handoffs.stageBatch(channel); len(channel.unstaged) > 0 {
 					handoffs.scheduler.Yield()
 				}
 			}
-			peer.stagerCount--
+			channel.stagerCount--
 		})
 	}
 }
@@ -126,7 +127,7 @@ func (handoffs *handoffManager) recallBeforeStaging(attempt *move, directory *pb
 	attempt.hasRecalled = true
 	handoffs.scheduler.Go(func() {
 		handoffs.fencer.recallWriter(directory.Id, directory.Writer)
-		handoffs.queueStaging(attempt.peer, attempt)
+		handoffs.queueStaging(attempt.channel, attempt)
 	})
 }
 
@@ -136,7 +137,7 @@ func (handoffs *handoffManager) compactBeforeStaging(attempt *move) {
 	attempt.hasCompacted = true
 	handoffs.scheduler.Go(func() {
 		handoffs.compactor.compactFile(attempt.candidate.Fragment, compactionForMove)
-		handoffs.queueStaging(attempt.peer, attempt)
+		handoffs.queueStaging(attempt.channel, attempt)
 	})
 }
 
@@ -158,13 +159,13 @@ func (handoffs *handoffManager) finishMove(attempt *move, failure *pb.Reply) {
 	}
 	id := attempt.candidate.Fragment
 	if handoffs.view.IsOwned(id) && len(attempt.candidate.Staged) > 0 {
-		handoffs.env.SuggestAudit(attempt.peer.site, makeClaims(id, 0, attempt.candidate.Staged))
+		handoffs.env.SuggestAudit(attempt.channel.site, makeClaims(id, 0, attempt.candidate.Staged))
 	}
 	if !handoffs.view.IsOwned(id) {
 		handoffs.backoff.clearMoveFailure(id)
 	}
 	delete(handoffs.moves, id)
-	attempt.peer.moveCount--
+	attempt.channel.moveCount--
 	attempt.isDone, attempt.failure = true, failure
 	attempt.done.Notify()
 }
@@ -178,30 +179,30 @@ func makeClaims(file, fence uint64, extents []*pb.Extent) []*pb.ExtentClaim {
 }
 
 // stageBatch copies the extents of the next moves to peer, and queues the moves for release.
-func (handoffs *handoffManager) stageBatch(peer *peer) {
+func (handoffs *handoffManager) stageBatch(channel *channel) {
 	var batch []*move
 	var claims []*pb.ExtentClaim
-	for byteCount := 0; len(peer.unstaged) > 0 && len(batch) < maxStageMoves && byteCount < maxStageBytes; {
-		attempt := peer.unstaged[0]
-		peer.unstaged = peer.unstaged[1:]
+	for byteCount := 0; len(channel.unstaged) > 0 && len(batch) < maxStageMoves && byteCount < maxStageBytes; {
+		attempt := channel.unstaged[0]
+		channel.unstaged = channel.unstaged[1:]
 		inode := handoffs.view.GetInode(attempt.candidate.Fragment)
 		if inode.GetWriter() != nil && fragment.IsDirectory(inode.Id) && !attempt.hasRecalled {
 			handoffs.recallBeforeStaging(attempt, inode)
 			continue
 		}
-		if inode == nil || !handoffs.prepareMove(inode, peer.site) {
+		if inode == nil || !handoffs.prepareMove(inode, channel.site) {
 			handoffs.status.MovesStaging--
 			handoffs.finishMove(attempt, nil)
 			continue
 		}
-		if attempt.candidate.EndsLoan = getLender(inode) == peer.site; attempt.candidate.EndsLoan {
+		if attempt.candidate.EndsLoan = getLender(inode) == channel.site; attempt.candidate.EndsLoan {
 			attempt.candidate.StartsLoan = false
 		}
 		movedBytes := uint64(inode.InlineLength)
 		if !attempt.candidate.StartsLoan {
-			movedBytes = countMovedBytes(inode, peer.site)
+			movedBytes = countMovedBytes(inode, channel.site)
 		}
-		if failure := handoffs.peers.checkSpace(peer.site, movedBytes); failure != nil {
+		if failure := handoffs.peers.checkSpace(channel.site, movedBytes); failure != nil {
 			handoffs.status.MovesStaging--
 			handoffs.backoff.recordLackOfSpace(inode.Id, failure)
 			handoffs.finishMove(attempt, failure)
@@ -220,7 +221,7 @@ func (handoffs *handoffManager) stageBatch(peer *peer) {
 			handoffs.compactBeforeStaging(attempt)
 			continue
 		}
-		attempt.candidate.Staged = state.ListDetachedExtents(inode.Slices, peer.site)
+		attempt.candidate.Staged = state.ListDetachedExtents(inode.Slices, channel.site)
 		for _, extent := range attempt.candidate.Staged {
 			byteCount += int(extent.Length)
 		}
@@ -228,7 +229,7 @@ func (handoffs *handoffManager) stageBatch(peer *peer) {
 	}
 	defer func() { handoffs.status.MovesStaging -= len(batch) }()
 	if len(claims) > 0 {
-		if failure := getFailure(handoffs.rpc.callShard(handoffs.getPeerAddress(peer.site), &pb.Message{
+		if failure := getFailure(handoffs.rpc.callShard(handoffs.getPeerAddress(channel.site), &pb.Message{
 			Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Stage{Stage: &pb.Stage{Claims: claims}},
 		})); failure != nil {
 			for _, attempt := range batch {
@@ -238,8 +239,8 @@ func (handoffs *handoffManager) stageBatch(peer *peer) {
 			return
 		}
 	}
-	peer.staged = append(peer.staged, batch...)
-	handoffs.startChannel(peer)
+	channel.staged = append(channel.staged, batch...)
+	handoffs.startChannel(channel.peer)
 }
 
 // prepareMove reports whether inode can probably be released to site once it is staged.

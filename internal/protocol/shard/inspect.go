@@ -43,7 +43,7 @@ func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
 		if inode := inspector.view.GetInode(id); inode != nil {
 			grant := &pb.Grant{Inode: inode, OwnerSite: inspector.config.Site}
 			if attempt := inspector.placer.moves[id]; attempt != nil {
-				grant.DestinationSite = attempt.peer.site
+				grant.DestinationSite = attempt.channel.site
 			}
 			reply.Grants = append(reply.Grants, grant)
 		}

@@ -13,7 +13,7 @@ const maxReleaseAttempts = 8
 // copyBeforeStaging brings the destination's copy of a large directory up to date, and queues its move again.
 func (handoffs *handoffManager) copyBeforeStaging(attempt *move, directory *pb.Inode) {
 	if attempt.entryCopy == nil {
-		attempt.entryCopy = handoffs.copier.startCopy(directory, attempt.peer)
+		attempt.entryCopy = handoffs.copier.startCopy(directory, attempt.channel.peer)
 	}
 	handoffs.scheduler.Go(func() {
 		failure := handoffs.copier.updateCopy(attempt.entryCopy)
@@ -27,7 +27,7 @@ func (handoffs *handoffManager) copyBeforeStaging(attempt *move, directory *pb.I
 			return
 		}
 		attempt.isCopied, attempt.hasRecalled = true, false
-		handoffs.queueStaging(attempt.peer, attempt)
+		handoffs.queueStaging(attempt.channel, attempt)
 	})
 }
 

@@ -43,7 +43,7 @@ func (registry *holderRegistry) isRenewable(holder lease.Holder) bool {
 	return holder.Mount != 0 || holder.Site == registry.config.Site || registry.renewalStates[holder.Site] == renewalActive
 }
 
-// isEnrolled is false if holder is not in the holder registry, or is a peer whose renewals should resume.
+// isEnrolled is false if holder is not in the registry, or is a peer whose renewals should resume.
 func (registry *holderRegistry) isEnrolled(holder lease.Holder) bool {
 	return registry.registered[holder] && (registry.isRenewable(holder) || registry.peers.getCutSilence(holder.Site) >= suspensionTimeout)
 }

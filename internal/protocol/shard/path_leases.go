@@ -50,8 +50,8 @@ func describePartChange(directory uint64, operations []*pb.Operation) (change pa
 func getAllNamesKey(directory uint64) uint64 { return fragment.GetNameKey(directory, nil) }
 
 // freezeParts stops grants on the parts of directory that change covers, and recalls them from all but exempt.
-func (frozen *freeze) freezeParts(directory uint64, change partChange, exempt *lease.Session) {
-	grantor, pathKey := frozen.grantor, fragment.GetPathKey(directory)
+func (freeze *freeze) freezeParts(directory uint64, change partChange, exempt *lease.Session) {
+	grantor, pathKey := freeze.grantor, fragment.GetPathKey(directory)
 	var marked, recalled []uint64
 	switch {
 	case !fragment.HasParts(directory):
@@ -67,12 +67,12 @@ func (frozen *freeze) freezeParts(directory uint64, change partChange, exempt *l
 		recalled = marked
 	}
 	for _, key := range marked {
-		frozen.partThaws = append(frozen.partThaws, grantor.frozen.markFragment(key))
+		freeze.partThaws = append(freeze.partThaws, grantor.frozen.markFragment(key))
 	}
 	for _, key := range recalled {
 		grantor.status.RecallCount += uint64(grantor.table.Recall(key, exempt))
 	}
-	frozen.partKeys = append(frozen.partKeys, recalled...)
+	freeze.partKeys = append(freeze.partKeys, recalled...)
 }
 
 // freezeFragments stops grants on ids and on their parts, and starts to recall their leases. getExempt
@@ -96,7 +96,7 @@ func (grantor *grantor) freezeForHandoff(ids []uint64, site uint32) *freeze {
 	return frozen
 }
 
-// freezeOperations is freezeFragments for the fragments of operations. It spares the parts that they do not change.
+// freezeOperations is freezeFragments for the fragments of operations. It leaves the leases on the parts that they do not change.
 func (grantor *grantor) freezeOperations(operations []*pb.Operation, getExempt func(id uint64) *lease.Session) *freeze {
 	ids := listLeasedFragments(operations)
 	frozen := grantor.freezeWholeFragments(ids, getExempt)
@@ -169,13 +169,13 @@ func (grantor *grantor) isEarlyRefresh(request *pb.Message) bool {
 	if request.Class >= pb.Class_CLASS_PREFETCH {
 		minPause = quietDuration
 	} else if request.GetRead().KnownDataVersion == 0 {
-		return false // The peer has no listing to guess from.
+		return false // The peer has no listing to predict entries from.
 	}
 	recent, found := grantor.contention.Peek(request.Fragment)
 	return found && grantor.env.Now().Sub(recent.lastMutation) < minPause
 }
 
-// dropReleasedLeases spares a peer's mutation the recall of the leases that it has discarded.
+// dropReleasedLeases drops the leases that a peer's mutation has discarded, so that they need no recall.
 func (grantor *grantor) dropReleasedLeases(request *pb.Message) {
 	released := request.GetMutation().Released
 	for _, serial := range released {

@@ -45,7 +45,6 @@ type peer struct {
 	pulledMoves uint64
 	// space is from the last reply to a heartbeat, or nil.
 	space *pb.SiteSpace
-	channel
 }
 
 // peerSet knows the peers, and decides which of them are suspect, cut off or unreachable.
@@ -104,7 +103,7 @@ func (peers *peerSet) isRecovering(site uint32) bool {
 	return peer != nil && peers.env.Now() < peer.recoveryEnd
 }
 
-// detectPause notices that this process has not run. The maintenance task wakes it more often than that.
+// detectPause detects that this process has not run. The maintenance task wakes it more often than that.
 func (peers *peerSet) detectPause() {
 	now := peers.env.Now()
 	if peers.lastRun != 0 && now.Sub(peers.lastRun) > suspicionTimeout {

@@ -41,7 +41,7 @@ func (proxy *siteCache) readByPathLease(request *pb.Message) *pb.Reply {
 	return &pb.Reply{Grants: []*pb.Grant{grant}}
 }
 
-// readLocally serves Read.is_local_only, by which a mount verifies a guessed entry. After a failure it asks
+// readLocally serves Read.is_local_only, by which a mount verifies a last known entry. After a failure it asks
 // the owner for that entry, while the child is fetched.
 func (proxy *siteCache) readLocally(request *pb.Message) *pb.Reply {
 	id := request.Fragment

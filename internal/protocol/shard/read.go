@@ -151,7 +151,7 @@ func (server *readServer) waitUntilReadable(request *pb.Message) (inode *pb.Inod
 		case inode.Writer == nil || inode.Writer.Mount == getReader(request):
 			return server.view.AddSlices(inode), intents, nil
 		case request.Class >= pb.Class_CLASS_PREFETCH:
-			return nil, nil, makeErrno(syscall.EBUSY) // A guess must not interrupt a writer.
+			return nil, nil, makeErrno(syscall.EBUSY) // A prefetch must not interrupt a writer.
 		default:
 			server.fencer.recallWriter(id, inode.Writer)
 		}

@@ -108,7 +108,7 @@ func (registry *holderRegistry) proposeChange(holder lease.Holder, remove bool) 
 	registry.proposeCommand(&pb.Command{Kind: &pb.Command_ChangeHolderRegistry{ChangeHolderRegistry: change}})
 }
 
-// enrollHolder adds holder to the holder registry, so that getSession succeeds, and resumes the renewals of a peer.
+// enrollHolder adds holder to the registry, so that getSession succeeds, and resumes the renewals of a peer.
 func (registry *holderRegistry) enrollHolder(holder lease.Holder) {
 	if registry.isEnrolled(holder) {
 		return
@@ -145,7 +145,7 @@ func (registry *holderRegistry) startRemoval(holder lease.Holder) {
 	})
 }
 
-// getSession returns the session of holder, or nil if holder is not in the holder registry.
+// getSession returns the session of holder, or nil if holder is not in the registry.
 func (registry *holderRegistry) getSession(holder lease.Holder) *lease.Session {
 	if !registry.registered[holder] {
 		return nil

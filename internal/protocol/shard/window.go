@@ -48,9 +48,10 @@ func (grant windowGrant) getCurrent(now clock.Instant) windowGrant {
 func (handoffs *handoffManager) computeWindow(moveCount int) int {
 	now, totalCount, reservedCount := handoffs.env.Now(), 0, 0
 	for _, peer := range handoffs.peers.all {
-		inbound := peer.inboundGrant.getCurrent(now)
-		totalCount += peer.moveCount + inbound.moveCount
-		reservedCount += peer.batchLength + peer.outboundGrant.getCurrent(now).unpinnedCount + inbound.window + peer.unpinnedCount
+		channel := handoffs.getChannel(peer)
+		inbound := channel.inboundGrant.getCurrent(now)
+		totalCount += channel.moveCount + inbound.moveCount
+		reservedCount += channel.batchLength + channel.outboundGrant.getCurrent(now).unpinnedCount + inbound.window + channel.unpinnedCount
 	}
 	limit := max(siteReleaseWindow/int(handoffs.config.ShardCount), totalCount/releaseWindowDivisor)
 	share := (limit*moveCount + totalCount - 1) / max(totalCount, 1)
@@ -58,14 +59,14 @@ func (handoffs *handoffManager) computeWindow(moveCount int) int {
 }
 
 // grantWindow replaces the grant of a source that has reported moveCount handoffs.
-func (handoffs *handoffManager) grantWindow(source *peer, moveCount int) int {
+func (handoffs *handoffManager) grantWindow(source *channel, moveCount int) int {
 	source.inboundGrant = windowGrant{moveCount: min(moveCount, maxMoveCount), expiresAt: handoffs.env.Now().Add(reservationValidity)}
 	source.inboundGrant.window = handoffs.computeWindow(source.inboundGrant.moveCount)
 	return source.inboundGrant.window
 }
 
 // getReleaseWindow returns how many fragments both ends admit to the next release to destination.
-func (handoffs *handoffManager) getReleaseWindow(destination *peer) int {
+func (handoffs *handoffManager) getReleaseWindow(destination *channel) int {
 	granted := destination.outboundGrant.getCurrent(handoffs.env.Now()).window
 	if destination.staged[0].isPull {
 		granted = max(granted, pullWindow)
@@ -75,7 +76,7 @@ func (handoffs *handoffManager) getReleaseWindow(destination *peer) int {
 
 // startPinningArrivals counts the fragments that were installed from source until their paths are pinned.
 // After a failure, their pin requests remain.
-func (handoffs *handoffManager) startPinningArrivals(source *peer, installed *state.Result) {
+func (handoffs *handoffManager) startPinningArrivals(source *channel, installed *state.Result) {
 	source.unpinnedCount += len(installed.Fragments)
 	handoffs.scheduler.Go(func() {
 		slices.Sort(installed.Parents)
