@@ -149,6 +149,7 @@ func (r *largeDirectoryRun) measureStalls(ctx context.Context, name string, run 
 		return 0, err
 	})
 	result.LongestStallMillis = roundValue(longest.Seconds() * 1e3)
+	r.reportProgress("The longest stall was %s", longest.Round(time.Millisecond))
 	r.report.Results = append(r.report.Results, result)
 	return err
 }
