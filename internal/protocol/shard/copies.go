@@ -60,7 +60,7 @@ func (copies *copyManager) copyPendingExtents() {
 }
 
 func (copies *copyManager) copyNextExtents(holder uint64) (failure *pb.Reply) {
-	references, byteCount := copies.view.ListPendingReferences(holder, maxTreeBatchLength), 0
+	references, byteCount := copies.view.ListPendingReferences(holder, nil, maxTreeBatchLength), 0
 	if end := slices.IndexFunc(references, func(reference *pb.Reference) bool {
 		byteCount += int(reference.Extent.Length)
 		return byteCount > maxCopyBytes
@@ -81,8 +81,14 @@ func (copies *copyManager) copyNextExtents(holder uint64) (failure *pb.Reply) {
 
 func (copies *copyManager) serveCountPending(holder uint64) *pb.Reply {
 	count := new(pb.TreeReply)
-	for _, reference := range copies.view.ListPendingReferences(holder, math.MaxInt) {
-		count.PendingBytes += uint64(reference.Extent.Length)
+	for last := (*pb.Reference)(nil); ; copies.scheduler.Yield() {
+		references := copies.view.ListPendingReferences(holder, last, maxTreeBatchLength)
+		for _, last = range references {
+			count.PendingBytes += uint64(last.Extent.Length)
+		}
+		if len(references) < maxTreeBatchLength {
+			break
+		}
 	}
 	if failure := copies.copyFailures[holder]; count.PendingBytes > 0 && failure.GetErrno() == uint32(syscall.ENOSPC) {
 		return failure.CloneVT()

@@ -59,9 +59,14 @@ func (view View) ListHeldReferences(holder uint64, limit int) []*pb.Reference {
 	return listMessages[pb.Reference](view, makeKey(tableReference, holder), nil, limit)
 }
 
-// ListPendingReferences returns up to limit references of holder whose extents this site has yet to copy.
-func (view View) ListPendingReferences(holder uint64, limit int) []*pb.Reference {
-	return listMessages[pb.Reference](view, makeKey(tablePendingReference, holder), nil, limit)
+// ListPendingReferences returns up to limit references of holder whose extents this site has yet to copy,
+// after the one in after, which may be nil.
+func (view View) ListPendingReferences(holder uint64, after *pb.Reference, limit int) []*pb.Reference {
+	var start []byte
+	if after != nil {
+		start = append(makeReferenceKey(tablePendingReference, after), 0)
+	}
+	return listMessages[pb.Reference](view, makeKey(tablePendingReference, holder), start, limit)
 }
 
 // ListPendingHolders returns up to limit holders above after that have a pending reference.
