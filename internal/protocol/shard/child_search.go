@@ -36,13 +36,18 @@ type childFinder struct {
 
 	// childShards remembers which local shard answered a lookup from a pin.
 	childShards *simplelru.LRU[linkKey, uint32]
+	// lastChildren has, by directory, the last result of findAnyChild.
+	lastChildren *simplelru.LRU[uint64, *pb.Entry]
 	// nextChildSearch collects the names for the search that starts next, or is nil.
 	nextChildSearch *childSearch
 	searchLock      task.Mutex
 }
 
 func newChildFinder(term *termContext, rpc *rpcClient, resolver *intentResolver) *childFinder {
-	return &childFinder{termContext: term, rpc: rpc, resolver: resolver, childShards: newLRU[linkKey, uint32](maxRecentCount)}
+	return &childFinder{
+		termContext: term, rpc: rpc, resolver: resolver,
+		childShards: newLRU[linkKey, uint32](maxRecentCount), lastChildren: newLRU[uint64, *pb.Entry](maxRecentCount),
+	}
 }
 
 // findPinnedEntry asks the shard that last had the child, and then the one that a search finds.
@@ -134,12 +139,14 @@ func (finder *childFinder) serveFindChildren(find *pb.FindChildren) *pb.Reply {
 func (finder *childFinder) findChild(link *pb.ParentLink, ignoresIntents bool) (entry *pb.Entry, failure *pb.Reply) {
 	for {
 		finder.waitForLeaderLease()
-		entry = nil
+		if entry = nil; len(link.Name) == 0 {
+			return finder.findAnyChild(link.Directory), nil
+		}
 		finder.view.ScanChildren(link, func(first *pb.Entry) bool {
 			entry = first
 			return false
 		})
-		if entry == nil || len(link.Name) == 0 || ignoresIntents {
+		if entry == nil || ignoresIntents {
 			return entry, nil
 		}
 		intent := state.FindReadConflict(finder.view.GetIntents(entry.Child), new(pb.Read))
@@ -155,4 +162,22 @@ func (finder *childFinder) findChild(link *pb.ParentLink, ignoresIntents bool) (
 // hasFoundChild reports whether findPinnedEntry has recently found name in directory.
 func (finder *childFinder) hasFoundChild(directory uint64, name []byte) bool {
 	return finder.childShards.Contains(linkKey{directory, string(name)})
+}
+
+// findAnyChild starts at its last result, because the children of a large directory leave in the order of their
+// names, and a scan from the start would pass the tombstones of all that have left.
+func (finder *childFinder) findAnyChild(directory uint64) *pb.Entry {
+	var children []*pb.Entry
+	if last, isKnown := finder.lastChildren.Get(directory); isKnown {
+		children = finder.view.ListChildren(directory, &pb.Entry{Name: last.Name, Child: last.Child - 1}, 1)
+	}
+	if len(children) == 0 {
+		children = finder.view.ListChildren(directory, nil, 1)
+	}
+	if len(children) == 0 {
+		finder.lastChildren.Remove(directory)
+		return nil
+	}
+	finder.lastChildren.Add(directory, children[0])
+	return children[0]
 }
