@@ -17,7 +17,7 @@ const (
 	MaxSymlinkCount = 40
 	// MaxSliceCount allows a dense file of 8 TiB.
 	MaxSliceCount = 1 << 19
-	// MaxEntryCount keeps the listing of a directory within one message for typical name lengths.
+	// MaxEntryCount bounds the memory of a listing, which its reader and its sender hold whole.
 	MaxEntryCount = 4 << 20
 	// MaxXattrBytes limits the sum of all names and values of one fragment.
 	MaxXattrBytes = 64 << 10

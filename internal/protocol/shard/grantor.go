@@ -198,7 +198,7 @@ func (freeze *freeze) thawFragments() {
 			}
 			recent.lastMutation = now
 		}
-		if recent != nil && frozen.duration > mutationGap {
+		if recent != nil && freeze.duration > mutationGap {
 			recent.lastStallEnd = now
 		}
 	}
