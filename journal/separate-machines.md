@@ -1,6 +1,7 @@
 # Scene loads on separate machines
 
-[docs/scale.md](../docs/scale.md#scenes-and-a-farm-on-separate-machines) has the setup. Every figure here is from one run.
+[docs/scale.md](../docs/scale.md#scenes-on-separate-machines) has the latest setup, and [scale.md](scale.md#scenes-and-a-farm-on-separate-machines) that of the
+first three sections. Every figure here is from one run.
 
 ## Lost leases
 
@@ -34,8 +35,30 @@ each with a probe about 200 ms late, and steady periods at 105 MB/s.
 | Never below 95% of the best rate delivered over a round trip in the last 3 s | 8.3 and 7.5 s | After a drop to a tenth, the model's queue lasted for seconds. |
 | Return to that rate once the queue is short, unless the overload lasted for three round trips | 10.8 s; handover 7.3 s against 4.3 s warm | It passes the model's tests, but the model does not reproduce the collapse, so no test shows its gain. |
 
-None was adopted. The model first needs correlated losses of probes and data.
+None was adopted. [wan-pacing.md](wan-pacing.md#packet-loss-and-jitter-between-machines) has the model that reproduced the collapse, and its fix.
+
+## An unseen scene on 32 machines
+
+One machine loaded an unseen scene in 14 s, but 32 at once took 68 s. Each row is another shot of the same size, except for the last, which repeats the first.
+
+| Variant | A node was degraded | Median | Metadata misses of one mount |
+|---|---|---|---|
+| `c823622` | yes | 68.6 s; twice more over the limit of 33 s | |
+| Prefetching may use half of a node's four cores, instead of a quarter of one | no | 23.6 s | 181 |
+| That share only while many mounts wait for the WAN | yes | 53 s on that mount | 2,020 |
+| The old share; the tree is discarded after four misses of what it had loaded | yes | 46.4 s | 1,307 |
+| The larger share, and the tree forgets its loads but keeps its visits (chosen) | yes | 21.7 s | 76 |
+
+After the second row I took the throttle for the only cause. The third showed that the second had been lucky: the burst usually degrades the
+slowest VM, whose shards then lose their leases. The earlier rule for that case needs an empty request queue, which a throttled node never leaves.
+In the link model, a third of the leases lost with one request in flight cost 86 to 92 s before, and 3 to 6 s after. Discarding the tree gave 3 to 10 s for an early loss. A late
+one still cost 57 to 85 s, until files that were looked up but not opened counted as evidence too. The last variant was not run on the VMs with the old share.
 
 ## Open
 
-With 32 machines, about 230 MB of speculative data crosses the WAN beside the replay. With one machine none does. Which stalls earn that credit is not known.
+- A handover on 32 machines takes 11.2 to 12.4 s against 5.9 s warm. For seconds, the six nodes of the site send 120 to 420 MB/s each and use up to 95% of their
+  cores, almost half of that in the tunnel. Of a node's own time, 16% grows the stacks of the goroutines that serve calls, and 15% reads the extent index.
+- The 230 MB of speculative traffic beside that replay did not recur: five runs had 6 to 38 MB. I had suspected that only the mount that starts a shared fetch is charged for it.
+  Charging all gave 9.3 and 10.2 s but no less traffic, so its mechanism is unexplained, and it was not kept.
+- One of those 160 loads took 33 s, of which 21 s were failed lookups. Nothing was logged, and the cause is not known.
+- A warm load takes 4.6 to 6.3 s on these VMs against 1.0 s locally. Failed lookups are 3 to 4 s of that.
