@@ -19,7 +19,7 @@ const (
 	maxIdleStallCount = 8
 	// After each maxLostCount WAN stalls on fragments that the mount has had, the tree forgets what it has loaded.
 	maxLostCount = 4
-	// Guesses pause when the tree outgrows the mount's cache with less than 1/minVisitedDivisor of it visited: they are
+	// Guesses and replays pause when the tree outgrows the mount's cache with less than 1/minVisitedDivisor of it visited: they are
 	// then evicted before their use. The pause doubles from minSpeculationPause while that recurs.
 	minVisitedDivisor   = 8
 	minSpeculationPause = time.Second
@@ -173,10 +173,12 @@ func (plan *planner) observeAccess(access *Access) {
 	}
 }
 
-// discardFullTree pauses the guesses if few of the tree's nodes were used.
+func (plan *planner) isPaused() bool { return plan.now < plan.pausedUntil }
+
+// discardFullTree pauses the guesses and replays if few of the tree's nodes were used.
 func (plan *planner) discardFullTree() {
 	switch {
-	case plan.now < plan.pausedUntil:
+	case plan.isPaused():
 	case minVisitedDivisor*(plan.fileVisitCount+plan.directoryVisitCount) < len(plan.files)+len(plan.directories):
 		plan.speculationPause = min(max(2*plan.speculationPause, minSpeculationPause), maxSpeculationPause)
 		plan.pausedUntil = plan.now.Add(plan.speculationPause)
@@ -245,7 +247,7 @@ func (plan *planner) planRequests(now clock.Instant) []*request {
 	plan.planReplays()
 	if plan.now.Sub(plan.lastUse) < activeTimeout {
 		plan.planSequences()
-		if plan.now >= plan.pausedUntil {
+		if !plan.isPaused() {
 			plan.planSpeculation()
 		}
 	}

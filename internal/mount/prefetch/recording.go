@@ -223,7 +223,7 @@ func (plan *planner) planRecordings() {
 	plan.recordings = slices.DeleteFunc(plan.recordings, func(recorded *recording) bool {
 		for index := range recorded.heads {
 			// A process that finds everything in the mount needs no set.
-			if asked := &recorded.heads[index]; !asked.isAsked && recorded.hasMissed {
+			if asked := &recorded.heads[index]; !asked.isAsked && recorded.hasMissed && !plan.isPaused() {
 				asked.isAsked = true
 				plan.askForSet(asked.key, asked.depth == 0)
 			}

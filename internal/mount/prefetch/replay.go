@@ -168,7 +168,7 @@ func (running *replay) rewindCursor(now clock.Instant) {
 func (plan *planner) planReplays() {
 	plan.replays = slices.DeleteFunc(plan.replays, func(running *replay) bool { return plan.now.Sub(running.lastUse) > replayTimeout })
 	for _, running := range slices.Backward(plan.replays) {
-		if plan.now.Sub(running.lastUse) < replayPause {
+		if plan.now.Sub(running.lastUse) < replayPause && !plan.isPaused() {
 			plan.admitAccesses(running)
 			running.waiting = slices.DeleteFunc(running.waiting, func(index int) bool { return plan.requestBlocks(running, index) })
 		}
