@@ -78,6 +78,18 @@ one shard and the random ones fell back to the leader, so both passed; the first
 With relays, that VM's cores are the limit. One pair on a loaded machine of 32 cores gave 46,364 and 114,562 opens a second. Separate machines were not measured.
 The price is CPU: nine busy processes batch less than one, and each mount sends a second heartbeat.
 
+## Cost where no shard is hot
+
+`roamfs bench handover --sites 2` on VMs of 8 cores, alternately. Each row compares with the commit before its change.
+
+| Change | Pairs | Cold read, s | Second mount's read, s | Local saves/s |
+|---|---|---|---|---|
+| The core, `3b838ee` | 3 | 7.0 to 7.9, then 6.9 to 7.2 | 0.79 to 1.08, then 0.78 to 0.85 | 907 to 1,108, then 996 to 1,106 |
+| Relays, `7f55d1f` | 6 | 6.7 to 7.7, then 6.8 to 7.9 | 1.02 to 1.50, then 0.90 to 1.31 | 687 to 946, then 735 to 906 |
+
+The cold read with relays was never the faster of its pair, by 2% on average, although no relay ran; the cause was not found.
+The times of `BenchmarkClient/hot` varied by a factor of two on those VMs. In one profile each, `Session.Read` had 32% of a warm open before and 35% after.
+
 ## Known limits
 
 - After a relay's node fails, a read waits up to 250 ms, and a change of a fragment that it held up to 3 s.
