@@ -2,6 +2,7 @@ package protosim
 
 import (
 	"encoding/binary"
+	"slices"
 	"syscall"
 	"time"
 
@@ -15,7 +16,7 @@ func (env *environment) StoreExtent(claim *pb.ExtentClaim, data []byte, done fun
 	sim.loop.Schedule(sim.drawDuration(20*time.Millisecond), func() {
 		sim.noteStep()
 		var err error = syscall.ENOSPC
-		if !site.isFull {
+		if !site.isFull && slices.Contains(sim.sites, site) { // A site can be destroyed meanwhile.
 			err, sim.extents.tokens[fragment.GetExtentID(claim.Extent)] = nil, []uint64{binary.BigEndian.Uint64(data)}
 			sim.extents.storeReplica(site.number, claim)
 		}

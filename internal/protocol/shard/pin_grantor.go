@@ -58,7 +58,9 @@ func (pins *pinGrantor) waitForPinRenewals(run *execution, result *state.Result)
 	} else if len(directories) > 1 {
 		siteMask |= 1 << pins.config.Site // An exchange can move a directory of this site below a remote one.
 	}
-	sites := slices.DeleteFunc(fragment.ListSites(siteMask), pins.peers.isUnreachable)
+	sites := slices.DeleteFunc(fragment.ListSites(siteMask), func(site uint32) bool {
+		return site != pins.config.Site && pins.peers.getPeer(site) == nil || pins.peers.isUnreachable(site)
+	})
 	pins.scheduler.RunAll(len(sites)*len(directories), func(index int) {
 		directory := directories[index/len(sites)]
 		address := pins.getLocalAddress(directory)
