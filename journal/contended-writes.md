@@ -41,6 +41,7 @@ three threads of a mount waited for up to three rounds.
 | `EIO` from a descriptor that was opened 12 s after the last store | The mount learned only after a heal that its buffered stores were lost, and failed all descriptors that were open by then. | It fails those that were open when it buffered the stores. |
 | A `close` took 9.7 s to save two stores, and a write behind it 10.8 s | Each write-back took its own turn for the lease. That this run had two is inferred. | All queued patches share one acquisition. |
 | Calls on a directory stalled twice for over 4 s while a link flapped | Its `Deliver` was lost, and was repeated after up to 4.8 s, like one of 4 MiB. | The interval depends on its size. |
+| A store took 10.3 s after mounts were killed | Two dead mounts got the write lease in turn, each just after a handoff: the new owner did not know that the request had waited, and sent no probe. | The mount's site probes before it follows the file. |
 
 ## Figures
 

@@ -208,3 +208,27 @@ func TestLostDeliveryOfASmallFileIsRepeatedSoon(t *testing.T) {
 		sim.waitUntil("site 2 owns the file", 2500*time.Millisecond, func() bool { return sim.getSite(2).getGroup(file).view.IsOwned(file) })
 	})
 }
+
+func TestMountThatDiesDuringAHandoffGetsNoWriteLease(t *testing.T) {
+	for name, site := range map[string]uint32{"at the source": 1, "at the destination": 2, "at a third site": 3} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(sim *simulation) {
+				started := newFixture(sim)
+				survivor, file := started.mounts[0], started.sourceFile
+				reader, requester := sim.startMount(1, largeCacheBytes), sim.startMount(site, largeCacheBytes)
+				reader.runTask(func() { started.readAll(reader) })
+				reader.crashProcess()
+				survivor.runTask(func() { survivor.requestMove([]uint64{file}, 2, false) })
+				sim.runFor(100 * time.Millisecond)
+				requester.startTask(func() { requester.saveFile(file, true) })
+				sim.runFor(400 * time.Millisecond)
+				requester.crashProcess()
+				sim.waitUntil("site 2 owns the file", time.Minute, func() bool { return sim.getSite(2).getGroup(file).view.IsOwned(file) })
+				sim.runFor(time.Second)
+				if writer := sim.getSite(2).getGroup(file).view.GetHeader(file).GetWriter(); writer != nil {
+					sim.reportViolation("the file has the writer %v, expected none", writer)
+				}
+			})
+		})
+	}
+}

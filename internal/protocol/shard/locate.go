@@ -10,6 +10,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/listing"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -89,7 +90,7 @@ func (locator *locator) serveRouted(request *pb.Message, serveOwned, serveRemote
 	if !locator.isValidID(request.Fragment) {
 		return makeErrno(syscall.EINVAL)
 	}
-	for {
+	for receivedAt := locator.env.Now(); ; {
 		locator.waitForLeaderLease()
 		var reply *pb.Reply
 		switch {
@@ -98,7 +99,7 @@ func (locator *locator) serveRouted(request *pb.Message, serveOwned, serveRemote
 		case request.From.Site == locator.config.Site:
 			reply = serveRemote(request)
 		default:
-			if reply, isFinal := locator.redirectRequest(request); isFinal {
+			if reply, isFinal := locator.redirectRequest(request, receivedAt); isFinal {
 				return reply
 			}
 			continue
@@ -111,7 +112,7 @@ func (locator *locator) serveRouted(request *pb.Message, serveOwned, serveRemote
 
 // redirectRequest handles a peer's request for a fragment that this site does not own. It forwards the
 // request and returns nil, answers with a pointer, or waits for a transfer and returns false.
-func (locator *locator) redirectRequest(request *pb.Message) (reply *pb.Reply, isFinal bool) {
+func (locator *locator) redirectRequest(request *pb.Message, receivedAt clock.Instant) (reply *pb.Reply, isFinal bool) {
 	locator.learnPointer(request.Expected)
 	pointer := locator.locateFragment(request.Fragment)
 	switch pointer.Site {
@@ -122,7 +123,8 @@ func (locator *locator) redirectRequest(request *pb.Message) (reply *pb.Reply, i
 		return failure, failure != nil
 	}
 	locator.status.LocationMessageCount++
-	if !request.MayForward || pointer.Site == request.From.Site || locator.peers.isSuspect(pointer.Site) {
+	needsProbe := request.GetMutation().GetUpdate().GetAcquireWrite() != nil && locator.env.Now().Sub(receivedAt) > suspicionTimeout // See searchOwner.
+	if !request.MayForward || needsProbe || pointer.Site == request.From.Site || locator.peers.isSuspect(pointer.Site) {
 		return &pb.Reply{Code: pb.Code_CODE_NOT_OWNER, Pointer: pointer}, true
 	}
 	locator.env.Send(&pb.Message{
@@ -200,6 +202,13 @@ func (locator *locator) searchOwner(request *pb.Message) (reply *pb.Reply, owner
 		}
 		if failure := locator.checkSearch(pointer, repairedSites, &progress); failure != nil {
 			return failure, 0
+		}
+		// A new owner does not know how long the request has waited.
+		if mutation := request.GetMutation(); mutation.GetUpdate().GetAcquireWrite() != nil && pointer.Epoch > progress.askedEpoch && progress.askedEpoch != 0 {
+			writer := lease.Holder{Site: mutation.Site, Mount: mutation.Mount}
+			if failure := locator.rpc.checkWriterIsAlive(writer, id, clock.Instant(request.ReceivedAtNs)); failure != nil {
+				return failure, 0
+			}
 		}
 		locator.sendCopies(call, pointer, &progress)
 		message := locator.rpc.receiveNext(call)

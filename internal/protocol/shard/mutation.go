@@ -4,6 +4,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -48,7 +49,7 @@ func newMutationServer(
 }
 
 func (server *mutationServer) serveOwnedMutation(request *pb.Message) *pb.Reply {
-	mutation, receivedAt := request.GetMutation(), server.env.Now()
+	mutation, receivedAt := request.GetMutation(), clock.Instant(request.ReceivedAtNs)
 	defer server.mutationLocks.Lock(server.scheduler, mutationKey{mutation.Mount, mutation.Sequence})()
 	server.grantor.dropReleasedLeases(request)
 	server.sharing.recordMutator(request.Fragment, mutation.Mount)

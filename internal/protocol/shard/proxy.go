@@ -133,7 +133,7 @@ func (proxy *siteCache) propagateRecalls(site uint32, session uint64, invalidati
 // serveProxyMutation sends a local mutation to the owner. The other mounts' leases are recalled
 // first, so the site can keep its own and the owner need not spend a round trip on a recall.
 func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
-	original, receivedAt := request.GetMutation(), proxy.env.Now()
+	original, receivedAt := request.GetMutation(), clock.Instant(request.ReceivedAtNs)
 	if update := original.GetUpdate(); update.GetAcquireWrite() != nil || update.GetWriteThrough() != nil {
 		proxy.waitForLeaseDemands(request.Fragment, request.From.Mount)
 	}
@@ -155,7 +155,9 @@ func (proxy *siteCache) serveProxyMutation(request *pb.Message) *pb.Reply {
 		Credentials: original.Credentials, Kind: original.Kind, KeptElsewhere: original.KeptElsewhere,
 	}
 	mutation.Kept, mutation.Released = proxy.cache.BeginMutation(mutation, proxy.env.Now()), proxy.cache.ReleaseLeases(listChangedParts(mutation))
-	reply, site := proxy.locator.callOwner(&pb.Message{Class: request.Class, Fragment: request.Fragment, Body: &pb.Message_Mutation{Mutation: mutation}})
+	reply, site := proxy.locator.callOwner(&pb.Message{
+		Class: request.Class, Fragment: request.Fragment, ReceivedAtNs: int64(receivedAt), Body: &pb.Message_Mutation{Mutation: mutation},
+	})
 	proxy.waitForLeaderLease()
 	proxy.cache.EndMutation(mutation, reply)
 	proxy.acceptReply(site, reply)
