@@ -24,6 +24,10 @@ const (
 	minVisitedDivisor   = 8
 	minSpeculationPause = time.Second
 	maxSpeculationPause = time.Minute
+	// A miss of the own site's metadata that takes overloadedMissDuration shows an overload, in which misses of cached remote
+	// data would earn credit as WAN stalls. Guesses then pause for overloadPauseFactor times that miss, up to evidenceTimeout.
+	overloadedMissDuration = 100 * time.Millisecond
+	overloadPauseFactor    = 4
 )
 
 // Kind is what an application did.
@@ -95,6 +99,8 @@ type planner struct {
 	// speculationPause is the length of the last pause, which ends at pausedUntil.
 	speculationPause time.Duration
 	pausedUntil      clock.Instant
+	// overloadedUntil is the end of the pause after a slow miss at the own site.
+	overloadedUntil clock.Instant
 
 	// These belong to one call of planSpeculation.
 	candidates     candidateHeap
@@ -143,6 +149,7 @@ func (plan *planner) observeAccess(access *Access) {
 	}
 	if access.MissedAt != 0 {
 		plan.lastMiss = plan.now
+		plan.detectOverload(access)
 	}
 	isPredicted := plan.observeReplays(access)
 	plan.recordAccess(access, isPredicted)
@@ -170,6 +177,13 @@ func (plan *planner) observeAccess(access *Access) {
 		used.inode, used.site = inode, access.Site
 		plan.visitFile(used, plan.now)
 		plan.observeFile(used, access, stalled, isPredicted)
+	}
+}
+
+func (plan *planner) detectOverload(missed *Access) {
+	duration := missed.time.Sub(missed.MissedAt)
+	if missed.Kind == KindLookup && missed.MissedSite == plan.site && duration >= overloadedMissDuration {
+		plan.overloadedUntil = max(plan.overloadedUntil, missed.time.Add(min(overloadPauseFactor*duration, evidenceTimeout)))
 	}
 }
 
@@ -247,7 +261,7 @@ func (plan *planner) planRequests(now clock.Instant) []*request {
 	plan.planReplays()
 	if plan.now.Sub(plan.lastUse) < activeTimeout {
 		plan.planSequences()
-		if !plan.isPaused() {
+		if !plan.isPaused() && plan.now >= plan.overloadedUntil {
 			plan.planSpeculation()
 		}
 	}

@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 var wholeFile = []Range{{0, math.MaxUint64}}
@@ -251,6 +254,28 @@ func TestGuessesPauseWhileTheyOverflowTheCacheUnused(t *testing.T) {
 		clear(sim.hasData) // The cache is too small for the tree.
 	}
 	requireAtMost(t, "the WAN traffic", sim.wanBytes, 150<<20)
+}
+
+func TestGuessesPauseAfterASlowMissAtTheOwnSite(t *testing.T) {
+	t.Parallel()
+	for missDuration, expectedPause := range map[time.Duration]bool{overloadedMissDuration / 2: false, 2 * overloadedMissDuration: true} {
+		sim := newModel(buildLibrary(20))
+		sim.plan.observeAccess(&Access{Kind: KindLookup, Directory: fragment.RootID, MissedSite: ownSite, MissedAt: sim.now.Add(-missDuration), time: sim.now})
+		library := sim.inodes[sim.ids["show/library"]]
+		countLoads := func(now clock.Instant) (loadCount int) {
+			sim.plan.observeAccess(&Access{Kind: KindLookup, Inode: library, Site: ownerSite, MissedSite: ownerSite, MissedAt: now.Add(-roundTrip), time: now})
+			for _, next := range sim.plan.planRequests(now) {
+				loadCount += len(next.load.GetFragments())
+			}
+			return loadCount
+		}
+		if loadCount := countLoads(sim.now); (loadCount == 0) != expectedPause {
+			t.Errorf("%d fragments were guessed after a miss of %s, expected a pause: %t", loadCount, missDuration, expectedPause)
+		}
+		if expectedPause && countLoads(sim.now.Add(overloadPauseFactor*missDuration)) == 0 {
+			t.Errorf("nothing was guessed at the end of the pause after a miss of %s", missDuration)
+		}
+	}
 }
 
 func TestStreamReadsAheadOnlyOfSequentialReads(t *testing.T) {
