@@ -89,6 +89,10 @@ def is_error_permitted(event: Event, fault: Event) -> bool:
     return event.error in REFUSAL_ERRORS or (event.error, event.method) == ("EFAULT", "mmap") or (event.error == "EIO" and can_lose)
 
 
+def get_overlap(event: Event, fault: Event) -> float:
+    return max(min(event.end, fault.end) - max(event.start, fault.start), 0)
+
+
 def check_outcome(event: Event, faults: list[Event]) -> Iterator[Violation]:
     overlapping = [fault for fault in faults if fault.start < event.end and event.start < fault.end + RECOVERY_SECONDS]
     if event.wrong_answer:
@@ -100,10 +104,12 @@ def check_outcome(event: Event, faults: list[Event]) -> Iterator[Violation]:
     if event.is_application or any(fault.method == "mount-pause" and event.mount in fault.targets for fault in overlapping):
         return
     cuts = [fault for fault in overlapping if fault.method in ("partition", "partition+node-kill", "one-way", "mount-isolate") and event.mount in fault.targets]
-    wait = max((min(event.end, cut.end) - max(event.start, cut.start) for cut in cuts), default=0)
+    wait = max((get_overlap(event, cut) for cut in cuts), default=0)
+    # A call keeps trying while short cuts follow each other.
+    flap_seconds = sum(get_overlap(event, fault) for fault in overlapping if fault.method == "flap")
     if event.error and wait > REFUSAL_SECONDS:
         yield Violation("late_refusal", event, f"it took {wait:.2f} s of the cut")
-    elif event.end - event.start > SLOW_SECONDS:
+    elif event.end - event.start - flap_seconds > SLOW_SECONDS:
         yield Violation("slow_operation", event, f"faults: {[fault.method for fault in overlapping]}")
 
 
@@ -113,13 +119,16 @@ def find_violations(events: list[Event]) -> list[Violation]:
     remounts = [fault for fault in faults if fault.method == "mount-start"]
     writes: dict[str, list[Event]] = defaultdict(list)
     reads: dict[str, list[Event]] = defaultdict(list)
+    checked_operations: set[tuple[str, float]] = set()
     for event in events:
         if event.kind == "write":
             writes[event.key].append(event)
         # While a mount restarts, its mount point is briefly an empty local directory.
         if event.kind in ("fault", "move") or any(event.mount in fault.targets and fault.start < event.end and event.start < fault.end for fault in remounts):
             continue
-        violations += check_outcome(event, faults)
+        if (event.mount, event.start) not in checked_operations:
+            checked_operations.add((event.mount, event.start))
+            violations += check_outcome(event, faults)
         if event.kind == "read" and not event.error and not event.wrong_answer:
             reads[event.key].append(event)
     for key, key_reads in reads.items():
