@@ -73,6 +73,8 @@ class TreeWorkload(Workload):
         while time.monotonic() < deadline:
             with client.recorder.record_operation("step", self.name, method) as event:
                 event.mount, event.is_application = mount, True
+                # "rm -rf" would succeed on the empty mount point of a mount that is restarting.
+                os.statvfs(client.cluster.get_root(mount))
                 action(client.cluster.get_root(mount) / self.name / f"tree-{self.version}")
             if not event.error:
                 return
@@ -150,7 +152,8 @@ class RecursiveModeWorkload(Workload):
             run_command("chmod", "-R", f"{self.version % 0o1000:03o}", client.directory / "tree")
 
     def read_once(self, client: Client) -> None:
-        tree, is_snapshot = client.directory / "tree", client.generator.random() < 0.15
+        # Only one mount takes snapshots, because overlapping commands refuse each other.
+        tree, is_snapshot = client.directory / "tree", client.mount == self.readers[1] and client.generator.random() < 0.5
         snapshot = client.directory.parent / f"scratch-{client.mount}" / f"snapshot-{os.getpid()}-{self.advance_version()}"
         with client.recorder.record_operation("read", self.name, "seal --as" if is_snapshot else "ls -lR") as event:
             event.modulus, event.is_atomic, event.is_application = 0o1000, False, True

@@ -64,7 +64,7 @@ def check_register(writes: list[Event], reads: list[Event]) -> Iterator[Violatio
         """A mount may show its own unsaved bytes, which a fault can discard, and its own stores before msync."""
         return not any(write.mount == read.mount and (write.error or write.method == "mmap") for write in writes_by_version[read.at_least])
 
-    floors = RunningMaximum([(write.visible or write.end, write.version, write) for write in writes if not write.error]
+    floors = RunningMaximum([(write.visible or write.end, write.version, write) for write in writes if not write.error and not write.wrong_answer]
                             + [(read.end, read.at_least, read) for read in reads if is_binding(read)])
     for read in reads:
         floor, proof = floors.get_before(read.start)
@@ -110,7 +110,7 @@ def check_outcome(event: Event, faults: list[Event]) -> Iterator[Violation]:
     if event.error and wait > REFUSAL_SECONDS:
         yield Violation("late_refusal", event, f"it took {wait:.2f} s of the cut")
     elif event.end - event.start - flap_seconds > SLOW_SECONDS:
-        yield Violation("slow_operation", event, f"faults: {[fault.method for fault in overlapping]}")
+        yield Violation("slow_operation", event, f"{event.detail}faults: {[fault.method for fault in overlapping]}")
 
 
 def find_violations(events: list[Event]) -> list[Violation]:

@@ -109,10 +109,13 @@ class SaveWorkload(Workload):
             event.version, event.is_local = version, self.is_local
             source = first_name = client.directory / ("." if method == "rename" else "staging") / f"file.{version}"
             source.write_bytes(content)
+            event.mark_step("close")
             if method == "link+rename":
                 source = client.directory / f"link.{version}"
                 os.link(first_name, source)
+                event.mark_step("link")
                 os.unlink(first_name)
+                event.mark_step("unlink")
             os.rename(source, client.directory / "file")
 
     def read_once(self, client: Client) -> None:

@@ -53,6 +53,9 @@ class Event:
     # targets are the mounts on which a fault permits errors.
     targets: list[str] = field(default_factory=list)
 
+    def mark_step(self, name: str) -> None:
+        self.detail += f"{name} at {time.monotonic() - self.start:.2f} s; "
+
     def set_versions(self, versions: set[int]) -> None:
         self.at_least = self.at_most = min(versions)
         self.newest = max(versions)
