@@ -154,7 +154,7 @@ class RecursiveModeWorkload(Workload):
     def read_once(self, client: Client) -> None:
         # Only one mount takes snapshots, because overlapping commands refuse each other.
         tree, is_snapshot = client.directory / "tree", client.mount == self.readers[1] and client.generator.random() < 0.5
-        snapshot = client.directory.parent / f"scratch-{client.mount}" / f"snapshot-{os.getpid()}-{self.advance_version()}"
+        snapshot = client.scratch_directory / f"snapshot-{os.getpid()}-{self.advance_version()}"
         with client.recorder.record_operation("read", self.name, "seal --as" if is_snapshot else "ls -lR") as event:
             event.modulus, event.is_atomic, event.is_application = 0o1000, False, True
             if is_snapshot:

@@ -25,7 +25,7 @@ class OpenFileWorkload(Workload):
 
     @contextmanager
     def use_file(self, client: Client, flags: int, should_close: bool) -> Iterator[OpenFile]:
-        scratch_path = client.directory.parent / f"scratch-{client.mount}" / str(os.getpid())
+        scratch_path = client.scratch_directory / str(os.getpid())
         file, self.file = self.file or OpenFile(client.directory / "file", flags, scratch_path), None
         try:
             yield file

@@ -195,6 +195,8 @@ class SeriesWorkload(Workload):
 class ListingWorkload(Workload):
     """Renames one file between the first and the last position of a large directory. Each listing must have it once."""
 
+    is_borrowed = False
+
     def __init__(self, name: str, writers: list[str], readers: list[str], entry_count: int) -> None:
         super().__init__(name, writers, readers)
         self.entry_count, self.read_pause_seconds = entry_count, 0.3 + entry_count / 20000

@@ -19,8 +19,8 @@ from check import report_record
 from data_workloads import AppendWorkload, LockWorkload, SlotWorkload
 from faults import Cluster, FaultInjector
 from name_workloads import AttributeWorkload, ListingWorkload, SaveWorkload, SeriesWorkload
-from record import Event, Recorder, require_equal
-from workload import Client, Workload
+from record import Event, Recorder, require_equal, run_command
+from workload import BORROWED_DIRECTORY, Client, Workload
 
 # Writers stop for the start of each period, so that readers get leases and contention ends.
 PERIOD_SECONDS, IDLE_SECONDS = 29, 7
@@ -69,7 +69,8 @@ class Run:
     def create_client(self, workload: Workload, mount: str, role: str) -> Client:
         name = f"{workload.name}-{mount}-{role}"
         recorder = Recorder(self.record_directory / f"{name}.jsonl", mount, is_final=role == "final")
-        return Client(self.cluster, mount, self.cluster.get_root(mount) / workload.name, recorder, random.Random(f"{self.arguments.seed} {name}"))
+        root, generator = self.cluster.get_root(mount), random.Random(f"{self.arguments.seed} {name}")
+        return Client(self.cluster, mount, root / workload.get_relative_path(), root / f"scratch-{mount}", recorder, generator)
 
     def create_files(self) -> None:
         self.cluster.get_root(self.cluster.mounts[0]).mkdir()
@@ -77,7 +78,7 @@ class Run:
             (self.cluster.get_root(mount) / f"scratch-{mount}").mkdir()
         for workload in self.workloads:
             client = self.create_client(workload, (workload.writers or workload.readers)[0], "setup")
-            client.directory.mkdir()
+            client.directory.mkdir(parents=True)
             workload.create_files(client)
 
     def run_client(self, workload: Workload, mount: str, role: str) -> None:
@@ -96,10 +97,11 @@ class Run:
         generator, recorder, owners = random.Random(self.arguments.seed), Recorder(self.record_directory / "moves.jsonl", ""), {}
         moved = [workload for workload in self.workloads if workload.is_moved]
         while moved and time.monotonic() < self.deadline:
-            name = generator.choice(moved).name
+            workload = generator.choice(moved)
+            name = workload.name
             with recorder.record_operation("move", name, "same-owner") as event:
                 event.mount = generator.choice(self.cluster.mounts)
-                path = self.cluster.get_root(event.mount) / name
+                path = self.cluster.get_root(event.mount) / workload.get_relative_path()
                 location = json.loads(self.cluster.run_roamfs("where", path, "--json"))
                 if owners.get(name, location["owner"]) != location["owner"]:
                     event.method = "new-owner"
@@ -108,6 +110,15 @@ class Run:
                     path /= generator.choice(os.listdir(path))
                 self.cluster.run_roamfs("move", path, "--to", generator.choice(self.cluster.sites))
             time.sleep(generator.uniform(0, 1.5))
+
+    def borrow_files(self) -> None:
+        """Change the group of the workloads' files from random mounts, which takes loans of files that are in use."""
+        generator, recorder = random.Random(self.arguments.seed), Recorder(self.record_directory / "loans.jsonl", "")
+        while time.monotonic() < self.deadline:
+            with recorder.record_operation("move", BORROWED_DIRECTORY, "chgrp -R") as event:
+                event.mount = generator.choice(self.cluster.mounts)
+                run_command("chgrp", "-Rh", str(generator.randrange(1000)), self.cluster.get_root(event.mount) / BORROWED_DIRECTORY)
+            time.sleep(generator.uniform(5, 40))
 
     def wait_for_replicas(self) -> None:
         """Wait until each shard has all its replicas, because the promises assume one failed replica at a time."""
@@ -161,7 +172,8 @@ class Run:
             self.cluster.start_cluster()
             self.create_files()
             self.deadline = time.monotonic() + self.arguments.seconds
-            self.run_processes({**self.get_targets("write"), **self.get_targets("read"), "mover": self.move_directories}, self.inject_faults)
+            targets = {**self.get_targets("write"), **self.get_targets("read"), "mover": self.move_directories, "borrower": self.borrow_files}
+            self.run_processes(targets, self.inject_faults)
             self.restart_everything()
             self.run_processes(self.get_targets("final"), lambda: None)
             with self.recorder.record_operation("step", "cluster", "fsck") as event:

@@ -10,12 +10,15 @@ from pathlib import Path
 from faults import Cluster
 from record import Recorder
 
+BORROWED_DIRECTORY = "borrowed"
+
 
 @dataclass
 class Client:
     cluster: Cluster
     mount: str
     directory: Path
+    scratch_directory: Path
     recorder: Recorder
     generator: random.Random
 
@@ -27,6 +30,8 @@ class Workload(ABC):
     write_pause_seconds = 0.3
     read_pause_seconds = 0.15
     is_moved = True
+    # is_borrowed puts the directory below BORROWED_DIRECTORY, which random mounts change recursively.
+    is_borrowed = True
 
     def __init__(self, name: str, writers: list[str], readers: list[str]) -> None:
         self.name, self.writers, self.readers = name, writers, readers
@@ -41,6 +46,9 @@ class Workload(ABC):
 
     @abstractmethod
     def read_once(self, client: Client) -> None: ...
+
+    def get_relative_path(self) -> Path:
+        return Path(BORROWED_DIRECTORY if self.is_moved and self.is_borrowed else ".", self.name)
 
     def advance_version(self) -> int:
         self.version += 1
