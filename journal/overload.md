@@ -77,10 +77,13 @@ The parts of a step were not measured separately.
 | The allowance for repeated requests, and hints before stored pointers | 359, 9.7 s; 405, 17 s; 615, 13 s | 432, 11 s; 303, 9.2 s; 215, 5.1 s |
 
 With all profiles of its test on 2 cores, `bench promises` had 267 violations before, 100 after the first step and 2 at the third, both calls of 10.4 and 10.6 s on contended
-files. Those runs were single ones. The limit of 10 s depends on the machine's speed there, so the test still runs only `general` below 8 cores.
+files. Three runs at fb2794d had 40, 121 and 8: long calls, and refusals, in the first run those after a site's restart. So the test still runs only `general` below 8 cores.
 
 `TestBenchHandoverWithBackgroundLoad` then still had one refusal in 11 runs on 2 cores. It named a silence of 4.8 s on a working link, so the refusing leader had probably
-stalled itself, and its second to resume was too short. That second now grows by up to 2 s of the allowance. The cause is inferred, not traced.
+stalled itself, and its second to resume was too short. That second now grows by up to 2 s of the allowance. The cause is inferred, not traced. The next 24 runs passed.
+
+Still open on 2 cores: the rounds of `split-ownership` with six sites saturate a slow VM for long enough that a shard stays silent for 4 s. At 3fcbd97, `sources` failed twice on one VM, with
+such a refusal and with one after 5.03 s. All nine rounds had passed three times on another. One run of `general` refused calls for 0.4 s when a wiped node left a shard without a leader for 4 s.
 
 ## Full caches
 

@@ -135,8 +135,13 @@ demotions to be the cause. They aborted runs, but a run without any was as slow.
 | 11 to 14 | 3.5, 4.0, 3.6, 3.9 | 587 to 1,073 | 3.59, 5.90, 2.16, 2.91 |
 | The same without guesses; without records; without both and pushes | | | 1.35; 1.66; 1.17 |
 | 11 to 15 | | | 2.80, 1.42, 1.96; with `GOGC=400` 1.64 |
+| The same, and a throttled shard prefetches every 200 ms instead of 100 (3fcbd97) | | | 8.28, 1.31, 3.44 |
+| b8319d9, alternating with that | | | 0.86, 2.59, 1.17 |
+| 3fcbd97 with 6 ms between the steps of a pull, and a throttle that remembers 2 s (not kept) | | | 3.06, 4.90, 8.57, 2.40, 0.82 |
 
 Cold reads of an idle site do not pay for 12. With and without it, in three alternating runs on 32 cores, `bench shapes scatter` took 4.1 to 4.3 and 3.8 to 5.4 s,
 and `tenth` 2.1 to 2.2 and 2.2 to 2.4 s.
 
-The first row's ratio benefits from a higher p99 before the heal, which is now 5 to 7 ms. On 8 cores the machine is saturated for 4 s, and the p99 misses its target in all versions.
+The target on 32 cores is still missed in about half of the runs. The slow operations come 1.0 to 1.5 s after the heal, when some 600 directories arrive with their files, and
+guesses add to them until about 4 s. The host withheld the processors for 86 s in the run with 8.28, and for 34 to 125 s in each run of the last row, which therefore shows nothing.
+The p99 before the heal varies from 4.4 to 12 ms. On 8 cores the machine is saturated for 4 s, and the p99 misses its target in all versions.
