@@ -51,12 +51,23 @@ VMs with 8 cores, `--groups 1 --clients 2`, all profiles. The counts are calls p
 |---|---|---|---|---|
 | 6469395 | 2 of 6 | 54 to 110 | 7 to 46 | 3.3 to 4.6 s |
 | With `WriteThrough` alone | 3 of 3 | 17 to 28 | 2 to 4 | 0.89 s |
-| Later builds, each with some of the defects above | 31 of 36 | | | |
+| Later builds, each with some of the defects above | 45 of 54 | | | |
+| With all fixes but the last | 15 of 16 | 7 to 68 | 0 to 30 | |
+| With all fixes | 11 of 13, those in a row | 6 to 50 | 0 to 25 | |
 
 `bench tools tiles`, three alternating runs on a VM: beside a writer at Tokyo 3.01 to 3.05 s before and 1.48 to 1.55 s now; at Vancouver 2.58 to 3.12 s
 and 2.43 to 2.60 s.
 
-## Not built
+## Not fixed
+
+The target was 12 runs in a row. The two failures of the last build, which are why the CI test omits `methods` and `rwf-append`:
+
+- Seed 8300: one `copy_file_range` of 512 KiB of a file with many appenders took 11.9 s, while the mount's other reads of it took at most 1.4 s. Probably its pages were
+  dropped again and again before the kernel had copied them. I have not confirmed that.
+- Seed 8303, and 10100 before: after a pause of its mount, a `splice` or `sendfile` failed with the `EHOSTUNREACH` of a lookup under an expired lease. `EINTR` would make most
+  programs repeat the call, but the workload does not repeat it, and a page fault would still get `SIGBUS`.
+
+Runs that pass can still have calls over 10 s, since the checker counts from the latest cut of a flapping partition.
 
 The stores of a mapping still take turns for the lease. Executing them at the owner needs a byte mask in `WriteThrough`, and a confirmation after a refusal.
 Without that confirmation, a cut would lose stores that are now kept.
