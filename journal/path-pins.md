@@ -90,3 +90,19 @@ lease, if the file is contended or the lease was evicted, and then nobody asks i
 reads each open orphan every 4 s, and the owner deletes an orphan that nobody has read for 20 s.
 Saving by rename would keep 20 s of old versions, so a file that only its creator has ever read is
 deleted in the rename's own log entry.
+
+## The probe and contended renames
+
+With the probe, `bench promises` began to fail `progress` on renames of over 10 s. It lengthens the time between a participant's check for intents and its own intent,
+in which competitors pass the same check. In the seeded simulation, six mounts at three sites, 150 ms apart, renamed one directory between three others for 60 s, with 32 seeds:
+
+| Variant | Renames | Median, s | p99 | Longest |
+|---|---|---|---|---|
+| A probe in each attempt | 4,164 | 1.45 | 5.99 | 10.05 |
+| No probe | 5,575 | 1.05 | 2.88 | 5.20 |
+| A probe, and a back-off as long as the failed attempt | 4,179 | 1.47 | 6.06 | 11.31 |
+| A probe, and the older transaction waits up to 1 s for the younger one's intent | 4,240 | 1.42 | 5.45 | 8.78 |
+| No probe within 3 s of the previous attempt (kept) | 5,607 | 1.04 | 2.80 | 4.29 |
+| That, and the older transaction waits | 5,625 | 1.05 | 2.78 | 5.06 |
+
+The guess that the aborts needed priorities was wrong. The price of the kept variant is that a one-way cut can take the path if it begins between two changes of one directory that are under 3 s apart.

@@ -3,11 +3,19 @@ package shard
 import (
 	"math"
 	"slices"
+	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
+
+// probeReuseDuration is the time after an attempt to change a directory in which the next one needs no probe.
+// A probe in each attempt doubled the time of contended renames. See journal/path-pins.md.
+const probeReuseDuration = 3 * time.Second
 
 // pinGrantor grants path pins on owned directories, revokes them before a change, and waits for their renewal.
 type pinGrantor struct {
@@ -20,12 +28,14 @@ type pinGrantor struct {
 
 	// revoking has the owned directories on which no pin is granted.
 	revoking counterMap
+	// probedAt has the latest attempt to change each directory that has passed or skipped the probe.
+	probedAt *simplelru.LRU[uint64, clock.Instant]
 }
 
 func newPinGrantor(term *termContext, executeOwn executeFunc, peers *peerSet, rpc *rpcClient, resolver *intentResolver, grantor *grantor) *pinGrantor {
 	return &pinGrantor{
 		termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc, resolver: resolver, grantor: grantor,
-		revoking: counterMap{},
+		revoking: counterMap{}, probedAt: newLRU[uint64, clock.Instant](maxRecentCount),
 	}
 }
 
@@ -105,7 +115,13 @@ func (pins *pinGrantor) probePinSites(directory uint64) (failure *pb.Reply) {
 	if inode.GetEntryCount() == 0 {
 		return nil // No path leads through it.
 	}
-	return pins.sendRevocations(&pb.RevokePin{Directory: directory, IsDryRun: true}, inode.PinSites)
+	if last, isKnown := pins.probedAt.Get(directory); !isKnown || pins.env.Now().Sub(last) > probeReuseDuration {
+		failure = pins.sendRevocations(&pb.RevokePin{Directory: directory, IsDryRun: true}, inode.PinSites)
+	}
+	if failure == nil {
+		pins.probedAt.Add(directory, pins.env.Now())
+	}
+	return failure
 }
 
 // checkPinSites fails if one of the sites in the bit set siteMask, which pin directory, is unreachable.
