@@ -162,3 +162,31 @@ point reads 10%. The mount spent 26% on receiving FUSE requests, 15% in the sche
 
 Not built: timeouts for the names of subdirectories in a directory that the mount itself changes. They would save `tar x` two lookups
 for each file, but the first recall of that directory would then need the kernel's lock on it.
+
+## The roofline, measured
+`bench tools own-tree` now runs a model after each program: six threads that block on pipes, of which three sync one block. On a VM of 8 cores it took 0.5 to 1.1 ms
+per commit, and up to 5.5 ms while the host was busy. `chmod -R` and `rm -r` took 2.3 to 2.7 times that, and `tar x` 3.1 to 4.9 times. The target of 1.25 is missed.
+
+A trace of all system calls during one `chmod` of 1,550 µs, which the tracing lengthens:
+
+| Step | µs |
+|---|---|
+| Two GETATTR requests for the directory | 150 |
+| The mount, until its request is at the leader | 205 |
+| The leader's checks, and two socket writes | 210 |
+| The follower, until its `fdatasync` | 120 |
+| `fdatasync` | 350 |
+| The acknowledgement, the apply and the reply | 305 |
+| The mount, until the application runs | 210 |
+
+Seven `futex` calls of 12 to 21 µs lie on this path: each handover between goroutines wakes another thread, which finds nothing to do. The rest is code that runs
+once per millisecond on a core that has slept. In the mount's profile of `tar x`, no handler but the commit has 5%.
+
+| Change | FUSE requests per file | Seconds, before and after, six runs each |
+|---|---|---|
+| A directory gets attribute timeouts again once the thread that changed it has sent another request | `chmod -R`: 3 to 1 | 3.2 to 5.3, 3.2 to 4.8 |
+| A thread that is removing a tree gets listings without timeouts, and so no ESTALE | `rm -r`: 5 to 4 | 4.4 to 5.7, 4.0 to 5.7 |
+| The prefetcher merges changed candidates instead of sorting them all | | not measured |
+
+Neither gain is beyond the noise of that VM. Not built: running the shard and the log's write on the connection's reader, which would remove most of those `futex` calls, about 9%;
+and fewer than seven entries per directory for `tar x`, which are 7% of this tree's. The target needs about half of the time removed, and no step has that.

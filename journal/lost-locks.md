@@ -31,6 +31,8 @@ is free, so a blocked waiter cannot stop the holder's upgrade. A mount that alre
 | Polling | 8 of 32 finish in 90 |
 | Tickets | 14, with the holder's 3; one after another they take 10 |
 
+`bench tools locks` times the queue from the holder's release: 10.44 s, against 10.3 s one after another. Both take two round trips per caller.
+
 ## Deadlock through sibling fetches
 A miss brought the file's siblings, and a read of a sibling waited for that request. The request itself waited for the release of
 its own file's write lease. Two holders that each needed to read their file for the commit then waited for each other.

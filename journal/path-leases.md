@@ -60,14 +60,26 @@ It asks for the files one by one, and the prefetcher skips a directory that it h
 
 The second took 485 ms while the miss did not wait for that load, because the next two misses overtook it. It also had no effect
 while the kernel had the names and sent only GETATTR. Both lease files that a writer must recall, as the `stat` would have.
+[remote-listings.md](remote-listings.md) continues this for a directory whose writers never pause.
 
 ## `stat` after a change of permissions
 The kernel must not store new attributes before the old timeout ends ([kernel-cache.md](kernel-cache.md)), and a permission check uses what it has stored.
 A `stat` uses the reply, so the stack again lets the mount answer at once and make the kernel ignore it: 156 ms instead of 590 ms. So does a
 permission check whose result is the same under both modes. A new owner still waits, because `chmod` uses the stored owner without a GETATTR.
 
+## Missing names in advance
+The first probe of a missing name after a directory's first change took a round trip. With 20 assets and two reading sites, that was about 1% of the
+probes, so the p99 was 5 ms in one run and 25 or 52 ms in others.
+
+| Option | Result |
+|---|---|
+| The acknowledgement of the recall names the missing names to keep | Not built. It removes every stall, but mounts and sites would have to track those names, and concurrent mutations to recall them again. |
+| Probe those names again at the recall | Not built. Names that are probed often still wait. |
+| Lease every missing name that is probed twice | Not built. A scene load has thousands, in libraries that never change. |
+| After a probe in a changing directory, lease the missing names of its siblings (chosen) | In a trace, only the first two publishes stalled a probe. The p99 was 2.7, 2.8 and 3.1 ms on an idle VM. |
+
 ## Not solved
-- The first probe of a missing name after a change takes a round trip, once for each name and site. The probe itself can make a publish take three.
+- The first probe of a missing name after a change takes a round trip, unless a sibling directory changed shortly before. The probe itself can make a publish take three.
 - A reader of the flipped link needs two round trips, for the link and the new directory.
 - If a lookup waits for another site when the first recall arrives, it holds the kernel's lock of the directory, and other walks there wait for it.
 - `SEEK_END` on an open file that another mount has extended still waits for the old timeout, once. The kernel must store that size.

@@ -121,3 +121,16 @@ local, but the size and the times would then have two authors. They were not bui
 Each removal recalled one lease over the WAN. A mount's third such change in a row now recalls the directory's other files too.
 `bench tools rm-read` at the owner fell from 48.5 s to 1.8 and 1.2 s, of which 0.45 s are the three round trips. It did not change the time of
 `ls -l` during a farm's writes beyond the noise: medians of 0.3 and 0.4 s with and without it.
+
+## The rest of the first save
+An artist's first save took 0.82 s in scenebench's `farm`, although its create already pulled the directory. USD goes on with `fchmod`, a write, `chmod` and `rename`.
+The trace showed three causes.
+
+| Cause | Change |
+|---|---|
+| Without a grant, the first release had only the directory. The new file came a round trip later, and each call on it crossed the WAN meanwhile. | A pull releases four fragments: the directory, the written file, and the two siblings whose names share the longest prefix with it. |
+| London had leases. The create recalled the directory, and each of the two releases recalled again. | The owner predicts the pull, and starts its recalls together with the mutation's. |
+| A request that had left for the old owner noticed the install only at its next poll, after up to 100 ms. | The install wakes it. |
+
+A grant in each remote mutation would have kept the window's bound exact. It was not built: it reserves the destination's window for every remote write, and few of them pull.
+The three changes were measured only together. On an idle VM, the save fell from 0.80, 0.84 and 0.85 s to 0.34, 0.35 and 0.33 s, and `bench tools save`, with two sites, from 0.43 to 0.17 s.

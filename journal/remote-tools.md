@@ -28,7 +28,15 @@ moves in its round trip. The price is that a cut during a loan separates files f
 | `rm-large` | 8.6 s | 16.6 s | 16 MB |
 | `rm-read`, 300 files in one directory | 1.2 s | 5.4 s | 1.4 MB |
 
-With `--scale 0.15`, `chmod` took 1.9 and 6.5 s, and `rm` of 15,000 files in 1,111 directories 28 and 51 s. Why that removal is slower was not traced.
+With `--scale 0.15`, `chmod` took 1.9 and 6.5 s, and `rm` of 15,000 files in 1,111 directories 28 and 51 s. Those are the owner's time and the remote one, not two versions.
+
+In a later trace of that removal, its calls waited 12.2 s for the WAN. The scope widened four times, from the first leaf to the top, and each step cost about ten round trips.
+The scope now starts at the highest directory from which the same thread has listed its way down, each time into the first or last subdirectory. That left 5.8 s:
+1.5 s before the loan, 1.7 s for the lender's pins, and 2 s for the top directories, whose loan had ended meanwhile. The link still carries the 59 MB of inline content.
+
+On a VM whose host was busy at times, the new code took 43.9, 49.1 and 40.9 s remotely, but 37, 90 and 79 s at the owner's site. To rule out a regression there, it ran
+at the same time as `b8319d9`, once, on tmpfs at a load average of 30: 34.8 and 47.0 s, against 36.8 and 68.6 s. `6469395` took 38.2 s beside them, and had not
+finished remotely when the run was stopped at 200 s. That was not traced.
 
 The 16 MB are the files of up to 64 KiB, whose content is part of the fragment. In timelines of `chmod`, 16 and 17 calls waited for the WAN, about 4.5 s in all.
 Five of them precede the loan. Most others change a directory on which the lender still has a path pin: it takes up to 6 s to drop the pins of three levels.

@@ -1,0 +1,50 @@
+# `ls -l` of a directory that another site keeps writing
+
+## Problem
+While a farm at tokyo wrote frames, `ls -l` at vancouver had a p95 of 0.77 s, against a target of 0.4 s. A trace of the FUSE requests showed three to six
+serial round trips: the directory's attributes twice, the listing, and each file that was new or open for writing. No lease helps. The owner
+withholds it during a stream of mutations, and otherwise the next recall arrives right behind the grant.
+
+Each call must be linearizable, so it needs a round trip or a lease that writers respect for as long as `ls` runs.
+
+## Options
+| Option | Result |
+|---|---|
+| Send all attributes without leases | Not built. They can answer only calls that began before the request, and `ls` makes its calls one by one. |
+| The reading site delays its acknowledgement while `ls` runs | Not built. It adapts to the reader's speed, but the owner must still stop the writers once to grant anything, and a slow mount would decide how long they wait. |
+| The owner pauses the writers, leases all files, and resumes after a fixed time (chosen) | See below. |
+
+A pause is advisory: safety rests on the leases alone. It lasts 25 ms plus 0.5 ms per entry after the grant, at most a round trip. The next one waits three times
+as long as the last cost its writers, including their recall. The mount asks for one only if the thread that listed the directory has gone on to `stat` its files.
+
+## What each part gains
+scenebench `farm` at scale 0.1 on an idle VM of 8 cores, which the job saturates. p95 in seconds, three runs; a run has only about five timed listings.
+
+| | `ls -l` | Writing a frame |
+|---|---|---|
+| `6469395` | 1.01, 0.64, 0.77 | 0.32, 0.30, 0.27 |
+| The first version (`fddac3c`) | 0.40, 0.35, 0.56 | 0.56, 0.43, 0.36 |
+| It first waits for stalled writers and open files (`9e4eede`) | 0.97, 0.55, 0.50 | 0.48, 0.29, 0.29 |
+| The same with pauses switched off, in alternation | 1.30, 0.98, 0.49 | 0.29, 0.28, 0.30 |
+| Cached stats also predict `ls -l` (`bf1d73a`, chosen) | 0.34, 0.43, 0.35 | 0.43, 0.57, 0.25 |
+
+So the frames pay for the listings: a burst that meets a pause waits for it and for one more recall. The tail of the third row was the first listing after
+the handoff. The directory had been local until then, so no miss had shown that its listings are followed by stats.
+
+`bench publish large-farm`, two runs at a load average of 40, in milliseconds:
+
+| | `ls -l`, p99 | Writing a frame, p99 |
+|---|---|---|
+| `6469395` | 1,579, 1,485 | 213, 248 |
+| The first version | 560, 399 | 498, 561 |
+| It first waits for stalled writers and open files | 565, 332 | 243, 521 |
+
+## Wrong guesses
+- Between two pauses, the first version still added leases on all idle files. In the seeded simulation, continuous listings then left the writers 82 of 394
+  saves, against 356 without the feature. Without those leases they keep 219.
+- Any miss of a file within a second of a listing counted as `ls -l`. A `tail -f` beside it then started a pause every second. Only the listing's thread counts now.
+
+## Not solved
+- The first `ls -l` of a busy directory takes four round trips, because nothing predicts it.
+- A reader that outlasts its pause pays a round trip per changed file until the next one.
+- Directories above 4,096 entries get no pause. A farm on 32 separate machines was not run.
