@@ -72,7 +72,7 @@ func (fs *fileSystem) writeFile(request request) error {
 		fs.files.getState(input.Fh).lastMarkedAppend.Store(&markedAppend{input.Offset, offset})
 	}
 	write.Finish(offset, len(data))
-	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // RWF_DSYNC sets it for one call, and no FSYNC follows a direct write.
+	if err == nil && input.Flags&syscall.O_DSYNC != 0 { // It comes from the descriptor or RWF_DSYNC. No FSYNC follows a direct write.
 		err = handle.Sync(uninterruptible)
 	}
 	return err

@@ -20,3 +20,16 @@ func TestSynchronousWriteCallIsSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteToSynchronousDescriptorIsSaved(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t)
+	mount.addFile("file", "")
+	for _, flag := range []int{unix.O_SYNC, unix.O_DSYNC, unix.O_DSYNC | unix.O_APPEND} {
+		_, err := mount.openFile("file", os.O_WRONLY|flag).Write([]byte{1})
+		checkError(t, err)
+		if count := mount.takeCounts().Syncs; count != 1 {
+			t.Errorf("a write with open flags %#x synced %d times, expected 1", flag, count)
+		}
+	}
+}

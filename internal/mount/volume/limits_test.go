@@ -79,6 +79,28 @@ func TestSynchronousWriteIsSavedWhenItReturns(t *testing.T) {
 	}
 }
 
+type emptyWriteHook struct{}
+
+func (emptyWriteHook) PrepareWrite()        {}
+func (emptyWriteHook) ObserveWriteThrough() {}
+
+func TestSynchronousWriteWithHookLeavesTheCommitToItsCaller(t *testing.T) {
+	_, own := startOneSite(t)
+	_, handle, err := own.Create(t.Context(), nil, fragment.RootID, "file", 0o644, syscall.O_WRONLY|syscall.O_SYNC)
+	requireErrno(t, err, 0)
+	requireErrno(t, handle.Write(t.Context(), []byte{1}, 0), 0)
+	stopTimer(handle)
+	requireErrno(t, handle.Write(WithWriteHook(t.Context(), emptyWriteHook{}), []byte{2}, 1), 0)
+	if size := own.inspectInode(handle.GetFile()).Size; size != 1 {
+		t.Errorf("before Sync, the owner has size %d, expected 1", size)
+	}
+	requireErrno(t, handle.Sync(t.Context()), 0)
+	if size := own.inspectInode(handle.GetFile()).Size; size != 2 {
+		t.Errorf("after Sync, the owner has size %d, expected 2", size)
+	}
+	requireErrno(t, handle.Release(t.Context()), 0)
+}
+
 func TestTimerSavesBufferedWrites(t *testing.T) {
 	cluster, own := startOneSite(t)
 	handle := own.createFile(fragment.RootID, "file", nil)

@@ -85,7 +85,7 @@ func (handle *Handle) changeLeasedFile(ctx context.Context, write *writeRequest,
 		}
 	}
 	writer.lastChange = clock.Now()
-	if err == nil && handle.flags&syscall.O_DSYNC != 0 {
+	if err == nil && handle.flags&syscall.O_DSYNC != 0 && getWriteHook(ctx) == nil {
 		err = writer.commitBuffer(commitAndKeep)
 	}
 	return err

@@ -13,7 +13,8 @@ type WriteHook interface {
 
 type writeHookKey struct{}
 
-// WithWriteHook returns a context for one write.
+// WithWriteHook returns a context for one write. That write ignores O_DSYNC: the caller first drops its cached
+// copies of the changed bytes, and then calls Sync. They would otherwise be stale during the commit, and after its refusal.
 func WithWriteHook(ctx context.Context, hook WriteHook) context.Context {
 	return context.WithValue(ctx, writeHookKey{}, hook)
 }
