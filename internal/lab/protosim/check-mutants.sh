@@ -21,10 +21,18 @@ write_overlay() {
   printf '{"Replace": {%s}}\n' "${replacements%,}" >"$work_directory/overlay.json"
 }
 
-# check_mutant NAME TEST EXPECTED_PATTERN FILE OLD NEW [FILE OLD NEW]...
+# check_mutant NAME TEST EXPECTED_PATTERN FILE OLD NEW [FILE OLD NEW]... runs in the background, one per 4 cores.
+pids=()
 check_mutant() {
-  local name=$1 test=$2 pattern=$3 output violation
-  [[ $selected == "  " || $selected == *" $name "* ]] || return 0
+  [[ $selected == "  " || $selected == *" $1 "* ]] || return 0
+  while (($(jobs -pr | wc -l) >= ($(nproc) + 3) / 4)); do sleep 0.2; done
+  run_mutant "$@" &
+  pids+=($!)
+}
+
+run_mutant() {
+  local name=$1 test=$2 pattern=$3 work_directory=$work_directory/$1 output violation
+  mkdir "$work_directory"
   write_overlay "${@:4}"
   output=$(go test -overlay "$work_directory/overlay.json" -vet=off -v ./internal/lab/protosim -run "$test" -seeds 2000 -stop-at-violation 2>&1) || true
   if ! violation=$(grep -m 1 -E "$pattern" <<<"$output"); then
@@ -167,3 +175,7 @@ check_mutant entry-delta RandomPaging 'stale or wrong read|; expected|failed wit
 
 check_mutant entry-copy-in-transfer DestinationKeepsTheCopy 'with entries .*; expected' \
   protocol/shard/entry_copy.go ' || copier.view.GetReceived(entryCopy.Site) < reply.Sequence' ''
+
+status=0
+for pid in "${pids[@]}"; do wait "$pid" || status=1; done
+exit "$status"
