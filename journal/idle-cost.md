@@ -85,7 +85,7 @@ The slowest local opens take 0.75 s, which is the delay after another mount's ch
 Their heartbeats alone were a fifth of the generator's time. A cached `stat` takes about 30 µs there, much of it in
 map lookups across hundreds of separate caches.
 
-The ten-minute run in `docs/scale.md` stalled about every 64 s. In a run of a third of its size on a busy machine, the
+The ten-minute run in [scale.md](scale.md#one-machine) stalled about every 64 s. In a run of a third of its size on a busy machine, the
 generator's last collections were 63 s apart and took up to 0.7 s, and the first stall coincided with one. That run also had a minute of stalls outside
 collections, so the cause is probable and not proven. One generator process per site was no better at 40 clients each.
 

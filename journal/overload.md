@@ -9,7 +9,7 @@ between runs, so the counts of failures say more than the rates. Each row below 
 
 ## Starved nodes
 
-Nine nodes share one core; `docs/scale.md` has the load. The counts are those of the local opens of three stages of 10 s.
+Nine nodes share one core; [scale.md](scale.md#past-saturation) has the load. The counts are those of the local opens of three stages of 10 s.
 
 | Step | Reason | Refused | Fences |
 |---|---|---|---|

@@ -12,7 +12,7 @@ Four checks on a shared 32-core VM, each by a model that did not write the file 
 |---|---|---|
 | A closed or synced write survives a crash or restart of one machine, or of all | P1 | Rules `linearizable`, `append_once`, `agreement`; `TestSavesSurvive*` |
 | It is on two of three machines, and survives an empty or outdated disk | P1 | Faults `node-wipe` and `node-rollback`, then `fsck`; `TestPutNeedsMajority` |
-| It survives a power cut | P1 | Sim and `TestPowerLoss*` on simulated disks. **Not in these runs:** SIGKILL keeps the page cache. [scale.md](../docs/scale.md) has a history with power cuts, at an earlier commit. |
+| It survives a power cut | P1 | Sim and `TestPowerLoss*` on simulated disks. **Not in these runs:** SIGKILL keeps the page cache. [scale.md](scale.md#power-loss) has a history with power cuts, at an earlier commit. |
 | Corrupt and full disks lose nothing; dead nodes are replaced | guarantees | `Test*RepairsCorruptReplicas`, `TestFullDisks*`, `TestDeadNodesAreReplaced`; no recorded history |
 | Lost unsaved writes give `EIO` | guarantees | Rule `refusal`; `TestFencedHandleFailsForGood` |
 | After a refused save, a later `fsync` tells the exact outcome | guarantees | `TestSavedCommitSucceedsAfterAnotherMountChangedTheFile`, `TestLostCommitFailsAlthoughSizeAndTimeMatch`; clients `buffered`, `outcome` |

@@ -56,7 +56,7 @@ p95 queue from 8.5 ms to 65–69 ms with a receiver that stalls 100 ms per secon
 The periodic drain that refreshes the baseline costs about 0.3% of the link.
 
 ## Real TCP
-The kernel has no netem, so a program between two TUN devices emulated the link; `docs/scale.md` has the setup.
+The kernel has no netem, so a program between two TUN devices emulated the link; [scale.md](scale.md#cold-read-over-real-tcp) has the setup.
 
 The first guess, that the pacer takes retransmission delay for a queue, was mostly wrong: at 0.1% loss its rate stayed near
 1 Gbit/s while its queue ran empty. The second, that the prefetch window is too small, was wrong too: 2.5 times the
