@@ -181,7 +181,7 @@ func (volume *Volume) GetConnection() *session.Connection { return volume.config
 func (volume *Volume) GetStatistics(ctx context.Context) (Statistics, error) {
 	capacity, err := volume.config.Connection.GetAdminClient().GetCapacity(ctx, volume.GetSite())
 	if err != nil {
-		return Statistics{}, fmt.Errorf("query the site's capacity: %w: %w", err, syscall.EHOSTUNREACH)
+		return Statistics{}, fmt.Errorf("query the site's capacity: %w: %w", syscall.EHOSTUNREACH, err)
 	}
 	return Statistics{CapacityBytes: capacity.GetTotalBytes(), AvailableBytes: capacity.GetAvailableBytes()}, nil
 }
