@@ -105,6 +105,8 @@ func (fs *fileSystem) setAttributes(request request) error {
 			attributes.Size = marker
 			time.Sleep(fs.cache.GetChangeDelay(&attributes))
 		}
+	} else {
+		attributes.Size = fs.cache.KeepKernelSize(request.id, request.Pid, attributes.Size)
 	}
 	if request.replyAttributes(new(fs.cache.BeginGrant()), &attributes); fragment.IsDirectory(request.id) {
 		fs.cache.RecordOwnChange(request.NodeId, &attributes, request.getThread())

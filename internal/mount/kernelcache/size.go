@@ -59,7 +59,7 @@ type sizeState struct {
 	lookups []*sizeLookup
 	// pendingLookupCount also counts those that were not answered yet.
 	pendingLookupCount int
-	// misplacedAt is 0 unless misplacedThread may still raise the size, after an append at another offset than the kernel's.
+	// misplacedAt is 0 unless misplacedThread may still raise the size, after an append at another offset than the kernel's, or a reply with the marker.
 	misplacedAt     instant
 	misplacedThread uint32
 	// imposedUntil is the time by which the kernel has applied the replies that would replace even a later marker.
@@ -185,6 +185,26 @@ func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bo
 		})
 	}
 	return marker, isMarked
+}
+
+// KeepKernelSize returns the size for the reply to thread's change of other attributes of file, whose result has resultSize.
+// The kernel takes a size below its own for a truncation. It then waits for each READ, and zeroes the page beyond that
+// size, although the READ may have brought newer bytes. So the reply repeats the kernel's size, also if that is the marker.
+func (cache *Cache) KeepKernelSize(file uint64, thread uint32, resultSize uint64) (size uint64) {
+	size = resultSize
+	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
+		switch state := &pages.size; {
+		case pages.userCount == 0:
+		case state.announced < SizeMarker:
+			size = max(size, state.announced)
+		case state.pendingLookupCount > 0: // The marker would replace the size that this lookup stores.
+			return true
+		default:
+			size, state.misplacedAt, state.misplacedThread = state.announced, getNow(), thread
+		}
+		return false
+	})
+	return size
 }
 
 // recordImposedSize records a reply whose size the kernel applies at an unknown time, with or without a
