@@ -71,3 +71,9 @@ Runs that pass can still have calls over 10 s, since the checker counts from the
 
 The stores of a mapping still take turns for the lease. Executing them at the owner needs a byte mask in `WriteThrough`, and a confirmation after a refusal.
 Without that confirmation, a cut would lose stores that are now kept.
+
+## A handoff postponed a fence
+
+A page fault took 12.3 s in a run without `methods`: its mount waited for a paused writer, lost its turn, and then waited 6.2 s for a killed one. The file had moved to that writer's site
+just before the first owner would have fenced it, and the new owner began its 3 s again; that order is inferred from the logs. The seeded simulation shows it with 5.6 s.
+A file is now not released while its writer leaves the requests for a release unanswered (`TestHandoffDoesNotPostponeAFence`). Why the fault lost its turn between the two writers is not known.

@@ -232,3 +232,24 @@ func TestMountThatDiesDuringAHandoffGetsNoWriteLease(t *testing.T) {
 		})
 	}
 }
+
+// A new owner would begin the wait for the writer's answer again.
+func TestHandoffDoesNotPostponeAFence(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		reader, writer := started.mounts[0], sim.startMount(2, largeCacheBytes)
+		var file uint64
+		reader.runTask(func() { file = reader.createFragment(subject{started.source, "b"}, syscall.S_IFREG) })
+		writer.runTask(func() { writer.acquireWriteLease(file, false) })
+		writer.crashProcess()
+		crashTime, mover := sim.loop.GetElapsedTime(), started.mounts[2]
+		mover.startTask(func() {
+			mover.scheduler.Sleep(2500 * time.Millisecond)
+			mover.requestMove([]uint64{file}, 2, false)
+		})
+		reader.runTask(func() { reader.readFragment(file, query{}) })
+		if delay := sim.loop.GetElapsedTime() - crashTime; delay > 4*time.Second {
+			sim.reportViolation("the read returned %v after the writer's crash, expected one lease", delay)
+		}
+	})
+}

@@ -68,6 +68,9 @@ func (handoffs *handoffManager) proposeRelease(site uint32, batch []*move) *stat
 	command := &pb.Release{DestinationSite: site, TimeNs: handoffs.env.GetWallTime()}
 	buildCommand := func() *pb.Command {
 		for _, attempt := range batch {
+			if handoffs.fencer.isWriterSilent(attempt.candidate.Fragment) {
+				continue // A new owner would begin the wait for the fence again.
+			}
 			if attempt.entryCopy != nil {
 				if attempt.candidate.EntryDelta = handoffs.copier.getDelta(attempt.entryCopy); attempt.candidate.EntryDelta == nil {
 					continue

@@ -44,10 +44,12 @@ type fencer struct {
 
 	// watches has the mounts that are being probed.
 	watches map[watchKey]bool
+	// silentWriters has the fragments whose writer has left the latest minProbeCount requests for a release unanswered.
+	silentWriters map[uint64]bool
 }
 
 func newFencer(term *termContext, executeOwn executeFunc, peers *peerSet, rpc *rpcClient) *fencer {
-	return &fencer{termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc, watches: map[watchKey]bool{}}
+	return &fencer{termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc, watches: map[watchKey]bool{}, silentWriters: map[uint64]bool{}}
 }
 
 // recallWriter returns when the write lease writer on id has ended, by release or by a fence.
@@ -72,6 +74,9 @@ func (fencer *fencer) watchIdleHolders(inode *pb.Inode) {
 	}
 }
 
+// isWriterSilent reports whether the wait for the writer of id is heading for a fence.
+func (fencer *fencer) isWriterSilent(id uint64) bool { return fencer.silentWriters[id] }
+
 func (fencer *fencer) isWatchNeeded(key watchKey) bool {
 	inode := fencer.view.GetHeader(key.fragment)
 	isWriter := inode.GetWriter().GetMount() == key.holder.Mount
@@ -88,6 +93,7 @@ func (fencer *fencer) startWatch(key watchKey) {
 	fencer.watches[key] = true
 	fencer.scheduler.Go(func() {
 		defer delete(fencer.watches, key)
+		defer delete(fencer.silentWriters, key.fragment)
 		if fencer.probeMount(key) {
 			return
 		}
@@ -119,6 +125,9 @@ func (fencer *fencer) probeMount(key watchKey) bool {
 				return true
 			}
 			call.replies, unansweredCount = nil, 0
+		}
+		if key.releaseFence != 0 {
+			fencer.silentWriters[key.fragment] = unansweredCount >= minProbeCount
 		}
 	}
 	return true
