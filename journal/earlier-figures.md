@@ -252,3 +252,8 @@ A cut hits at least 3,000 handoffs. Commit `101d2a8` ([journal](release-window.m
 
 In every round, `fsck` found exactly one owner for each fragment during the cut and after it, and no write was lost.
 The usable share depends on the moment of the cut: three more runs of `sources` had 96.4 to 97.0%.
+
+## `pointer-storm` at `3fcbd97`
+
+Three runs on 32 cores, alternating with `b8319d9`: 313 to 521 messages repaired 201,003 pointers in 3.0 to 3.1 s. The p99 of unrelated traffic rose 8.28x (on a busy host), 1.31x and 3.44x
+at Tokyo, and 2.92x, 1.66x and 2.50x at London.

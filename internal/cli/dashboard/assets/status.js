@@ -101,8 +101,9 @@ function renderMap(sites, links) {
     const className = link.isUp ? (isBusy ? "busy" : "") : link.state.className;
     lines.push(createElement("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y, class: className }));
     if (className || links.length <= maxLabelledLinkCount) {
-      // Diameters cross at their midpoints, so labels are off centre.
-      const position = { x: 0.6 * from.x + 0.4 * to.x, y: 0.6 * from.y + 0.4 * to.y, class: className || "idle" };
+      // Diameters cross at their midpoints, so their labels are off centre.
+      const share = Math.hypot(from.x + to.x - 2 * 280, from.y + to.y - 2 * 170) < 1 ? 0.35 : 0.5;
+      const position = { x: from.x + share * (to.x - from.x), y: from.y + share * (to.y - from.y), class: className || "idle" };
       labels.push(createElement("text", position, link.isUp ? link.roundTrip + (isBusy ? `, ${formatRate(rate)}` : "") : link.state.text));
     }
   }
