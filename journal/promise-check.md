@@ -1,7 +1,7 @@
 # Independent promise check
 
-Four checks on a shared 32-core VM, each by a model that did not write the file system: the [check of all profiles](#check-of-all-profiles), and before it the
-[overload and idle check](#overload-and-idle-check), the [release check](#release-check) and the [first check](#first-check).
+Five checks, each by a model that did not write the file system: the [check with applications](#check-with-applications), and before it the
+[check of all profiles](#check-of-all-profiles), the [overload and idle check](#overload-and-idle-check), the [release check](#release-check) and the [first check](#first-check).
 
 ## Promises and their checks
 
@@ -46,6 +46,78 @@ Four checks on a shared 32-core VM, each by a model that did not write the file 
 processes; the size in the brief (1 billion files, shots of 2 TB). **No history of the release check has:** `mmap`, `--cached-reads`,
 root squash, changes of membership, full or corrupt disks, power cuts, packet loss, more than three nodes per site, files above 290 MiB,
 or more than one machine. No test in the repository reads through a full block cache under faults.
+
+## Check with applications
+
+Its clients and checker are [tools/promisecheck](../tools/promisecheck/README.md), which shares no code with the product or with `bench promises`.
+Each key has versions that only grow, so linearizability needs no search. The runs used 8-core VMs, three sites 130 to 150 ms apart, and all 14 kinds of fault (fewer in seeds 12 and 41).
+
+| Promise | Check |
+|---|---|
+| P1: saved writes survive kills, wiped disks and the kill of all nodes | `lost_write`, `fsck` |
+| P2: no stale content, size, attribute, name or listing, by any system call; atomic calls; whole appends | `stale_read`, `torn_read`, `wrong_answer` |
+| P3: `EHOSTUNREACH` within 5 s; no error from one node per site or one link; own files and sealed copies work in a cut | `unexpected_error`, `late_refusal`, `fsck` |
+| P4: moves, pulls and loans are invisible | All rules, while files move and a remote `chgrp -R` passes over them |
+| P5: never both names or neither; a listing is a snapshot | Workloads `series`, `listing`, `save` |
+| Locks exclude, and a lost lock fails its writes | `lost_update`, SQLite |
+| Seals keep content and refuse changes | Workloads `trees`, `modes`, `sealed` |
+
+Not covered: power loss, clock changes, full or corrupt disks, files above 1.5 MB, unlinked open files, site removal, `--cached-reads`, and that a snapshot is one instant.
+
+The checker found all lost writes that it planted in each record. A build that does not wait for recalls gave 178 stale reads in 30 s.
+
+| Commit | Seed | Load | Writes | Reads | Application steps | Faults | Findings |
+|---|---|---|---|---|---|---|---|
+| e1a61d9 | 1, 2, 3* | 3 x 330 s | 37,296 | 453,939 | 5,668 | 55 | A save of 16.1 s; two false alarms |
+| a0f1b28 | 11, 12, 13* | 560 to 600 s | 66,786 | 954,996 | 11,033 | Not counted | 4 old pages during a write; SQLite once; an operation of 11.4 s |
+| **9555a0f** | 21 | 1,800 s | 69,723 | 720,899 | 10,411 | 98 | Zeros once; `statfs` 11 times |
+| **9555a0f**, a directory of 140,000 entries | 22 | 1,620 s | 58,718 | 625,680 | 8,966 | 89 | Zeros twice; `statfs` 3 times; SQLite once; an operation of 10.9 s |
+| **9555a0f**, load average up to 99 | 23* | 900 s | 23,262 | 405,874 | 4,532 | 51 | 12 operations above 10 s; rsync hung once |
+| 9555a0f with the fixes of zeros and `statfs`, file workloads only, same overload | 31 | 540 s | 14,307 | 149,740 | | 29 | None |
+| 4bdd5ad, which has those fixes | 41 | 210 s | 7,997 | 84,388 | 1,201 | 11 | None |
+
+The counts include refused operations. No run lost a saved write, missed a write that had returned, or refused late. `fsck` found no damage.
+Runs with * used a build with lower thresholds, because a few mounts never start a read relay: relays from 4 reads a second and 2 holders, and listing pages of 4 KiB.
+Relays served 47,000 to 125,000 reads in each. The VM of a first run of seed 23 was lost with its record, for an unknown reason; the second used under 10 of 32 GB.
+
+### Old pages during an `O_SYNC` write (fixed in a2d9905)
+
+`read` returned the new bytes of a write in progress, and a later `mmap` or `sendfile` on the same mount the old ones, 69 ms later in one case. The handle committed
+inside the write, so the pages were dropped only after that commit, and by the code not at all if it was refused. The FUSE adapter now drops them first.
+The instant between the change of the buffer and the drop remains, and is in the guarantees.
+
+### Zeros from `sendfile` and `copy_file_range` beside `chgrp` (fixed in f9e50a2)
+
+All three came while `chgrp -R` ran on the reader's mount. The kernel stores the size of every SETATTR reply. A real size after the marker is a truncation to it,
+which waits for the pending READ and then zeroes the end of that page, although other mounts have appended meanwhile. That order is inferred from a trace of the replies.
+The reproduction has six files with three appenders, a loop of `sendfile`, and `chown` from two mounts.
+
+| Reply's size | Reads with zeros, against 9555a0f at the same time |
+|---|---|
+| The cached size, if there is a lease (wrong guess: an old size after the permission delay) | 1 against 1, with an earlier, lighter reproduction |
+| At least the size last sent, unless that is the marker | 20 against 17. The trace then showed the marker and a pending READ in 226 of 227 differing replies. |
+| The size last sent, also the marker, with lookups held back until the thread has stored it | 0 of 46,066 against 29 of 70,695 |
+
+### `statfs` gave `ECONNRESET` (fixed in 608b769)
+
+While all nodes of the mount's site were down, the connection's errno preceded `EHOSTUNREACH` in the error chain.
+
+### SQLite read a transaction that was then rolled back (documented)
+
+Twice a cut refused a writer's removal of its journal. SQLite takes any failed `stat` of the journal for its absence, so readers saw the transaction, and
+rolled it back after the heal. The first time the reader's log shows that refusal; the second time it is inferred, because the log is rate-limited.
+No confirmed transaction was lost and `integrity_check` always passed. The checker still reports it.
+
+### Open
+
+- **rsync hung** for 225 s after a refused rename, until its timeout. Other calls on that mount succeeded meanwhile. On a local disk, with that error injected by strace, rsync -H also did not end within 12 s in 1 of 102 runs, so the defect is probably its own.
+  No stack was taken, so a call that never returned is not excluded. The four differences from the model after it are those of the incomplete copy.
+- **Operations above 10 s** are mostly writes of 200 KiB by `sendfile` or `splice` to a file that two mounts write and all read. Each has several requests, which take
+  turns. The save of 16.1 s (create, link, unlink, rename, during a node wipe) did not recur, and its cause is unknown.
+- **`chgrp -R` without loans.** In seed 23 it took 0.75 s, five round trips, per file on an idle cluster, for files that had just been in use and moved. The cause was not examined.
+
+The false alarms were overlapping snapshots, which refuse each other as documented, and `rm -rf` on the empty mount point of a restarting mount. The clients now avoid both.
+Time under flapping links no longer counts towards the 10 s, as the guarantees allow; that changed after one read of 10.6 s in a trial run.
 
 ## Check of all profiles
 
