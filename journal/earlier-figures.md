@@ -1,6 +1,6 @@
 # Earlier figures
 
-These figures are for commits up to `b8319d9`. [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+These figures are for commits up to `b8319d9`, except those of [the last section](#after-b8319d9). [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
 
 Each target stands beside its roofline, the best peer and `baseline` (`60217f8`), the first commit that did
 the whole job. [scale.md](../docs/scale.md) has the figures for many clients and nodes.
@@ -257,3 +257,43 @@ The usable share depends on the moment of the cut: three more runs of `sources` 
 
 Three runs on 32 cores, alternating with `b8319d9`: 313 to 521 messages repaired 201,003 pointers in 3.0 to 3.1 s. The p99 of unrelated traffic rose 8.28x (on a busy host), 1.31x and 3.44x
 at Tokyo, and 2.92x, 1.66x and 2.50x at London.
+
+## After `b8319d9`
+
+The VM was of the same kind, with Linux 6.18. roamfs ran alone. `b8319d9` mostly waits for round trips, so three to five of its
+clusters ran at once. That inflated its CPU-bound figures: a load from the local disk took 1.1 to 1.5 s there, against 0.8 to 0.9 s.
+
+### Loading a scene
+
+    tools/scenebench/run.py scene software --program roamfs --environment ENVIRONMENT --seed 301      # also 302 and 303
+
+Commit `0e41acf`. [scenebench](../tools/scenebench/README.md) describes the cases. The OpenUSD shot opens about 2,330 files
+of 379 MB, and reads 66 MB of them. The roofline of a cold case is the warm case. That of a warm case is the local disk.
+
+| Case | Target | Roofline, s | `b8319d9`, s | roamfs, s | WAN MB, `b8319d9` and roamfs | Result |
+|---|---|---|---|---|---|---|
+| `scene_handover` | warm + 2 s; WAN bytes within 1.1x the opened files | 5.35 | 102.9 (101.8–103.0) | 6.20 (6.19–6.95) | 309, 213 | met: + 0.8 s, 0.56x |
+| The same with `--texture-workers 1`; one run at `acf7510` | the same | 9.62 | not run | 10.8 | not run, 217 | met: + 1.2 s |
+| `scene_unseen` | warm + 7 s; 3x | 5.35 | 84.6 (84.5–85.1) | 8.01 (7.70–8.10) | 232, 585 | met: + 2.7 s, 1.6x |
+| `scene_sibling` | warm + 2 s | 5.35 | 28.5 (28.1–31.0) | 7.22 (6.80–7.47) | 92, 391 | met: + 1.9 s |
+| `scene_second_mount` | warm + 0.5 s; no file bytes | 5.35 | 9.21 (8.24–9.54) | 5.36 (4.59–5.62) | 8.0, 0.6 | met; a warm load has 0.5 MB |
+| `scene_warm` | 4.5x the local disk | 0.82 (0.80–0.90) | 7.55 (6.11–8.08) | 5.35 (5.30–5.87) | 40, 0.5 | **missed**: 6.5x |
+| `import_handover` | warm + 3 s | 0.74 | 90.9 (90.8–92.0) | 3.21 (3.10–3.22) | 264, 230 | met: + 2.5 s |
+| `import_unseen` | warm + 12 s | 0.74 | 79.5 (77.3–80.5) | 8.92 (8.77–9.10) | 255, 919 | met: + 8.2 s |
+| `import_warm` | none | 0.30 (0.30–0.32) | 0.79 (0.79–1.86) | 0.74 (0.68–0.77) | 0.2, 6.8 | |
+
+The handover spends 3.7 s of its 6.2 s in resolving UDIM texture paths. With one texture worker, `scene_unseen`
+took 17.6 s and `scene_sibling` 13.7 s, which is 8.0 and 4.1 s more than the warm load.
+
+### Sealed trees
+
+    tools/scenebench/run.py sealed --program roamfs --environment ENVIRONMENT --seed 321
+
+Commit `fd91346`, one run, which was stopped after the first of the scene's three warm rounds. The import's range is that of
+its three rounds. `b8319d9` cannot seal.
+
+| Case | Target | Roofline, s | roamfs, s | Result |
+|---|---|---|---|---|
+| `sealed_scene_warm` | 1.3x the local disk | 0.91 | 1.35 | **missed**: 1.5x |
+| `sealed_import_warm` | the same | 0.33 (0.32–0.34) | 0.50 (0.47–0.52) | **missed**: 1.5x |
+| `sealed_import_unseen` | the tree's transfer time + 3 s | about 17, for 2.1 GB | 10.7, with 1,023 MB of WAN traffic | met |
