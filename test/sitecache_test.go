@@ -2,9 +2,11 @@ package test
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/lab/sim"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
@@ -42,6 +44,10 @@ func TestSmallFilesSurviveDeathOfTheirLeader(t *testing.T) {
 	// Each shard has one of the three nodes as its leader.
 	for index := 1; index <= 3; index++ {
 		node, mountID := sim.FormatProcessID("tokyo", index), sim.FormatProcessID("tokyo", index+1)
+		// The copies are saved after the read has returned, and the previous node has only just started.
+		waitForSiteStatus(t, cluster, "tokyo", "all three nodes serve and have the files", func(site admin.SiteStatus) bool {
+			return isFullyReplicated(site) && !slices.ContainsFunc(site.Nodes, func(node admin.NodeStatus) bool { return node.CacheBytes < uint64(files.countBytes()) })
+		})
 		cluster.RunSimCommand("node", "kill", node)
 		files.changeFile(t, cluster, "library/0/file 0")
 		waitForMount(t, cluster, mountID)
