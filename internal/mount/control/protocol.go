@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 	// fileSystemType is the type of a roamfs mount in /proc/self/mountinfo.
 	fileSystemType = "fuse.roamfs"
 )

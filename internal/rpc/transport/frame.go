@@ -8,7 +8,7 @@ import (
 const (
 	// protocolName is negotiated by ALPN. It changes with every incompatible change of the wire
 	// format of any service.
-	protocolName = "roamfs/2"
+	protocolName = "roamfs/3"
 
 	// MaxPayloadLength limits every message, request and response.
 	MaxPayloadLength = 256 << 20

@@ -8,10 +8,10 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
 )
 
-func TestProgramsOfVersion1AreRefusedInBothDirections(t *testing.T) {
+func TestProgramsOfEarlierVersionsAreRefusedInBothDirections(t *testing.T) {
 	p := startPair(t)
 	clientConfig, serverConfig := p.clientCredentials.NewClientConfig(1), p.serverCredentials.NewServerConfig()
-	clientConfig.NextProtos, serverConfig.NextProtos = []string{"roamfs/1"}, []string{"roamfs/1"}
+	clientConfig.NextProtos, serverConfig.NextProtos = []string{"roamfs/1", "roamfs/2"}, []string{"roamfs/1", "roamfs/2"}
 	_, err := (&tls.Dialer{Config: clientConfig}).DialContext(t.Context(), "tcp", p.address)
 	p.expectErrorText(err, "no application protocol")
 

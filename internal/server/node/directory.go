@@ -21,7 +21,7 @@ import (
 
 const (
 	// FormatVersion is the version of the data directory's layout, rows and log commands.
-	FormatVersion = 2
+	FormatVersion = 3
 	// minFormatVersion is the earliest version that a node upgrades when it starts.
 	minFormatVersion = 1
 )

@@ -42,14 +42,14 @@ func TestDataDirectoryRefusesMisuse(t *testing.T) {
 
 func TestDataDirectoryIsUpgradedAndNeverDowngraded(t *testing.T) {
 	path := t.TempDir()
-	for _, version := range []int{minFormatVersion, FormatVersion} {
+	for _, version := range []int{minFormatVersion, 2, FormatVersion} {
 		directory, err := openDataDirectory(path, diskIdentity{FormatVersion: version})
 		if err != nil || directory.Close() != nil {
 			t.Fatalf("version %d: %v", version, err)
 		}
 	}
 	_, err := openDataDirectory(path, diskIdentity{FormatVersion: minFormatVersion})
-	if expected := "has format version 2"; err == nil || !strings.Contains(err.Error(), expected) {
+	if expected := "has format version 3"; err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("error is %v, expected %q", err, expected)
 	}
 }

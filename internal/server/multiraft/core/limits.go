@@ -74,4 +74,4 @@ const (
 )
 
 // wireVersion is the version of pb.RaftEnvelope.
-const wireVersion = 2
+const wireVersion = 3
