@@ -58,7 +58,7 @@ func (fs *fileSystem) getAttributes(request request) error {
 	var attributes volume.Attributes
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
 		attributes, err = fs.backend.GetPermissions(request.getReadContext(), request.id)
-		if attributes.IsPathOnly && request.getAttributeUse() != useForPermission {
+		if attributes.IsPathOnly && !request.isPermissionCheck() {
 			attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
 		}
 		return attributes, err

@@ -1,51 +1,54 @@
 package fusefs
 
 import (
+	"strconv"
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
-// The kernel sends the same GETATTR for stat(2) and for a permission check, which needs no times. The
-// kernel stack of the waiting thread tells them apart. Reading it needs CAP_SYS_ADMIN.
+// The kernel sends the same GETATTR for stat(2) and for a permission check, which needs no times. The state of
+// the waiting thread can prove that it is one of them. Without a proof, the reply must be right for both.
 
-// attributeUse is the kernel's reason for a GETATTR.
-type attributeUse int
-
-const (
-	useUnknown attributeUse = iota
-	useForPermission
-	useForStat
-)
-
-// stackTimeout is the time that a thread gets between sending its request and waiting for the reply.
-const stackTimeout = 5 * time.Millisecond
+// sleepTimeout is the time that a thread gets between sending its request and waiting for the reply.
+const sleepTimeout = 5 * time.Millisecond
 
 func (request request) getRequester() kernelcache.Requester {
-	return kernelcache.Requester{Thread: request.Pid, UID: request.Uid, GID: request.Gid, IsStat: func() bool { return request.getAttributeUse() == useForStat }}
+	return kernelcache.Requester{Thread: request.Pid, UID: request.Uid, GID: request.Gid, IsStat: request.isStat}
 }
 
-// getAttributeUse must be called before the reply.
-func (request request) getAttributeUse() attributeUse {
+// isStat reports whether a GETATTR is known to be no permission check. It must be called before the reply.
+// A stat checks permissions only on the directories of its path.
+func (request request) isStat() bool {
+	if fragment.IsDirectory(request.id) {
+		return false
+	}
+	call, _ := procfs.Thread(request.Pid).ReadWhenAsleep("syscall", sleepTimeout) // An empty line has no number.
+	return isStatCall(call)
+}
+
+// isStatCall takes the content of /proc/TID/syscall.
+func isStatCall(call string) bool {
+	field, _, _ := strings.Cut(call, " ")
+	number, err := strconv.Atoi(field)
+	return err == nil && (number == unix.SYS_STATX || number == unix.SYS_NEWFSTATAT || number == unix.SYS_FSTAT)
+}
+
+// isPermissionCheck reports whether a GETATTR is known to be a permission check. It must be called before the reply.
+// Reading the kernel stack needs CAP_SYS_ADMIN.
+func (request request) isPermissionCheck() bool {
 	if !procfs.CanReadStacks() {
-		return useUnknown
+		return false
 	}
-	stack, _ := procfs.Thread(request.Pid).ReadWhenAsleep("stack", stackTimeout) // An empty stack has no frame.
-	return parseAttributeUse(stack)
+	stack, _ := procfs.Thread(request.Pid).ReadWhenAsleep("stack", sleepTimeout) // An empty stack has no frame.
+	return isPermissionStack(stack)
 }
 
-// parseAttributeUse looks for the kernel's two inode operations. fuse_getattr may have ended in a tail call.
-func parseAttributeUse(stack string) attributeUse {
-	hasFrame := func(function string) bool { return strings.Contains(stack, " "+function+"+") }
-	isPermission, isStat := hasFrame("fuse_permission"), hasFrame("fuse_getattr") || hasFrame("fuse_update_get_attr")
-	switch {
-	case isPermission == isStat:
-		return useUnknown
-	case isPermission:
-		return useForPermission
-	default:
-		return useForStat
-	}
-}
+// isPermissionStack looks for the inode operation "permission" of FUSE, which uses only the mode and the owners.
+// The kernel calls it through a pointer, and it goes on after the request, so it has a frame of its own.
+func isPermissionStack(stack string) bool { return strings.Contains(stack, " fuse_permission+") }

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -40,16 +41,33 @@ func skipWithoutStacks(t *testing.T) {
 	}
 }
 
-func TestParseAttributeUse(t *testing.T) {
-	for stack, expected := range map[string]attributeUse{
-		"[<0>] fuse_do_getattr+0x1/0x2 [fuse]\n[<0>] fuse_permission+0x1/0x2 [fuse]\n": useForPermission,
-		"[<0>] fuse_do_getattr+0x1/0x2\n[<0>] fuse_getattr+0x1/0x2\n":                  useForStat,
-		"[<0>] fuse_update_get_attr+0x1/0x2\n[<0>] vfs_statx+0x1/0x2\n":                useForStat,
-		"[<0>] fuse_permission+0x1/0x2\n[<0>] fuse_getattr+0x1/0x2\n":                  useUnknown,
-		"[<0>] fuse_do_getattr+0x1/0x2\n[<0>] fuse_setattr+0x1/0x2\n":                  useUnknown,
+func TestUnknownFramesAreNoPermissionCheck(t *testing.T) {
+	for stack, expected := range map[string]bool{
+		"[<0>] fuse_do_getattr+0x1/0x2 [fuse]\n[<0>] fuse_permission+0x1/0x2 [fuse]\n": true,
+		"[<0>] fuse_do_getattr+0x1/0x2\n[<0>] fuse_getattr+0x1/0x2\n":                  false,
+		"[<0>] fuse_update_get_attr+0x1/0x2\n[<0>] vfs_statx+0x1/0x2\n":                false,
+		"[<0>] fuse_do_getattr+0x1/0x2\n[<0>] vfs_getattr_nosec+0x1/0x2\n":             false,
+		"[<0>] fuse_do_getattr+0x1/0x2\n[<0>] fuse_setattr+0x1/0x2\n":                  false,
+		"": false,
 	} {
-		if actual := parseAttributeUse(stack); actual != expected {
-			t.Errorf("parseAttributeUse(%q) = %d, expected %d", stack, actual, expected)
+		if actual := isPermissionStack(stack); actual != expected {
+			t.Errorf("isPermissionStack(%q) = %t, expected %t", stack, actual, expected)
+		}
+	}
+}
+
+func TestOnlyKnownSystemCallsAreStat(t *testing.T) {
+	for call, expected := range map[string]bool{
+		fmt.Sprintf("%d 0x3 0x0\n", unix.SYS_STATX):      true,
+		fmt.Sprintf("%d 0x3 0x0\n", unix.SYS_NEWFSTATAT): true,
+		fmt.Sprintf("%d 0x3 0x0\n", unix.SYS_OPENAT):     false,
+		fmt.Sprintf("%d 0x3 0x0\n", unix.SYS_FACCESSAT):  false,
+		"-1 0x1 0x2\n": false,
+		"running\n":    false,
+		"":             false,
+	} {
+		if actual := isStatCall(call); actual != expected {
+			t.Errorf("isStatCall(%q) = %t, expected %t", call, actual, expected)
 		}
 	}
 }
