@@ -198,7 +198,7 @@ func checkAncestors(rename *pb.Rename) syscall.Errno {
 func checkUpdate(operation *pb.Operation) syscall.Errno {
 	isValid := true
 	switch kind := operation.GetKind().(type) {
-	case *pb.Operation_SetAttributes, *pb.Operation_AcquireWrite:
+	case *pb.Operation_SetAttributes, *pb.Operation_AcquireWrite, *pb.Operation_Settle:
 	case *pb.Operation_WriteThrough:
 		return checkWriteThrough(kind.WriteThrough)
 	case *pb.Operation_CommitWrite:

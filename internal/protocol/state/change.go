@@ -141,6 +141,7 @@ func (edit *change) applyOperation(inode *changedInode, operation *pb.Operation)
 		return edit.writeThrough(inode.Inode, kind.WriteThrough)
 	case *pb.Operation_SetLock:
 		return setLock(inode.Inode, kind.SetLock, edit.origin)
+	case *pb.Operation_Settle:
 	case *pb.Operation_SetHold:
 		inode.HoldSite = kind.SetHold.Site
 	case *pb.Operation_FenceMount:

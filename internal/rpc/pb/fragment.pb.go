@@ -1409,6 +1409,7 @@ type Operation struct {
 	//	*Operation_SetHold
 	//	*Operation_SetCopies
 	//	*Operation_WriteThrough
+	//	*Operation_Settle
 	//	*Operation_CreateInode
 	//	*Operation_SetEntry
 	//	*Operation_ChangeLink
@@ -1546,6 +1547,15 @@ func (x *Operation) GetWriteThrough() *WriteThrough {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_WriteThrough); ok {
 			return x.WriteThrough
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSettle() *Settle {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Settle); ok {
+			return x.Settle
 		}
 	}
 	return nil
@@ -1722,6 +1732,10 @@ type Operation_WriteThrough struct {
 	WriteThrough *WriteThrough `protobuf:"bytes,110,opt,name=write_through,json=writeThrough,proto3,oneof"`
 }
 
+type Operation_Settle struct {
+	Settle *Settle `protobuf:"bytes,120,opt,name=settle,proto3,oneof"`
+}
+
 type Operation_CreateInode struct {
 	// Only shards produce these.
 	CreateInode *CreateInode `protobuf:"bytes,16,opt,name=create_inode,json=createInode,proto3,oneof"`
@@ -1785,6 +1799,8 @@ func (*Operation_SetCopies) isOperation_Kind() {}
 
 func (*Operation_WriteThrough) isOperation_Kind() {}
 
+func (*Operation_Settle) isOperation_Kind() {}
+
 func (*Operation_CreateInode) isOperation_Kind() {}
 
 func (*Operation_SetEntry) isOperation_Kind() {}
@@ -1807,6 +1823,44 @@ func (*Operation_PublishDraft) isOperation_Kind() {}
 
 func (*Operation_DetachSites) isOperation_Kind() {}
 
+// Settle changes nothing and conflicts with nothing. Like any operation it raises its mount's floor on the
+// fragment, so the mutations that the mount has abandoned cannot be applied or prepared there afterwards.
+type Settle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settle) Reset() {
+	*x = Settle{}
+	mi := &file_fragment_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settle) ProtoMessage() {}
+
+func (x *Settle) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settle.ProtoReflect.Descriptor instead.
+func (*Settle) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{15}
+}
+
 type SetAttributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mode  *uint32                `protobuf:"varint,1,opt,name=mode,proto3,oneof" json:"mode,omitempty"`
@@ -1824,7 +1878,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1890,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[15]
+	mi := &file_fragment_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1903,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{15}
+	return file_fragment_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetAttributes) GetMode() uint32 {
@@ -1914,7 +1968,7 @@ type Privileges struct {
 
 func (x *Privileges) Reset() {
 	*x = Privileges{}
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1980,7 @@ func (x *Privileges) String() string {
 func (*Privileges) ProtoMessage() {}
 
 func (x *Privileges) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[16]
+	mi := &file_fragment_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +1993,7 @@ func (x *Privileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Privileges.ProtoReflect.Descriptor instead.
 func (*Privileges) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{16}
+	return file_fragment_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Privileges) GetSetId() bool {
@@ -1969,7 +2023,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2035,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[17]
+	mi := &file_fragment_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2048,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{17}
+	return file_fragment_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetXattr) GetName() []byte {
@@ -2043,7 +2097,7 @@ type AcquireWrite struct {
 
 func (x *AcquireWrite) Reset() {
 	*x = AcquireWrite{}
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2109,7 @@ func (x *AcquireWrite) String() string {
 func (*AcquireWrite) ProtoMessage() {}
 
 func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[18]
+	mi := &file_fragment_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2122,7 @@ func (x *AcquireWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireWrite.ProtoReflect.Descriptor instead.
 func (*AcquireWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{18}
+	return file_fragment_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcquireWrite) GetTruncate() bool {
@@ -2125,7 +2179,7 @@ type WriteThrough struct {
 
 func (x *WriteThrough) Reset() {
 	*x = WriteThrough{}
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2191,7 @@ func (x *WriteThrough) String() string {
 func (*WriteThrough) ProtoMessage() {}
 
 func (x *WriteThrough) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[19]
+	mi := &file_fragment_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2204,7 @@ func (x *WriteThrough) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteThrough.ProtoReflect.Descriptor instead.
 func (*WriteThrough) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{19}
+	return file_fragment_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WriteThrough) GetData() []byte {
@@ -2212,7 +2266,7 @@ type CommitWrite struct {
 
 func (x *CommitWrite) Reset() {
 	*x = CommitWrite{}
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2278,7 @@ func (x *CommitWrite) String() string {
 func (*CommitWrite) ProtoMessage() {}
 
 func (x *CommitWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[20]
+	mi := &file_fragment_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2291,7 @@ func (x *CommitWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitWrite.ProtoReflect.Descriptor instead.
 func (*CommitWrite) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{20}
+	return file_fragment_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitWrite) GetFence() uint64 {
@@ -2286,7 +2340,7 @@ type ContentChange struct {
 
 func (x *ContentChange) Reset() {
 	*x = ContentChange{}
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2352,7 @@ func (x *ContentChange) String() string {
 func (*ContentChange) ProtoMessage() {}
 
 func (x *ContentChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[21]
+	mi := &file_fragment_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2365,7 @@ func (x *ContentChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContentChange.ProtoReflect.Descriptor instead.
 func (*ContentChange) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{21}
+	return file_fragment_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ContentChange) GetTruncateSize() uint64 {
@@ -2358,7 +2412,7 @@ type SetHold struct {
 
 func (x *SetHold) Reset() {
 	*x = SetHold{}
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2424,7 @@ func (x *SetHold) String() string {
 func (*SetHold) ProtoMessage() {}
 
 func (x *SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[22]
+	mi := &file_fragment_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2437,7 @@ func (x *SetHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHold.ProtoReflect.Descriptor instead.
 func (*SetHold) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{22}
+	return file_fragment_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetHold) GetSite() uint32 {
@@ -2407,7 +2461,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2473,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[23]
+	mi := &file_fragment_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2486,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{23}
+	return file_fragment_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateInode) GetInode() *Inode {
@@ -2478,7 +2532,7 @@ type SetEntry struct {
 
 func (x *SetEntry) Reset() {
 	*x = SetEntry{}
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2544,7 @@ func (x *SetEntry) String() string {
 func (*SetEntry) ProtoMessage() {}
 
 func (x *SetEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[24]
+	mi := &file_fragment_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2557,7 @@ func (x *SetEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetEntry.ProtoReflect.Descriptor instead.
 func (*SetEntry) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{24}
+	return file_fragment_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetEntry) GetEntry() *Entry {
@@ -2547,7 +2601,7 @@ type ChangeLink struct {
 
 func (x *ChangeLink) Reset() {
 	*x = ChangeLink{}
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2613,7 @@ func (x *ChangeLink) String() string {
 func (*ChangeLink) ProtoMessage() {}
 
 func (x *ChangeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[25]
+	mi := &file_fragment_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2626,7 @@ func (x *ChangeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLink.ProtoReflect.Descriptor instead.
 func (*ChangeLink) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{25}
+	return file_fragment_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeLink) GetRemoved() *ParentLink {
@@ -2608,7 +2662,7 @@ type PublishDraft struct {
 
 func (x *PublishDraft) Reset() {
 	*x = PublishDraft{}
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2674,7 @@ func (x *PublishDraft) String() string {
 func (*PublishDraft) ProtoMessage() {}
 
 func (x *PublishDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[26]
+	mi := &file_fragment_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2687,7 @@ func (x *PublishDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDraft.ProtoReflect.Descriptor instead.
 func (*PublishDraft) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{26}
+	return file_fragment_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PublishDraft) GetLink() *ParentLink {
@@ -2661,7 +2715,7 @@ type SetCopies struct {
 
 func (x *SetCopies) Reset() {
 	*x = SetCopies{}
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2727,7 @@ func (x *SetCopies) String() string {
 func (*SetCopies) ProtoMessage() {}
 
 func (x *SetCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[27]
+	mi := &file_fragment_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2740,7 @@ func (x *SetCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCopies.ProtoReflect.Descriptor instead.
 func (*SetCopies) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{27}
+	return file_fragment_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetCopies) GetCopySites() uint32 {
@@ -2713,7 +2767,7 @@ type CheckParent struct {
 
 func (x *CheckParent) Reset() {
 	*x = CheckParent{}
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2779,7 @@ func (x *CheckParent) String() string {
 func (*CheckParent) ProtoMessage() {}
 
 func (x *CheckParent) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[28]
+	mi := &file_fragment_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2792,7 @@ func (x *CheckParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckParent.ProtoReflect.Descriptor instead.
 func (*CheckParent) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{28}
+	return file_fragment_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CheckParent) GetParent() uint64 {
@@ -2758,7 +2812,7 @@ type FenceMount struct {
 
 func (x *FenceMount) Reset() {
 	*x = FenceMount{}
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2824,7 @@ func (x *FenceMount) String() string {
 func (*FenceMount) ProtoMessage() {}
 
 func (x *FenceMount) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[29]
+	mi := &file_fragment_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2837,7 @@ func (x *FenceMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceMount.ProtoReflect.Descriptor instead.
 func (*FenceMount) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{29}
+	return file_fragment_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FenceMount) GetMount() uint64 {
@@ -2805,7 +2859,7 @@ type SetPin struct {
 
 func (x *SetPin) Reset() {
 	*x = SetPin{}
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2871,7 @@ func (x *SetPin) String() string {
 func (*SetPin) ProtoMessage() {}
 
 func (x *SetPin) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[30]
+	mi := &file_fragment_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2884,7 @@ func (x *SetPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPin.ProtoReflect.Descriptor instead.
 func (*SetPin) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{30}
+	return file_fragment_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetPin) GetSite() uint32 {
@@ -2866,7 +2920,7 @@ type AdoptExtents struct {
 
 func (x *AdoptExtents) Reset() {
 	*x = AdoptExtents{}
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2932,7 @@ func (x *AdoptExtents) String() string {
 func (*AdoptExtents) ProtoMessage() {}
 
 func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[31]
+	mi := &file_fragment_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2945,7 @@ func (x *AdoptExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptExtents.ProtoReflect.Descriptor instead.
 func (*AdoptExtents) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{31}
+	return file_fragment_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AdoptExtents) GetExtents() []*Extent {
@@ -2924,7 +2978,7 @@ type ReplaceSlices struct {
 
 func (x *ReplaceSlices) Reset() {
 	*x = ReplaceSlices{}
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +2990,7 @@ func (x *ReplaceSlices) String() string {
 func (*ReplaceSlices) ProtoMessage() {}
 
 func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[32]
+	mi := &file_fragment_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3003,7 @@ func (x *ReplaceSlices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceSlices.ProtoReflect.Descriptor instead.
 func (*ReplaceSlices) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{32}
+	return file_fragment_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplaceSlices) GetSources() []*Slice {
@@ -2982,7 +3036,7 @@ type Purge struct {
 
 func (x *Purge) Reset() {
 	*x = Purge{}
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3048,7 @@ func (x *Purge) String() string {
 func (*Purge) ProtoMessage() {}
 
 func (x *Purge) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[33]
+	mi := &file_fragment_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3061,7 @@ func (x *Purge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Purge.ProtoReflect.Descriptor instead.
 func (*Purge) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{33}
+	return file_fragment_proto_rawDescGZIP(), []int{34}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
@@ -3141,7 +3195,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vsource_site\x18\x04 \x01(\rR\n" +
-	"sourceSite\"\xcc\t\n" +
+	"sourceSite\"\xf6\t\n" +
 	"\tOperation\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12>\n" +
 	"\x0eset_attributes\x18\x02 \x01(\v2\x15.roamfs.SetAttributesH\x00R\rsetAttributes\x12/\n" +
@@ -3152,7 +3206,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\bset_hold\x18\a \x01(\v2\x0f.roamfs.SetHoldH\x00R\asetHold\x122\n" +
 	"\n" +
 	"set_copies\x182 \x01(\v2\x11.roamfs.SetCopiesH\x00R\tsetCopies\x12;\n" +
-	"\rwrite_through\x18n \x01(\v2\x14.roamfs.WriteThroughH\x00R\fwriteThrough\x128\n" +
+	"\rwrite_through\x18n \x01(\v2\x14.roamfs.WriteThroughH\x00R\fwriteThrough\x12(\n" +
+	"\x06settle\x18x \x01(\v2\x0e.roamfs.SettleH\x00R\x06settle\x128\n" +
 	"\fcreate_inode\x18\x10 \x01(\v2\x13.roamfs.CreateInodeH\x00R\vcreateInode\x12/\n" +
 	"\tset_entry\x18\x11 \x01(\v2\x10.roamfs.SetEntryH\x00R\bsetEntry\x125\n" +
 	"\vchange_link\x18\x12 \x01(\v2\x12.roamfs.ChangeLinkH\x00R\n" +
@@ -3173,7 +3228,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\vis_blocking\x18) \x01(\bR\n" +
 	"isBlocking\x12\x14\n" +
 	"\x05draft\x184 \x01(\x06R\x05draftB\x06\n" +
-	"\x04kind\"\x99\x02\n" +
+	"\x04kind\"\b\n" +
+	"\x06Settle\"\x99\x02\n" +
 	"\rSetAttributes\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -3285,7 +3341,7 @@ func file_fragment_proto_rawDescGZIP() []byte {
 }
 
 var file_fragment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_fragment_proto_goTypes = []any{
 	(LockType)(0),         // 0: roamfs.LockType
 	(*Inode)(nil),         // 1: roamfs.Inode
@@ -3303,25 +3359,26 @@ var file_fragment_proto_goTypes = []any{
 	(*MoveRecord)(nil),    // 13: roamfs.MoveRecord
 	(*Pointer)(nil),       // 14: roamfs.Pointer
 	(*Operation)(nil),     // 15: roamfs.Operation
-	(*SetAttributes)(nil), // 16: roamfs.SetAttributes
-	(*Privileges)(nil),    // 17: roamfs.Privileges
-	(*SetXattr)(nil),      // 18: roamfs.SetXattr
-	(*AcquireWrite)(nil),  // 19: roamfs.AcquireWrite
-	(*WriteThrough)(nil),  // 20: roamfs.WriteThrough
-	(*CommitWrite)(nil),   // 21: roamfs.CommitWrite
-	(*ContentChange)(nil), // 22: roamfs.ContentChange
-	(*SetHold)(nil),       // 23: roamfs.SetHold
-	(*CreateInode)(nil),   // 24: roamfs.CreateInode
-	(*SetEntry)(nil),      // 25: roamfs.SetEntry
-	(*ChangeLink)(nil),    // 26: roamfs.ChangeLink
-	(*PublishDraft)(nil),  // 27: roamfs.PublishDraft
-	(*SetCopies)(nil),     // 28: roamfs.SetCopies
-	(*CheckParent)(nil),   // 29: roamfs.CheckParent
-	(*FenceMount)(nil),    // 30: roamfs.FenceMount
-	(*SetPin)(nil),        // 31: roamfs.SetPin
-	(*AdoptExtents)(nil),  // 32: roamfs.AdoptExtents
-	(*ReplaceSlices)(nil), // 33: roamfs.ReplaceSlices
-	(*Purge)(nil),         // 34: roamfs.Purge
+	(*Settle)(nil),        // 16: roamfs.Settle
+	(*SetAttributes)(nil), // 17: roamfs.SetAttributes
+	(*Privileges)(nil),    // 18: roamfs.Privileges
+	(*SetXattr)(nil),      // 19: roamfs.SetXattr
+	(*AcquireWrite)(nil),  // 20: roamfs.AcquireWrite
+	(*WriteThrough)(nil),  // 21: roamfs.WriteThrough
+	(*CommitWrite)(nil),   // 22: roamfs.CommitWrite
+	(*ContentChange)(nil), // 23: roamfs.ContentChange
+	(*SetHold)(nil),       // 24: roamfs.SetHold
+	(*CreateInode)(nil),   // 25: roamfs.CreateInode
+	(*SetEntry)(nil),      // 26: roamfs.SetEntry
+	(*ChangeLink)(nil),    // 27: roamfs.ChangeLink
+	(*PublishDraft)(nil),  // 28: roamfs.PublishDraft
+	(*SetCopies)(nil),     // 29: roamfs.SetCopies
+	(*CheckParent)(nil),   // 30: roamfs.CheckParent
+	(*FenceMount)(nil),    // 31: roamfs.FenceMount
+	(*SetPin)(nil),        // 32: roamfs.SetPin
+	(*AdoptExtents)(nil),  // 33: roamfs.AdoptExtents
+	(*ReplaceSlices)(nil), // 34: roamfs.ReplaceSlices
+	(*Purge)(nil),         // 35: roamfs.Purge
 }
 var file_fragment_proto_depIdxs = []int32{
 	5,  // 0: roamfs.Inode.links:type_name -> roamfs.ParentLink
@@ -3338,44 +3395,45 @@ var file_fragment_proto_depIdxs = []int32{
 	9,  // 11: roamfs.SlicePatch.slices:type_name -> roamfs.Slice
 	0,  // 12: roamfs.Lock.type:type_name -> roamfs.LockType
 	13, // 13: roamfs.MoveRecord.before_loan:type_name -> roamfs.MoveRecord
-	16, // 14: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
-	18, // 15: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
-	19, // 16: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
-	21, // 17: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
+	17, // 14: roamfs.Operation.set_attributes:type_name -> roamfs.SetAttributes
+	19, // 15: roamfs.Operation.set_xattr:type_name -> roamfs.SetXattr
+	20, // 16: roamfs.Operation.acquire_write:type_name -> roamfs.AcquireWrite
+	22, // 17: roamfs.Operation.commit_write:type_name -> roamfs.CommitWrite
 	12, // 18: roamfs.Operation.set_lock:type_name -> roamfs.Lock
-	23, // 19: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
-	28, // 20: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
-	20, // 21: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
-	24, // 22: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
-	25, // 23: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
-	26, // 24: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
-	29, // 25: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
-	30, // 26: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
-	31, // 27: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
-	32, // 28: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
-	34, // 29: roamfs.Operation.purge:type_name -> roamfs.Purge
-	33, // 30: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
-	27, // 31: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
-	17, // 32: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
-	17, // 33: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
-	17, // 34: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
-	8,  // 35: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
-	22, // 36: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
-	9,  // 37: roamfs.ContentChange.slices:type_name -> roamfs.Slice
-	1,  // 38: roamfs.CreateInode.inode:type_name -> roamfs.Inode
-	6,  // 39: roamfs.SetEntry.entry:type_name -> roamfs.Entry
-	5,  // 40: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
-	5,  // 41: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
-	5,  // 42: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
-	2,  // 43: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
-	8,  // 44: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
-	9,  // 45: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
-	8,  // 46: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	24, // 19: roamfs.Operation.set_hold:type_name -> roamfs.SetHold
+	29, // 20: roamfs.Operation.set_copies:type_name -> roamfs.SetCopies
+	21, // 21: roamfs.Operation.write_through:type_name -> roamfs.WriteThrough
+	16, // 22: roamfs.Operation.settle:type_name -> roamfs.Settle
+	25, // 23: roamfs.Operation.create_inode:type_name -> roamfs.CreateInode
+	26, // 24: roamfs.Operation.set_entry:type_name -> roamfs.SetEntry
+	27, // 25: roamfs.Operation.change_link:type_name -> roamfs.ChangeLink
+	30, // 26: roamfs.Operation.check_parent:type_name -> roamfs.CheckParent
+	31, // 27: roamfs.Operation.fence_mount:type_name -> roamfs.FenceMount
+	32, // 28: roamfs.Operation.set_pin:type_name -> roamfs.SetPin
+	33, // 29: roamfs.Operation.adopt_extents:type_name -> roamfs.AdoptExtents
+	35, // 30: roamfs.Operation.purge:type_name -> roamfs.Purge
+	34, // 31: roamfs.Operation.replace_slices:type_name -> roamfs.ReplaceSlices
+	28, // 32: roamfs.Operation.publish_draft:type_name -> roamfs.PublishDraft
+	18, // 33: roamfs.SetAttributes.cleared:type_name -> roamfs.Privileges
+	18, // 34: roamfs.AcquireWrite.cleared:type_name -> roamfs.Privileges
+	18, // 35: roamfs.WriteThrough.cleared:type_name -> roamfs.Privileges
+	8,  // 36: roamfs.WriteThrough.extent:type_name -> roamfs.Extent
+	23, // 37: roamfs.CommitWrite.change:type_name -> roamfs.ContentChange
+	9,  // 38: roamfs.ContentChange.slices:type_name -> roamfs.Slice
+	1,  // 39: roamfs.CreateInode.inode:type_name -> roamfs.Inode
+	6,  // 40: roamfs.SetEntry.entry:type_name -> roamfs.Entry
+	5,  // 41: roamfs.ChangeLink.removed:type_name -> roamfs.ParentLink
+	5,  // 42: roamfs.ChangeLink.added:type_name -> roamfs.ParentLink
+	5,  // 43: roamfs.PublishDraft.link:type_name -> roamfs.ParentLink
+	2,  // 44: roamfs.PublishDraft.seal:type_name -> roamfs.Seal
+	8,  // 45: roamfs.AdoptExtents.extents:type_name -> roamfs.Extent
+	9,  // 46: roamfs.ReplaceSlices.sources:type_name -> roamfs.Slice
+	8,  // 47: roamfs.ReplaceSlices.extent:type_name -> roamfs.Extent
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -3392,6 +3450,7 @@ func file_fragment_proto_init() {
 		(*Operation_SetHold)(nil),
 		(*Operation_SetCopies)(nil),
 		(*Operation_WriteThrough)(nil),
+		(*Operation_Settle)(nil),
 		(*Operation_CreateInode)(nil),
 		(*Operation_SetEntry)(nil),
 		(*Operation_ChangeLink)(nil),
@@ -3404,16 +3463,16 @@ func file_fragment_proto_init() {
 		(*Operation_PublishDraft)(nil),
 		(*Operation_DetachSites)(nil),
 	}
-	file_fragment_proto_msgTypes[15].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[19].OneofWrappers = []any{}
-	file_fragment_proto_msgTypes[21].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[16].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[20].OneofWrappers = []any{}
+	file_fragment_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
