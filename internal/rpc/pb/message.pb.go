@@ -2086,13 +2086,25 @@ type Credentials struct {
 	Uid    uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid    uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
 	Groups []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	// is_squashed makes the owners check permissions. A node sets it for a certificate with root squash.
+	// is_squashed makes the owners also check what only the kernel or an open descriptor would permit. A node sets it
+	// for a certificate with root squash.
 	IsSquashed bool `protobuf:"varint,4,opt,name=is_squashed,json=isSquashed,proto3" json:"is_squashed,omitempty"`
-	// owned lists the children of a Remove or Rename that uid owns. With is_squashed, the owner of a
+	// owned lists the children of a Remove or Rename for which the caller has the rights of their user. The owner of a
 	// sticky directory requires that claim, and the owner of the child verifies it.
-	Owned         []uint64 `protobuf:"fixed64,5,rep,packed,name=owned,proto3" json:"owned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owned []uint64 `protobuf:"fixed64,5,rep,packed,name=owned,proto3" json:"owned,omitempty"`
+	// is_checked makes the owners check the mutation as Linux would. Without it, user 0 has all capabilities and
+	// others have none. Log entries of format versions 1 and 2 lack it.
+	IsChecked bool `protobuf:"varint,6,opt,name=is_checked,json=isChecked,proto3" json:"is_checked,omitempty"`
+	// capabilities has bit N set for Linux's effective capability N.
+	Capabilities uint64 `protobuf:"varint,7,opt,name=capabilities,proto3" json:"capabilities,omitempty"`
+	// user_namespace, if present, limits capabilities to the inodes whose user and group it maps.
+	UserNamespace *UserNamespace `protobuf:"bytes,8,opt,name=user_namespace,json=userNamespace,proto3" json:"user_namespace,omitempty"`
+	// has_unknown_groups states that groups is incomplete. The access of both the group and the others then counts.
+	HasUnknownGroups bool `protobuf:"varint,9,opt,name=has_unknown_groups,json=hasUnknownGroups,proto3" json:"has_unknown_groups,omitempty"`
+	// may_link_any_file states that the caller's machine has fs.protected_hardlinks set to 0.
+	MayLinkAnyFile bool `protobuf:"varint,10,opt,name=may_link_any_file,json=mayLinkAnyFile,proto3" json:"may_link_any_file,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
@@ -2160,6 +2172,145 @@ func (x *Credentials) GetOwned() []uint64 {
 	return nil
 }
 
+func (x *Credentials) GetIsChecked() bool {
+	if x != nil {
+		return x.IsChecked
+	}
+	return false
+}
+
+func (x *Credentials) GetCapabilities() uint64 {
+	if x != nil {
+		return x.Capabilities
+	}
+	return 0
+}
+
+func (x *Credentials) GetUserNamespace() *UserNamespace {
+	if x != nil {
+		return x.UserNamespace
+	}
+	return nil
+}
+
+func (x *Credentials) GetHasUnknownGroups() bool {
+	if x != nil {
+		return x.HasUnknownGroups
+	}
+	return false
+}
+
+func (x *Credentials) GetMayLinkAnyFile() bool {
+	if x != nil {
+		return x.MayLinkAnyFile
+	}
+	return false
+}
+
+type UserNamespace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uids          []*IDRange             `protobuf:"bytes,1,rep,name=uids,proto3" json:"uids,omitempty"`
+	Gids          []*IDRange             `protobuf:"bytes,2,rep,name=gids,proto3" json:"gids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserNamespace) Reset() {
+	*x = UserNamespace{}
+	mi := &file_message_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserNamespace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserNamespace) ProtoMessage() {}
+
+func (x *UserNamespace) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserNamespace.ProtoReflect.Descriptor instead.
+func (*UserNamespace) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UserNamespace) GetUids() []*IDRange {
+	if x != nil {
+		return x.Uids
+	}
+	return nil
+}
+
+func (x *UserNamespace) GetGids() []*IDRange {
+	if x != nil {
+		return x.Gids
+	}
+	return nil
+}
+
+type IDRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IDRange) Reset() {
+	*x = IDRange{}
+	mi := &file_message_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IDRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IDRange) ProtoMessage() {}
+
+func (x *IDRange) ProtoReflect() protoreflect.Message {
+	mi := &file_message_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IDRange.ProtoReflect.Descriptor instead.
+func (*IDRange) Descriptor() ([]byte, []int) {
+	return file_message_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *IDRange) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *IDRange) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // Create makes a file, directory, symbolic link or special file, owned by Mutation.credentials.
 // It fails with EEXIST if the name exists.
 type Create struct {
@@ -2190,7 +2341,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2353,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[11]
+	mi := &file_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2366,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{11}
+	return file_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Create) GetDirectory() uint64 {
@@ -2324,7 +2475,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2487,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[12]
+	mi := &file_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2500,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{12}
+	return file_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Publish) GetDirectory() uint64 {
@@ -2411,7 +2562,7 @@ type TreeRequest struct {
 
 func (x *TreeRequest) Reset() {
 	*x = TreeRequest{}
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2574,7 @@ func (x *TreeRequest) String() string {
 func (*TreeRequest) ProtoMessage() {}
 
 func (x *TreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[13]
+	mi := &file_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2587,7 @@ func (x *TreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeRequest.ProtoReflect.Descriptor instead.
 func (*TreeRequest) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{13}
+	return file_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TreeRequest) GetCredentials() *Credentials {
@@ -2644,7 +2795,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2807,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[14]
+	mi := &file_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2820,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{14}
+	return file_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Link) GetDirectory() uint64 {
@@ -2698,7 +2849,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2861,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[15]
+	mi := &file_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2874,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{15}
+	return file_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Remove) GetDirectory() uint64 {
@@ -2762,7 +2913,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2925,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[16]
+	mi := &file_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2938,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{16}
+	return file_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rename) GetSourceDirectory() uint64 {
@@ -2858,7 +3009,7 @@ type LeaseSerial struct {
 
 func (x *LeaseSerial) Reset() {
 	*x = LeaseSerial{}
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2870,7 +3021,7 @@ func (x *LeaseSerial) String() string {
 func (*LeaseSerial) ProtoMessage() {}
 
 func (x *LeaseSerial) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[17]
+	mi := &file_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +3034,7 @@ func (x *LeaseSerial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseSerial.ProtoReflect.Descriptor instead.
 func (*LeaseSerial) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{17}
+	return file_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeaseSerial) GetFragment() uint64 {
@@ -2919,7 +3070,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3082,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[18]
+	mi := &file_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3095,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{18}
+	return file_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Heartbeat) GetUsage() []*Usage {
@@ -2982,7 +3133,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3145,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[19]
+	mi := &file_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3158,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{19}
+	return file_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Usage) GetDirectory() uint64 {
@@ -3067,7 +3218,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3230,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[20]
+	mi := &file_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3243,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{20}
+	return file_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Renewal) GetSentAtNs() int64 {
@@ -3126,7 +3277,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3289,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[21]
+	mi := &file_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3302,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{21}
+	return file_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Expiry) GetOwnerSite() uint32 {
@@ -3180,7 +3331,7 @@ type Recalls struct {
 
 func (x *Recalls) Reset() {
 	*x = Recalls{}
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3343,7 @@ func (x *Recalls) String() string {
 func (*Recalls) ProtoMessage() {}
 
 func (x *Recalls) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[22]
+	mi := &file_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3356,7 @@ func (x *Recalls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recalls.ProtoReflect.Descriptor instead.
 func (*Recalls) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{22}
+	return file_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Recalls) GetSession() uint64 {
@@ -3232,7 +3383,7 @@ type RecallAck struct {
 
 func (x *RecallAck) Reset() {
 	*x = RecallAck{}
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3395,7 @@ func (x *RecallAck) String() string {
 func (*RecallAck) ProtoMessage() {}
 
 func (x *RecallAck) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[23]
+	mi := &file_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3408,7 @@ func (x *RecallAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallAck.ProtoReflect.Descriptor instead.
 func (*RecallAck) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{23}
+	return file_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecallAck) GetSession() uint64 {
@@ -3292,7 +3443,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3455,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[24]
+	mi := &file_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3468,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{24}
+	return file_message_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Probe) GetMount() uint64 {
@@ -3363,7 +3514,7 @@ type FindReferences struct {
 
 func (x *FindReferences) Reset() {
 	*x = FindReferences{}
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3526,7 @@ func (x *FindReferences) String() string {
 func (*FindReferences) ProtoMessage() {}
 
 func (x *FindReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[25]
+	mi := &file_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3539,7 @@ func (x *FindReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindReferences.ProtoReflect.Descriptor instead.
 func (*FindReferences) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{25}
+	return file_message_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindReferences) GetOrphans() []uint64 {
@@ -3434,7 +3585,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3597,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[26]
+	mi := &file_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3610,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{26}
+	return file_message_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Inspect) GetFragments() []uint64 {
@@ -3524,7 +3675,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3687,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[27]
+	mi := &file_message_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3700,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{27}
+	return file_message_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Move) GetFragments() []uint64 {
@@ -3604,7 +3755,7 @@ type CheckLoans struct {
 
 func (x *CheckLoans) Reset() {
 	*x = CheckLoans{}
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3767,7 @@ func (x *CheckLoans) String() string {
 func (*CheckLoans) ProtoMessage() {}
 
 func (x *CheckLoans) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[28]
+	mi := &file_message_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3780,7 @@ func (x *CheckLoans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLoans.ProtoReflect.Descriptor instead.
 func (*CheckLoans) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{28}
+	return file_message_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckLoans) GetFragments() []uint64 {
@@ -3651,7 +3802,7 @@ type AuditExtents struct {
 
 func (x *AuditExtents) Reset() {
 	*x = AuditExtents{}
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3814,7 @@ func (x *AuditExtents) String() string {
 func (*AuditExtents) ProtoMessage() {}
 
 func (x *AuditExtents) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[29]
+	mi := &file_message_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3827,7 @@ func (x *AuditExtents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditExtents.ProtoReflect.Descriptor instead.
 func (*AuditExtents) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{29}
+	return file_message_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AuditExtents) GetClaims() []*ExtentClaim {
@@ -3705,7 +3856,7 @@ type ExtentClaim struct {
 
 func (x *ExtentClaim) Reset() {
 	*x = ExtentClaim{}
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3868,7 @@ func (x *ExtentClaim) String() string {
 func (*ExtentClaim) ProtoMessage() {}
 
 func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[30]
+	mi := &file_message_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3881,7 @@ func (x *ExtentClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentClaim.ProtoReflect.Descriptor instead.
 func (*ExtentClaim) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{30}
+	return file_message_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExtentClaim) GetExtent() *Extent {
@@ -3767,7 +3918,7 @@ type TransactionID struct {
 
 func (x *TransactionID) Reset() {
 	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +3930,7 @@ func (x *TransactionID) String() string {
 func (*TransactionID) ProtoMessage() {}
 
 func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[31]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +3943,7 @@ func (x *TransactionID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
 func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{31}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TransactionID) GetSite() uint32 {
@@ -3838,7 +3989,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +4001,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[32]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +4014,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{32}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -3923,7 +4074,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3935,7 +4086,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3948,7 +4099,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -4000,7 +4151,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +4163,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +4176,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Resolve) GetTransaction() *TransactionID {
@@ -4060,7 +4211,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4223,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4236,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -4112,7 +4263,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4275,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4288,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -4157,7 +4308,7 @@ type CopyEntries struct {
 
 func (x *CopyEntries) Reset() {
 	*x = CopyEntries{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4320,7 @@ func (x *CopyEntries) String() string {
 func (*CopyEntries) ProtoMessage() {}
 
 func (x *CopyEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4333,7 @@ func (x *CopyEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyEntries.ProtoReflect.Descriptor instead.
 func (*CopyEntries) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CopyEntries) GetBatches() []*EntryBatch {
@@ -4204,7 +4355,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4367,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4380,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EntryBatch) GetCopy() *EntryCopy {
@@ -4265,7 +4416,7 @@ type EntryCopy struct {
 
 func (x *EntryCopy) Reset() {
 	*x = EntryCopy{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4428,7 @@ func (x *EntryCopy) String() string {
 func (*EntryCopy) ProtoMessage() {}
 
 func (x *EntryCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4441,7 @@ func (x *EntryCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryCopy.ProtoReflect.Descriptor instead.
 func (*EntryCopy) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EntryCopy) GetDirectory() uint64 {
@@ -4349,7 +4500,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4361,7 +4512,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4374,7 +4525,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -4409,7 +4560,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4572,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4585,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -4454,7 +4605,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4617,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4630,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Row) GetKey() []byte {
@@ -4505,7 +4656,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4668,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4681,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{43}
+	return file_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -4553,7 +4704,7 @@ type RevokePin struct {
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4565,7 +4716,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4578,7 +4729,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{44}
+	return file_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -4614,7 +4765,7 @@ type EnsurePathPinned struct {
 
 func (x *EnsurePathPinned) Reset() {
 	*x = EnsurePathPinned{}
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4777,7 @@ func (x *EnsurePathPinned) String() string {
 func (*EnsurePathPinned) ProtoMessage() {}
 
 func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4790,7 @@ func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsurePathPinned.ProtoReflect.Descriptor instead.
 func (*EnsurePathPinned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{45}
+	return file_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EnsurePathPinned) GetDirectory() uint64 {
@@ -4671,7 +4822,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4683,7 +4834,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4696,7 +4847,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{46}
+	return file_message_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -4730,7 +4881,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4742,7 +4893,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4755,7 +4906,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{47}
+	return file_message_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -4952,14 +5103,27 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x18\x02 \x03(\x04R\n" +
 	"unresolved\x12 \n" +
-	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\x80\x01\n" +
+	"\vunconfirmed\x18\x03 \x03(\x04R\vunconfirmed\"\xda\x02\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12\x1f\n" +
 	"\vis_squashed\x18\x04 \x01(\bR\n" +
 	"isSquashed\x12\x14\n" +
-	"\x05owned\x18\x05 \x03(\x06R\x05owned\"\xba\x03\n" +
+	"\x05owned\x18\x05 \x03(\x06R\x05owned\x12\x1d\n" +
+	"\n" +
+	"is_checked\x18\x06 \x01(\bR\tisChecked\x12\"\n" +
+	"\fcapabilities\x18\a \x01(\x04R\fcapabilities\x12<\n" +
+	"\x0euser_namespace\x18\b \x01(\v2\x15.roamfs.UserNamespaceR\ruserNamespace\x12,\n" +
+	"\x12has_unknown_groups\x18\t \x01(\bR\x10hasUnknownGroups\x12)\n" +
+	"\x11may_link_any_file\x18\n" +
+	" \x01(\bR\x0emayLinkAnyFile\"Y\n" +
+	"\rUserNamespace\x12#\n" +
+	"\x04uids\x18\x01 \x03(\v2\x0f.roamfs.IDRangeR\x04uids\x12#\n" +
+	"\x04gids\x18\x02 \x03(\v2\x0f.roamfs.IDRangeR\x04gids\"5\n" +
+	"\aIDRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xba\x03\n" +
 	"\x06Create\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -5189,7 +5353,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_message_proto_goTypes = []any{
 	(Class)(0),               // 0: roamfs.Class
 	(Code)(0),                // 1: roamfs.Code
@@ -5205,172 +5369,177 @@ var file_message_proto_goTypes = []any{
 	(*Mutation)(nil),         // 11: roamfs.Mutation
 	(*Abandoned)(nil),        // 12: roamfs.Abandoned
 	(*Credentials)(nil),      // 13: roamfs.Credentials
-	(*Create)(nil),           // 14: roamfs.Create
-	(*Publish)(nil),          // 15: roamfs.Publish
-	(*TreeRequest)(nil),      // 16: roamfs.TreeRequest
-	(*Link)(nil),             // 17: roamfs.Link
-	(*Remove)(nil),           // 18: roamfs.Remove
-	(*Rename)(nil),           // 19: roamfs.Rename
-	(*LeaseSerial)(nil),      // 20: roamfs.LeaseSerial
-	(*Heartbeat)(nil),        // 21: roamfs.Heartbeat
-	(*Usage)(nil),            // 22: roamfs.Usage
-	(*Renewal)(nil),          // 23: roamfs.Renewal
-	(*Expiry)(nil),           // 24: roamfs.Expiry
-	(*Recalls)(nil),          // 25: roamfs.Recalls
-	(*RecallAck)(nil),        // 26: roamfs.RecallAck
-	(*Probe)(nil),            // 27: roamfs.Probe
-	(*FindReferences)(nil),   // 28: roamfs.FindReferences
-	(*Inspect)(nil),          // 29: roamfs.Inspect
-	(*Move)(nil),             // 30: roamfs.Move
-	(*CheckLoans)(nil),       // 31: roamfs.CheckLoans
-	(*AuditExtents)(nil),     // 32: roamfs.AuditExtents
-	(*ExtentClaim)(nil),      // 33: roamfs.ExtentClaim
-	(*TransactionID)(nil),    // 34: roamfs.TransactionID
-	(*Origin)(nil),           // 35: roamfs.Origin
-	(*Prepare)(nil),          // 36: roamfs.Prepare
-	(*Resolve)(nil),          // 37: roamfs.Resolve
-	(*QueryDecision)(nil),    // 38: roamfs.QueryDecision
-	(*Stage)(nil),            // 39: roamfs.Stage
-	(*CopyEntries)(nil),      // 40: roamfs.CopyEntries
-	(*EntryBatch)(nil),       // 41: roamfs.EntryBatch
-	(*EntryCopy)(nil),        // 42: roamfs.EntryCopy
-	(*Deliver)(nil),          // 43: roamfs.Deliver
-	(*Transfer)(nil),         // 44: roamfs.Transfer
-	(*Row)(nil),              // 45: roamfs.Row
-	(*PullMoves)(nil),        // 46: roamfs.PullMoves
-	(*RevokePin)(nil),        // 47: roamfs.RevokePin
-	(*EnsurePathPinned)(nil), // 48: roamfs.EnsurePathPinned
-	(*FindChildren)(nil),     // 49: roamfs.FindChildren
-	(*ChildLink)(nil),        // 50: roamfs.ChildLink
-	(*Pointer)(nil),          // 51: roamfs.Pointer
-	(*Load)(nil),             // 52: roamfs.Load
-	(*StoredWorkingSet)(nil), // 53: roamfs.StoredWorkingSet
-	(*SetPin)(nil),           // 54: roamfs.SetPin
-	(*Push)(nil),             // 55: roamfs.Push
-	(*Recover)(nil),          // 56: roamfs.Recover
-	(*LinkEstimate)(nil),     // 57: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 58: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 59: roamfs.RecoveryReply
-	(*Entry)(nil),            // 60: roamfs.Entry
-	(*Inode)(nil),            // 61: roamfs.Inode
-	(*SlicePatch)(nil),       // 62: roamfs.SlicePatch
-	(*Operation)(nil),        // 63: roamfs.Operation
-	(*CommitWrite)(nil),      // 64: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 65: roamfs.SetAttributes
-	(*Seal)(nil),             // 66: roamfs.Seal
-	(*FreezeTree)(nil),       // 67: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 68: roamfs.AddReferences
-	(*DetachChildren)(nil),   // 69: roamfs.DetachChildren
-	(*Lock)(nil),             // 70: roamfs.Lock
-	(*Extent)(nil),           // 71: roamfs.Extent
-	(*ParentLink)(nil),       // 72: roamfs.ParentLink
+	(*UserNamespace)(nil),    // 14: roamfs.UserNamespace
+	(*IDRange)(nil),          // 15: roamfs.IDRange
+	(*Create)(nil),           // 16: roamfs.Create
+	(*Publish)(nil),          // 17: roamfs.Publish
+	(*TreeRequest)(nil),      // 18: roamfs.TreeRequest
+	(*Link)(nil),             // 19: roamfs.Link
+	(*Remove)(nil),           // 20: roamfs.Remove
+	(*Rename)(nil),           // 21: roamfs.Rename
+	(*LeaseSerial)(nil),      // 22: roamfs.LeaseSerial
+	(*Heartbeat)(nil),        // 23: roamfs.Heartbeat
+	(*Usage)(nil),            // 24: roamfs.Usage
+	(*Renewal)(nil),          // 25: roamfs.Renewal
+	(*Expiry)(nil),           // 26: roamfs.Expiry
+	(*Recalls)(nil),          // 27: roamfs.Recalls
+	(*RecallAck)(nil),        // 28: roamfs.RecallAck
+	(*Probe)(nil),            // 29: roamfs.Probe
+	(*FindReferences)(nil),   // 30: roamfs.FindReferences
+	(*Inspect)(nil),          // 31: roamfs.Inspect
+	(*Move)(nil),             // 32: roamfs.Move
+	(*CheckLoans)(nil),       // 33: roamfs.CheckLoans
+	(*AuditExtents)(nil),     // 34: roamfs.AuditExtents
+	(*ExtentClaim)(nil),      // 35: roamfs.ExtentClaim
+	(*TransactionID)(nil),    // 36: roamfs.TransactionID
+	(*Origin)(nil),           // 37: roamfs.Origin
+	(*Prepare)(nil),          // 38: roamfs.Prepare
+	(*Resolve)(nil),          // 39: roamfs.Resolve
+	(*QueryDecision)(nil),    // 40: roamfs.QueryDecision
+	(*Stage)(nil),            // 41: roamfs.Stage
+	(*CopyEntries)(nil),      // 42: roamfs.CopyEntries
+	(*EntryBatch)(nil),       // 43: roamfs.EntryBatch
+	(*EntryCopy)(nil),        // 44: roamfs.EntryCopy
+	(*Deliver)(nil),          // 45: roamfs.Deliver
+	(*Transfer)(nil),         // 46: roamfs.Transfer
+	(*Row)(nil),              // 47: roamfs.Row
+	(*PullMoves)(nil),        // 48: roamfs.PullMoves
+	(*RevokePin)(nil),        // 49: roamfs.RevokePin
+	(*EnsurePathPinned)(nil), // 50: roamfs.EnsurePathPinned
+	(*FindChildren)(nil),     // 51: roamfs.FindChildren
+	(*ChildLink)(nil),        // 52: roamfs.ChildLink
+	(*Pointer)(nil),          // 53: roamfs.Pointer
+	(*Load)(nil),             // 54: roamfs.Load
+	(*StoredWorkingSet)(nil), // 55: roamfs.StoredWorkingSet
+	(*SetPin)(nil),           // 56: roamfs.SetPin
+	(*Push)(nil),             // 57: roamfs.Push
+	(*Recover)(nil),          // 58: roamfs.Recover
+	(*LinkEstimate)(nil),     // 59: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 60: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 61: roamfs.RecoveryReply
+	(*Entry)(nil),            // 62: roamfs.Entry
+	(*Inode)(nil),            // 63: roamfs.Inode
+	(*SlicePatch)(nil),       // 64: roamfs.SlicePatch
+	(*Operation)(nil),        // 65: roamfs.Operation
+	(*CommitWrite)(nil),      // 66: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 67: roamfs.SetAttributes
+	(*Seal)(nil),             // 68: roamfs.Seal
+	(*FreezeTree)(nil),       // 69: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 70: roamfs.AddReferences
+	(*DetachChildren)(nil),   // 71: roamfs.DetachChildren
+	(*Lock)(nil),             // 72: roamfs.Lock
+	(*Extent)(nil),           // 73: roamfs.Extent
+	(*ParentLink)(nil),       // 74: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,   // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,   // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,   // 2: roamfs.Message.class:type_name -> roamfs.Class
-	51,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	53,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,   // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	8,   // 5: roamfs.Message.read:type_name -> roamfs.Read
 	11,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
-	21,  // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
-	26,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
-	29,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
-	30,  // 10: roamfs.Message.move:type_name -> roamfs.Move
-	52,  // 11: roamfs.Message.load:type_name -> roamfs.Load
-	53,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	23,  // 7: roamfs.Message.heartbeat:type_name -> roamfs.Heartbeat
+	28,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
+	31,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
+	32,  // 10: roamfs.Message.move:type_name -> roamfs.Move
+	54,  // 11: roamfs.Message.load:type_name -> roamfs.Load
+	55,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
 	10,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
-	25,  // 14: roamfs.Message.recalls:type_name -> roamfs.Recalls
-	27,  // 15: roamfs.Message.probe:type_name -> roamfs.Probe
-	32,  // 16: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	36,  // 17: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	37,  // 18: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	38,  // 19: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	39,  // 20: roamfs.Message.stage:type_name -> roamfs.Stage
-	43,  // 21: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	46,  // 22: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	47,  // 23: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	48,  // 24: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	49,  // 25: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	54,  // 26: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	55,  // 27: roamfs.Message.push:type_name -> roamfs.Push
-	28,  // 28: roamfs.Message.find_references:type_name -> roamfs.FindReferences
-	16,  // 29: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	40,  // 30: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
-	42,  // 31: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
-	31,  // 32: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	56,  // 33: roamfs.Message.recover:type_name -> roamfs.Recover
+	27,  // 14: roamfs.Message.recalls:type_name -> roamfs.Recalls
+	29,  // 15: roamfs.Message.probe:type_name -> roamfs.Probe
+	34,  // 16: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
+	38,  // 17: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	39,  // 18: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	40,  // 19: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	41,  // 20: roamfs.Message.stage:type_name -> roamfs.Stage
+	45,  // 21: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	48,  // 22: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	49,  // 23: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	50,  // 24: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	51,  // 25: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	56,  // 26: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	57,  // 27: roamfs.Message.push:type_name -> roamfs.Push
+	30,  // 28: roamfs.Message.find_references:type_name -> roamfs.FindReferences
+	18,  // 29: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
+	42,  // 30: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	44,  // 31: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	33,  // 32: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
+	58,  // 33: roamfs.Message.recover:type_name -> roamfs.Recover
 	1,   // 34: roamfs.Reply.code:type_name -> roamfs.Code
-	51,  // 35: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	53,  // 35: roamfs.Reply.pointer:type_name -> roamfs.Pointer
 	9,   // 36: roamfs.Reply.grants:type_name -> roamfs.Grant
-	23,  // 37: roamfs.Reply.renewal:type_name -> roamfs.Renewal
+	25,  // 37: roamfs.Reply.renewal:type_name -> roamfs.Renewal
 	2,   // 38: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	51,  // 39: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	50,  // 40: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	57,  // 41: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	53,  // 42: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	53,  // 39: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	52,  // 40: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	59,  // 41: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	55,  // 42: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
 	7,   // 43: roamfs.Reply.space:type_name -> roamfs.SiteSpace
 	6,   // 44: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	58,  // 45: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	59,  // 46: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	60,  // 47: roamfs.Reply.entries:type_name -> roamfs.Entry
-	61,  // 48: roamfs.Grant.inode:type_name -> roamfs.Inode
-	60,  // 49: roamfs.Grant.entries:type_name -> roamfs.Entry
-	62,  // 50: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	60,  // 45: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	61,  // 46: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	62,  // 47: roamfs.Reply.entries:type_name -> roamfs.Entry
+	63,  // 48: roamfs.Grant.inode:type_name -> roamfs.Inode
+	62,  // 49: roamfs.Grant.entries:type_name -> roamfs.Entry
+	64,  // 50: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
 	13,  // 51: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	20,  // 52: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	22,  // 52: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
 	12,  // 53: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	20,  // 54: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	20,  // 55: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	14,  // 56: roamfs.Mutation.create:type_name -> roamfs.Create
-	17,  // 57: roamfs.Mutation.link:type_name -> roamfs.Link
-	18,  // 58: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	19,  // 59: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	63,  // 60: roamfs.Mutation.update:type_name -> roamfs.Operation
-	15,  // 61: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	64,  // 62: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	65,  // 63: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	61,  // 64: roamfs.Create.template:type_name -> roamfs.Inode
-	66,  // 65: roamfs.Publish.seal:type_name -> roamfs.Seal
-	13,  // 66: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	61,  // 67: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	67,  // 68: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	68,  // 69: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	69,  // 70: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	60,  // 71: roamfs.Link.entry:type_name -> roamfs.Entry
-	60,  // 72: roamfs.Remove.entry:type_name -> roamfs.Entry
-	60,  // 73: roamfs.Rename.source:type_name -> roamfs.Entry
-	60,  // 74: roamfs.Rename.target:type_name -> roamfs.Entry
-	22,  // 75: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	24,  // 76: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	20,  // 77: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	20,  // 78: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	20,  // 79: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	70,  // 80: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	63,  // 81: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	70,  // 82: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	33,  // 83: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	71,  // 84: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	13,  // 85: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	12,  // 86: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	34,  // 87: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	35,  // 88: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	63,  // 89: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	20,  // 90: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	34,  // 91: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	34,  // 92: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
-	33,  // 93: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	41,  // 94: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	42,  // 95: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	60,  // 96: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	45,  // 97: roamfs.Transfer.rows:type_name -> roamfs.Row
-	72,  // 98: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	60,  // 99: roamfs.ChildLink.entry:type_name -> roamfs.Entry
-	100, // [100:100] is the sub-list for method output_type
-	100, // [100:100] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	22,  // 54: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	22,  // 55: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	16,  // 56: roamfs.Mutation.create:type_name -> roamfs.Create
+	19,  // 57: roamfs.Mutation.link:type_name -> roamfs.Link
+	20,  // 58: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	21,  // 59: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	65,  // 60: roamfs.Mutation.update:type_name -> roamfs.Operation
+	17,  // 61: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	14,  // 62: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
+	15,  // 63: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
+	15,  // 64: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
+	66,  // 65: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	67,  // 66: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	63,  // 67: roamfs.Create.template:type_name -> roamfs.Inode
+	68,  // 68: roamfs.Publish.seal:type_name -> roamfs.Seal
+	13,  // 69: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	63,  // 70: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	69,  // 71: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	70,  // 72: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	71,  // 73: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	62,  // 74: roamfs.Link.entry:type_name -> roamfs.Entry
+	62,  // 75: roamfs.Remove.entry:type_name -> roamfs.Entry
+	62,  // 76: roamfs.Rename.source:type_name -> roamfs.Entry
+	62,  // 77: roamfs.Rename.target:type_name -> roamfs.Entry
+	24,  // 78: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	26,  // 79: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	22,  // 80: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	22,  // 81: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	22,  // 82: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	72,  // 83: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	65,  // 84: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	72,  // 85: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	35,  // 86: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	73,  // 87: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	13,  // 88: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	12,  // 89: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	36,  // 90: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	37,  // 91: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	65,  // 92: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	22,  // 93: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	36,  // 94: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
+	36,  // 95: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	35,  // 96: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
+	43,  // 97: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	44,  // 98: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	62,  // 99: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	47,  // 100: roamfs.Transfer.rows:type_name -> roamfs.Row
+	74,  // 101: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
+	62,  // 102: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_message_proto_init() }
@@ -5423,7 +5592,7 @@ func file_message_proto_init() {
 		(*Mutation_Update)(nil),
 		(*Mutation_Publish)(nil),
 	}
-	file_message_proto_msgTypes[13].OneofWrappers = []any{
+	file_message_proto_msgTypes[15].OneofWrappers = []any{
 		(*TreeRequest_CreateDraft)(nil),
 		(*TreeRequest_Freeze)(nil),
 		(*TreeRequest_Thaw)(nil),
@@ -5442,7 +5611,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
