@@ -53,7 +53,9 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 	}
 	table := handle.state.getLockTable()
 	table.mutex.Lock()
-	err := handle.attemptLock(lock, wait, wait)
+	// The holder of a flock(2) lock does not queue: only a real conflict may cost it that lock.
+	mayQueue := wait && (!lock.IsFlock || table.holders[getLockOwner(lock)] == nil)
+	err := handle.attemptLock(lock, mayQueue, mayQueue)
 	if !wait || !errors.Is(err, syscall.EAGAIN) {
 		table.mutex.Unlock()
 		return err

@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"syscall"
@@ -128,4 +129,29 @@ func TestBlockedWaiterDoesNotDelayAnUpgrade(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	requireErrno(t, holder.SetLock(waitContext, newByteLock(1, 0, pb.LockType_LOCK_TYPE_EXCLUSIVE), true), 0)
 	requireErrno(t, <-result, syscall.EINTR)
+}
+
+func TestHolderKeepsFlockThatItRequestsAgain(t *testing.T) {
+	const shared, exclusive = pb.LockType_LOCK_TYPE_SHARED, pb.LockType_LOCK_TYPE_EXCLUSIVE
+	_, near, _ := startTwoSites(t)
+	newFlock := func(owner uint64, lockType pb.LockType) *pb.Lock {
+		return &pb.Lock{Owner: owner, Type: lockType, End: math.MaxUint64, IsFlock: true}
+	}
+	holder := near.createFile(fragment.RootID, "counter", nil)
+	requireErrno(t, holder.SetLock(t.Context(), newFlock(1, exclusive), true), 0)
+	waiter, waiterResult := near.openFile(holder.GetFile(), syscall.O_RDWR), make(chan error, 1)
+	go func() { waiterResult <- waiter.SetLock(t.Context(), newFlock(2, exclusive), true) }()
+	for holder.state.getLockTable().waiterCount.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	for _, lockType := range []pb.LockType{exclusive, shared, shared, exclusive} {
+		time.Sleep(50 * time.Millisecond) // The waiter's request reaches the queue of the file's owner.
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		requireErrno(t, holder.SetLock(ctx, newFlock(1, lockType), true), 0)
+		cancel()
+		if len(waiterResult) > 0 {
+			t.Fatalf("the waiter got the lock during the holder's request for %v", lockType)
+		}
+	}
+	requireErrno(t, errors.Join(holder.Release(t.Context()), <-waiterResult), 0)
 }
