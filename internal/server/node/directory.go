@@ -64,10 +64,26 @@ func openDataDirectory(path string, expected diskIdentity) (*os.File, error) {
 	if err == nil {
 		err = checkIdentity(directory, expected)
 	}
+	if err == nil {
+		err = restrictToOwner(directory)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("data directory %q: %w", path, errors.Join(err, directory.Close()))
 	}
 	return directory, nil
+}
+
+// restrictToOwner removes the access of other users to directory, whose databases hold the names and small files of all users.
+func restrictToOwner(directory *os.File) error {
+	const foreignAccess = 0o077
+	info, err := directory.Stat()
+	if err != nil || info.Mode()&foreignAccess == 0 {
+		return err
+	}
+	if err := directory.Chmod(info.Mode() &^ foreignAccess); err != nil {
+		return fmt.Errorf("its mode %04o admits other users, and user %d cannot change that: %w", info.Mode().Perm(), os.Geteuid(), err)
+	}
+	return nil
 }
 
 func checkIdentity(directory *os.File, expected diskIdentity) error {
