@@ -1871,7 +1871,11 @@ type SetAttributes struct {
 	AtimeNs *int64  `protobuf:"fixed64,5,opt,name=atime_ns,json=atimeNs,proto3,oneof" json:"atime_ns,omitempty"`
 	MtimeNs *int64  `protobuf:"fixed64,6,opt,name=mtime_ns,json=mtimeNs,proto3,oneof" json:"mtime_ns,omitempty"`
 	// cleared is applied last.
-	Cleared       *Privileges `protobuf:"bytes,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Cleared *Privileges `protobuf:"bytes,7,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// is_open states that size is set through a descriptor that was opened for writing, which needs no permission.
+	IsOpen bool `protobuf:"varint,8,opt,name=is_open,json=isOpen,proto3" json:"is_open,omitempty"`
+	// is_touch states that both times are the current one, which a user who may write the inode can set.
+	IsTouch       bool `protobuf:"varint,9,opt,name=is_touch,json=isTouch,proto3" json:"is_touch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1955,10 +1959,25 @@ func (x *SetAttributes) GetCleared() *Privileges {
 	return nil
 }
 
-// Privileges selects what a change of a regular file's content removes from it.
+func (x *SetAttributes) GetIsOpen() bool {
+	if x != nil {
+		return x.IsOpen
+	}
+	return false
+}
+
+func (x *SetAttributes) GetIsTouch() bool {
+	if x != nil {
+		return x.IsTouch
+	}
+	return false
+}
+
+// Privileges selects what a change of a file's content or owners removes from it.
 type Privileges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// set_id is the set-user-ID bit, and the set-group-ID bit if the group may execute the file.
+	// set_id is the set-user-ID bit, and the set-group-ID bit if the group may execute the file or, with
+	// Credentials.is_checked, if the caller could not set that bit.
 	SetId bool `protobuf:"varint,1,opt,name=set_id,json=setId,proto3" json:"set_id,omitempty"`
 	// capabilities is the extended attribute security.capability.
 	Capabilities  bool `protobuf:"varint,2,opt,name=capabilities,proto3" json:"capabilities,omitempty"`
@@ -3229,7 +3248,7 @@ const file_fragment_proto_rawDesc = "" +
 	"isBlocking\x12\x14\n" +
 	"\x05draft\x184 \x01(\x06R\x05draftB\x06\n" +
 	"\x04kind\"\b\n" +
-	"\x06Settle\"\x99\x02\n" +
+	"\x06Settle\"\xcd\x02\n" +
 	"\rSetAttributes\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -3237,7 +3256,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04H\x03R\x04size\x88\x01\x01\x12\x1e\n" +
 	"\batime_ns\x18\x05 \x01(\x10H\x04R\aatimeNs\x88\x01\x01\x12\x1e\n" +
 	"\bmtime_ns\x18\x06 \x01(\x10H\x05R\amtimeNs\x88\x01\x01\x12,\n" +
-	"\acleared\x18\a \x01(\v2\x12.roamfs.PrivilegesR\aclearedB\a\n" +
+	"\acleared\x18\a \x01(\v2\x12.roamfs.PrivilegesR\acleared\x12\x17\n" +
+	"\ais_open\x18\b \x01(\bR\x06isOpen\x12\x19\n" +
+	"\bis_touch\x18\t \x01(\bR\aisTouchB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\a\n" +
