@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -28,6 +29,8 @@ type move struct {
 	candidate *pb.ReleaseCandidate
 	channel   *channel
 	isDone    bool
+	// isStaged states that only the release and the delivery remain.
+	isStaged bool
 	// isPull states that a writer at the destination is waiting for the fragment.
 	isPull bool
 	// hasRecalled states that the attempt has ended one write lease of its directory.
@@ -112,13 +115,30 @@ func (handoffs *handoffManager) queueStaging(channel *channel, attempts ...*move
 	for ; channel.stagerCount < min(maxConcurrentStages, len(channel.unstaged)); channel.stagerCount++ {
 		handoffs.scheduler.Go(func() {
 			for len(channel.unstaged) > 0 {
-				if handoffs.stageBatch(channel); len(channel.unstaged) > 0 {
+				if handoffs.stageBatch(channel, &channel.unstaged); len(channel.unstaged) > 0 {
 					handoffs.scheduler.Yield()
 				}
 			}
 			channel.stagerCount--
 		})
 	}
+}
+
+// prioritizeMove puts attempt, whose file has no extents, ahead of all queued moves but pulls. It reports
+// whether attempt now ends without a wait for the extents of other files.
+func (handoffs *handoffManager) prioritizeMove(attempt *move) bool {
+	channel := attempt.channel
+	if index := slices.Index(channel.unstaged, attempt); index >= 0 {
+		channel.unstaged = slices.Delete(channel.unstaged, index, index+1)
+		handoffs.stageBatch(channel, &[]*move{attempt})
+	}
+	if index := slices.Index(channel.staged, attempt); index >= 0 {
+		if first := slices.IndexFunc(channel.staged[:index], func(queued *move) bool { return !queued.isPull }); first >= 0 {
+			channel.staged = slices.Insert(slices.Delete(channel.staged, index, index+1), first, attempt)
+		}
+		attempt.isPull = true
+	}
+	return attempt.isStaged
 }
 
 // recallBeforeStaging ends the write lease of a directory and queues its move again. A stager must
@@ -178,13 +198,13 @@ func makeClaims(file, fence uint64, extents []*pb.Extent) []*pb.ExtentClaim {
 	return claims
 }
 
-// stageBatch copies the extents of the next moves to peer, and queues the moves for release.
-func (handoffs *handoffManager) stageBatch(channel *channel) {
+// stageBatch copies the extents of the next moves of queue to the peer, and queues the moves for release.
+func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 	var batch []*move
 	var claims []*pb.ExtentClaim
-	for byteCount := 0; len(channel.unstaged) > 0 && len(batch) < maxStageMoves && byteCount < maxStageBytes; {
-		attempt := channel.unstaged[0]
-		channel.unstaged = channel.unstaged[1:]
+	for byteCount := 0; len(*queue) > 0 && len(batch) < maxStageMoves && byteCount < maxStageBytes; {
+		attempt := (*queue)[0]
+		*queue = (*queue)[1:]
 		inode := handoffs.view.GetInode(attempt.candidate.Fragment)
 		if inode.GetWriter() != nil && fragment.IsDirectory(inode.Id) && !attempt.hasRecalled {
 			handoffs.recallBeforeStaging(attempt, inode)
@@ -238,6 +258,9 @@ func (handoffs *handoffManager) stageBatch(channel *channel) {
 			}
 			return
 		}
+	}
+	for _, attempt := range batch {
+		attempt.isStaged = true
 	}
 	channel.staged = append(channel.staged, batch...)
 	handoffs.startChannel(channel.peer)

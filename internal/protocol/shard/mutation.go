@@ -205,10 +205,10 @@ func (server *mutationServer) makeMutationReply(request *pb.Message, run *execut
 type mutationKey struct{ mount, sequence uint64 }
 
 // listUnattachedExtents returns the extents that site must stage before one of its files gets fileSlices:
-// those of other sites in the attached prefix, and those that were stored for other files.
+// those of other sites, and those that were stored for other files.
 func listUnattachedExtents(fileSlices []*pb.Slice, site uint32) []*pb.Extent {
 	return fragment.ListExtents(slices.DeleteFunc(slices.Clone(fileSlices), func(slice *pb.Slice) bool {
-		return slice.Extent.ClaimFile == 0 && (slice.Extent.Site == site || slice.FileOffset >= fragment.AttachedLength)
+		return slice.Extent.ClaimFile == 0 && slice.Extent.Site == site
 	}))
 }
 

@@ -214,7 +214,10 @@ func (placer *placer) moveToWriter(file uint64, site uint32) bool {
 		return false
 	}
 	attempts := placer.handoffs.startMoves(peer, []*pb.ReleaseCandidate{{Fragment: file, ReversalCount: reversalCount, Reason: "the site wrote its content"}})
-	for len(attempts) > 0 && !attempts[0].isDone && placer.view.IsOwned(file) {
+	if len(attempts) == 0 || attempts[0].channel.site != site || !placer.handoffs.prioritizeMove(attempts[0]) {
+		return false
+	}
+	for !attempts[0].isDone && placer.view.IsOwned(file) {
 		placer.waitForChange(file, livenessPollInterval)
 	}
 	return !placer.view.IsOwned(file)

@@ -17,8 +17,6 @@ const (
 	maxCloseProbeCount = 6
 	// idleFenceTimeout is the silence after which a mount is fenced although no caller waits for it.
 	idleFenceTimeout = 10 * time.Minute
-	// releaseTimeout fences a mount that answers probes but does not release its write lease.
-	releaseTimeout = 5 * time.Minute
 )
 
 // watchKey describes the probing of one mount for one fragment.
@@ -98,13 +96,13 @@ func (fencer *fencer) startWatch(key watchKey) {
 			return
 		}
 		fencer.status.FenceCount++
-		fencer.config.Logger.Warn("fencing a mount that does not answer or release",
+		fencer.config.Logger.Warn("fencing a mount that does not answer",
 			"fragment", fragment.Format(key.fragment), "mount", key.holder.Mount, "mount_site", key.holder.Site)
 		fencer.executeOwn(&pb.Operation{Fragment: key.fragment, Kind: &pb.Operation_FenceMount{FenceMount: &pb.FenceMount{Mount: key.holder.Mount}}})
 	})
 }
 
-// probeMount returns false if the mount must be fenced.
+// probeMount returns false if the mount must be fenced. One that answers never is: its commit may take any time.
 func (fencer *fencer) probeMount(key watchKey) bool {
 	call := fencer.rpc.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: &pb.Probe{
 		Mount: key.holder.Mount, Fragment: key.fragment, ReleaseFence: key.releaseFence,
@@ -112,10 +110,10 @@ func (fencer *fencer) probeMount(key watchKey) bool {
 	defer fencer.rpc.closeCall(call)
 	// Counting probes, not time, keeps a pause of this process from fencing a live mount.
 	interval := max(probeInterval, key.timeout/20)
-	for probeCount, unansweredCount := 0, 0; fencer.isWatchNeeded(key); probeCount++ {
+	for unansweredCount := 0; fencer.isWatchNeeded(key); {
 		// The silence of the mount's site counts, so that one request does not wait for each of its mounts in turn.
 		isCutOff := key.timeout < fragment.RefusalTimeout && unansweredCount >= minProbeCount && fencer.peers.isUnreachable(key.holder.Site)
-		if isCutOff || time.Duration(unansweredCount)*interval >= key.timeout || key.releaseFence != 0 && time.Duration(probeCount)*interval > releaseTimeout {
+		if isCutOff || time.Duration(unansweredCount)*interval >= key.timeout {
 			return false
 		}
 		fencer.sendOneWay(fencer.rpc.getProbeAddress(key.holder), fencer.rpc.makeCopy(call))

@@ -96,9 +96,10 @@ type Service struct {
 	// recordBudgets has a *recordBudget per node, so that a slow node does not cost the others their records.
 	recordBudgets sync.Map
 
-	// stageBytes and repairBytes bound the whole extents in memory.
-	stageBytes, repairBytes *semaphore.Weighted
-	restores                singleflight.Group
+	// These bound the whole extents in memory. A save never waits for the budget of a move or a compaction.
+	saveBytes, moveBytes, repairBytes *semaphore.Weighted
+
+	restores singleflight.Group
 	// cursorMutex is held for reading from a log cursor's load to its update, and for writing while
 	// replicas that cursors have passed are dropped.
 	cursorMutex sync.RWMutex
@@ -117,7 +118,8 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	config.Intervals = config.Intervals.fillDefaults()
 	service := &Service{
 		config:      config,
-		stageBytes:  semaphore.NewWeighted(maxStageBytes),
+		saveBytes:   semaphore.NewWeighted(maxStageBytes),
+		moveBytes:   semaphore.NewWeighted(maxStageBytes),
 		repairBytes: semaphore.NewWeighted(maxRepairBytes),
 	}
 	if err := service.openStorage(); err != nil {

@@ -13,8 +13,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
-// maxStageBytes bounds the extents that all Stage and CopySlices calls of a node hold in memory. An extent is
-// held during its WAN read and its fsyncs.
+// maxStageBytes bounds the extents that a node holds in memory for saves, and separately those for background
+// calls of Stage and for CopySlices. An extent is held during its WAN read and its fsyncs.
 const maxStageBytes = 64 << 20
 
 // Stage makes extents durable on a majority of their replicas at this site, and exempts those
@@ -30,7 +30,11 @@ func (service *Service) Stage(ctx context.Context, claims []*pb.ExtentClaim, cla
 		if err != nil {
 			return err
 		}
-		return visitClaimsWithBudget(ctx, service.stageBytes, missing, func(ctx context.Context, claim *pb.ExtentClaim) error {
+		budget := service.saveBytes
+		if extentrpc.IsBackground(class) {
+			budget = service.moveBytes
+		}
+		return visitClaimsWithBudget(ctx, budget, missing, func(ctx context.Context, claim *pb.ExtentClaim) error {
 			run := newWholeRun(claim.Extent)
 			if err := service.client.ReadBlocks(ctx, claim.Extent, run.GetRange(), class, run.CopyFrom); err != nil {
 				return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
@@ -76,4 +77,14 @@ func TestVerdictFromBeforeStageOrPutIsIgnored(t *testing.T) {
 		requireEqual(t, "has the staged and the put extent", site.nodes[1].hasReplicas(extents[:2]...), true)
 		requireEqual(t, "has the other extent", site.nodes[1].hasReplicas(extents[2]), false)
 	}
+}
+
+func TestStageForSaveDoesNotWaitForMoves(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 2, nil)
+	service, extent := cluster.sites[2].getService(4), cluster.sites[1].putExtent(200_000)
+	requireError(t, service.moveBytes.Acquire(t.Context(), maxStageBytes), nil)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	requireError(t, service.Stage(ctx, getClaims([]testExtent{extent}), pb.Class_CLASS_DEMAND), nil)
 }
