@@ -631,10 +631,12 @@ type NodeStatus struct {
 	// is_outdated means that another site has objected, so the suspension will not end.
 	IsOutdated bool `protobuf:"varint,17,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
 	// complete_extent_sets lists the shards for whose extents the node is a voter that has caught up.
-	CompleteExtentSets []uint32          `protobuf:"varint,32,rep,packed,name=complete_extent_sets,json=completeExtentSets,proto3" json:"complete_extent_sets,omitempty"`
-	Mobility           *MobilityCounters `protobuf:"bytes,24,opt,name=mobility,proto3" json:"mobility,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	CompleteExtentSets []uint32 `protobuf:"varint,32,rep,packed,name=complete_extent_sets,json=completeExtentSets,proto3" json:"complete_extent_sets,omitempty"`
+	// lagging_extent_sets lists the shards of which the node may lack extents that another voter has.
+	LaggingExtentSets []uint32          `protobuf:"varint,33,rep,packed,name=lagging_extent_sets,json=laggingExtentSets,proto3" json:"lagging_extent_sets,omitempty"`
+	Mobility          *MobilityCounters `protobuf:"bytes,24,opt,name=mobility,proto3" json:"mobility,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -772,6 +774,13 @@ func (x *NodeStatus) GetCompleteExtentSets() []uint32 {
 	return nil
 }
 
+func (x *NodeStatus) GetLaggingExtentSets() []uint32 {
+	if x != nil {
+		return x.LaggingExtentSets
+	}
+	return nil
+}
+
 func (x *NodeStatus) GetMobility() *MobilityCounters {
 	if x != nil {
 		return x.Mobility
@@ -779,13 +788,15 @@ func (x *NodeStatus) GetMobility() *MobilityCounters {
 	return nil
 }
 
-// ReplicaStatus is the membership that one replica has applied.
+// ReplicaStatus is the membership that one replica would have after a power loss.
 type ReplicaStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Voters        []uint32               `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// voters has the nodes of voter_replica_ids.
+	Voters          []uint32 `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	VoterReplicaIds []uint64 `protobuf:"varint,3,rep,packed,name=voter_replica_ids,json=voterReplicaIds,proto3" json:"voter_replica_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -832,6 +843,13 @@ func (x *ReplicaStatus) GetVoters() []uint32 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetVoterReplicaIds() []uint64 {
+	if x != nil {
+		return x.VoterReplicaIds
+	}
+	return nil
+}
+
 // LeaderStatus describes a group as its leader sees it.
 type LeaderStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -843,8 +861,10 @@ type LeaderStatus struct {
 	Members       []uint32        `protobuf:"varint,4,rep,packed,name=members,proto3" json:"members,omitempty"`
 	MovesInFlight uint64          `protobuf:"varint,5,opt,name=moves_in_flight,json=movesInFlight,proto3" json:"moves_in_flight,omitempty"`
 	Mobility      *MobilityStatus `protobuf:"bytes,6,opt,name=mobility,proto3" json:"mobility,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// voter_replica_ids are those of the membership that the leader has applied.
+	VoterReplicaIds []uint64 `protobuf:"varint,7,rep,packed,name=voter_replica_ids,json=voterReplicaIds,proto3" json:"voter_replica_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaderStatus) Reset() {
@@ -915,6 +935,13 @@ func (x *LeaderStatus) GetMovesInFlight() uint64 {
 func (x *LeaderStatus) GetMobility() *MobilityStatus {
 	if x != nil {
 		return x.Mobility
+	}
+	return nil
+}
+
+func (x *LeaderStatus) GetVoterReplicaIds() []uint64 {
+	if x != nil {
+		return x.VoterReplicaIds
 	}
 	return nil
 }
@@ -1214,7 +1241,7 @@ const file_admin_proto_rawDesc = "" +
 	"sourceSite\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xfc\x04\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\xac\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
@@ -1238,18 +1265,21 @@ const file_admin_proto_rawDesc = "" +
 	"suspension\x12\x1f\n" +
 	"\vis_outdated\x18\x11 \x01(\bR\n" +
 	"isOutdated\x120\n" +
-	"\x14complete_extent_sets\x18  \x03(\rR\x12completeExtentSets\x124\n" +
-	"\bmobility\x18\x18 \x01(\v2\x18.roamfs.MobilityCountersR\bmobility\"=\n" +
+	"\x14complete_extent_sets\x18  \x03(\rR\x12completeExtentSets\x12.\n" +
+	"\x13lagging_extent_sets\x18! \x03(\rR\x11laggingExtentSets\x124\n" +
+	"\bmobility\x18\x18 \x01(\v2\x18.roamfs.MobilityCountersR\bmobility\"i\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
-	"\x06voters\x18\x02 \x03(\rR\x06voters\"\xd5\x01\n" +
+	"\x06voters\x18\x02 \x03(\rR\x06voters\x12*\n" +
+	"\x11voter_replica_ids\x18\x03 \x03(\x04R\x0fvoterReplicaIds\"\x81\x02\n" +
 	"\fLeaderStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
 	"\x0ehealthy_voters\x18\x03 \x03(\rR\rhealthyVoters\x12\x18\n" +
 	"\amembers\x18\x04 \x03(\rR\amembers\x12&\n" +
 	"\x0fmoves_in_flight\x18\x05 \x01(\x04R\rmovesInFlight\x122\n" +
-	"\bmobility\x18\x06 \x01(\v2\x16.roamfs.MobilityStatusR\bmobility\"\xe4\x01\n" +
+	"\bmobility\x18\x06 \x01(\v2\x16.roamfs.MobilityStatusR\bmobility\x12*\n" +
+	"\x11voter_replica_ids\x18\a \x03(\x04R\x0fvoterReplicaIds\"\xe4\x01\n" +
 	"\x0eMobilityStatus\x12#\n" +
 	"\rmoves_staging\x18\x01 \x01(\x04R\fmovesStaging\x12'\n" +
 	"\x0fmoves_recalling\x18\x02 \x01(\x04R\x0emovesRecalling\x12*\n" +

@@ -1210,7 +1210,9 @@ type ExtentStoreState struct {
 	ReplicaBytes int64 `protobuf:"varint,4,opt,name=replica_bytes,json=replicaBytes,proto3" json:"replica_bytes,omitempty"`
 	DemotedBytes int64 `protobuf:"varint,5,opt,name=demoted_bytes,json=demotedBytes,proto3" json:"demoted_bytes,omitempty"`
 	// reused_bytes is the part of demoted_bytes that has is_reused.
-	ReusedBytes   int64 `protobuf:"varint,6,opt,name=reused_bytes,json=reusedBytes,proto3" json:"reused_bytes,omitempty"`
+	ReusedBytes int64 `protobuf:"varint,6,opt,name=reused_bytes,json=reusedBytes,proto3" json:"reused_bytes,omitempty"`
+	// sequence_sum is the sum of the sequences of all replicas, modulo 2^64. Formats 1 and 2 lack it.
+	SequenceSum   *uint64 `protobuf:"fixed64,7,opt,name=sequence_sum,json=sequenceSum,proto3,oneof" json:"sequence_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1283,6 +1285,13 @@ func (x *ExtentStoreState) GetDemotedBytes() int64 {
 func (x *ExtentStoreState) GetReusedBytes() int64 {
 	if x != nil {
 		return x.ReusedBytes
+	}
+	return 0
+}
+
+func (x *ExtentStoreState) GetSequenceSum() uint64 {
+	if x != nil && x.SequenceSum != nil {
+		return *x.SequenceSum
 	}
 	return 0
 }
@@ -1779,14 +1788,16 @@ const file_extent_proto_rawDesc = "" +
 	"\tis_reused\x18\t \x01(\bR\bisReused\"T\n" +
 	"\x0eExtentLogEntry\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x17\n" +
-	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\"\xec\x01\n" +
+	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\"\xa5\x02\n" +
 	"\x10ExtentStoreState\x12!\n" +
 	"\flast_segment\x18\x01 \x01(\x04R\vlastSegment\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\x03R\freplicaCount\x12#\n" +
 	"\rreplica_bytes\x18\x04 \x01(\x03R\freplicaBytes\x12#\n" +
 	"\rdemoted_bytes\x18\x05 \x01(\x03R\fdemotedBytes\x12!\n" +
-	"\freused_bytes\x18\x06 \x01(\x03R\vreusedBytes\"\xb6\x01\n" +
+	"\freused_bytes\x18\x06 \x01(\x03R\vreusedBytes\x12&\n" +
+	"\fsequence_sum\x18\a \x01(\x06H\x00R\vsequenceSum\x88\x01\x01B\x0f\n" +
+	"\r_sequence_sum\"\xb6\x01\n" +
 	"\x13ExtentStoreIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -1934,6 +1945,7 @@ func file_extent_proto_init() {
 		(*ExtentRequest_Locate)(nil),
 		(*ExtentRequest_SuggestAudit)(nil),
 	}
+	file_extent_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

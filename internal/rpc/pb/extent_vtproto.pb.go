@@ -428,6 +428,10 @@ func (m *ExtentStoreState) CloneVT() *ExtentStoreState {
 	r.ReplicaBytes = m.ReplicaBytes
 	r.DemotedBytes = m.DemotedBytes
 	r.ReusedBytes = m.ReusedBytes
+	if rhs := m.SequenceSum; rhs != nil {
+		tmpVal := *rhs
+		r.SequenceSum = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1683,6 +1687,12 @@ func (m *ExtentStoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SequenceSum != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.SequenceSum))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.ReusedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReusedBytes))
 		i--
@@ -2544,6 +2554,9 @@ func (m *ExtentStoreState) SizeVT() (n int) {
 	}
 	if m.ReusedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReusedBytes))
+	}
+	if m.SequenceSum != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5349,6 +5362,17 @@ func (m *ExtentStoreState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SequenceSum", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.SequenceSum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8924,6 +8948,17 @@ func (m *ExtentStoreState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SequenceSum", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.SequenceSum = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

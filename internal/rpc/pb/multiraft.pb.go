@@ -1365,9 +1365,11 @@ func (x *RaftSnapshotRequest) GetStartKey() []byte {
 
 // RaftSnapshotChunk holds consecutive rows. The last chunk is empty.
 type RaftSnapshotChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Keys   [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	// is_last states that the snapshot has no further row.
+	IsLast        bool `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,6 +1416,13 @@ func (x *RaftSnapshotChunk) GetValues() [][]byte {
 		return x.Values
 	}
 	return nil
+}
+
+func (x *RaftSnapshotChunk) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
 }
 
 var File_multiraft_proto protoreflect.FileDescriptor
@@ -1554,10 +1563,11 @@ const file_multiraft_proto_rawDesc = "" +
 	"transferId\x12.\n" +
 	"\x05offer\x18\x02 \x01(\v2\x18.roamfs.RaftReplicaStateR\x05offer\x12*\n" +
 	"\x11target_replica_id\x18\x03 \x01(\x04R\x0ftargetReplicaId\x12\x1b\n" +
-	"\tstart_key\x18\x04 \x01(\fR\bstartKey\"?\n" +
+	"\tstart_key\x18\x04 \x01(\fR\bstartKey\"X\n" +
 	"\x11RaftSnapshotChunk\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06valuesB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\x06values\x18\x02 \x03(\fR\x06values\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLastB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_multiraft_proto_rawDescOnce sync.Once
