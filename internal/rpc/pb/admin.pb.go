@@ -96,6 +96,7 @@ type AdminRequest struct {
 	//	*AdminRequest_DigestShard
 	//	*AdminRequest_ReportHistory
 	//	*AdminRequest_RecoverShard
+	//	*AdminRequest_AcceptDisks
 	//	*AdminRequest_ReportTraffic
 	//	*AdminRequest_SummarizeTraffic
 	Kind          isAdminRequest_Kind `protobuf_oneof:"kind"`
@@ -217,6 +218,15 @@ func (x *AdminRequest) GetRecoverShard() *ShardRecovery {
 	return nil
 }
 
+func (x *AdminRequest) GetAcceptDisks() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*AdminRequest_AcceptDisks); ok {
+			return x.AcceptDisks
+		}
+	}
+	return false
+}
+
 func (x *AdminRequest) GetReportTraffic() *TrafficReport {
 	if x != nil {
 		if x, ok := x.Kind.(*AdminRequest_ReportTraffic); ok {
@@ -269,6 +279,11 @@ type AdminRequest_RecoverShard struct {
 	RecoverShard *ShardRecovery `protobuf:"bytes,17,opt,name=recover_shard,json=recoverShard,proto3,oneof"`
 }
 
+type AdminRequest_AcceptDisks struct {
+	// accept_disks needs an admin certificate. It tells node that its disk is to be taken as current.
+	AcceptDisks bool `protobuf:"varint,18,opt,name=accept_disks,json=acceptDisks,proto3,oneof"`
+}
+
 type AdminRequest_ReportTraffic struct {
 	// report_traffic replaces the previous report of its mount at the leader of the site map.
 	ReportTraffic *TrafficReport `protobuf:"bytes,30,opt,name=report_traffic,json=reportTraffic,proto3,oneof"`
@@ -292,6 +307,8 @@ func (*AdminRequest_DigestShard) isAdminRequest_Kind() {}
 func (*AdminRequest_ReportHistory) isAdminRequest_Kind() {}
 
 func (*AdminRequest_RecoverShard) isAdminRequest_Kind() {}
+
+func (*AdminRequest_AcceptDisks) isAdminRequest_Kind() {}
 
 func (*AdminRequest_ReportTraffic) isAdminRequest_Kind() {}
 
@@ -628,7 +645,7 @@ type NodeStatus struct {
 	Degradation *Degradation `protobuf:"bytes,12,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	// suspension is that of SiteUpdate.
 	Suspension string `protobuf:"bytes,16,opt,name=suspension,proto3" json:"suspension,omitempty"`
-	// is_outdated means that another site has objected, so the suspension will not end.
+	// is_outdated means that the suspension will not end without an administrator.
 	IsOutdated bool `protobuf:"varint,17,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
 	// complete_extent_sets lists the shards for whose extents the node is a voter that has caught up.
 	CompleteExtentSets []uint32 `protobuf:"varint,32,rep,packed,name=complete_extent_sets,json=completeExtentSets,proto3" json:"complete_extent_sets,omitempty"`
@@ -1200,7 +1217,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x06roamfs\x1a\n" +
-	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xb5\x04\n" +
+	"fsck.proto\x1a\fhealth.proto\x1a\x0erecovery.proto\x1a\rsitemap.proto\"\xda\x04\n" +
 	"\fAdminRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12*\n" +
@@ -1211,7 +1228,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0finspect_extents\x18\x06 \x01(\v2\x13.roamfs.FsckInspectH\x00R\x0einspectExtents\x12#\n" +
 	"\fdigest_shard\x18\a \x01(\rH\x00R\vdigestShard\x12;\n" +
 	"\x0ereport_history\x18\x10 \x01(\v2\x12.roamfs.SiteReportH\x00R\rreportHistory\x12<\n" +
-	"\rrecover_shard\x18\x11 \x01(\v2\x15.roamfs.ShardRecoveryH\x00R\frecoverShard\x12>\n" +
+	"\rrecover_shard\x18\x11 \x01(\v2\x15.roamfs.ShardRecoveryH\x00R\frecoverShard\x12#\n" +
+	"\faccept_disks\x18\x12 \x01(\bH\x00R\vacceptDisks\x12>\n" +
 	"\x0ereport_traffic\x18\x1e \x01(\v2\x15.roamfs.TrafficReportH\x00R\rreportTraffic\x12-\n" +
 	"\x11summarize_traffic\x18\x1f \x01(\bH\x00R\x10summarizeTrafficB\x06\n" +
 	"\x04kind\"P\n" +
@@ -1404,6 +1422,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_DigestShard)(nil),
 		(*AdminRequest_ReportHistory)(nil),
 		(*AdminRequest_RecoverShard)(nil),
+		(*AdminRequest_AcceptDisks)(nil),
 		(*AdminRequest_ReportTraffic)(nil),
 		(*AdminRequest_SummarizeTraffic)(nil),
 	}

@@ -105,6 +105,15 @@ func (m *AdminRequest_RecoverShard) CloneVT() isAdminRequest_Kind {
 	return r
 }
 
+func (m *AdminRequest_AcceptDisks) CloneVT() isAdminRequest_Kind {
+	if m == nil {
+		return (*AdminRequest_AcceptDisks)(nil)
+	}
+	r := new(AdminRequest_AcceptDisks)
+	r.AcceptDisks = m.AcceptDisks
+	return r
+}
+
 func (m *AdminRequest_ReportTraffic) CloneVT() isAdminRequest_Kind {
 	if m == nil {
 		return (*AdminRequest_ReportTraffic)(nil)
@@ -632,6 +641,25 @@ func (m *AdminRequest_RecoverShard) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i--
 		dAtA[i] = 0x8a
 	}
+	return len(dAtA) - i, nil
+}
+func (m *AdminRequest_AcceptDisks) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AdminRequest_AcceptDisks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.AcceptDisks {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0x90
 	return len(dAtA) - i, nil
 }
 func (m *AdminRequest_ReportTraffic) MarshalToVT(dAtA []byte) (int, error) {
@@ -1722,6 +1750,15 @@ func (m *AdminRequest_RecoverShard) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *AdminRequest_AcceptDisks) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *AdminRequest_ReportTraffic) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2420,6 +2457,27 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &AdminRequest_RecoverShard{RecoverShard: v}
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &AdminRequest_AcceptDisks{AcceptDisks: b}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportTraffic", wireType)
@@ -5357,6 +5415,27 @@ func (m *AdminRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &AdminRequest_RecoverShard{RecoverShard: v}
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &AdminRequest_AcceptDisks{AcceptDisks: b}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReportTraffic", wireType)

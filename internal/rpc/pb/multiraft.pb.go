@@ -481,13 +481,15 @@ func (x *RaftLogRecord) GetEntries() []*RaftEntry {
 
 // RaftPeerRecord is the newest disk state that a node has seen of a peer.
 type RaftPeerRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	RunId         uint64                 `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RunId       uint64                 `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Generation  uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// has_missed_restore means that this node has started from a copy, and has not agreed with the peer since.
+	HasMissedRestore bool `protobuf:"varint,5,opt,name=has_missed_restore,json=hasMissedRestore,proto3" json:"has_missed_restore,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftPeerRecord) Reset() {
@@ -548,6 +550,66 @@ func (x *RaftPeerRecord) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *RaftPeerRecord) GetHasMissedRestore() bool {
+	if x != nil {
+		return x.HasMissedRestore
+	}
+	return false
+}
+
+// RaftRun is one start of a node that has written to its disk, from the batch after start_generation on.
+type RaftRun struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	StartGeneration uint64                 `protobuf:"varint,2,opt,name=start_generation,json=startGeneration,proto3" json:"start_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RaftRun) Reset() {
+	*x = RaftRun{}
+	mi := &file_multiraft_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftRun) ProtoMessage() {}
+
+func (x *RaftRun) ProtoReflect() protoreflect.Message {
+	mi := &file_multiraft_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftRun.ProtoReflect.Descriptor instead.
+func (*RaftRun) Descriptor() ([]byte, []int) {
+	return file_multiraft_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RaftRun) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RaftRun) GetStartGeneration() uint64 {
+	if x != nil {
+		return x.StartGeneration
+	}
+	return 0
+}
+
 // RaftNodeRecord starts each batch of the shared log.
 type RaftNodeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -558,14 +620,16 @@ type RaftNodeRecord struct {
 	// site_fingerprint is a hash of the groups with which the site was founded.
 	SiteFingerprint uint64 `protobuf:"fixed64,3,opt,name=site_fingerprint,json=siteFingerprint,proto3" json:"site_fingerprint,omitempty"`
 	// peers lists the records that changed since the previous batch.
-	Peers         []*RaftPeerRecord `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
+	Peers []*RaftPeerRecord `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
+	// runs, if not empty, replaces the latest runs of this incarnation, oldest first.
+	Runs          []*RaftRun `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftNodeRecord) Reset() {
 	*x = RaftNodeRecord{}
-	mi := &file_multiraft_proto_msgTypes[7]
+	mi := &file_multiraft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +641,7 @@ func (x *RaftNodeRecord) String() string {
 func (*RaftNodeRecord) ProtoMessage() {}
 
 func (x *RaftNodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[7]
+	mi := &file_multiraft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +654,7 @@ func (x *RaftNodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftNodeRecord.ProtoReflect.Descriptor instead.
 func (*RaftNodeRecord) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{7}
+	return file_multiraft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftNodeRecord) GetIncarnation() uint64 {
@@ -621,6 +685,13 @@ func (x *RaftNodeRecord) GetPeers() []*RaftPeerRecord {
 	return nil
 }
 
+func (x *RaftNodeRecord) GetRuns() []*RaftRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // RaftMessage carries a raftpb.Message.
 type RaftMessage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -643,7 +714,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_multiraft_proto_msgTypes[8]
+	mi := &file_multiraft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +726,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[8]
+	mi := &file_multiraft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +739,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{8}
+	return file_multiraft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetGroup() uint32 {
@@ -774,7 +845,7 @@ type RaftHeartbeat struct {
 
 func (x *RaftHeartbeat) Reset() {
 	*x = RaftHeartbeat{}
-	mi := &file_multiraft_proto_msgTypes[9]
+	mi := &file_multiraft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +857,7 @@ func (x *RaftHeartbeat) String() string {
 func (*RaftHeartbeat) ProtoMessage() {}
 
 func (x *RaftHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[9]
+	mi := &file_multiraft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +870,7 @@ func (x *RaftHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftHeartbeat.ProtoReflect.Descriptor instead.
 func (*RaftHeartbeat) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{9}
+	return file_multiraft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftHeartbeat) GetGroup() uint32 {
@@ -869,7 +940,7 @@ type RaftHeartbeatReply struct {
 
 func (x *RaftHeartbeatReply) Reset() {
 	*x = RaftHeartbeatReply{}
-	mi := &file_multiraft_proto_msgTypes[10]
+	mi := &file_multiraft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +952,7 @@ func (x *RaftHeartbeatReply) String() string {
 func (*RaftHeartbeatReply) ProtoMessage() {}
 
 func (x *RaftHeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[10]
+	mi := &file_multiraft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +965,7 @@ func (x *RaftHeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftHeartbeatReply.ProtoReflect.Descriptor instead.
 func (*RaftHeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{10}
+	return file_multiraft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftHeartbeatReply) GetGroup() uint32 {
@@ -958,7 +1029,7 @@ type RaftMembershipQuery struct {
 
 func (x *RaftMembershipQuery) Reset() {
 	*x = RaftMembershipQuery{}
-	mi := &file_multiraft_proto_msgTypes[11]
+	mi := &file_multiraft_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1041,7 @@ func (x *RaftMembershipQuery) String() string {
 func (*RaftMembershipQuery) ProtoMessage() {}
 
 func (x *RaftMembershipQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[11]
+	mi := &file_multiraft_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1054,7 @@ func (x *RaftMembershipQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMembershipQuery.ProtoReflect.Descriptor instead.
 func (*RaftMembershipQuery) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{11}
+	return file_multiraft_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftMembershipQuery) GetGroup() uint32 {
@@ -1020,7 +1091,7 @@ type RaftMembershipNotice struct {
 
 func (x *RaftMembershipNotice) Reset() {
 	*x = RaftMembershipNotice{}
-	mi := &file_multiraft_proto_msgTypes[12]
+	mi := &file_multiraft_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1103,7 @@ func (x *RaftMembershipNotice) String() string {
 func (*RaftMembershipNotice) ProtoMessage() {}
 
 func (x *RaftMembershipNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[12]
+	mi := &file_multiraft_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1116,7 @@ func (x *RaftMembershipNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMembershipNotice.ProtoReflect.Descriptor instead.
 func (*RaftMembershipNotice) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{12}
+	return file_multiraft_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftMembershipNotice) GetGroup() uint32 {
@@ -1088,8 +1159,14 @@ type RaftEnvelope struct {
 	Generation      uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	SiteFingerprint uint64 `protobuf:"fixed64,6,opt,name=site_fingerprint,json=siteFingerprint,proto3" json:"site_fingerprint,omitempty"`
 	// needs_verdict asks for a verdict on the identity of the sender.
-	NeedsVerdict      bool                    `protobuf:"varint,7,opt,name=needs_verdict,json=needsVerdict,proto3" json:"needs_verdict,omitempty"`
-	Verdict           *RaftVerdict            `protobuf:"bytes,8,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	NeedsVerdict bool         `protobuf:"varint,7,opt,name=needs_verdict,json=needsVerdict,proto3" json:"needs_verdict,omitempty"`
+	Verdict      *RaftVerdict `protobuf:"bytes,8,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// request_time is a reading of the sender's clock. It accompanies needs_verdict.
+	RequestTime int64 `protobuf:"varint,16,opt,name=request_time,json=requestTime,proto3" json:"request_time,omitempty"`
+	// runs are those of RaftNodeRecord. They accompany needs_verdict and verdict.
+	Runs []*RaftRun `protobuf:"bytes,17,rep,name=runs,proto3" json:"runs,omitempty"`
+	// accepted_run_id is the run of the receiver whose disk has all that the sender has seen of it.
+	AcceptedRunId     uint64                  `protobuf:"fixed64,15,opt,name=accepted_run_id,json=acceptedRunId,proto3" json:"accepted_run_id,omitempty"`
 	Messages          []*RaftMessage          `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
 	Heartbeats        []*RaftHeartbeat        `protobuf:"bytes,10,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
 	HeartbeatReplies  []*RaftHeartbeatReply   `protobuf:"bytes,11,rep,name=heartbeat_replies,json=heartbeatReplies,proto3" json:"heartbeat_replies,omitempty"`
@@ -1103,7 +1180,7 @@ type RaftEnvelope struct {
 
 func (x *RaftEnvelope) Reset() {
 	*x = RaftEnvelope{}
-	mi := &file_multiraft_proto_msgTypes[13]
+	mi := &file_multiraft_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1192,7 @@ func (x *RaftEnvelope) String() string {
 func (*RaftEnvelope) ProtoMessage() {}
 
 func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[13]
+	mi := &file_multiraft_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1205,7 @@ func (x *RaftEnvelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEnvelope.ProtoReflect.Descriptor instead.
 func (*RaftEnvelope) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{13}
+	return file_multiraft_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaftEnvelope) GetVersion() uint32 {
@@ -1187,6 +1264,27 @@ func (x *RaftEnvelope) GetVerdict() *RaftVerdict {
 	return nil
 }
 
+func (x *RaftEnvelope) GetRequestTime() int64 {
+	if x != nil {
+		return x.RequestTime
+	}
+	return 0
+}
+
+func (x *RaftEnvelope) GetRuns() []*RaftRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *RaftEnvelope) GetAcceptedRunId() uint64 {
+	if x != nil {
+		return x.AcceptedRunId
+	}
+	return 0
+}
+
 func (x *RaftEnvelope) GetMessages() []*RaftMessage {
 	if x != nil {
 		return x.Messages
@@ -1235,14 +1333,25 @@ type RaftVerdict struct {
 	RunId      uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	IsOutdated bool                   `protobuf:"varint,2,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
 	// incarnation is the highest incarnation of the receiver that the sender has seen.
-	Incarnation   uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// request_time is that of the request.
+	RequestTime int64 `protobuf:"varint,4,opt,name=request_time,json=requestTime,proto3" json:"request_time,omitempty"`
+	// is_serving means that the sender's site is admitted, and that one of its replicas has a leader.
+	IsServing bool `protobuf:"varint,5,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
+	// voter_groups lists the sender's groups in which the receiver's node has a voter.
+	VoterGroups []uint32 `protobuf:"varint,6,rep,packed,name=voter_groups,json=voterGroups,proto3" json:"voter_groups,omitempty"`
+	// led_groups lists the groups that the sender leads with a majority that excludes the receiver.
+	LedGroups []uint32 `protobuf:"varint,7,rep,packed,name=led_groups,json=ledGroups,proto3" json:"led_groups,omitempty"`
+	// is_disk_suspect and is_disk_emptied are those of the sender's core.DiskAssessment.
+	IsDiskSuspect bool `protobuf:"varint,8,opt,name=is_disk_suspect,json=isDiskSuspect,proto3" json:"is_disk_suspect,omitempty"`
+	IsDiskEmptied bool `protobuf:"varint,9,opt,name=is_disk_emptied,json=isDiskEmptied,proto3" json:"is_disk_emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftVerdict) Reset() {
 	*x = RaftVerdict{}
-	mi := &file_multiraft_proto_msgTypes[14]
+	mi := &file_multiraft_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1363,7 @@ func (x *RaftVerdict) String() string {
 func (*RaftVerdict) ProtoMessage() {}
 
 func (x *RaftVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[14]
+	mi := &file_multiraft_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1376,7 @@ func (x *RaftVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftVerdict.ProtoReflect.Descriptor instead.
 func (*RaftVerdict) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{14}
+	return file_multiraft_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaftVerdict) GetRunId() uint64 {
@@ -1291,6 +1400,48 @@ func (x *RaftVerdict) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *RaftVerdict) GetRequestTime() int64 {
+	if x != nil {
+		return x.RequestTime
+	}
+	return 0
+}
+
+func (x *RaftVerdict) GetIsServing() bool {
+	if x != nil {
+		return x.IsServing
+	}
+	return false
+}
+
+func (x *RaftVerdict) GetVoterGroups() []uint32 {
+	if x != nil {
+		return x.VoterGroups
+	}
+	return nil
+}
+
+func (x *RaftVerdict) GetLedGroups() []uint32 {
+	if x != nil {
+		return x.LedGroups
+	}
+	return nil
+}
+
+func (x *RaftVerdict) GetIsDiskSuspect() bool {
+	if x != nil {
+		return x.IsDiskSuspect
+	}
+	return false
+}
+
+func (x *RaftVerdict) GetIsDiskEmptied() bool {
+	if x != nil {
+		return x.IsDiskEmptied
+	}
+	return false
+}
+
 // RaftSnapshotRequest is a call of the snapshot protocol. The sender of a snapshot makes one call
 // with offer set. Before it returns, the receiver calls back for each RaftSnapshotChunk.
 type RaftSnapshotRequest struct {
@@ -1307,7 +1458,7 @@ type RaftSnapshotRequest struct {
 
 func (x *RaftSnapshotRequest) Reset() {
 	*x = RaftSnapshotRequest{}
-	mi := &file_multiraft_proto_msgTypes[15]
+	mi := &file_multiraft_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1470,7 @@ func (x *RaftSnapshotRequest) String() string {
 func (*RaftSnapshotRequest) ProtoMessage() {}
 
 func (x *RaftSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[15]
+	mi := &file_multiraft_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1483,7 @@ func (x *RaftSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{15}
+	return file_multiraft_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftSnapshotRequest) GetTransferId() uint64 {
@@ -1376,7 +1527,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_multiraft_proto_msgTypes[16]
+	mi := &file_multiraft_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1539,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_multiraft_proto_msgTypes[16]
+	mi := &file_multiraft_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1552,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_multiraft_proto_rawDescGZIP(), []int{16}
+	return file_multiraft_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaftSnapshotChunk) GetKeys() [][]byte {
@@ -1474,21 +1625,26 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x0etruncated_term\x18\a \x01(\x04R\rtruncatedTerm\x12\x1f\n" +
 	"\vfirst_index\x18\b \x01(\x04R\n" +
 	"firstIndex\x12+\n" +
-	"\aentries\x18\t \x03(\v2\x11.roamfs.RaftEntryR\aentries\"}\n" +
+	"\aentries\x18\t \x03(\v2\x11.roamfs.RaftEntryR\aentries\"\xab\x01\n" +
 	"\x0eRaftPeerRecord\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xab\x01\n" +
+	"generation\x12,\n" +
+	"\x12has_missed_restore\x18\x05 \x01(\bR\x10hasMissedRestore\"D\n" +
+	"\aRaftRun\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12)\n" +
+	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\"\xd0\x01\n" +
 	"\x0eRaftNodeRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12)\n" +
 	"\x10site_fingerprint\x18\x03 \x01(\x06R\x0fsiteFingerprint\x12,\n" +
-	"\x05peers\x18\x04 \x03(\v2\x16.roamfs.RaftPeerRecordR\x05peers\"\xc3\x02\n" +
+	"\x05peers\x18\x04 \x03(\v2\x16.roamfs.RaftPeerRecordR\x05peers\x12#\n" +
+	"\x04runs\x18\x05 \x03(\v2\x0f.roamfs.RaftRunR\x04runs\"\xc3\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1532,7 +1688,7 @@ const file_multiraft_proto_rawDesc = "" +
 	"\vlast_change\x18\x03 \x01(\v2\x1a.roamfs.RaftCommittedEntryR\n" +
 	"lastChange\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\xa3\x05\n" +
+	"is_removed\x18\x04 \x01(\bR\tisRemoved\"\x93\x06\n" +
 	"\fRaftEnvelope\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
@@ -1543,7 +1699,10 @@ const file_multiraft_proto_rawDesc = "" +
 	"generation\x12)\n" +
 	"\x10site_fingerprint\x18\x06 \x01(\x06R\x0fsiteFingerprint\x12#\n" +
 	"\rneeds_verdict\x18\a \x01(\bR\fneedsVerdict\x12-\n" +
-	"\averdict\x18\b \x01(\v2\x13.roamfs.RaftVerdictR\averdict\x12/\n" +
+	"\averdict\x18\b \x01(\v2\x13.roamfs.RaftVerdictR\averdict\x12!\n" +
+	"\frequest_time\x18\x10 \x01(\x03R\vrequestTime\x12#\n" +
+	"\x04runs\x18\x11 \x03(\v2\x0f.roamfs.RaftRunR\x04runs\x12&\n" +
+	"\x0faccepted_run_id\x18\x0f \x01(\x06R\racceptedRunId\x12/\n" +
 	"\bmessages\x18\t \x03(\v2\x13.roamfs.RaftMessageR\bmessages\x125\n" +
 	"\n" +
 	"heartbeats\x18\n" +
@@ -1552,12 +1711,20 @@ const file_multiraft_proto_rawDesc = "" +
 	"\x11heartbeat_replies\x18\v \x03(\v2\x1a.roamfs.RaftHeartbeatReplyR\x10heartbeatReplies\x12J\n" +
 	"\x12membership_queries\x18\f \x03(\v2\x1b.roamfs.RaftMembershipQueryR\x11membershipQueries\x12K\n" +
 	"\x12membership_notices\x18\r \x03(\v2\x1c.roamfs.RaftMembershipNoticeR\x11membershipNotices\x12,\n" +
-	"\x06health\x18\x0e \x01(\v2\x14.roamfs.HealthReportR\x06health\"g\n" +
+	"\x06health\x18\x0e \x01(\v2\x14.roamfs.HealthReportR\x06health\"\xbb\x02\n" +
 	"\vRaftVerdict\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x1f\n" +
 	"\vis_outdated\x18\x02 \x01(\bR\n" +
 	"isOutdated\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xaf\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12!\n" +
+	"\frequest_time\x18\x04 \x01(\x03R\vrequestTime\x12\x1d\n" +
+	"\n" +
+	"is_serving\x18\x05 \x01(\bR\tisServing\x12!\n" +
+	"\fvoter_groups\x18\x06 \x03(\rR\vvoterGroups\x12\x1d\n" +
+	"\n" +
+	"led_groups\x18\a \x03(\rR\tledGroups\x12&\n" +
+	"\x0fis_disk_suspect\x18\b \x01(\bR\risDiskSuspect\x12&\n" +
+	"\x0fis_disk_emptied\x18\t \x01(\bR\risDiskEmptied\"\xaf\x01\n" +
 	"\x13RaftSnapshotRequest\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12.\n" +
@@ -1581,7 +1748,7 @@ func file_multiraft_proto_rawDescGZIP() []byte {
 	return file_multiraft_proto_rawDescData
 }
 
-var file_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_multiraft_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_multiraft_proto_goTypes = []any{
 	(*RaftMember)(nil),           // 0: roamfs.RaftMember
 	(*RaftMembership)(nil),       // 1: roamfs.RaftMembership
@@ -1590,17 +1757,18 @@ var file_multiraft_proto_goTypes = []any{
 	(*RaftEntry)(nil),            // 4: roamfs.RaftEntry
 	(*RaftLogRecord)(nil),        // 5: roamfs.RaftLogRecord
 	(*RaftPeerRecord)(nil),       // 6: roamfs.RaftPeerRecord
-	(*RaftNodeRecord)(nil),       // 7: roamfs.RaftNodeRecord
-	(*RaftMessage)(nil),          // 8: roamfs.RaftMessage
-	(*RaftHeartbeat)(nil),        // 9: roamfs.RaftHeartbeat
-	(*RaftHeartbeatReply)(nil),   // 10: roamfs.RaftHeartbeatReply
-	(*RaftMembershipQuery)(nil),  // 11: roamfs.RaftMembershipQuery
-	(*RaftMembershipNotice)(nil), // 12: roamfs.RaftMembershipNotice
-	(*RaftEnvelope)(nil),         // 13: roamfs.RaftEnvelope
-	(*RaftVerdict)(nil),          // 14: roamfs.RaftVerdict
-	(*RaftSnapshotRequest)(nil),  // 15: roamfs.RaftSnapshotRequest
-	(*RaftSnapshotChunk)(nil),    // 16: roamfs.RaftSnapshotChunk
-	(*HealthReport)(nil),         // 17: roamfs.HealthReport
+	(*RaftRun)(nil),              // 7: roamfs.RaftRun
+	(*RaftNodeRecord)(nil),       // 8: roamfs.RaftNodeRecord
+	(*RaftMessage)(nil),          // 9: roamfs.RaftMessage
+	(*RaftHeartbeat)(nil),        // 10: roamfs.RaftHeartbeat
+	(*RaftHeartbeatReply)(nil),   // 11: roamfs.RaftHeartbeatReply
+	(*RaftMembershipQuery)(nil),  // 12: roamfs.RaftMembershipQuery
+	(*RaftMembershipNotice)(nil), // 13: roamfs.RaftMembershipNotice
+	(*RaftEnvelope)(nil),         // 14: roamfs.RaftEnvelope
+	(*RaftVerdict)(nil),          // 15: roamfs.RaftVerdict
+	(*RaftSnapshotRequest)(nil),  // 16: roamfs.RaftSnapshotRequest
+	(*RaftSnapshotChunk)(nil),    // 17: roamfs.RaftSnapshotChunk
+	(*HealthReport)(nil),         // 18: roamfs.HealthReport
 }
 var file_multiraft_proto_depIdxs = []int32{
 	0,  // 0: roamfs.RaftMembership.members:type_name -> roamfs.RaftMember
@@ -1608,21 +1776,23 @@ var file_multiraft_proto_depIdxs = []int32{
 	3,  // 2: roamfs.RaftReplicaState.last_change:type_name -> roamfs.RaftCommittedEntry
 	4,  // 3: roamfs.RaftLogRecord.entries:type_name -> roamfs.RaftEntry
 	6,  // 4: roamfs.RaftNodeRecord.peers:type_name -> roamfs.RaftPeerRecord
-	4,  // 5: roamfs.RaftMessage.entries:type_name -> roamfs.RaftEntry
-	3,  // 6: roamfs.RaftMembershipNotice.last_change:type_name -> roamfs.RaftCommittedEntry
-	14, // 7: roamfs.RaftEnvelope.verdict:type_name -> roamfs.RaftVerdict
-	8,  // 8: roamfs.RaftEnvelope.messages:type_name -> roamfs.RaftMessage
-	9,  // 9: roamfs.RaftEnvelope.heartbeats:type_name -> roamfs.RaftHeartbeat
-	10, // 10: roamfs.RaftEnvelope.heartbeat_replies:type_name -> roamfs.RaftHeartbeatReply
-	11, // 11: roamfs.RaftEnvelope.membership_queries:type_name -> roamfs.RaftMembershipQuery
-	12, // 12: roamfs.RaftEnvelope.membership_notices:type_name -> roamfs.RaftMembershipNotice
-	17, // 13: roamfs.RaftEnvelope.health:type_name -> roamfs.HealthReport
-	2,  // 14: roamfs.RaftSnapshotRequest.offer:type_name -> roamfs.RaftReplicaState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 5: roamfs.RaftNodeRecord.runs:type_name -> roamfs.RaftRun
+	4,  // 6: roamfs.RaftMessage.entries:type_name -> roamfs.RaftEntry
+	3,  // 7: roamfs.RaftMembershipNotice.last_change:type_name -> roamfs.RaftCommittedEntry
+	15, // 8: roamfs.RaftEnvelope.verdict:type_name -> roamfs.RaftVerdict
+	7,  // 9: roamfs.RaftEnvelope.runs:type_name -> roamfs.RaftRun
+	9,  // 10: roamfs.RaftEnvelope.messages:type_name -> roamfs.RaftMessage
+	10, // 11: roamfs.RaftEnvelope.heartbeats:type_name -> roamfs.RaftHeartbeat
+	11, // 12: roamfs.RaftEnvelope.heartbeat_replies:type_name -> roamfs.RaftHeartbeatReply
+	12, // 13: roamfs.RaftEnvelope.membership_queries:type_name -> roamfs.RaftMembershipQuery
+	13, // 14: roamfs.RaftEnvelope.membership_notices:type_name -> roamfs.RaftMembershipNotice
+	18, // 15: roamfs.RaftEnvelope.health:type_name -> roamfs.HealthReport
+	2,  // 16: roamfs.RaftSnapshotRequest.offer:type_name -> roamfs.RaftReplicaState
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_multiraft_proto_init() }
@@ -1637,7 +1807,7 @@ func file_multiraft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_multiraft_proto_rawDesc), len(file_multiraft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,6 +75,75 @@ func (SiteNodeState) EnumDescriptor() ([]byte, []int) {
 	return file_sitemap_proto_rawDescGZIP(), []int{0}
 }
 
+// DiskState is what a node can prove about its data directory.
+type DiskState int32
+
+const (
+	// It is a copy of a running node, or lacks something that its machine has served and no other site has recorded.
+	DiskState_DISK_STATE_UNPROVEN DiskState = 0
+	// It is empty, and its machine has served.
+	DiskState_DISK_STATE_EMPTIED DiskState = 1
+	// It is a copy of a stopped node, or was rolled back to one.
+	DiskState_DISK_STATE_COPIED DiskState = 2
+	// It has never served, and neither has its machine.
+	DiskState_DISK_STATE_NEW DiskState = 3
+	// It has format version 1, which recorded nothing to judge it by.
+	DiskState_DISK_STATE_UPGRADED DiskState = 4
+	// It is no copy, and lacks nothing that its machine has recorded. The whole machine may have been rolled back.
+	DiskState_DISK_STATE_ORIGINAL DiskState = 5
+	// It is original, and has served since its machine booted; or an administrator has accepted it.
+	DiskState_DISK_STATE_CURRENT DiskState = 6
+)
+
+// Enum value maps for DiskState.
+var (
+	DiskState_name = map[int32]string{
+		0: "DISK_STATE_UNPROVEN",
+		1: "DISK_STATE_EMPTIED",
+		2: "DISK_STATE_COPIED",
+		3: "DISK_STATE_NEW",
+		4: "DISK_STATE_UPGRADED",
+		5: "DISK_STATE_ORIGINAL",
+		6: "DISK_STATE_CURRENT",
+	}
+	DiskState_value = map[string]int32{
+		"DISK_STATE_UNPROVEN": 0,
+		"DISK_STATE_EMPTIED":  1,
+		"DISK_STATE_COPIED":   2,
+		"DISK_STATE_NEW":      3,
+		"DISK_STATE_UPGRADED": 4,
+		"DISK_STATE_ORIGINAL": 5,
+		"DISK_STATE_CURRENT":  6,
+	}
+)
+
+func (x DiskState) Enum() *DiskState {
+	p := new(DiskState)
+	*p = x
+	return p
+}
+
+func (x DiskState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskState) Descriptor() protoreflect.EnumDescriptor {
+	return file_sitemap_proto_enumTypes[1].Descriptor()
+}
+
+func (DiskState) Type() protoreflect.EnumType {
+	return &file_sitemap_proto_enumTypes[1]
+}
+
+func (x DiskState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskState.Descriptor instead.
+func (DiskState) EnumDescriptor() ([]byte, []int) {
+	return file_sitemap_proto_rawDescGZIP(), []int{1}
+}
+
 // SiteMap is the replicated state of a site's site map group.
 type SiteMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -500,8 +569,11 @@ type SiteUpdate struct {
 	ShardCount uint32 `protobuf:"varint,13,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// suspension, if not empty, is why the sender serves no request.
 	Suspension string `protobuf:"bytes,10,opt,name=suspension,proto3" json:"suspension,omitempty"`
-	// disk_version is absent unless the sender has a replica and its site serves.
+	// disk_version is no longer sent.
 	DiskVersion *DiskVersion `protobuf:"bytes,14,opt,name=disk_version,json=diskVersion,proto3" json:"disk_version,omitempty"`
+	// history has the last runs of the site. The leader of the site map group has committed its end since the
+	// site started. A mount gets it only from a node that serves.
+	History *SiteHistory `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
 	// The remaining fields are sent only to nodes.
 	ReadyLearners []*ReadyLearner `protobuf:"bytes,5,rep,name=ready_learners,json=readyLearners,proto3" json:"ready_learners,omitempty"`
 	Capacity      *Capacity       `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
@@ -509,9 +581,14 @@ type SiteUpdate struct {
 	Degradation *Degradation   `protobuf:"bytes,9,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	Admission   *SiteAdmission `protobuf:"bytes,11,opt,name=admission,proto3" json:"admission,omitempty"`
 	// has_original_directory means that the sender's data directory has served, and is not a copy.
-	HasOriginalDirectory bool `protobuf:"varint,12,opt,name=has_original_directory,json=hasOriginalDirectory,proto3" json:"has_original_directory,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	HasOriginalDirectory bool      `protobuf:"varint,12,opt,name=has_original_directory,json=hasOriginalDirectory,proto3" json:"has_original_directory,omitempty"`
+	DiskState            DiskState `protobuf:"varint,16,opt,name=disk_state,json=diskState,proto3,enum=roamfs.DiskState" json:"disk_state,omitempty"`
+	// verified_run_id is the sender's RaftEnvelope.run_id, or 0 while it takes no part in its groups.
+	VerifiedRunId uint64 `protobuf:"fixed64,17,opt,name=verified_run_id,json=verifiedRunId,proto3" json:"verified_run_id,omitempty"`
+	// is_serving is that of RaftVerdict.
+	IsServing     bool `protobuf:"varint,18,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteUpdate) Reset() {
@@ -607,6 +684,13 @@ func (x *SiteUpdate) GetDiskVersion() *DiskVersion {
 	return nil
 }
 
+func (x *SiteUpdate) GetHistory() *SiteHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 func (x *SiteUpdate) GetReadyLearners() []*ReadyLearner {
 	if x != nil {
 		return x.ReadyLearners
@@ -638,6 +722,27 @@ func (x *SiteUpdate) GetAdmission() *SiteAdmission {
 func (x *SiteUpdate) GetHasOriginalDirectory() bool {
 	if x != nil {
 		return x.HasOriginalDirectory
+	}
+	return false
+}
+
+func (x *SiteUpdate) GetDiskState() DiskState {
+	if x != nil {
+		return x.DiskState
+	}
+	return DiskState_DISK_STATE_UNPROVEN
+}
+
+func (x *SiteUpdate) GetVerifiedRunId() uint64 {
+	if x != nil {
+		return x.VerifiedRunId
+	}
+	return 0
+}
+
+func (x *SiteUpdate) GetIsServing() bool {
+	if x != nil {
+		return x.IsServing
 	}
 	return false
 }
@@ -705,8 +810,10 @@ type SiteAdmission struct {
 	// objecting_sites has bit N set if site N has seen a state that these disks lack. The site's own
 	// bit means that it was removed from the cluster.
 	ObjectingSites uint32 `protobuf:"fixed32,3,opt,name=objecting_sites,json=objectingSites,proto3" json:"objecting_sites,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// agreeing_sites is confirmed_sites, plus the sites that have made that finding without recording these disks.
+	AgreeingSites uint32 `protobuf:"fixed32,4,opt,name=agreeing_sites,json=agreeingSites,proto3" json:"agreeing_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteAdmission) Reset() {
@@ -760,6 +867,13 @@ func (x *SiteAdmission) GetObjectingSites() uint32 {
 	return 0
 }
 
+func (x *SiteAdmission) GetAgreeingSites() uint32 {
+	if x != nil {
+		return x.AgreeingSites
+	}
+	return 0
+}
+
 // SiteHistory identifies the state of a site's disks. The leader of the site map group advances it.
 type SiteHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -769,8 +883,10 @@ type SiteHistory struct {
 	Tick uint64 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
 	// objecting_sites is that of SiteAdmission. Once it is stored, these disks never serve again.
 	ObjectingSites uint32 `protobuf:"fixed32,3,opt,name=objecting_sites,json=objectingSites,proto3" json:"objecting_sites,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// earlier_sites has bit N set if site N was in the cluster before this site recorded positions.
+	EarlierSites  uint32 `protobuf:"fixed32,4,opt,name=earlier_sites,json=earlierSites,proto3" json:"earlier_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteHistory) Reset() {
@@ -820,6 +936,13 @@ func (x *SiteHistory) GetTick() uint64 {
 func (x *SiteHistory) GetObjectingSites() uint32 {
 	if x != nil {
 		return x.ObjectingSites
+	}
+	return 0
+}
+
+func (x *SiteHistory) GetEarlierSites() uint32 {
+	if x != nil {
+		return x.EarlierSites
 	}
 	return 0
 }
@@ -932,10 +1055,14 @@ func (x *SitePosition) GetTick() uint64 {
 
 // SiteReport asks another site to record the end of history.
 type SiteReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
-	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	History       *SiteHistory           `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Site       uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	History    *SiteHistory           `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	// is_query asks only for the stored position, because the sender's site may not be admitted.
+	IsQuery bool `protobuf:"varint,4,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
+	// is_new means that the sender's site has never served from its disks.
+	IsNew         bool `protobuf:"varint,5,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +1118,20 @@ func (x *SiteReport) GetHistory() *SiteHistory {
 	return nil
 }
 
+func (x *SiteReport) GetIsQuery() bool {
+	if x != nil {
+		return x.IsQuery
+	}
+	return false
+}
+
+func (x *SiteReport) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
+	}
+	return false
+}
+
 // HistoryCommand is a log entry of the site map group.
 type HistoryCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -999,7 +1140,9 @@ type HistoryCommand struct {
 	//	*HistoryCommand_AdvanceRun
 	//	*HistoryCommand_RecordReport
 	//	*HistoryCommand_RecordObjections
-	Kind          isHistoryCommand_Kind `protobuf_oneof:"kind"`
+	Kind isHistoryCommand_Kind `protobuf_oneof:"kind"`
+	// earlier_sites becomes that of the own history at its first advance.
+	EarlierSites  uint32 `protobuf:"fixed32,4,opt,name=earlier_sites,json=earlierSites,proto3" json:"earlier_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,6 +1207,13 @@ func (x *HistoryCommand) GetRecordObjections() uint32 {
 		if x, ok := x.Kind.(*HistoryCommand_RecordObjections); ok {
 			return x.RecordObjections
 		}
+	}
+	return 0
+}
+
+func (x *HistoryCommand) GetEarlierSites() uint32 {
+	if x != nil {
+		return x.EarlierSites
 	}
 	return 0
 }
@@ -1297,7 +1447,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
 	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\x12#\n" +
-	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\"\xdb\x04\n" +
+	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\"\x83\x06\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
@@ -1314,42 +1464,53 @@ const file_sitemap_proto_rawDesc = "" +
 	"suspension\x18\n" +
 	" \x01(\tR\n" +
 	"suspension\x126\n" +
-	"\fdisk_version\x18\x0e \x01(\v2\x13.roamfs.DiskVersionR\vdiskVersion\x12;\n" +
+	"\fdisk_version\x18\x0e \x01(\v2\x13.roamfs.DiskVersionR\vdiskVersion\x12-\n" +
+	"\ahistory\x18\x0f \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\x12;\n" +
 	"\x0eready_learners\x18\x05 \x03(\v2\x14.roamfs.ReadyLearnerR\rreadyLearners\x12,\n" +
 	"\bcapacity\x18\x06 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x125\n" +
 	"\vdegradation\x18\t \x01(\v2\x13.roamfs.DegradationR\vdegradation\x123\n" +
 	"\tadmission\x18\v \x01(\v2\x15.roamfs.SiteAdmissionR\tadmission\x124\n" +
-	"\x16has_original_directory\x18\f \x01(\bR\x14hasOriginalDirectory\"Z\n" +
+	"\x16has_original_directory\x18\f \x01(\bR\x14hasOriginalDirectory\x120\n" +
+	"\n" +
+	"disk_state\x18\x10 \x01(\x0e2\x11.roamfs.DiskStateR\tdiskState\x12&\n" +
+	"\x0fverified_run_id\x18\x11 \x01(\x06R\rverifiedRunId\x12\x1d\n" +
+	"\n" +
+	"is_serving\x18\x12 \x01(\bR\tisServing\"Z\n" +
 	"\vDiskVersion\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
-	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\"\x82\x01\n" +
+	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\"\xa9\x01\n" +
 	"\rSiteAdmission\x12\x1f\n" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
 	"isAdmitted\x12'\n" +
 	"\x0fconfirmed_sites\x18\x02 \x01(\aR\x0econfirmedSites\x12'\n" +
-	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\"o\n" +
+	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\x12%\n" +
+	"\x0eagreeing_sites\x18\x04 \x01(\aR\ragreeingSites\"\x94\x01\n" +
 	"\vSiteHistory\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.roamfs.SiteRunR\x04runs\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12'\n" +
-	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\"8\n" +
+	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\x12#\n" +
+	"\rearlier_sites\x18\x04 \x01(\aR\fearlierSites\"8\n" +
 	"\aSiteRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
 	"first_tick\x18\x02 \x01(\x04R\tfirstTick\"4\n" +
 	"\fSitePosition\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\x04R\x04tick\"p\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\"\xa2\x01\n" +
 	"\n" +
 	"SiteReport\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12-\n" +
-	"\ahistory\x18\x03 \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\"\xa5\x01\n" +
+	"\ahistory\x18\x03 \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\x12\x19\n" +
+	"\bis_query\x18\x04 \x01(\bR\aisQuery\x12\x15\n" +
+	"\x06is_new\x18\x05 \x01(\bR\x05isNew\"\xca\x01\n" +
 	"\x0eHistoryCommand\x12!\n" +
 	"\vadvance_run\x18\x01 \x01(\x06H\x00R\n" +
 	"advanceRun\x129\n" +
 	"\rrecord_report\x18\x02 \x01(\v2\x12.roamfs.SiteReportH\x00R\frecordReport\x12-\n" +
-	"\x11record_objections\x18\x03 \x01(\aH\x00R\x10recordObjectionsB\x06\n" +
+	"\x11record_objections\x18\x03 \x01(\aH\x00R\x10recordObjections\x12#\n" +
+	"\rearlier_sites\x18\x04 \x01(\aR\fearlierSitesB\x06\n" +
 	"\x04kind\"q\n" +
 	"\fReadyLearner\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12'\n" +
@@ -1366,7 +1527,15 @@ const file_sitemap_proto_rawDesc = "" +
 	"\rSiteNodeState\x12\x1a\n" +
 	"\x16SITE_NODE_STATE_ACTIVE\x10\x00\x12\x1c\n" +
 	"\x18SITE_NODE_STATE_DRAINING\x10\x01\x12\x18\n" +
-	"\x14SITE_NODE_STATE_DEAD\x10\x02B1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\x14SITE_NODE_STATE_DEAD\x10\x02*\xb1\x01\n" +
+	"\tDiskState\x12\x17\n" +
+	"\x13DISK_STATE_UNPROVEN\x10\x00\x12\x16\n" +
+	"\x12DISK_STATE_EMPTIED\x10\x01\x12\x15\n" +
+	"\x11DISK_STATE_COPIED\x10\x02\x12\x12\n" +
+	"\x0eDISK_STATE_NEW\x10\x03\x12\x17\n" +
+	"\x13DISK_STATE_UPGRADED\x10\x04\x12\x17\n" +
+	"\x13DISK_STATE_ORIGINAL\x10\x05\x12\x16\n" +
+	"\x12DISK_STATE_CURRENT\x10\x06B1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_sitemap_proto_rawDescOnce sync.Once
@@ -1380,51 +1549,54 @@ func file_sitemap_proto_rawDescGZIP() []byte {
 	return file_sitemap_proto_rawDescData
 }
 
-var file_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_sitemap_proto_goTypes = []any{
 	(SiteNodeState)(0),       // 0: roamfs.SiteNodeState
-	(*SiteMap)(nil),          // 1: roamfs.SiteMap
-	(*SiteNode)(nil),         // 2: roamfs.SiteNode
-	(*AddedNode)(nil),        // 3: roamfs.AddedNode
-	(*ReplicaSet)(nil),       // 4: roamfs.ReplicaSet
-	(*MembershipChange)(nil), // 5: roamfs.MembershipChange
-	(*SiteUpdate)(nil),       // 6: roamfs.SiteUpdate
-	(*DiskVersion)(nil),      // 7: roamfs.DiskVersion
-	(*SiteAdmission)(nil),    // 8: roamfs.SiteAdmission
-	(*SiteHistory)(nil),      // 9: roamfs.SiteHistory
-	(*SiteRun)(nil),          // 10: roamfs.SiteRun
-	(*SitePosition)(nil),     // 11: roamfs.SitePosition
-	(*SiteReport)(nil),       // 12: roamfs.SiteReport
-	(*HistoryCommand)(nil),   // 13: roamfs.HistoryCommand
-	(*ReadyLearner)(nil),     // 14: roamfs.ReadyLearner
-	(*Capacity)(nil),         // 15: roamfs.Capacity
-	(*Leadership)(nil),       // 16: roamfs.Leadership
-	(*Degradation)(nil),      // 17: roamfs.Degradation
+	(DiskState)(0),           // 1: roamfs.DiskState
+	(*SiteMap)(nil),          // 2: roamfs.SiteMap
+	(*SiteNode)(nil),         // 3: roamfs.SiteNode
+	(*AddedNode)(nil),        // 4: roamfs.AddedNode
+	(*ReplicaSet)(nil),       // 5: roamfs.ReplicaSet
+	(*MembershipChange)(nil), // 6: roamfs.MembershipChange
+	(*SiteUpdate)(nil),       // 7: roamfs.SiteUpdate
+	(*DiskVersion)(nil),      // 8: roamfs.DiskVersion
+	(*SiteAdmission)(nil),    // 9: roamfs.SiteAdmission
+	(*SiteHistory)(nil),      // 10: roamfs.SiteHistory
+	(*SiteRun)(nil),          // 11: roamfs.SiteRun
+	(*SitePosition)(nil),     // 12: roamfs.SitePosition
+	(*SiteReport)(nil),       // 13: roamfs.SiteReport
+	(*HistoryCommand)(nil),   // 14: roamfs.HistoryCommand
+	(*ReadyLearner)(nil),     // 15: roamfs.ReadyLearner
+	(*Capacity)(nil),         // 16: roamfs.Capacity
+	(*Leadership)(nil),       // 17: roamfs.Leadership
+	(*Degradation)(nil),      // 18: roamfs.Degradation
 }
 var file_sitemap_proto_depIdxs = []int32{
-	2,  // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
-	4,  // 1: roamfs.SiteMap.shards:type_name -> roamfs.ReplicaSet
-	4,  // 2: roamfs.SiteMap.map_group:type_name -> roamfs.ReplicaSet
-	3,  // 3: roamfs.SiteMap.added_nodes:type_name -> roamfs.AddedNode
-	4,  // 4: roamfs.SiteMap.extent_sets:type_name -> roamfs.ReplicaSet
+	3,  // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
+	5,  // 1: roamfs.SiteMap.shards:type_name -> roamfs.ReplicaSet
+	5,  // 2: roamfs.SiteMap.map_group:type_name -> roamfs.ReplicaSet
+	4,  // 3: roamfs.SiteMap.added_nodes:type_name -> roamfs.AddedNode
+	5,  // 4: roamfs.SiteMap.extent_sets:type_name -> roamfs.ReplicaSet
 	0,  // 5: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
-	3,  // 6: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
-	1,  // 7: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
-	16, // 8: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
-	7,  // 9: roamfs.SiteUpdate.disk_version:type_name -> roamfs.DiskVersion
-	14, // 10: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
-	15, // 11: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
-	17, // 12: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
-	8,  // 13: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
-	10, // 14: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
-	9,  // 15: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
-	12, // 16: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 6: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
+	2,  // 7: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
+	17, // 8: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
+	8,  // 9: roamfs.SiteUpdate.disk_version:type_name -> roamfs.DiskVersion
+	10, // 10: roamfs.SiteUpdate.history:type_name -> roamfs.SiteHistory
+	15, // 11: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
+	16, // 12: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
+	18, // 13: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
+	9,  // 14: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
+	1,  // 15: roamfs.SiteUpdate.disk_state:type_name -> roamfs.DiskState
+	11, // 16: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
+	10, // 17: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
+	13, // 18: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_sitemap_proto_init() }
@@ -1443,7 +1615,7 @@ func file_sitemap_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sitemap_proto_rawDesc), len(file_sitemap_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
