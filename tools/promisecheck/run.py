@@ -112,7 +112,7 @@ class Run:
             time.sleep(generator.uniform(0, 1.5))
 
     def borrow_files(self) -> None:
-        """Change the group of the workloads' files from random mounts, which takes loans of files that are in use."""
+        """Change the group of the workloads' files from random mounts while they are in use."""
         generator, recorder = random.Random(self.arguments.seed), Recorder(self.record_directory / "loans.jsonl", "")
         while time.monotonic() < self.deadline:
             with recorder.record_operation("move", BORROWED_DIRECTORY, "chgrp -R") as event:

@@ -6,16 +6,29 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// testLoanID is that of placementFixture.borrowAll.
-const testLoanID = 7
-
-func (fixture *placementFixture) endLoans(loanID uint64) {
-	fixture.far.runTask(func() {
-		fixture.far.callShard(&pb.Message{Fragment: fixture.directory, Body: &pb.Message_Move{Move: &pb.Move{LoanId: loanID, EndsLoans: true}}})
+// lendFragments stops all mounts, and has site 1 log a loan of ids to site 2 as a program of format version 2 did.
+// It returns when site 2 has installed them.
+func (sim *simulation) lendFragments(ids ...uint64) {
+	sim.stopMounts()
+	lender, release := sim.getSite(1).getGroup(ids[0]), &pb.Release{DestinationSite: 2}
+	for _, id := range ids {
+		release.Candidates = append(release.Candidates, &pb.ReleaseCandidate{Fragment: id, Epoch: lender.view.GetHeader(id).Epoch, StartsLoan: true})
+	}
+	lender.leader.Post(func() {
+		lender.leader.raftGroup.Propose(lender.term, state.Encode(&pb.Command{Kind: &pb.Command_Release{Release: release}}), func(any, error) {})
 	})
+	sim.waitUntil("site 1 has released the loan", time.Minute, func() bool { return !lender.view.IsOwned(ids[0]) })
+	crashSite(lender.site)() // The next leader finds the outbox.
+	sim.waitUntil("site 2 has installed the loan", time.Minute, func() bool { return sim.findOwner(ids[0]) == 2 })
+}
+
+func (fixture *placementFixture) borrowAll() {
+	fixture.lendFragments(append([]uint64{fixture.directory}, fixture.files...)...)
+	fixture.requireOwner(2, "during the loan")
 }
 
 func (fixture *placementFixture) requireBackupCount(expected int, when string) {
@@ -24,40 +37,31 @@ func (fixture *placementFixture) requireBackupCount(expected int, when string) {
 	}
 }
 
-func TestLoansReturnWhenTheirRunEnds(t *testing.T) {
+func TestStoredLoansReturnToTheirExtents(t *testing.T) {
 	runPlacementScenario(t, func(fixture *placementFixture) {
 		fixture.borrowAll()
-		fixture.endLoans(testLoanID + 1)
-		fixture.runFor(6 * time.Second)
-		fixture.requireOwner(2, "after the end of another run")
+		fixture.requireExtentSite(2, 1)
 		fixture.requireBackupCount(1+len(fixture.files), "during the loan")
-		fixture.endLoans(testLoanID)
-		fixture.runFor(time.Second)
-		fixture.requireOwner(1, "a second after the end of the run")
-		fixture.requireBackupCount(0, "after the return")
-	})
-}
-
-func TestChangedFileReturnsToItsExtentsDuringTheRun(t *testing.T) {
-	runPlacementScenario(t, func(fixture *placementFixture) {
-		fixture.borrowAll()
-		fixture.far.runTask(func() {
-			fixture.far.setAttributes(fixture.files[0], &pb.SetAttributes{Mode: new(uint32(0o600))})
-		})
-		fixture.runFor(2 * time.Second)
-		if changed, unchanged := fixture.findOwner(fixture.files[0]), fixture.findOwner(fixture.files[1]); changed != 1 || unchanged != 2 {
-			fixture.reportViolation("sites %d and %d own the changed and the unchanged file, expected 1 and 2", changed, unchanged)
+		fixture.runFor(7 * time.Second)
+		fixture.requireOwner(1, "after the loan")
+		fixture.requireExtentSite(1, 1)
+		if move := fixture.getSite(1).getGroup(fixture.directory).view.GetInode(fixture.directory).LastMove; move != nil {
+			fixture.reportViolation("the loan left the record {%v}", move)
 		}
+		fixture.requireBackupCount(0, "after the return")
+		fixture.extents.runSweeps()
+		fixture.checkRecovery()
 	})
 }
 
-func TestBackupOfAKeptOrUnlinkedLoanIsDropped(t *testing.T) {
+func TestStoredLoanThatIsLockedStaysWithItsExtents(t *testing.T) {
 	runPlacementScenario(t, func(fixture *placementFixture) {
 		fixture.borrowAll()
-		fixture.far.runTask(func() { fixture.far.requestMove(fixture.files[:3], 2, true) })
-		fixture.far.runTask(func() { fixture.far.removeEntry(subject{fixture.directory, "8"}) })
-		fixture.runFor(10 * time.Second)
-		fixture.requireBackupCount(1+len(fixture.files)-4, "after three files were kept and one unlinked")
+		user, file := fixture.startMount(2, largeCacheBytes), fixture.files[0]
+		user.runTask(func() { user.setLock(file, pb.LockType_LOCK_TYPE_SHARED) })
+		fixture.runFor(15 * time.Second)
+		fixture.requireExtentSite(2, 2)
+		fixture.requireBackupCount(0, "after one file was kept and the others returned")
 	})
 }
 
@@ -68,10 +72,9 @@ func TestLenderRestoresTheLoansOfALostBorrower(t *testing.T) {
 			runPlacementScenario(t, func(fixture *placementFixture) {
 				fixture.borrowAll()
 				if isReturning {
-					fixture.network.isDropped = func(message *pb.Message) bool { return message.GetDeliver() != nil }
-					fixture.endLoans(testLoanID)
+					fixture.network.isDropped = func(message *pb.Message) bool { return message.GetDeliver() != nil && message.To.Site == 1 }
+					fixture.runFor(10 * time.Second)
 				}
-				fixture.runFor(10 * time.Second)
 				fixture.destroySite(fixture.getSite(2))
 				report := fixture.repairWithHook(func(time.Duration) {})
 				if len(report.Lost)+len(report.Incomplete)+len(report.Relinked) > 0 || len(report.Reclaimed) != 1+len(fixture.files) || !slices.Contains(report.Reclaimed, "/source/a") {

@@ -160,10 +160,13 @@ func TestSourceRestoresALargeDirectoryOfALostDestination(t *testing.T) {
 				directory, _, far := sim.startLargeDirectory(tinyPaging, 4)
 				sim.forbidsErrors = false
 				sim.network.isDropped = func(message *pb.Message) bool { return message.GetDeliver() != nil && !isLoan }
-				move := &pb.Move{Fragments: []uint64{directory}, DestinationSite: 2, IsLoan: isLoan, LoanId: testLoanID}
-				far.runTask(func() { far.callShard(&pb.Message{Fragment: directory, Body: &pb.Message_Move{Move: move}}) })
-				if sim.runFor(10 * time.Second); sim.counts["release of a copy"] != 1 {
-					sim.reportViolation("%d copies were released, expected 1", sim.counts["release of a copy"])
+				if isLoan {
+					sim.lendFragments(directory)
+				} else {
+					far.runTask(func() { far.requestMove([]uint64{directory}, 2, false) })
+					if sim.runFor(10 * time.Second); sim.counts["release of a copy"] != 1 {
+						sim.reportViolation("%d copies were released, expected 1", sim.counts["release of a copy"])
+					}
 				}
 				sim.destroySite(sim.getSite(2))
 				report := sim.repairWithHook(func(time.Duration) {})

@@ -44,15 +44,6 @@ func (fixture *placementFixture) requireOwner(expected uint32, when string) {
 	}
 }
 
-func (fixture *placementFixture) borrowAll() {
-	ids := append([]uint64{fixture.directory}, fixture.files...)
-	fixture.far.runTask(func() {
-		fixture.far.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: 2, IsLoan: true, LoanId: testLoanID}}})
-	})
-	fixture.runFor(time.Second)
-	fixture.requireOwner(2, "during the loan")
-}
-
 func (fixture *placementFixture) requireExtentSite(owner, expected uint32) {
 	file := fixture.files[0]
 	if site := fixture.sites[owner-1].getGroup(file).view.GetInode(file).Slices[0].Extent.Site; site != expected {
@@ -77,31 +68,6 @@ func TestFirstRemoteSavePullsTheDirectory(t *testing.T) {
 		fixture.runFor(2 * time.Second)
 		fixture.requireOwner(2, "after a save at the previous owner")
 	})
-}
-
-func TestLoanLeavesTheExtentsAndReturns(t *testing.T) {
-	runPlacementScenario(t, func(fixture *placementFixture) {
-		fixture.borrowAll()
-		fixture.runFor(10 * time.Second)
-		fixture.requireExtentSite(2, 1)
-		fixture.runFor(15 * time.Second)
-		fixture.requireOwner(1, "after the loan")
-		if move := fixture.sites[0].getGroup(fixture.directory).view.GetInode(fixture.directory).LastMove; move != nil {
-			fixture.reportViolation("the loan left the record {%v}", move)
-		}
-	})
-}
-
-func TestMoveCommandMakesALoanPermanent(t *testing.T) {
-	for _, isWaiting := range []bool{false, true} {
-		runPlacementScenario(t, func(fixture *placementFixture) {
-			fixture.borrowAll()
-			fixture.far.runTask(func() { fixture.far.requestMove(append([]uint64{fixture.directory}, fixture.files...), 2, isWaiting) })
-			fixture.runFor(time.Minute)
-			fixture.requireOwner(2, "after the move command")
-			fixture.requireExtentSite(2, 2)
-		})
-	}
 }
 
 func TestSeriesOfChangesRecallsTheFilesOfADirectoryTogether(t *testing.T) {

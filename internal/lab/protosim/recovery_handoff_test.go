@@ -116,15 +116,14 @@ func TestReclaimedFileIsIncompleteOnlyIfItsExtentWasFreed(t *testing.T) {
 	for name, isFreed := range map[string]bool{"stored": false, "freed": true} {
 		t.Run(name, func(t *testing.T) {
 			runPlacementScenario(t, func(fixture *placementFixture) {
-				far, file := fixture.far, fixture.files[0]
+				file := fixture.files[0]
 				extent := fixture.getSite(1).getGroup(file).view.GetInode(file).Slices[0].Extent
 				fixture.network.isDropped = func(message *pb.Message) bool {
 					return message.To.Site == 1 && (message.GetReply().GetReleaseWindow() != 0 || len(message.GetReply().GetMoves()) > 0)
 				}
-				far.runTask(func() {
-					far.callShard(&pb.Message{Fragment: file, Body: &pb.Message_Move{Move: &pb.Move{Fragments: []uint64{file}, DestinationSite: 2, IsLoan: true}}})
-				})
-				fixture.waitUntil("site 2 owns the file", time.Minute, func() bool { return fixture.getSite(2).getGroup(file).view.IsOwned(file) })
+				fixture.lendFragments(file)
+				far := fixture.startMount(2, largeCacheBytes)
+				far.runTask(func() { far.setLock(file, pb.LockType_LOCK_TYPE_SHARED) }) // The lock keeps the file from returning.
 				var expected []string
 				if isFreed {
 					expected = []string{"/source/a"}

@@ -36,7 +36,6 @@ func newWorkload(sim *simulation) *workload {
 		{8, load.readRandomly}, {1, load.walkRandomPath}, {3, load.writeRandomFile}, {2, load.createRandomly}, {1, load.createBufferedFiles},
 		{1, load.linkRandomFile}, {2, load.removeRandomEntry}, {3, load.renameRandomEntry}, {1, load.changeAttributes},
 		{1, load.lockRandomFile}, {3, load.moveRandomFragments}, {1, load.reportUsage}, {1, load.openRandomFile}, {1, load.loadRandomFragments},
-		{1, load.borrowRandomFragments},
 	} {
 		load.operations = append(load.operations, slices.Repeat([]func(*mount){kind.run}, kind.weight*drawElement(sim, []int{0, 1, 1, 1, 3}))...)
 	}
@@ -137,14 +136,6 @@ func (load *workload) loadRandomFragments(mount *mount) {
 	if fragment.IsDirectory(ids[0]) {
 		set := &pb.StoredWorkingSet{Name: []byte(drawElement(load.sim, workloadNames)), Content: make([]byte, load.sim.random.IntN(2))}
 		mount.callShard(&pb.Message{Fragment: ids[0], Class: pb.Class_CLASS_PREFETCH, Body: &pb.Message_WorkingSet{WorkingSet: set}})
-	}
-}
-
-func (load *workload) borrowRandomFragments(mount *mount) {
-	ids := load.drawShardFragments()
-	mount.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{Fragments: ids, DestinationSite: mount.site.number, IsLoan: true, LoanId: ids[0]}}})
-	if len(ids)%2 == 0 {
-		mount.callShard(&pb.Message{Fragment: ids[0], Body: &pb.Message_Move{Move: &pb.Move{LoanId: ids[0], EndsLoans: true}}})
 	}
 }
 

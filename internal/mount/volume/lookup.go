@@ -5,7 +5,6 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -64,10 +63,6 @@ func (volume *Volume) ListDirectory(ctx context.Context, directory uint64) (List
 	view, err := volume.readListing(ctx, directory, session.Query{})
 	if err != nil {
 		return Listing{}, err
-	}
-	if !fragment.IsSealed(directory) {
-		volume.changes.recordListing(directory, clock.Now())
-		volume.changes.recordTraversal(directory, prefetch.GetThread(ctx), view.Entries)
 	}
 	volume.observeAccess(ctx, prefetch.KindListing, directory, view)
 	volume.recordRecentListing(directory, view.Entries)

@@ -76,7 +76,6 @@ type Volume struct {
 	usage       usageCounter
 	traffic     trafficCounter
 	creates     createHistory
-	changes     changeRun
 	lostCreates lostCreates
 	// missingNames is used by failed lookups.
 	missingNames missingNames
@@ -236,7 +235,7 @@ func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (
 	if mutation.GetUpdate().GetWriteThrough() != nil { // Other mounts can read it before its reply has arrived.
 		return volume.session.MutateWithRecall(ctx, mutation)
 	}
-	reply, err := volume.session.Mutate(ctx, mutation, func(affected []uint64) {
+	return volume.session.Mutate(ctx, mutation, func(affected []uint64) {
 		var names []Name
 		// The name of a buffered create has been visible since that create returned.
 		if mutation.GetCreate().GetFile() == 0 {
@@ -248,10 +247,6 @@ func (volume *Volume) sendMutation(ctx context.Context, mutation *pb.Mutation) (
 		}
 		volume.config.Invalidator.PrepareMutation(affected, names)
 	})
-	if err == nil {
-		volume.observeMutation(mutation, reply)
-	}
-	return reply, err
 }
 
 func newUpdate(caller *pb.Credentials, operation *pb.Operation) *pb.Mutation {

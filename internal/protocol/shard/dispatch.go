@@ -93,9 +93,6 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	case *pb.Message_CheckLoans:
 		return leader.loans.serveCheckLoans(request.From.Site, body.CheckLoans)
 	case *pb.Message_Move:
-		if body.Move.GetEndsLoans() {
-			return leader.placer.serveEndLoans(body.Move)
-		}
 		return leader.locator.serveRouted(request, leader.placer.serveMove, leader.locator.relayToOwner)
 	case *pb.Message_AuditExtents:
 		return leader.auditor.serveAuditRequest(request)

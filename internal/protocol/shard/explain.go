@@ -24,7 +24,7 @@ func (placer *placer) explainPlacement(inode *pb.Inode) string {
 	case state.IsOrphan(inode):
 		return "staying: it has no name"
 	case getLender(inode) != 0:
-		return "on loan: it returns to " + placer.formatSites(getLender(inode)) + " after the changes here" + placer.explainConflicts(inode)
+		return "on loan: it returns to " + placer.formatSites(getLender(inode)) + placer.explainConflicts(inode)
 	}
 	return "staying: " + placer.explainDemand(inode) + placer.explainConflicts(inode) + placer.backoff.explainMoveFailure(inode.Id)
 }

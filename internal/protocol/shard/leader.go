@@ -178,7 +178,7 @@ func (leader *Leader) SetSites(sites []uint32) {
 
 // runMaintenance starts the periodic work. None of it blocks this task.
 func (leader *Leader) runMaintenance() {
-	var transactionLock, pinLock, orphanLock, gatherLock, loanLock, compactionLock, copyLock, entryCopyLock task.Mutex
+	var transactionLock, pinLock, orphanLock, gatherLock, loanLock, returnLock, compactionLock, copyLock, entryCopyLock task.Mutex
 	leader.scheduler.Sleep(leader.drawDuration(lease.RenewalInterval / 8))
 	for isFirst := true; ; isFirst = false {
 		leader.heartbeats.sendHeartbeats()
@@ -191,6 +191,7 @@ func (leader *Leader) runMaintenance() {
 		orphanLock.TryGo(leader.scheduler, leader.collector.collectOrphans)
 		gatherLock.TryGo(leader.scheduler, leader.placer.gatherExtents)
 		loanLock.TryGo(leader.scheduler, leader.loans.auditLoans)
+		returnLock.TryGo(leader.scheduler, leader.placer.returnLoans)
 		compactionLock.TryGo(leader.scheduler, leader.compactor.compactDueFiles)
 		copyLock.TryGo(leader.scheduler, leader.copies.completeCopies)
 		entryCopyLock.TryGo(leader.scheduler, leader.copier.collectCopies)

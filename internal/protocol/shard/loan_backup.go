@@ -8,7 +8,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// loanCheckInterval is how often a lender asks about the loans that have not returned.
+// loanCheckInterval is how often a borrower returns its loans, and a lender asks about those that have not returned.
 const loanCheckInterval = 5 * time.Second
 
 // loanAuditor drops the backup of a loan that ends without a return: the borrower keeps the fragment, unlinks

@@ -17,9 +17,6 @@ func (placer *placer) serveMove(request *pb.Message) *pb.Reply {
 	if failure := placer.resolver.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
-	if command.IsLoan {
-		return placer.serveLoan(command)
-	}
 	reply := &pb.Reply{Space: placer.peers.getSpace(command.DestinationSite)}
 	var candidates []*pb.ReleaseCandidate
 	var parents []uint64
