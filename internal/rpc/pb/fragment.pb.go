@@ -123,6 +123,8 @@ type Inode struct {
 	IsDraft bool `protobuf:"varint,42,opt,name=is_draft,json=isDraft,proto3" json:"is_draft,omitempty"`
 	// is_detached marks an orphan directory that kept its entries. Their children lose their links before it is deleted.
 	IsDetached bool `protobuf:"varint,43,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
+	// retired_directories has the directories of links that a sealed tree has replaced. A lease does not cover it.
+	RetiredDirectories []uint64 `protobuf:"fixed64,44,rep,packed,name=retired_directories,json=retiredDirectories,proto3" json:"retired_directories,omitempty"`
 	// omitted_slice_count is the number of slices that this copy lacks. It is 0 except in the stored row of a file
 	// with pages, and beside a Grant.slice_patch.
 	OmittedSliceCount uint32 `protobuf:"varint,80,opt,name=omitted_slice_count,json=omittedSliceCount,proto3" json:"omitted_slice_count,omitempty"`
@@ -363,6 +365,13 @@ func (x *Inode) GetIsDetached() bool {
 	return false
 }
 
+func (x *Inode) GetRetiredDirectories() []uint64 {
+	if x != nil {
+		return x.RetiredDirectories
+	}
+	return nil
+}
+
 func (x *Inode) GetOmittedSliceCount() uint32 {
 	if x != nil {
 		return x.OmittedSliceCount
@@ -370,7 +379,7 @@ func (x *Inode) GetOmittedSliceCount() uint32 {
 	return 0
 }
 
-// Seal describes a sealed tree. A lease does not cover copy_sites and complete_sites.
+// Seal describes a sealed tree. A lease does not cover copy_sites, complete_sites and salvaged_sites.
 type Seal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The compressed Manifest is inline_manifest, or the concatenation of manifest_extents. The first then has only the root, without entries.
@@ -385,9 +394,11 @@ type Seal struct {
 	CopySites     uint32 `protobuf:"varint,6,opt,name=copy_sites,json=copySites,proto3" json:"copy_sites,omitempty"`
 	CompleteSites uint32 `protobuf:"varint,7,opt,name=complete_sites,json=completeSites,proto3" json:"complete_sites,omitempty"`
 	// The owner sets these from the mutation that published the tree.
-	TimeNs        int64  `protobuf:"fixed64,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
-	Uid           uint32 `protobuf:"varint,9,opt,name=uid,proto3" json:"uid,omitempty"`
-	IsSquashed    bool   `protobuf:"varint,10,opt,name=is_squashed,json=isSquashed,proto3" json:"is_squashed,omitempty"`
+	TimeNs     int64  `protobuf:"fixed64,8,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	Uid        uint32 `protobuf:"varint,9,opt,name=uid,proto3" json:"uid,omitempty"`
+	IsSquashed bool   `protobuf:"varint,10,opt,name=is_squashed,json=isSquashed,proto3" json:"is_squashed,omitempty"`
+	// salvaged_sites has bit N set if site N was removed, and the root's owner keeps all extents of its share.
+	SalvagedSites uint32 `protobuf:"varint,11,opt,name=salvaged_sites,json=salvagedSites,proto3" json:"salvaged_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +503,13 @@ func (x *Seal) GetIsSquashed() bool {
 	return false
 }
 
+func (x *Seal) GetSalvagedSites() uint32 {
+	if x != nil {
+		return x.SalvagedSites
+	}
+	return 0
+}
+
 type SealShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -559,9 +577,11 @@ type Freeze struct {
 	// is_final states that the sealed tree replaces all names of the fragment.
 	IsFinal bool `protobuf:"varint,2,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// is_retired states that it has. Each change then fails with EROFS.
-	IsRetired     bool `protobuf:"varint,3,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetired bool `protobuf:"varint,3,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	// replaced_directories has the directories of the links that the sealed tree replaces, unless is_final is set.
+	ReplacedDirectories []uint64 `protobuf:"fixed64,4,rep,packed,name=replaced_directories,json=replacedDirectories,proto3" json:"replaced_directories,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Freeze) Reset() {
@@ -613,6 +633,13 @@ func (x *Freeze) GetIsRetired() bool {
 		return x.IsRetired
 	}
 	return false
+}
+
+func (x *Freeze) GetReplacedDirectories() []uint64 {
+	if x != nil {
+		return x.ReplacedDirectories
+	}
+	return nil
 }
 
 type ParentLink struct {
@@ -1227,11 +1254,12 @@ type MoveRecord struct {
 	// reversal_count is the number of recent automatic moves, this one included.
 	ReversalCount uint32 `protobuf:"varint,3,opt,name=reversal_count,json=reversalCount,proto3" json:"reversal_count,omitempty"`
 	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
-	// is_loan states that the fragment came without its extents, and will return to source_site.
+	// is_loan states that the fragment came without its extents, and will return to source_site. Only format
+	// version 2 has started loans.
 	IsLoan bool `protobuf:"varint,5,opt,name=is_loan,json=isLoan,proto3" json:"is_loan,omitempty"`
 	// before_loan is the record that the return restores.
 	BeforeLoan *MoveRecord `protobuf:"bytes,6,opt,name=before_loan,json=beforeLoan,proto3" json:"before_loan,omitempty"`
-	// loan_id is Move.loan_id. lent_version is Inode.version at the start of the loan.
+	// Only the replay of a log of that version sets these.
 	LoanId        uint64 `protobuf:"fixed64,7,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
 	LentVersion   uint64 `protobuf:"varint,8,opt,name=lent_version,json=lentVersion,proto3" json:"lent_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2723,11 +2751,12 @@ func (x *PublishDraft) GetSeal() *Seal {
 	return nil
 }
 
-// SetCopies adds bits to Seal.copy_sites and Seal.complete_sites. A mount may set only the first.
+// SetCopies adds bits to the fields of Seal with these names. A mount may set only the first.
 type SetCopies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CopySites     uint32                 `protobuf:"varint,1,opt,name=copy_sites,json=copySites,proto3" json:"copy_sites,omitempty"`
 	CompleteSites uint32                 `protobuf:"varint,2,opt,name=complete_sites,json=completeSites,proto3" json:"complete_sites,omitempty"`
+	SalvagedSites uint32                 `protobuf:"varint,3,opt,name=salvaged_sites,json=salvagedSites,proto3" json:"salvaged_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2772,6 +2801,13 @@ func (x *SetCopies) GetCopySites() uint32 {
 func (x *SetCopies) GetCompleteSites() uint32 {
 	if x != nil {
 		return x.CompleteSites
+	}
+	return 0
+}
+
+func (x *SetCopies) GetSalvagedSites() uint32 {
+	if x != nil {
+		return x.SalvagedSites
 	}
 	return 0
 }
@@ -3087,7 +3123,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\"\xa8\a\n" +
+	"\x0efragment.proto\x12\x06roamfs\"\xd9\a\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3120,8 +3156,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\x06freeze\x18) \x01(\v2\x0e.roamfs.FreezeR\x06freeze\x12\x19\n" +
 	"\bis_draft\x18* \x01(\bR\aisDraft\x12\x1f\n" +
 	"\vis_detached\x18+ \x01(\bR\n" +
-	"isDetached\x12.\n" +
-	"\x13omitted_slice_count\x18P \x01(\rR\x11omittedSliceCount\"\xda\x02\n" +
+	"isDetached\x12/\n" +
+	"\x13retired_directories\x18, \x03(\x06R\x12retiredDirectories\x12.\n" +
+	"\x13omitted_slice_count\x18P \x01(\rR\x11omittedSliceCount\"\x81\x03\n" +
 	"\x04Seal\x12'\n" +
 	"\x0finline_manifest\x18\x01 \x01(\fR\x0einlineManifest\x129\n" +
 	"\x10manifest_extents\x18\x02 \x03(\v2\x0e.roamfs.ExtentR\x0fmanifestExtents\x12\x1d\n" +
@@ -3136,17 +3173,19 @@ const file_fragment_proto_rawDesc = "" +
 	"\x03uid\x18\t \x01(\rR\x03uid\x12\x1f\n" +
 	"\vis_squashed\x18\n" +
 	" \x01(\bR\n" +
-	"isSquashed\"a\n" +
+	"isSquashed\x12%\n" +
+	"\x0esalvaged_sites\x18\v \x01(\rR\rsalvagedSites\"a\n" +
 	"\tSealShare\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
 	"\fextent_count\x18\x02 \x01(\x04R\vextentCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"X\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\x8b\x01\n" +
 	"\x06Freeze\x12\x14\n" +
 	"\x05draft\x18\x01 \x01(\x06R\x05draft\x12\x19\n" +
 	"\bis_final\x18\x02 \x01(\bR\aisFinal\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18\x03 \x01(\bR\tisRetired\">\n" +
+	"is_retired\x18\x03 \x01(\bR\tisRetired\x121\n" +
+	"\x14replaced_directories\x18\x04 \x03(\x06R\x13replacedDirectories\">\n" +
 	"\n" +
 	"ParentLink\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x12\n" +
@@ -3322,11 +3361,12 @@ const file_fragment_proto_rawDesc = "" +
 	"\rdetaches_tree\x18\x03 \x01(\bR\fdetachesTree\"X\n" +
 	"\fPublishDraft\x12&\n" +
 	"\x04link\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\x04link\x12 \n" +
-	"\x04seal\x18\x02 \x01(\v2\f.roamfs.SealR\x04seal\"Q\n" +
+	"\x04seal\x18\x02 \x01(\v2\f.roamfs.SealR\x04seal\"x\n" +
 	"\tSetCopies\x12\x1d\n" +
 	"\n" +
 	"copy_sites\x18\x01 \x01(\rR\tcopySites\x12%\n" +
-	"\x0ecomplete_sites\x18\x02 \x01(\rR\rcompleteSites\"%\n" +
+	"\x0ecomplete_sites\x18\x02 \x01(\rR\rcompleteSites\x12%\n" +
+	"\x0esalvaged_sites\x18\x03 \x01(\rR\rsalvagedSites\"%\n" +
 	"\vCheckParent\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\"\"\n" +
 	"\n" +

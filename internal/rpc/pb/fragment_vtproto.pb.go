@@ -80,6 +80,11 @@ func (m *Inode) CloneVT() *Inode {
 		}
 		r.Locks = tmpContainer
 	}
+	if rhs := m.RetiredDirectories; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RetiredDirectories = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -103,6 +108,7 @@ func (m *Seal) CloneVT() *Seal {
 	r.TimeNs = m.TimeNs
 	r.Uid = m.Uid
 	r.IsSquashed = m.IsSquashed
+	r.SalvagedSites = m.SalvagedSites
 	if rhs := m.InlineManifest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -160,6 +166,11 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.Draft = m.Draft
 	r.IsFinal = m.IsFinal
 	r.IsRetired = m.IsRetired
+	if rhs := m.ReplacedDirectories; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReplacedDirectories = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -921,6 +932,7 @@ func (m *SetCopies) CloneVT() *SetCopies {
 	r := new(SetCopies)
 	r.CopySites = m.CopySites
 	r.CompleteSites = m.CompleteSites
+	r.SalvagedSites = m.SalvagedSites
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1086,6 +1098,17 @@ func (m *Inode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.RetiredDirectories) > 0 {
+		for iNdEx := len(m.RetiredDirectories) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RetiredDirectories[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiredDirectories)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.IsDetached {
 		i--
@@ -1355,6 +1378,11 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SalvagedSites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SalvagedSites))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsSquashed {
 		i--
 		if m.IsSquashed {
@@ -1507,6 +1535,15 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReplacedDirectories) > 0 {
+		for iNdEx := len(m.ReplacedDirectories) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplacedDirectories[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedDirectories)*8))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.IsRetired {
 		i--
@@ -3633,6 +3670,11 @@ func (m *SetCopies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SalvagedSites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SalvagedSites))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.CompleteSites != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteSites))
 		i--
@@ -4029,6 +4071,9 @@ func (m *Inode) SizeVT() (n int) {
 	if m.IsDetached {
 		n += 3
 	}
+	if len(m.RetiredDirectories) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RetiredDirectories)*8)) + len(m.RetiredDirectories)*8
+	}
 	if m.OmittedSliceCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedSliceCount))
 	}
@@ -4079,6 +4124,9 @@ func (m *Seal) SizeVT() (n int) {
 	if m.IsSquashed {
 		n += 2
 	}
+	if m.SalvagedSites != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SalvagedSites))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4116,6 +4164,9 @@ func (m *Freeze) SizeVT() (n int) {
 	}
 	if m.IsRetired {
 		n += 2
+	}
+	if len(m.ReplacedDirectories) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ReplacedDirectories)*8)) + len(m.ReplacedDirectories)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4992,6 +5043,9 @@ func (m *SetCopies) SizeVT() (n int) {
 	if m.CompleteSites != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompleteSites))
 	}
+	if m.SalvagedSites != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SalvagedSites))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5767,6 +5821,58 @@ func (m *Inode) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDetached = bool(v != 0)
+		case 44:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RetiredDirectories = append(m.RetiredDirectories, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RetiredDirectories) == 0 {
+					m.RetiredDirectories = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RetiredDirectories = append(m.RetiredDirectories, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredDirectories", wireType)
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmittedSliceCount", wireType)
@@ -6064,6 +6170,25 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSquashed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedSites", wireType)
+			}
+			m.SalvagedSites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SalvagedSites |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6273,6 +6398,58 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRetired = bool(v != 0)
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ReplacedDirectories = append(m.ReplacedDirectories, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ReplacedDirectories) == 0 {
+					m.ReplacedDirectories = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ReplacedDirectories = append(m.ReplacedDirectories, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedDirectories", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10637,6 +10814,25 @@ func (m *SetCopies) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedSites", wireType)
+			}
+			m.SalvagedSites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SalvagedSites |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11859,6 +12055,58 @@ func (m *Inode) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDetached = bool(v != 0)
+		case 44:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RetiredDirectories = append(m.RetiredDirectories, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RetiredDirectories) == 0 {
+					m.RetiredDirectories = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RetiredDirectories = append(m.RetiredDirectories, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredDirectories", wireType)
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmittedSliceCount", wireType)
@@ -12153,6 +12401,25 @@ func (m *Seal) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSquashed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedSites", wireType)
+			}
+			m.SalvagedSites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SalvagedSites |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12362,6 +12629,58 @@ func (m *Freeze) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRetired = bool(v != 0)
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ReplacedDirectories = append(m.ReplacedDirectories, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ReplacedDirectories) == 0 {
+					m.ReplacedDirectories = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ReplacedDirectories = append(m.ReplacedDirectories, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedDirectories", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16699,6 +17018,25 @@ func (m *SetCopies) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CompleteSites |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SalvagedSites", wireType)
+			}
+			m.SalvagedSites = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SalvagedSites |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -34,6 +34,10 @@ type FsckRead struct {
 	AfterFragment uint64     `protobuf:"fixed64,3,opt,name=after_fragment,json=afterFragment,proto3" json:"after_fragment,omitempty"`
 	// after_reference, if present, asks instead for the next references, by holder and extent. A pending one has the serial 0.
 	AfterReference *Reference `protobuf:"bytes,10,opt,name=after_reference,json=afterReference,proto3" json:"after_reference,omitempty"`
+	// after_move, if present, asks instead for FsckPage.moves.
+	AfterMove *uint64 `protobuf:"varint,11,opt,name=after_move,json=afterMove,proto3,oneof" json:"after_move,omitempty"`
+	// manifest_extent, if present, asks instead for the bytes of that extent, from any site, in FsckPage.data.
+	ManifestExtent *Extent `protobuf:"bytes,12,opt,name=manifest_extent,json=manifestExtent,proto3" json:"manifest_extent,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -96,13 +100,28 @@ func (x *FsckRead) GetAfterReference() *Reference {
 	return nil
 }
 
+func (x *FsckRead) GetAfterMove() uint64 {
+	if x != nil && x.AfterMove != nil {
+		return *x.AfterMove
+	}
+	return 0
+}
+
+func (x *FsckRead) GetManifestExtent() *Extent {
+	if x != nil {
+		return x.ManifestExtent
+	}
+	return nil
+}
+
 type FsckKey struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	// name, if not empty, asks for that entry of a directory.
-	Name          []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name             []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	IncludesManifest bool   `protobuf:"varint,3,opt,name=includes_manifest,json=includesManifest,proto3" json:"includes_manifest,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FsckKey) Reset() {
@@ -149,13 +168,26 @@ func (x *FsckKey) GetName() []byte {
 	return nil
 }
 
+func (x *FsckKey) GetIncludesManifest() bool {
+	if x != nil {
+		return x.IncludesManifest
+	}
+	return false
+}
+
 type FsckPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*FsckRecord          `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	HasMore bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// received holds the receive cursor of the channel from each site, indexed by site number.
-	Received      []uint64     `protobuf:"varint,3,rep,packed,name=received,proto3" json:"received,omitempty"`
-	References    []*Reference `protobuf:"bytes,10,rep,name=references,proto3" json:"references,omitempty"`
+	Received   []uint64     `protobuf:"varint,3,rep,packed,name=received,proto3" json:"received,omitempty"`
+	References []*Reference `protobuf:"bytes,10,rep,name=references,proto3" json:"references,omitempty"`
+	// moves has the next elements of the move log above FsckRead.after_move. move_sequence is that of the last of
+	// them or, in a page of records, the end of the log.
+	Moves        []*Pointer `protobuf:"bytes,11,rep,name=moves,proto3" json:"moves,omitempty"`
+	MoveSequence uint64     `protobuf:"varint,12,opt,name=move_sequence,json=moveSequence,proto3" json:"move_sequence,omitempty"`
+	// data is empty if no site has the extent.
+	Data          []byte `protobuf:"bytes,13,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +250,27 @@ func (x *FsckPage) GetReferences() []*Reference {
 	return nil
 }
 
+func (x *FsckPage) GetMoves() []*Pointer {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *FsckPage) GetMoveSequence() uint64 {
+	if x != nil {
+		return x.MoveSequence
+	}
+	return 0
+}
+
+func (x *FsckPage) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // FsckRecord is what one site stores about one fragment.
 type FsckRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -234,19 +287,21 @@ type FsckRecord struct {
 	// pointer and has_intent are set only in answer to a key.
 	Pointer   *Pointer `protobuf:"bytes,9,opt,name=pointer,proto3" json:"pointer,omitempty"`
 	HasIntent bool     `protobuf:"varint,10,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
-	// seal lacks its manifest.
+	// seal lacks its manifest, unless FsckKey.includes_manifest is set.
 	Seal *Seal `protobuf:"bytes,20,opt,name=seal,proto3" json:"seal,omitempty"`
 	// mode and uid are absent unless the site owns the fragment.
 	Mode uint32 `protobuf:"varint,70,opt,name=mode,proto3" json:"mode,omitempty"`
 	Uid  uint32 `protobuf:"varint,71,opt,name=uid,proto3" json:"uid,omitempty"`
 	// pin is the site's path pin. It is set only in answer to a key.
 	Pin *Inode `protobuf:"bytes,72,opt,name=pin,proto3" json:"pin,omitempty"`
-	// is_retired is Freeze.is_retired.
+	// is_retired is true with Freeze.is_retired or Inode.retired_directories.
 	IsRetired bool `protobuf:"varint,73,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	// depends_on_removed_site is true if Operation.detach_sites would change the fragment. It is set only in a scan.
 	DependsOnRemovedSite bool `protobuf:"varint,74,opt,name=depends_on_removed_site,json=dependsOnRemovedSite,proto3" json:"depends_on_removed_site,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// revoked_pin is Pin.revoked_inode. It is set only in answer to a key.
+	RevokedPin    *Inode `protobuf:"bytes,75,opt,name=revoked_pin,json=revokedPin,proto3" json:"revoked_pin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FsckRecord) Reset() {
@@ -389,6 +444,13 @@ func (x *FsckRecord) GetDependsOnRemovedSite() bool {
 		return x.DependsOnRemovedSite
 	}
 	return false
+}
+
+func (x *FsckRecord) GetRevokedPin() *Inode {
+	if x != nil {
+		return x.RevokedPin
+	}
+	return nil
 }
 
 // FsckTransfer is a copy of a fragment in an outbox.
@@ -627,16 +689,21 @@ const file_fsck_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fsck.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\n" +
-	"seal.proto\"\xa8\x01\n" +
+	"seal.proto\"\x94\x02\n" +
 	"\bFsckRead\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\x04keys\x18\x02 \x03(\v2\x0f.roamfs.FsckKeyR\x04keys\x12%\n" +
 	"\x0eafter_fragment\x18\x03 \x01(\x06R\rafterFragment\x12:\n" +
 	"\x0fafter_reference\x18\n" +
-	" \x01(\v2\x11.roamfs.ReferenceR\x0eafterReference\"9\n" +
+	" \x01(\v2\x11.roamfs.ReferenceR\x0eafterReference\x12\"\n" +
+	"\n" +
+	"after_move\x18\v \x01(\x04H\x00R\tafterMove\x88\x01\x01\x127\n" +
+	"\x0fmanifest_extent\x18\f \x01(\v2\x0e.roamfs.ExtentR\x0emanifestExtentB\r\n" +
+	"\v_after_move\"f\n" +
 	"\aFsckKey\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xa2\x01\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12+\n" +
+	"\x11includes_manifest\x18\x03 \x01(\bR\x10includesManifest\"\x82\x02\n" +
 	"\bFsckPage\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.roamfs.FsckRecordR\arecords\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\x12\x1a\n" +
@@ -644,7 +711,10 @@ const file_fsck_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\n" +
 	" \x03(\v2\x11.roamfs.ReferenceR\n" +
-	"references\"\xaa\x04\n" +
+	"references\x12%\n" +
+	"\x05moves\x18\v \x03(\v2\x0f.roamfs.PointerR\x05moves\x12#\n" +
+	"\rmove_sequence\x18\f \x01(\x04R\fmoveSequence\x12\x12\n" +
+	"\x04data\x18\r \x01(\fR\x04data\"\xda\x04\n" +
 	"\n" +
 	"FsckRecord\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
@@ -665,7 +735,9 @@ const file_fsck_proto_rawDesc = "" +
 	"\x03pin\x18H \x01(\v2\r.roamfs.InodeR\x03pin\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18I \x01(\bR\tisRetired\x125\n" +
-	"\x17depends_on_removed_site\x18J \x01(\bR\x14dependsOnRemovedSite\"U\n" +
+	"\x17depends_on_removed_site\x18J \x01(\bR\x14dependsOnRemovedSite\x12.\n" +
+	"\vrevoked_pin\x18K \x01(\v2\r.roamfs.InodeR\n" +
+	"revokedPin\"U\n" +
 	"\fFsckTransfer\x12)\n" +
 	"\x10destination_site\x18\x01 \x01(\rR\x0fdestinationSite\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"R\n" +
@@ -705,10 +777,10 @@ var file_fsck_proto_goTypes = []any{
 	(*FsckReplicaCounts)(nil), // 6: roamfs.FsckReplicaCounts
 	(*FsckDigest)(nil),        // 7: roamfs.FsckDigest
 	(*Reference)(nil),         // 8: roamfs.Reference
-	(*ParentLink)(nil),        // 9: roamfs.ParentLink
-	(*Entry)(nil),             // 10: roamfs.Entry
-	(*Extent)(nil),            // 11: roamfs.Extent
-	(*Pointer)(nil),           // 12: roamfs.Pointer
+	(*Extent)(nil),            // 9: roamfs.Extent
+	(*Pointer)(nil),           // 10: roamfs.Pointer
+	(*ParentLink)(nil),        // 11: roamfs.ParentLink
+	(*Entry)(nil),             // 12: roamfs.Entry
 	(*Seal)(nil),              // 13: roamfs.Seal
 	(*Inode)(nil),             // 14: roamfs.Inode
 	(*ExtentClaim)(nil),       // 15: roamfs.ExtentClaim
@@ -716,21 +788,24 @@ var file_fsck_proto_goTypes = []any{
 var file_fsck_proto_depIdxs = []int32{
 	1,  // 0: roamfs.FsckRead.keys:type_name -> roamfs.FsckKey
 	8,  // 1: roamfs.FsckRead.after_reference:type_name -> roamfs.Reference
-	3,  // 2: roamfs.FsckPage.records:type_name -> roamfs.FsckRecord
-	8,  // 3: roamfs.FsckPage.references:type_name -> roamfs.Reference
-	9,  // 4: roamfs.FsckRecord.links:type_name -> roamfs.ParentLink
-	10, // 5: roamfs.FsckRecord.entries:type_name -> roamfs.Entry
-	11, // 6: roamfs.FsckRecord.extents:type_name -> roamfs.Extent
-	4,  // 7: roamfs.FsckRecord.transfers:type_name -> roamfs.FsckTransfer
-	12, // 8: roamfs.FsckRecord.pointer:type_name -> roamfs.Pointer
-	13, // 9: roamfs.FsckRecord.seal:type_name -> roamfs.Seal
-	14, // 10: roamfs.FsckRecord.pin:type_name -> roamfs.Inode
-	15, // 11: roamfs.FsckInspect.claims:type_name -> roamfs.ExtentClaim
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 2: roamfs.FsckRead.manifest_extent:type_name -> roamfs.Extent
+	3,  // 3: roamfs.FsckPage.records:type_name -> roamfs.FsckRecord
+	8,  // 4: roamfs.FsckPage.references:type_name -> roamfs.Reference
+	10, // 5: roamfs.FsckPage.moves:type_name -> roamfs.Pointer
+	11, // 6: roamfs.FsckRecord.links:type_name -> roamfs.ParentLink
+	12, // 7: roamfs.FsckRecord.entries:type_name -> roamfs.Entry
+	9,  // 8: roamfs.FsckRecord.extents:type_name -> roamfs.Extent
+	4,  // 9: roamfs.FsckRecord.transfers:type_name -> roamfs.FsckTransfer
+	10, // 10: roamfs.FsckRecord.pointer:type_name -> roamfs.Pointer
+	13, // 11: roamfs.FsckRecord.seal:type_name -> roamfs.Seal
+	14, // 12: roamfs.FsckRecord.pin:type_name -> roamfs.Inode
+	14, // 13: roamfs.FsckRecord.revoked_pin:type_name -> roamfs.Inode
+	15, // 14: roamfs.FsckInspect.claims:type_name -> roamfs.ExtentClaim
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fsck_proto_init() }
@@ -741,6 +816,7 @@ func file_fsck_proto_init() {
 	file_fragment_proto_init()
 	file_message_proto_init()
 	file_seal_proto_init()
+	file_fsck_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -976,7 +976,9 @@ type Reply struct {
 	WriteOffset uint64 `protobuf:"varint,110,opt,name=write_offset,json=writeOffset,proto3" json:"write_offset,omitempty"`
 	IsContended bool   `protobuf:"varint,111,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	// entries answers ReadPage.
-	Entries       []*Entry `protobuf:"bytes,120,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,120,rep,name=entries,proto3" json:"entries,omitempty"`
+	// resolve answers QueryDecision.
+	Resolve       *Resolve `protobuf:"bytes,150,opt,name=resolve,proto3" json:"resolve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1233,13 @@ func (x *Reply) GetIsContended() bool {
 func (x *Reply) GetEntries() []*Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Reply) GetResolve() *Resolve {
+	if x != nil {
+		return x.Resolve
 	}
 	return nil
 }
@@ -3661,14 +3670,7 @@ type Move struct {
 	Fragments       []uint64               `protobuf:"fixed64,1,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
 	DestinationSite uint32                 `protobuf:"varint,2,opt,name=destination_site,json=destinationSite,proto3" json:"destination_site,omitempty"`
 	// wait delays the reply until the handoffs have finished or were cancelled.
-	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
-	// is_loan asks for the fragments without their extents, for a short time. The owner may omit any of
-	// them. It answers EBUSY if another site is changing one of their directories.
-	IsLoan bool `protobuf:"varint,4,opt,name=is_loan,json=isLoan,proto3" json:"is_loan,omitempty"`
-	// loan_id is random, and common to the loans for one run of changes.
-	LoanId uint64 `protobuf:"fixed64,5,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
-	// ends_loans makes the receiving shard return the loans with loan_id. It is not routed, and names no fragments.
-	EndsLoans     bool `protobuf:"varint,6,opt,name=ends_loans,json=endsLoans,proto3" json:"ends_loans,omitempty"`
+	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3720,27 +3722,6 @@ func (x *Move) GetDestinationSite() uint32 {
 func (x *Move) GetWait() bool {
 	if x != nil {
 		return x.Wait
-	}
-	return false
-}
-
-func (x *Move) GetIsLoan() bool {
-	if x != nil {
-		return x.IsLoan
-	}
-	return false
-}
-
-func (x *Move) GetLoanId() uint64 {
-	if x != nil {
-		return x.LoanId
-	}
-	return 0
-}
-
-func (x *Move) GetEndsLoans() bool {
-	if x != nil {
-		return x.EndsLoans
 	}
 	return false
 }
@@ -3905,75 +3886,6 @@ func (x *ExtentClaim) GetFence() uint64 {
 	return 0
 }
 
-// TransactionID also names the coordinator.
-type TransactionID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TransactionID) Reset() {
-	*x = TransactionID{}
-	mi := &file_message_proto_msgTypes[33]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TransactionID) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TransactionID) ProtoMessage() {}
-
-func (x *TransactionID) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[33]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TransactionID.ProtoReflect.Descriptor instead.
-func (*TransactionID) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{33}
-}
-
-func (x *TransactionID) GetSite() uint32 {
-	if x != nil {
-		return x.Site
-	}
-	return 0
-}
-
-func (x *TransactionID) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *TransactionID) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *TransactionID) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
 // Origin identifies the mutation that operations belong to. It is absent for a shard's own operations.
 type Origin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3989,7 +3901,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +3913,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[34]
+	mi := &file_message_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +3926,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{34}
+	return file_message_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Origin) GetMount() uint64 {
@@ -4074,7 +3986,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +3998,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[35]
+	mi := &file_message_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4011,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{35}
+	return file_message_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Prepare) GetTransaction() *TransactionID {
@@ -4137,70 +4049,7 @@ func (x *Prepare) GetKept() []*LeaseSerial {
 	return nil
 }
 
-// Resolve commits or aborts an intent.
-type Resolve struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Transaction *TransactionID         `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Fragment    uint64                 `protobuf:"fixed64,2,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	// serial is that of the intent to commit, or 0 to abort. An intent with another serial comes from
-	// a duplicate Prepare and is aborted.
-	Serial        uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Resolve) Reset() {
-	*x = Resolve{}
-	mi := &file_message_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Resolve) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Resolve) ProtoMessage() {}
-
-func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
-func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *Resolve) GetTransaction() *TransactionID {
-	if x != nil {
-		return x.Transaction
-	}
-	return nil
-}
-
-func (x *Resolve) GetFragment() uint64 {
-	if x != nil {
-		return x.Fragment
-	}
-	return 0
-}
-
-func (x *Resolve) GetSerial() uint64 {
-	if x != nil {
-		return x.Serial
-	}
-	return 0
-}
-
-// QueryDecision is answered with the serial for Resolve in Reply.sequence, or with CODE_BUSY.
+// QueryDecision is answered with Reply.resolve, or with CODE_BUSY.
 type QueryDecision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Transaction   *TransactionID         `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
@@ -4211,7 +4060,7 @@ type QueryDecision struct {
 
 func (x *QueryDecision) Reset() {
 	*x = QueryDecision{}
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4223,7 +4072,7 @@ func (x *QueryDecision) String() string {
 func (*QueryDecision) ProtoMessage() {}
 
 func (x *QueryDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[37]
+	mi := &file_message_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4236,7 +4085,7 @@ func (x *QueryDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryDecision.ProtoReflect.Descriptor instead.
 func (*QueryDecision) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{37}
+	return file_message_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QueryDecision) GetTransaction() *TransactionID {
@@ -4263,7 +4112,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4124,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[38]
+	mi := &file_message_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4137,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{38}
+	return file_message_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Stage) GetClaims() []*ExtentClaim {
@@ -4308,7 +4157,7 @@ type CopyEntries struct {
 
 func (x *CopyEntries) Reset() {
 	*x = CopyEntries{}
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4320,7 +4169,7 @@ func (x *CopyEntries) String() string {
 func (*CopyEntries) ProtoMessage() {}
 
 func (x *CopyEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[39]
+	mi := &file_message_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4333,7 +4182,7 @@ func (x *CopyEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyEntries.ProtoReflect.Descriptor instead.
 func (*CopyEntries) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{39}
+	return file_message_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CopyEntries) GetBatches() []*EntryBatch {
@@ -4355,7 +4204,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4216,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[40]
+	mi := &file_message_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4229,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{40}
+	return file_message_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EntryBatch) GetCopy() *EntryCopy {
@@ -4416,7 +4265,7 @@ type EntryCopy struct {
 
 func (x *EntryCopy) Reset() {
 	*x = EntryCopy{}
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4277,7 @@ func (x *EntryCopy) String() string {
 func (*EntryCopy) ProtoMessage() {}
 
 func (x *EntryCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[41]
+	mi := &file_message_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4290,7 @@ func (x *EntryCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryCopy.ProtoReflect.Descriptor instead.
 func (*EntryCopy) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{41}
+	return file_message_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EntryCopy) GetDirectory() uint64 {
@@ -4500,7 +4349,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4512,7 +4361,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[42]
+	mi := &file_message_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,7 +4374,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{42}
+	return file_message_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Deliver) GetFirstSequence() uint64 {
@@ -4560,7 +4409,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4421,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[43]
+	mi := &file_message_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4434,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{43}
+	return file_message_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Transfer) GetRows() []*Row {
@@ -4605,7 +4454,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4617,7 +4466,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[44]
+	mi := &file_message_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4630,7 +4479,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{44}
+	return file_message_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Row) GetKey() []byte {
@@ -4656,7 +4505,7 @@ type PullMoves struct {
 
 func (x *PullMoves) Reset() {
 	*x = PullMoves{}
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4517,7 @@ func (x *PullMoves) String() string {
 func (*PullMoves) ProtoMessage() {}
 
 func (x *PullMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[45]
+	mi := &file_message_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4530,7 @@ func (x *PullMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullMoves.ProtoReflect.Descriptor instead.
 func (*PullMoves) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{45}
+	return file_message_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PullMoves) GetAfterSequence() uint64 {
@@ -4697,14 +4546,16 @@ type RevokePin struct {
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	PinClock  uint64                 `protobuf:"varint,2,opt,name=pin_clock,json=pinClock,proto3" json:"pin_clock,omitempty"`
 	// is_dry_run only asks for a reply.
-	IsDryRun      bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	IsDryRun bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	// keeps_inode sets Pin.revoked_inode. Logs of format versions 1 and 2 lack it.
+	KeepsInode    bool `protobuf:"varint,4,opt,name=keeps_inode,json=keepsInode,proto3" json:"keeps_inode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokePin) Reset() {
 	*x = RevokePin{}
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4716,7 +4567,7 @@ func (x *RevokePin) String() string {
 func (*RevokePin) ProtoMessage() {}
 
 func (x *RevokePin) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[46]
+	mi := &file_message_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4729,7 +4580,7 @@ func (x *RevokePin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokePin.ProtoReflect.Descriptor instead.
 func (*RevokePin) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{46}
+	return file_message_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RevokePin) GetDirectory() uint64 {
@@ -4753,6 +4604,13 @@ func (x *RevokePin) GetIsDryRun() bool {
 	return false
 }
 
+func (x *RevokePin) GetKeepsInode() bool {
+	if x != nil {
+		return x.KeepsInode
+	}
+	return false
+}
+
 // EnsurePathPinned is answered once the receiver's site owns or pins directory and all its ancestors.
 type EnsurePathPinned struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -4765,7 +4623,7 @@ type EnsurePathPinned struct {
 
 func (x *EnsurePathPinned) Reset() {
 	*x = EnsurePathPinned{}
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4777,7 +4635,7 @@ func (x *EnsurePathPinned) String() string {
 func (*EnsurePathPinned) ProtoMessage() {}
 
 func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[47]
+	mi := &file_message_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4790,7 +4648,7 @@ func (x *EnsurePathPinned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnsurePathPinned.ProtoReflect.Descriptor instead.
 func (*EnsurePathPinned) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{47}
+	return file_message_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EnsurePathPinned) GetDirectory() uint64 {
@@ -4822,7 +4680,7 @@ type FindChildren struct {
 
 func (x *FindChildren) Reset() {
 	*x = FindChildren{}
-	mi := &file_message_proto_msgTypes[48]
+	mi := &file_message_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4834,7 +4692,7 @@ func (x *FindChildren) String() string {
 func (*FindChildren) ProtoMessage() {}
 
 func (x *FindChildren) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[48]
+	mi := &file_message_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4847,7 +4705,7 @@ func (x *FindChildren) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindChildren.ProtoReflect.Descriptor instead.
 func (*FindChildren) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{48}
+	return file_message_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FindChildren) GetLinks() []*ParentLink {
@@ -4881,7 +4739,7 @@ type ChildLink struct {
 
 func (x *ChildLink) Reset() {
 	*x = ChildLink{}
-	mi := &file_message_proto_msgTypes[49]
+	mi := &file_message_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4893,7 +4751,7 @@ func (x *ChildLink) String() string {
 func (*ChildLink) ProtoMessage() {}
 
 func (x *ChildLink) ProtoReflect() protoreflect.Message {
-	mi := &file_message_proto_msgTypes[49]
+	mi := &file_message_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4906,7 +4764,7 @@ func (x *ChildLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLink.ProtoReflect.Descriptor instead.
 func (*ChildLink) Descriptor() ([]byte, []int) {
-	return file_message_proto_rawDescGZIP(), []int{49}
+	return file_message_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ChildLink) GetDirectory() uint64 {
@@ -4928,7 +4786,7 @@ var File_message_proto protoreflect.FileDescriptor
 const file_message_proto_rawDesc = "" +
 	"\n" +
 	"\rmessage.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\"]\n" +
+	"seal.proto\x1a\x11transaction.proto\"]\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
@@ -4984,7 +4842,7 @@ const file_message_proto_rawDesc = "" +
 	"\vcheck_loans\x187 \x01(\v2\x12.roamfs.CheckLoansH\x00R\n" +
 	"checkLoans\x12+\n" +
 	"\arecover\x18F \x01(\v2\x0f.roamfs.RecoverH\x00R\arecoverB\x06\n" +
-	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xc0\t\n" +
+	"\x04bodyJ\x04\b\x1a\x10\x1bJ\x04\b\x1b\x10\x1c\"\xec\t\n" +
 	"\x05Reply\x12 \n" +
 	"\x04code\x18\x01 \x01(\x0e2\f.roamfs.CodeR\x04code\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12\x16\n" +
@@ -5022,7 +4880,8 @@ const file_message_proto_rawDesc = "" +
 	"relay_node\x18\x8c\x01 \x01(\rR\trelayNode\x12!\n" +
 	"\fwrite_offset\x18n \x01(\x04R\vwriteOffset\x12!\n" +
 	"\fis_contended\x18o \x01(\bR\visContended\x12'\n" +
-	"\aentries\x18x \x03(\v2\r.roamfs.EntryR\aentries\"F\n" +
+	"\aentries\x18x \x03(\v2\r.roamfs.EntryR\aentries\x12*\n" +
+	"\aresolve\x18\x96\x01 \x01(\v2\x0f.roamfs.ResolveR\aresolve\"F\n" +
 	"\x0eHandoffCursors\x12\x1a\n" +
 	"\breceived\x18\x01 \x01(\x04R\breceived\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"T\n" +
@@ -5227,15 +5086,11 @@ const file_message_proto_rawDesc = "" +
 	"\x10tested_operation\x18\x04 \x01(\v2\x11.roamfs.OperationR\x0ftestedOperation\x12/\n" +
 	"\fawaited_lock\x18\n" +
 	" \x01(\v2\f.roamfs.LockR\vawaitedLock\x12\x1b\n" +
-	"\twaited_ns\x18\v \x01(\x03R\bwaitedNs\"\xb4\x01\n" +
+	"\twaited_ns\x18\v \x01(\x03R\bwaitedNs\"u\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\x12)\n" +
 	"\x10destination_site\x18\x02 \x01(\rR\x0fdestinationSite\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\x12\x17\n" +
-	"\ais_loan\x18\x04 \x01(\bR\x06isLoan\x12\x17\n" +
-	"\aloan_id\x18\x05 \x01(\x06R\x06loanId\x12\x1d\n" +
-	"\n" +
-	"ends_loans\x18\x06 \x01(\bR\tendsLoans\"*\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04waitJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"*\n" +
 	"\n" +
 	"CheckLoans\x12\x1c\n" +
 	"\tfragments\x18\x01 \x03(\x06R\tfragments\"O\n" +
@@ -5245,12 +5100,7 @@ const file_message_proto_rawDesc = "" +
 	"\vExtentClaim\x12&\n" +
 	"\x06extent\x18\x01 \x01(\v2\x0e.roamfs.ExtentR\x06extent\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x06R\x04file\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x04R\x05fence\"i\n" +
-	"\rTransactionID\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xcc\x01\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\"\xcc\x01\n" +
 	"\x06Origin\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -5265,11 +5115,7 @@ const file_message_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x04 \x03(\v2\x11.roamfs.OperationR\n" +
 	"operations\x12'\n" +
-	"\x04kept\x18\x05 \x03(\v2\x13.roamfs.LeaseSerialR\x04kept\"v\n" +
-	"\aResolve\x127\n" +
-	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12\x1a\n" +
-	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\"d\n" +
+	"\x04kept\x18\x05 \x03(\v2\x13.roamfs.LeaseSerialR\x04kept\"d\n" +
 	"\rQueryDecision\x127\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\"4\n" +
@@ -5299,12 +5145,14 @@ const file_message_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"2\n" +
 	"\tPullMoves\x12%\n" +
-	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"d\n" +
+	"\x0eafter_sequence\x18\x01 \x01(\x04R\rafterSequence\"\x85\x01\n" +
 	"\tRevokePin\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1b\n" +
 	"\tpin_clock\x18\x02 \x01(\x04R\bpinClock\x12\x1c\n" +
 	"\n" +
-	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\"O\n" +
+	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12\x1f\n" +
+	"\vkeeps_inode\x18\x04 \x01(\bR\n" +
+	"keepsInode\"O\n" +
 	"\x10EnsurePathPinned\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -5353,7 +5201,7 @@ func file_message_proto_rawDescGZIP() []byte {
 }
 
 var file_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_message_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_message_proto_goTypes = []any{
 	(Class)(0),               // 0: roamfs.Class
 	(Code)(0),                // 1: roamfs.Code
@@ -5391,51 +5239,51 @@ var file_message_proto_goTypes = []any{
 	(*CheckLoans)(nil),       // 33: roamfs.CheckLoans
 	(*AuditExtents)(nil),     // 34: roamfs.AuditExtents
 	(*ExtentClaim)(nil),      // 35: roamfs.ExtentClaim
-	(*TransactionID)(nil),    // 36: roamfs.TransactionID
-	(*Origin)(nil),           // 37: roamfs.Origin
-	(*Prepare)(nil),          // 38: roamfs.Prepare
-	(*Resolve)(nil),          // 39: roamfs.Resolve
-	(*QueryDecision)(nil),    // 40: roamfs.QueryDecision
-	(*Stage)(nil),            // 41: roamfs.Stage
-	(*CopyEntries)(nil),      // 42: roamfs.CopyEntries
-	(*EntryBatch)(nil),       // 43: roamfs.EntryBatch
-	(*EntryCopy)(nil),        // 44: roamfs.EntryCopy
-	(*Deliver)(nil),          // 45: roamfs.Deliver
-	(*Transfer)(nil),         // 46: roamfs.Transfer
-	(*Row)(nil),              // 47: roamfs.Row
-	(*PullMoves)(nil),        // 48: roamfs.PullMoves
-	(*RevokePin)(nil),        // 49: roamfs.RevokePin
-	(*EnsurePathPinned)(nil), // 50: roamfs.EnsurePathPinned
-	(*FindChildren)(nil),     // 51: roamfs.FindChildren
-	(*ChildLink)(nil),        // 52: roamfs.ChildLink
-	(*Pointer)(nil),          // 53: roamfs.Pointer
-	(*Load)(nil),             // 54: roamfs.Load
-	(*StoredWorkingSet)(nil), // 55: roamfs.StoredWorkingSet
-	(*SetPin)(nil),           // 56: roamfs.SetPin
-	(*Push)(nil),             // 57: roamfs.Push
-	(*Recover)(nil),          // 58: roamfs.Recover
-	(*LinkEstimate)(nil),     // 59: roamfs.LinkEstimate
-	(*TreeReply)(nil),        // 60: roamfs.TreeReply
-	(*RecoveryReply)(nil),    // 61: roamfs.RecoveryReply
-	(*Entry)(nil),            // 62: roamfs.Entry
-	(*Inode)(nil),            // 63: roamfs.Inode
-	(*SlicePatch)(nil),       // 64: roamfs.SlicePatch
-	(*Operation)(nil),        // 65: roamfs.Operation
-	(*CommitWrite)(nil),      // 66: roamfs.CommitWrite
-	(*SetAttributes)(nil),    // 67: roamfs.SetAttributes
-	(*Seal)(nil),             // 68: roamfs.Seal
-	(*FreezeTree)(nil),       // 69: roamfs.FreezeTree
-	(*AddReferences)(nil),    // 70: roamfs.AddReferences
-	(*DetachChildren)(nil),   // 71: roamfs.DetachChildren
-	(*Lock)(nil),             // 72: roamfs.Lock
-	(*Extent)(nil),           // 73: roamfs.Extent
+	(*Origin)(nil),           // 36: roamfs.Origin
+	(*Prepare)(nil),          // 37: roamfs.Prepare
+	(*QueryDecision)(nil),    // 38: roamfs.QueryDecision
+	(*Stage)(nil),            // 39: roamfs.Stage
+	(*CopyEntries)(nil),      // 40: roamfs.CopyEntries
+	(*EntryBatch)(nil),       // 41: roamfs.EntryBatch
+	(*EntryCopy)(nil),        // 42: roamfs.EntryCopy
+	(*Deliver)(nil),          // 43: roamfs.Deliver
+	(*Transfer)(nil),         // 44: roamfs.Transfer
+	(*Row)(nil),              // 45: roamfs.Row
+	(*PullMoves)(nil),        // 46: roamfs.PullMoves
+	(*RevokePin)(nil),        // 47: roamfs.RevokePin
+	(*EnsurePathPinned)(nil), // 48: roamfs.EnsurePathPinned
+	(*FindChildren)(nil),     // 49: roamfs.FindChildren
+	(*ChildLink)(nil),        // 50: roamfs.ChildLink
+	(*Pointer)(nil),          // 51: roamfs.Pointer
+	(*Load)(nil),             // 52: roamfs.Load
+	(*StoredWorkingSet)(nil), // 53: roamfs.StoredWorkingSet
+	(*Resolve)(nil),          // 54: roamfs.Resolve
+	(*SetPin)(nil),           // 55: roamfs.SetPin
+	(*Push)(nil),             // 56: roamfs.Push
+	(*Recover)(nil),          // 57: roamfs.Recover
+	(*LinkEstimate)(nil),     // 58: roamfs.LinkEstimate
+	(*TreeReply)(nil),        // 59: roamfs.TreeReply
+	(*RecoveryReply)(nil),    // 60: roamfs.RecoveryReply
+	(*Entry)(nil),            // 61: roamfs.Entry
+	(*Inode)(nil),            // 62: roamfs.Inode
+	(*SlicePatch)(nil),       // 63: roamfs.SlicePatch
+	(*Operation)(nil),        // 64: roamfs.Operation
+	(*CommitWrite)(nil),      // 65: roamfs.CommitWrite
+	(*SetAttributes)(nil),    // 66: roamfs.SetAttributes
+	(*Seal)(nil),             // 67: roamfs.Seal
+	(*FreezeTree)(nil),       // 68: roamfs.FreezeTree
+	(*AddReferences)(nil),    // 69: roamfs.AddReferences
+	(*DetachChildren)(nil),   // 70: roamfs.DetachChildren
+	(*Lock)(nil),             // 71: roamfs.Lock
+	(*Extent)(nil),           // 72: roamfs.Extent
+	(*TransactionID)(nil),    // 73: roamfs.TransactionID
 	(*ParentLink)(nil),       // 74: roamfs.ParentLink
 }
 var file_message_proto_depIdxs = []int32{
 	3,   // 0: roamfs.Message.from:type_name -> roamfs.Address
 	3,   // 1: roamfs.Message.to:type_name -> roamfs.Address
 	0,   // 2: roamfs.Message.class:type_name -> roamfs.Class
-	53,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
+	51,  // 3: roamfs.Message.expected:type_name -> roamfs.Pointer
 	5,   // 4: roamfs.Message.reply:type_name -> roamfs.Reply
 	8,   // 5: roamfs.Message.read:type_name -> roamfs.Read
 	11,  // 6: roamfs.Message.mutation:type_name -> roamfs.Mutation
@@ -5443,98 +5291,98 @@ var file_message_proto_depIdxs = []int32{
 	28,  // 8: roamfs.Message.recall_ack:type_name -> roamfs.RecallAck
 	31,  // 9: roamfs.Message.inspect:type_name -> roamfs.Inspect
 	32,  // 10: roamfs.Message.move:type_name -> roamfs.Move
-	54,  // 11: roamfs.Message.load:type_name -> roamfs.Load
-	55,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
+	52,  // 11: roamfs.Message.load:type_name -> roamfs.Load
+	53,  // 12: roamfs.Message.working_set:type_name -> roamfs.StoredWorkingSet
 	10,  // 13: roamfs.Message.read_page:type_name -> roamfs.ReadPage
 	27,  // 14: roamfs.Message.recalls:type_name -> roamfs.Recalls
 	29,  // 15: roamfs.Message.probe:type_name -> roamfs.Probe
 	34,  // 16: roamfs.Message.audit_extents:type_name -> roamfs.AuditExtents
-	38,  // 17: roamfs.Message.prepare:type_name -> roamfs.Prepare
-	39,  // 18: roamfs.Message.resolve:type_name -> roamfs.Resolve
-	40,  // 19: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
-	41,  // 20: roamfs.Message.stage:type_name -> roamfs.Stage
-	45,  // 21: roamfs.Message.deliver:type_name -> roamfs.Deliver
-	48,  // 22: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
-	49,  // 23: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
-	50,  // 24: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
-	51,  // 25: roamfs.Message.find_children:type_name -> roamfs.FindChildren
-	56,  // 26: roamfs.Message.set_pin:type_name -> roamfs.SetPin
-	57,  // 27: roamfs.Message.push:type_name -> roamfs.Push
+	37,  // 17: roamfs.Message.prepare:type_name -> roamfs.Prepare
+	54,  // 18: roamfs.Message.resolve:type_name -> roamfs.Resolve
+	38,  // 19: roamfs.Message.query_decision:type_name -> roamfs.QueryDecision
+	39,  // 20: roamfs.Message.stage:type_name -> roamfs.Stage
+	43,  // 21: roamfs.Message.deliver:type_name -> roamfs.Deliver
+	46,  // 22: roamfs.Message.pull_moves:type_name -> roamfs.PullMoves
+	47,  // 23: roamfs.Message.revoke_pin:type_name -> roamfs.RevokePin
+	48,  // 24: roamfs.Message.ensure_path_pinned:type_name -> roamfs.EnsurePathPinned
+	49,  // 25: roamfs.Message.find_children:type_name -> roamfs.FindChildren
+	55,  // 26: roamfs.Message.set_pin:type_name -> roamfs.SetPin
+	56,  // 27: roamfs.Message.push:type_name -> roamfs.Push
 	30,  // 28: roamfs.Message.find_references:type_name -> roamfs.FindReferences
 	18,  // 29: roamfs.Message.tree_request:type_name -> roamfs.TreeRequest
-	42,  // 30: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
-	44,  // 31: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
+	40,  // 30: roamfs.Message.copy_entries:type_name -> roamfs.CopyEntries
+	42,  // 31: roamfs.Message.query_entry_copy:type_name -> roamfs.EntryCopy
 	33,  // 32: roamfs.Message.check_loans:type_name -> roamfs.CheckLoans
-	58,  // 33: roamfs.Message.recover:type_name -> roamfs.Recover
+	57,  // 33: roamfs.Message.recover:type_name -> roamfs.Recover
 	1,   // 34: roamfs.Reply.code:type_name -> roamfs.Code
-	53,  // 35: roamfs.Reply.pointer:type_name -> roamfs.Pointer
+	51,  // 35: roamfs.Reply.pointer:type_name -> roamfs.Pointer
 	9,   // 36: roamfs.Reply.grants:type_name -> roamfs.Grant
 	25,  // 37: roamfs.Reply.renewal:type_name -> roamfs.Renewal
 	2,   // 38: roamfs.Reply.verdicts:type_name -> roamfs.ExtentVerdict
-	53,  // 39: roamfs.Reply.moves:type_name -> roamfs.Pointer
-	52,  // 40: roamfs.Reply.links:type_name -> roamfs.ChildLink
-	59,  // 41: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
-	55,  // 42: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
+	51,  // 39: roamfs.Reply.moves:type_name -> roamfs.Pointer
+	50,  // 40: roamfs.Reply.links:type_name -> roamfs.ChildLink
+	58,  // 41: roamfs.Reply.link_estimates:type_name -> roamfs.LinkEstimate
+	53,  // 42: roamfs.Reply.working_set:type_name -> roamfs.StoredWorkingSet
 	7,   // 43: roamfs.Reply.space:type_name -> roamfs.SiteSpace
 	6,   // 44: roamfs.Reply.handoff_cursors:type_name -> roamfs.HandoffCursors
-	60,  // 45: roamfs.Reply.tree:type_name -> roamfs.TreeReply
-	61,  // 46: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
-	62,  // 47: roamfs.Reply.entries:type_name -> roamfs.Entry
-	63,  // 48: roamfs.Grant.inode:type_name -> roamfs.Inode
-	62,  // 49: roamfs.Grant.entries:type_name -> roamfs.Entry
-	64,  // 50: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
-	13,  // 51: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
-	22,  // 52: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
-	12,  // 53: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
-	22,  // 54: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
-	22,  // 55: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
-	16,  // 56: roamfs.Mutation.create:type_name -> roamfs.Create
-	19,  // 57: roamfs.Mutation.link:type_name -> roamfs.Link
-	20,  // 58: roamfs.Mutation.remove:type_name -> roamfs.Remove
-	21,  // 59: roamfs.Mutation.rename:type_name -> roamfs.Rename
-	65,  // 60: roamfs.Mutation.update:type_name -> roamfs.Operation
-	17,  // 61: roamfs.Mutation.publish:type_name -> roamfs.Publish
-	14,  // 62: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
-	15,  // 63: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
-	15,  // 64: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
-	66,  // 65: roamfs.Create.commit:type_name -> roamfs.CommitWrite
-	67,  // 66: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
-	63,  // 67: roamfs.Create.template:type_name -> roamfs.Inode
-	68,  // 68: roamfs.Publish.seal:type_name -> roamfs.Seal
-	13,  // 69: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
-	63,  // 70: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
-	69,  // 71: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
-	70,  // 72: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
-	71,  // 73: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
-	62,  // 74: roamfs.Link.entry:type_name -> roamfs.Entry
-	62,  // 75: roamfs.Remove.entry:type_name -> roamfs.Entry
-	62,  // 76: roamfs.Rename.source:type_name -> roamfs.Entry
-	62,  // 77: roamfs.Rename.target:type_name -> roamfs.Entry
-	24,  // 78: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
-	26,  // 79: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
-	22,  // 80: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
-	22,  // 81: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
-	22,  // 82: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
-	72,  // 83: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
-	65,  // 84: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
-	72,  // 85: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
-	35,  // 86: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
-	73,  // 87: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
-	13,  // 88: roamfs.Origin.credentials:type_name -> roamfs.Credentials
-	12,  // 89: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
-	36,  // 90: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
-	37,  // 91: roamfs.Prepare.origin:type_name -> roamfs.Origin
-	65,  // 92: roamfs.Prepare.operations:type_name -> roamfs.Operation
-	22,  // 93: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
-	36,  // 94: roamfs.Resolve.transaction:type_name -> roamfs.TransactionID
-	36,  // 95: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
+	59,  // 45: roamfs.Reply.tree:type_name -> roamfs.TreeReply
+	60,  // 46: roamfs.Reply.recovery:type_name -> roamfs.RecoveryReply
+	61,  // 47: roamfs.Reply.entries:type_name -> roamfs.Entry
+	54,  // 48: roamfs.Reply.resolve:type_name -> roamfs.Resolve
+	62,  // 49: roamfs.Grant.inode:type_name -> roamfs.Inode
+	61,  // 50: roamfs.Grant.entries:type_name -> roamfs.Entry
+	63,  // 51: roamfs.Grant.slice_patch:type_name -> roamfs.SlicePatch
+	13,  // 52: roamfs.Mutation.credentials:type_name -> roamfs.Credentials
+	22,  // 53: roamfs.Mutation.kept:type_name -> roamfs.LeaseSerial
+	12,  // 54: roamfs.Mutation.abandoned:type_name -> roamfs.Abandoned
+	22,  // 55: roamfs.Mutation.kept_elsewhere:type_name -> roamfs.LeaseSerial
+	22,  // 56: roamfs.Mutation.released:type_name -> roamfs.LeaseSerial
+	16,  // 57: roamfs.Mutation.create:type_name -> roamfs.Create
+	19,  // 58: roamfs.Mutation.link:type_name -> roamfs.Link
+	20,  // 59: roamfs.Mutation.remove:type_name -> roamfs.Remove
+	21,  // 60: roamfs.Mutation.rename:type_name -> roamfs.Rename
+	64,  // 61: roamfs.Mutation.update:type_name -> roamfs.Operation
+	17,  // 62: roamfs.Mutation.publish:type_name -> roamfs.Publish
+	14,  // 63: roamfs.Credentials.user_namespace:type_name -> roamfs.UserNamespace
+	15,  // 64: roamfs.UserNamespace.uids:type_name -> roamfs.IDRange
+	15,  // 65: roamfs.UserNamespace.gids:type_name -> roamfs.IDRange
+	65,  // 66: roamfs.Create.commit:type_name -> roamfs.CommitWrite
+	66,  // 67: roamfs.Create.attributes:type_name -> roamfs.SetAttributes
+	62,  // 68: roamfs.Create.template:type_name -> roamfs.Inode
+	67,  // 69: roamfs.Publish.seal:type_name -> roamfs.Seal
+	13,  // 70: roamfs.TreeRequest.credentials:type_name -> roamfs.Credentials
+	62,  // 71: roamfs.TreeRequest.create_draft:type_name -> roamfs.Inode
+	68,  // 72: roamfs.TreeRequest.freeze:type_name -> roamfs.FreezeTree
+	69,  // 73: roamfs.TreeRequest.add_references:type_name -> roamfs.AddReferences
+	70,  // 74: roamfs.TreeRequest.detach:type_name -> roamfs.DetachChildren
+	61,  // 75: roamfs.Link.entry:type_name -> roamfs.Entry
+	61,  // 76: roamfs.Remove.entry:type_name -> roamfs.Entry
+	61,  // 77: roamfs.Rename.source:type_name -> roamfs.Entry
+	61,  // 78: roamfs.Rename.target:type_name -> roamfs.Entry
+	24,  // 79: roamfs.Heartbeat.usage:type_name -> roamfs.Usage
+	26,  // 80: roamfs.Renewal.expiries:type_name -> roamfs.Expiry
+	22,  // 81: roamfs.Renewal.recalls:type_name -> roamfs.LeaseSerial
+	22,  // 82: roamfs.Recalls.recalls:type_name -> roamfs.LeaseSerial
+	22,  // 83: roamfs.RecallAck.recalls:type_name -> roamfs.LeaseSerial
+	71,  // 84: roamfs.Inspect.tested_lock:type_name -> roamfs.Lock
+	64,  // 85: roamfs.Inspect.tested_operation:type_name -> roamfs.Operation
+	71,  // 86: roamfs.Inspect.awaited_lock:type_name -> roamfs.Lock
+	35,  // 87: roamfs.AuditExtents.claims:type_name -> roamfs.ExtentClaim
+	72,  // 88: roamfs.ExtentClaim.extent:type_name -> roamfs.Extent
+	13,  // 89: roamfs.Origin.credentials:type_name -> roamfs.Credentials
+	12,  // 90: roamfs.Origin.abandoned:type_name -> roamfs.Abandoned
+	73,  // 91: roamfs.Prepare.transaction:type_name -> roamfs.TransactionID
+	36,  // 92: roamfs.Prepare.origin:type_name -> roamfs.Origin
+	64,  // 93: roamfs.Prepare.operations:type_name -> roamfs.Operation
+	22,  // 94: roamfs.Prepare.kept:type_name -> roamfs.LeaseSerial
+	73,  // 95: roamfs.QueryDecision.transaction:type_name -> roamfs.TransactionID
 	35,  // 96: roamfs.Stage.claims:type_name -> roamfs.ExtentClaim
-	43,  // 97: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
-	44,  // 98: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
-	62,  // 99: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
-	47,  // 100: roamfs.Transfer.rows:type_name -> roamfs.Row
+	41,  // 97: roamfs.CopyEntries.batches:type_name -> roamfs.EntryBatch
+	42,  // 98: roamfs.EntryBatch.copy:type_name -> roamfs.EntryCopy
+	61,  // 99: roamfs.EntryBatch.entries:type_name -> roamfs.Entry
+	45,  // 100: roamfs.Transfer.rows:type_name -> roamfs.Row
 	74,  // 101: roamfs.FindChildren.links:type_name -> roamfs.ParentLink
-	62,  // 102: roamfs.ChildLink.entry:type_name -> roamfs.Entry
+	61,  // 102: roamfs.ChildLink.entry:type_name -> roamfs.Entry
 	103, // [103:103] is the sub-list for method output_type
 	103, // [103:103] is the sub-list for method input_type
 	103, // [103:103] is the sub-list for extension type_name
@@ -5551,6 +5399,7 @@ func file_message_proto_init() {
 	file_prefetch_proto_init()
 	file_recovery_proto_init()
 	file_seal_proto_init()
+	file_transaction_proto_init()
 	file_message_proto_msgTypes[1].OneofWrappers = []any{
 		(*Message_Reply)(nil),
 		(*Message_Read)(nil),
@@ -5611,7 +5460,7 @@ func file_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_message_proto_rawDesc), len(file_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   50,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

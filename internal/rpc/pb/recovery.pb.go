@@ -41,6 +41,10 @@ type Recover struct {
 	//	*Recover_RepairNames
 	//	*Recover_Finish
 	//	*Recover_Reinstate
+	//	*Recover_FindDecisions
+	//	*Recover_Resolve
+	//	*Recover_Salvage
+	//	*Recover_SalvagedRoot
 	Step isRecover_Step `protobuf_oneof:"step"`
 	// pin_sites, which the shard's leader sets, is Inode.pin_sites of each directory that the step restores.
 	PinSites      uint32 `protobuf:"fixed32,16,opt,name=pin_sites,json=pinSites,proto3" json:"pin_sites,omitempty"`
@@ -164,6 +168,42 @@ func (x *Recover) GetReinstate() *ReinstateFragments {
 	return nil
 }
 
+func (x *Recover) GetFindDecisions() *TransactionList {
+	if x != nil {
+		if x, ok := x.Step.(*Recover_FindDecisions); ok {
+			return x.FindDecisions
+		}
+	}
+	return nil
+}
+
+func (x *Recover) GetResolve() *ResolveList {
+	if x != nil {
+		if x, ok := x.Step.(*Recover_Resolve); ok {
+			return x.Resolve
+		}
+	}
+	return nil
+}
+
+func (x *Recover) GetSalvage() *AddReferences {
+	if x != nil {
+		if x, ok := x.Step.(*Recover_Salvage); ok {
+			return x.Salvage
+		}
+	}
+	return nil
+}
+
+func (x *Recover) GetSalvagedRoot() uint64 {
+	if x != nil {
+		if x, ok := x.Step.(*Recover_SalvagedRoot); ok {
+			return x.SalvagedRoot
+		}
+	}
+	return 0
+}
+
 func (x *Recover) GetPinSites() uint32 {
 	if x != nil {
 		return x.PinSites
@@ -211,6 +251,26 @@ type Recover_Reinstate struct {
 	Reinstate *ReinstateFragments `protobuf:"bytes,9,opt,name=reinstate,proto3,oneof"`
 }
 
+type Recover_FindDecisions struct {
+	// find_decisions is answered with RecoveryReply.decisions.
+	FindDecisions *TransactionList `protobuf:"bytes,10,opt,name=find_decisions,json=findDecisions,proto3,oneof"`
+}
+
+type Recover_Resolve struct {
+	// resolve decides intents whose coordinator was at a removed site.
+	Resolve *ResolveList `protobuf:"bytes,11,opt,name=resolve,proto3,oneof"`
+}
+
+type Recover_Salvage struct {
+	// salvage stores those of the references whose extents a remaining site has, and makes these durable.
+	Salvage *AddReferences `protobuf:"bytes,12,opt,name=salvage,proto3,oneof"`
+}
+
+type Recover_SalvagedRoot struct {
+	// salvaged_root is a sealed root whose owner has salvaged all its extents of the removed sites.
+	SalvagedRoot uint64 `protobuf:"fixed64,13,opt,name=salvaged_root,json=salvagedRoot,proto3,oneof"`
+}
+
 func (*Recover_Fence) isRecover_Step() {}
 
 func (*Recover_Reclaim) isRecover_Step() {}
@@ -227,6 +287,172 @@ func (*Recover_Finish) isRecover_Step() {}
 
 func (*Recover_Reinstate) isRecover_Step() {}
 
+func (*Recover_FindDecisions) isRecover_Step() {}
+
+func (*Recover_Resolve) isRecover_Step() {}
+
+func (*Recover_Salvage) isRecover_Step() {}
+
+func (*Recover_SalvagedRoot) isRecover_Step() {}
+
+type TransactionList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transactions  []*TransactionID       `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionList) Reset() {
+	*x = TransactionList{}
+	mi := &file_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionList) ProtoMessage() {}
+
+func (x *TransactionList) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionList.ProtoReflect.Descriptor instead.
+func (*TransactionList) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TransactionList) GetTransactions() []*TransactionID {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+type ResolveList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resolves      []*Resolve             `protobuf:"bytes,1,rep,name=resolves,proto3" json:"resolves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveList) Reset() {
+	*x = ResolveList{}
+	mi := &file_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveList) ProtoMessage() {}
+
+func (x *ResolveList) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveList.ProtoReflect.Descriptor instead.
+func (*ResolveList) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ResolveList) GetResolves() []*Resolve {
+	if x != nil {
+		return x.Resolves
+	}
+	return nil
+}
+
+// InDoubtIntent is an intent whose coordinator was at a removed site.
+type InDoubtIntent struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Transaction    *TransactionID         `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Participant    *Participant           `protobuf:"bytes,2,opt,name=participant,proto3" json:"participant,omitempty"`
+	PublishesDraft bool                   `protobuf:"varint,3,opt,name=publishes_draft,json=publishesDraft,proto3" json:"publishes_draft,omitempty"`
+	// names has the entries and links that its operations change.
+	Names         []*ParentLink `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InDoubtIntent) Reset() {
+	*x = InDoubtIntent{}
+	mi := &file_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InDoubtIntent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InDoubtIntent) ProtoMessage() {}
+
+func (x *InDoubtIntent) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InDoubtIntent.ProtoReflect.Descriptor instead.
+func (*InDoubtIntent) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InDoubtIntent) GetTransaction() *TransactionID {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *InDoubtIntent) GetParticipant() *Participant {
+	if x != nil {
+		return x.Participant
+	}
+	return nil
+}
+
+func (x *InDoubtIntent) GetPublishesDraft() bool {
+	if x != nil {
+		return x.PublishesDraft
+	}
+	return false
+}
+
+func (x *InDoubtIntent) GetNames() []*ParentLink {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // ReclaimFragments empties the outboxes for the removed sites, drops the backups of the loans to them,
 // and installs the listed copies from either.
 type ReclaimFragments struct {
@@ -238,7 +464,7 @@ type ReclaimFragments struct {
 
 func (x *ReclaimFragments) Reset() {
 	*x = ReclaimFragments{}
-	mi := &file_recovery_proto_msgTypes[1]
+	mi := &file_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +476,7 @@ func (x *ReclaimFragments) String() string {
 func (*ReclaimFragments) ProtoMessage() {}
 
 func (x *ReclaimFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[1]
+	mi := &file_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +489,7 @@ func (x *ReclaimFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReclaimFragments.ProtoReflect.Descriptor instead.
 func (*ReclaimFragments) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{1}
+	return file_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReclaimFragments) GetCopies() []*Pointer {
@@ -283,7 +509,7 @@ type RebuildDirectories struct {
 
 func (x *RebuildDirectories) Reset() {
 	*x = RebuildDirectories{}
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +521,7 @@ func (x *RebuildDirectories) String() string {
 func (*RebuildDirectories) ProtoMessage() {}
 
 func (x *RebuildDirectories) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +534,7 @@ func (x *RebuildDirectories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildDirectories.ProtoReflect.Descriptor instead.
 func (*RebuildDirectories) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{2}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RebuildDirectories) GetDirectories() []*RebuiltDirectory {
@@ -328,7 +554,7 @@ type RebuiltDirectory struct {
 
 func (x *RebuiltDirectory) Reset() {
 	*x = RebuiltDirectory{}
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +566,7 @@ func (x *RebuiltDirectory) String() string {
 func (*RebuiltDirectory) ProtoMessage() {}
 
 func (x *RebuiltDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +579,7 @@ func (x *RebuiltDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltDirectory.ProtoReflect.Descriptor instead.
 func (*RebuiltDirectory) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{3}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RebuiltDirectory) GetInode() *Inode {
@@ -380,7 +606,7 @@ type ReinstateFragments struct {
 
 func (x *ReinstateFragments) Reset() {
 	*x = ReinstateFragments{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +618,7 @@ func (x *ReinstateFragments) String() string {
 func (*ReinstateFragments) ProtoMessage() {}
 
 func (x *ReinstateFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +631,7 @@ func (x *ReinstateFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReinstateFragments.ProtoReflect.Descriptor instead.
 func (*ReinstateFragments) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReinstateFragments) GetFragments() []uint64 {
@@ -424,7 +650,7 @@ type RepairNames struct {
 
 func (x *RepairNames) Reset() {
 	*x = RepairNames{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +662,7 @@ func (x *RepairNames) String() string {
 func (*RepairNames) ProtoMessage() {}
 
 func (x *RepairNames) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +675,7 @@ func (x *RepairNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairNames.ProtoReflect.Descriptor instead.
 func (*RepairNames) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RepairNames) GetRepairs() []*NameRepair {
@@ -475,7 +701,7 @@ type NameRepair struct {
 
 func (x *NameRepair) Reset() {
 	*x = NameRepair{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +713,7 @@ func (x *NameRepair) String() string {
 func (*NameRepair) ProtoMessage() {}
 
 func (x *NameRepair) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +726,7 @@ func (x *NameRepair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameRepair.ProtoReflect.Descriptor instead.
 func (*NameRepair) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NameRepair) GetDirectory() uint64 {
@@ -535,21 +761,26 @@ type RecoveryReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// stranded has the fragments that are in the outboxes for the removed sites or lent to them, with their destinations and epochs.
 	Stranded []*Pointer `protobuf:"bytes,1,rep,name=stranded,proto3" json:"stranded,omitempty"`
-	// fragments lists those that reclaim or rebuild has installed.
+	// fragments lists those that reclaim or rebuild has installed, or the incomplete sealed roots that detach_after has read.
 	Fragments []uint64 `protobuf:"fixed64,2,rep,packed,name=fragments,proto3" json:"fragments,omitempty"`
 	// next_after continues detach_after. It is 0 at the end of the shard.
 	NextAfter uint64 `protobuf:"fixed64,3,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"`
-	// is_repaired has one element per NameRepair.
+	// is_repaired has one element per NameRepair, or per reference of salvage.
 	IsRepaired []bool `protobuf:"varint,4,rep,packed,name=is_repaired,json=isRepaired,proto3" json:"is_repaired,omitempty"`
-	// sealed_copies answers fence: the sealed roots of removed sites that the shard has a pin on.
-	SealedCopies  []uint64 `protobuf:"fixed64,5,rep,packed,name=sealed_copies,json=sealedCopies,proto3" json:"sealed_copies,omitempty"`
+	// sealed_copies answers fence: the sealed roots of removed sites that the shard has a valid or revoked pin on.
+	SealedCopies []uint64 `protobuf:"fixed64,5,rep,packed,name=sealed_copies,json=sealedCopies,proto3" json:"sealed_copies,omitempty"`
+	// These answer fence too. stranded_inodes has the ID and the links of each of stranded.
+	InDoubtIntents []*InDoubtIntent `protobuf:"bytes,6,rep,name=in_doubt_intents,json=inDoubtIntents,proto3" json:"in_doubt_intents,omitempty"`
+	StrandedInodes []*Inode         `protobuf:"bytes,7,rep,name=stranded_inodes,json=strandedInodes,proto3" json:"stranded_inodes,omitempty"`
+	// decisions has the shard's copies of those that find_decisions asks for.
+	Decisions     []*Decision `protobuf:"bytes,8,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +792,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +805,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryReply) GetStranded() []*Pointer {
@@ -612,11 +843,33 @@ func (x *RecoveryReply) GetSealedCopies() []uint64 {
 	return nil
 }
 
+func (x *RecoveryReply) GetInDoubtIntents() []*InDoubtIntent {
+	if x != nil {
+		return x.InDoubtIntents
+	}
+	return nil
+}
+
+func (x *RecoveryReply) GetStrandedInodes() []*Inode {
+	if x != nil {
+		return x.StrandedInodes
+	}
+	return nil
+}
+
+func (x *RecoveryReply) GetDecisions() []*Decision {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
 var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\x06roamfs\x1a\x0efragment.proto\"\xca\x03\n" +
+	"\x0erecovery.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\n" +
+	"seal.proto\x1a\x11transaction.proto\"\x97\x05\n" +
 	"\aRecover\x12#\n" +
 	"\rremoved_sites\x18\x01 \x01(\aR\fremovedSites\x12\x16\n" +
 	"\x05fence\x18\x02 \x01(\bH\x00R\x05fence\x124\n" +
@@ -626,9 +879,23 @@ const file_recovery_proto_rawDesc = "" +
 	"\x10create_directory\x18\x06 \x01(\v2\r.roamfs.InodeH\x00R\x0fcreateDirectory\x128\n" +
 	"\frepair_names\x18\a \x01(\v2\x13.roamfs.RepairNamesH\x00R\vrepairNames\x12\x18\n" +
 	"\x06finish\x18\b \x01(\bH\x00R\x06finish\x12:\n" +
-	"\treinstate\x18\t \x01(\v2\x1a.roamfs.ReinstateFragmentsH\x00R\treinstate\x12\x1b\n" +
+	"\treinstate\x18\t \x01(\v2\x1a.roamfs.ReinstateFragmentsH\x00R\treinstate\x12@\n" +
+	"\x0efind_decisions\x18\n" +
+	" \x01(\v2\x17.roamfs.TransactionListH\x00R\rfindDecisions\x12/\n" +
+	"\aresolve\x18\v \x01(\v2\x13.roamfs.ResolveListH\x00R\aresolve\x121\n" +
+	"\asalvage\x18\f \x01(\v2\x15.roamfs.AddReferencesH\x00R\asalvage\x12%\n" +
+	"\rsalvaged_root\x18\r \x01(\x06H\x00R\fsalvagedRoot\x12\x1b\n" +
 	"\tpin_sites\x18\x10 \x01(\aR\bpinSitesB\x06\n" +
-	"\x04step\";\n" +
+	"\x04step\"L\n" +
+	"\x0fTransactionList\x129\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x15.roamfs.TransactionIDR\ftransactions\":\n" +
+	"\vResolveList\x12+\n" +
+	"\bresolves\x18\x01 \x03(\v2\x0f.roamfs.ResolveR\bresolves\"\xd2\x01\n" +
+	"\rInDoubtIntent\x127\n" +
+	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x125\n" +
+	"\vparticipant\x18\x02 \x01(\v2\x13.roamfs.ParticipantR\vparticipant\x12'\n" +
+	"\x0fpublishes_draft\x18\x03 \x01(\bR\x0epublishesDraft\x12(\n" +
+	"\x05names\x18\x04 \x03(\v2\x12.roamfs.ParentLinkR\x05names\";\n" +
 	"\x10ReclaimFragments\x12'\n" +
 	"\x06copies\x18\x01 \x03(\v2\x0f.roamfs.PointerR\x06copies\"P\n" +
 	"\x12RebuildDirectories\x12:\n" +
@@ -645,7 +912,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +
 	"\x05entry\x18\x02 \x01(\v2\r.roamfs.EntryR\x05entry\x12'\n" +
 	"\acurrent\x18\x03 \x01(\v2\r.roamfs.EntryR\acurrent\x12&\n" +
-	"\x04link\x18\x04 \x01(\v2\x12.roamfs.ParentLinkR\x04link\"\xbf\x01\n" +
+	"\x04link\x18\x04 \x01(\v2\x12.roamfs.ParentLinkR\x04link\"\xe8\x02\n" +
 	"\rRecoveryReply\x12+\n" +
 	"\bstranded\x18\x01 \x03(\v2\x0f.roamfs.PointerR\bstranded\x12\x1c\n" +
 	"\tfragments\x18\x02 \x03(\x06R\tfragments\x12\x1d\n" +
@@ -653,7 +920,10 @@ const file_recovery_proto_rawDesc = "" +
 	"next_after\x18\x03 \x01(\x06R\tnextAfter\x12\x1f\n" +
 	"\vis_repaired\x18\x04 \x03(\bR\n" +
 	"isRepaired\x12#\n" +
-	"\rsealed_copies\x18\x05 \x03(\x06R\fsealedCopiesB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\rsealed_copies\x18\x05 \x03(\x06R\fsealedCopies\x12?\n" +
+	"\x10in_doubt_intents\x18\x06 \x03(\v2\x15.roamfs.InDoubtIntentR\x0einDoubtIntents\x126\n" +
+	"\x0fstranded_inodes\x18\a \x03(\v2\r.roamfs.InodeR\x0estrandedInodes\x12.\n" +
+	"\tdecisions\x18\b \x03(\v2\x10.roamfs.DecisionR\tdecisionsB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_recovery_proto_rawDescOnce sync.Once
@@ -667,41 +937,60 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_recovery_proto_goTypes = []any{
 	(*Recover)(nil),            // 0: roamfs.Recover
-	(*ReclaimFragments)(nil),   // 1: roamfs.ReclaimFragments
-	(*RebuildDirectories)(nil), // 2: roamfs.RebuildDirectories
-	(*RebuiltDirectory)(nil),   // 3: roamfs.RebuiltDirectory
-	(*ReinstateFragments)(nil), // 4: roamfs.ReinstateFragments
-	(*RepairNames)(nil),        // 5: roamfs.RepairNames
-	(*NameRepair)(nil),         // 6: roamfs.NameRepair
-	(*RecoveryReply)(nil),      // 7: roamfs.RecoveryReply
-	(*Inode)(nil),              // 8: roamfs.Inode
-	(*Pointer)(nil),            // 9: roamfs.Pointer
-	(*Entry)(nil),              // 10: roamfs.Entry
-	(*ParentLink)(nil),         // 11: roamfs.ParentLink
+	(*TransactionList)(nil),    // 1: roamfs.TransactionList
+	(*ResolveList)(nil),        // 2: roamfs.ResolveList
+	(*InDoubtIntent)(nil),      // 3: roamfs.InDoubtIntent
+	(*ReclaimFragments)(nil),   // 4: roamfs.ReclaimFragments
+	(*RebuildDirectories)(nil), // 5: roamfs.RebuildDirectories
+	(*RebuiltDirectory)(nil),   // 6: roamfs.RebuiltDirectory
+	(*ReinstateFragments)(nil), // 7: roamfs.ReinstateFragments
+	(*RepairNames)(nil),        // 8: roamfs.RepairNames
+	(*NameRepair)(nil),         // 9: roamfs.NameRepair
+	(*RecoveryReply)(nil),      // 10: roamfs.RecoveryReply
+	(*Inode)(nil),              // 11: roamfs.Inode
+	(*AddReferences)(nil),      // 12: roamfs.AddReferences
+	(*TransactionID)(nil),      // 13: roamfs.TransactionID
+	(*Resolve)(nil),            // 14: roamfs.Resolve
+	(*Participant)(nil),        // 15: roamfs.Participant
+	(*ParentLink)(nil),         // 16: roamfs.ParentLink
+	(*Pointer)(nil),            // 17: roamfs.Pointer
+	(*Entry)(nil),              // 18: roamfs.Entry
+	(*Decision)(nil),           // 19: roamfs.Decision
 }
 var file_recovery_proto_depIdxs = []int32{
-	1,  // 0: roamfs.Recover.reclaim:type_name -> roamfs.ReclaimFragments
-	2,  // 1: roamfs.Recover.rebuild:type_name -> roamfs.RebuildDirectories
-	8,  // 2: roamfs.Recover.create_directory:type_name -> roamfs.Inode
-	5,  // 3: roamfs.Recover.repair_names:type_name -> roamfs.RepairNames
-	4,  // 4: roamfs.Recover.reinstate:type_name -> roamfs.ReinstateFragments
-	9,  // 5: roamfs.ReclaimFragments.copies:type_name -> roamfs.Pointer
-	3,  // 6: roamfs.RebuildDirectories.directories:type_name -> roamfs.RebuiltDirectory
-	8,  // 7: roamfs.RebuiltDirectory.inode:type_name -> roamfs.Inode
-	10, // 8: roamfs.RebuiltDirectory.entries:type_name -> roamfs.Entry
-	6,  // 9: roamfs.RepairNames.repairs:type_name -> roamfs.NameRepair
-	10, // 10: roamfs.NameRepair.entry:type_name -> roamfs.Entry
-	10, // 11: roamfs.NameRepair.current:type_name -> roamfs.Entry
-	11, // 12: roamfs.NameRepair.link:type_name -> roamfs.ParentLink
-	9,  // 13: roamfs.RecoveryReply.stranded:type_name -> roamfs.Pointer
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: roamfs.Recover.reclaim:type_name -> roamfs.ReclaimFragments
+	5,  // 1: roamfs.Recover.rebuild:type_name -> roamfs.RebuildDirectories
+	11, // 2: roamfs.Recover.create_directory:type_name -> roamfs.Inode
+	8,  // 3: roamfs.Recover.repair_names:type_name -> roamfs.RepairNames
+	7,  // 4: roamfs.Recover.reinstate:type_name -> roamfs.ReinstateFragments
+	1,  // 5: roamfs.Recover.find_decisions:type_name -> roamfs.TransactionList
+	2,  // 6: roamfs.Recover.resolve:type_name -> roamfs.ResolveList
+	12, // 7: roamfs.Recover.salvage:type_name -> roamfs.AddReferences
+	13, // 8: roamfs.TransactionList.transactions:type_name -> roamfs.TransactionID
+	14, // 9: roamfs.ResolveList.resolves:type_name -> roamfs.Resolve
+	13, // 10: roamfs.InDoubtIntent.transaction:type_name -> roamfs.TransactionID
+	15, // 11: roamfs.InDoubtIntent.participant:type_name -> roamfs.Participant
+	16, // 12: roamfs.InDoubtIntent.names:type_name -> roamfs.ParentLink
+	17, // 13: roamfs.ReclaimFragments.copies:type_name -> roamfs.Pointer
+	6,  // 14: roamfs.RebuildDirectories.directories:type_name -> roamfs.RebuiltDirectory
+	11, // 15: roamfs.RebuiltDirectory.inode:type_name -> roamfs.Inode
+	18, // 16: roamfs.RebuiltDirectory.entries:type_name -> roamfs.Entry
+	9,  // 17: roamfs.RepairNames.repairs:type_name -> roamfs.NameRepair
+	18, // 18: roamfs.NameRepair.entry:type_name -> roamfs.Entry
+	18, // 19: roamfs.NameRepair.current:type_name -> roamfs.Entry
+	16, // 20: roamfs.NameRepair.link:type_name -> roamfs.ParentLink
+	17, // 21: roamfs.RecoveryReply.stranded:type_name -> roamfs.Pointer
+	3,  // 22: roamfs.RecoveryReply.in_doubt_intents:type_name -> roamfs.InDoubtIntent
+	11, // 23: roamfs.RecoveryReply.stranded_inodes:type_name -> roamfs.Inode
+	19, // 24: roamfs.RecoveryReply.decisions:type_name -> roamfs.Decision
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -710,6 +999,8 @@ func file_recovery_proto_init() {
 		return
 	}
 	file_fragment_proto_init()
+	file_seal_proto_init()
+	file_transaction_proto_init()
 	file_recovery_proto_msgTypes[0].OneofWrappers = []any{
 		(*Recover_Fence)(nil),
 		(*Recover_Reclaim)(nil),
@@ -719,6 +1010,10 @@ func file_recovery_proto_init() {
 		(*Recover_RepairNames)(nil),
 		(*Recover_Finish)(nil),
 		(*Recover_Reinstate)(nil),
+		(*Recover_FindDecisions)(nil),
+		(*Recover_Resolve)(nil),
+		(*Recover_Salvage)(nil),
+		(*Recover_SalvagedRoot)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -726,7 +1021,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

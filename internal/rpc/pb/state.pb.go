@@ -550,11 +550,13 @@ func (x *CreateDraft) GetTemplate() *Inode {
 
 // FreezeFragments skips the targets that have an intent, a write lease or the freeze of another draft.
 type FreezeFragments struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Request       *FreezeTree            `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Credentials   *Credentials           `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Request     *FreezeTree            `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Credentials *Credentials           `protobuf:"bytes,2,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	// records_directories sets Freeze.replaced_directories. Logs of format version 2 lack it.
+	RecordsDirectories bool `protobuf:"varint,3,opt,name=records_directories,json=recordsDirectories,proto3" json:"records_directories,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FreezeFragments) Reset() {
@@ -599,6 +601,13 @@ func (x *FreezeFragments) GetCredentials() *Credentials {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *FreezeFragments) GetRecordsDirectories() bool {
+	if x != nil {
+		return x.RecordsDirectories
+	}
+	return false
 }
 
 // ThawFragments ends or retires the freezes of a draft that has been decided.
@@ -1017,120 +1026,6 @@ func (x *SlicePage) GetSlices() []*Slice {
 	return nil
 }
 
-// Decision is a committed transaction whose participants have not all confirmed it.
-type Decision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   *TransactionID         `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Participants  []*Participant         `protobuf:"bytes,2,rep,name=participants,proto3" json:"participants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Decision) Reset() {
-	*x = Decision{}
-	mi := &file_state_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Decision) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Decision) ProtoMessage() {}
-
-func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
-func (*Decision) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Decision) GetTransaction() *TransactionID {
-	if x != nil {
-		return x.Transaction
-	}
-	return nil
-}
-
-func (x *Decision) GetParticipants() []*Participant {
-	if x != nil {
-		return x.Participants
-	}
-	return nil
-}
-
-type Participant struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Fragment uint64                 `protobuf:"fixed64,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	// site cannot change, because a fragment with an intent does not move.
-	Site          uint32 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
-	Serial        uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Participant) Reset() {
-	*x = Participant{}
-	mi := &file_state_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Participant) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Participant) ProtoMessage() {}
-
-func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Participant.ProtoReflect.Descriptor instead.
-func (*Participant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Participant) GetFragment() uint64 {
-	if x != nil {
-		return x.Fragment
-	}
-	return 0
-}
-
-func (x *Participant) GetSite() uint32 {
-	if x != nil {
-		return x.Site
-	}
-	return 0
-}
-
-func (x *Participant) GetSerial() uint64 {
-	if x != nil {
-		return x.Serial
-	}
-	return 0
-}
-
 type Intent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Prepare *Prepare               `protobuf:"bytes,1,opt,name=prepare,proto3" json:"prepare,omitempty"`
@@ -1142,7 +1037,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1049,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1062,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Intent) GetPrepare() *Prepare {
@@ -1193,7 +1088,7 @@ type IntentList struct {
 
 func (x *IntentList) Reset() {
 	*x = IntentList{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1100,7 @@ func (x *IntentList) String() string {
 func (*IntentList) ProtoMessage() {}
 
 func (x *IntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1113,7 @@ func (x *IntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentList.ProtoReflect.Descriptor instead.
 func (*IntentList) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IntentList) GetIntents() []*Intent {
@@ -1245,7 +1140,7 @@ type MountHistory struct {
 
 func (x *MountHistory) Reset() {
 	*x = MountHistory{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1152,7 @@ func (x *MountHistory) String() string {
 func (*MountHistory) ProtoMessage() {}
 
 func (x *MountHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1165,7 @@ func (x *MountHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountHistory.ProtoReflect.Descriptor instead.
 func (*MountHistory) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MountHistory) GetFloor() uint64 {
@@ -1322,7 +1217,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1229,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1242,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -1397,7 +1292,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1304,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1317,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Release) GetDestinationSite() uint32 {
@@ -1454,11 +1349,11 @@ type ReleaseCandidate struct {
 	Staged        []*Extent `protobuf:"bytes,3,rep,name=staged,proto3" json:"staged,omitempty"`
 	ReversalCount uint32    `protobuf:"varint,4,opt,name=reversal_count,json=reversalCount,proto3" json:"reversal_count,omitempty"`
 	Reason        string    `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	// starts_loan leaves the extents where they are. ends_loan returns the fragment to its lender.
-	StartsLoan bool `protobuf:"varint,6,opt,name=starts_loan,json=startsLoan,proto3" json:"starts_loan,omitempty"`
-	EndsLoan   bool `protobuf:"varint,7,opt,name=ends_loan,json=endsLoan,proto3" json:"ends_loan,omitempty"`
-	// loan_id is Move.loan_id.
-	LoanId uint64 `protobuf:"fixed64,8,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
+	// starts_loan leaves the extents where they are. Only logs of format version 2 have it. ends_loan returns
+	// the fragment to its lender.
+	StartsLoan bool   `protobuf:"varint,6,opt,name=starts_loan,json=startsLoan,proto3" json:"starts_loan,omitempty"`
+	EndsLoan   bool   `protobuf:"varint,7,opt,name=ends_loan,json=endsLoan,proto3" json:"ends_loan,omitempty"`
+	LoanId     uint64 `protobuf:"fixed64,8,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
 	// entry_delta, if present, states that the destination has a copy of the directory's entries.
 	EntryDelta    *EntryDelta `protobuf:"bytes,120,opt,name=entry_delta,json=entryDelta,proto3" json:"entry_delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1467,7 +1362,7 @@ type ReleaseCandidate struct {
 
 func (x *ReleaseCandidate) Reset() {
 	*x = ReleaseCandidate{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1374,7 @@ func (x *ReleaseCandidate) String() string {
 func (*ReleaseCandidate) ProtoMessage() {}
 
 func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1387,7 @@ func (x *ReleaseCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCandidate.ProtoReflect.Descriptor instead.
 func (*ReleaseCandidate) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseCandidate) GetFragment() uint64 {
@@ -1569,7 +1464,7 @@ type EntryDelta struct {
 
 func (x *EntryDelta) Reset() {
 	*x = EntryDelta{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1476,7 @@ func (x *EntryDelta) String() string {
 func (*EntryDelta) ProtoMessage() {}
 
 func (x *EntryDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1489,7 @@ func (x *EntryDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDelta.ProtoReflect.Descriptor instead.
 func (*EntryDelta) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EntryDelta) GetDataVersion() uint64 {
@@ -1623,7 +1518,7 @@ type Install struct {
 
 func (x *Install) Reset() {
 	*x = Install{}
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1530,7 @@ func (x *Install) String() string {
 func (*Install) ProtoMessage() {}
 
 func (x *Install) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[20]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1543,7 @@ func (x *Install) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Install.ProtoReflect.Descriptor instead.
 func (*Install) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{20}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Install) GetSourceSite() uint32 {
@@ -1682,7 +1577,7 @@ type TrimOutbox struct {
 
 func (x *TrimOutbox) Reset() {
 	*x = TrimOutbox{}
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1589,7 @@ func (x *TrimOutbox) String() string {
 func (*TrimOutbox) ProtoMessage() {}
 
 func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[21]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1602,7 @@ func (x *TrimOutbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimOutbox.ProtoReflect.Descriptor instead.
 func (*TrimOutbox) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{21}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrimOutbox) GetDestinationSite() uint32 {
@@ -1736,7 +1631,7 @@ type UpdatePointers struct {
 
 func (x *UpdatePointers) Reset() {
 	*x = UpdatePointers{}
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1643,7 @@ func (x *UpdatePointers) String() string {
 func (*UpdatePointers) ProtoMessage() {}
 
 func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[22]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1656,7 @@ func (x *UpdatePointers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePointers.ProtoReflect.Descriptor instead.
 func (*UpdatePointers) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{22}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UpdatePointers) GetPeerSite() uint32 {
@@ -1802,7 +1697,7 @@ type ChangeHolderRegistry struct {
 
 func (x *ChangeHolderRegistry) Reset() {
 	*x = ChangeHolderRegistry{}
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1709,7 @@ func (x *ChangeHolderRegistry) String() string {
 func (*ChangeHolderRegistry) ProtoMessage() {}
 
 func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[23]
+	mi := &file_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1722,7 @@ func (x *ChangeHolderRegistry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeHolderRegistry.ProtoReflect.Descriptor instead.
 func (*ChangeHolderRegistry) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{23}
+	return file_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChangeHolderRegistry) GetSite() uint32 {
@@ -1873,13 +1768,15 @@ type Pin struct {
 	Inode *Inode `protobuf:"bytes,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	// revoked_pin_clock rejects a grant that its revocation overtook.
 	RevokedPinClock uint64 `protobuf:"varint,2,opt,name=revoked_pin_clock,json=revokedPinClock,proto3" json:"revoked_pin_clock,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// revoked_inode is inode before the revocation. Only the repair after the loss of its owner uses it.
+	RevokedInode  *Inode `protobuf:"bytes,3,opt,name=revoked_inode,json=revokedInode,proto3" json:"revoked_inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1788,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[24]
+	mi := &file_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1801,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{24}
+	return file_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pin) GetInode() *Inode {
@@ -1921,12 +1818,19 @@ func (x *Pin) GetRevokedPinClock() uint64 {
 	return 0
 }
 
+func (x *Pin) GetRevokedInode() *Inode {
+	if x != nil {
+		return x.RevokedInode
+	}
+	return nil
+}
+
 var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
 	"\vstate.proto\x12\x06roamfs\x1a\x0efragment.proto\x1a\rmessage.proto\x1a\x0eprefetch.proto\x1a\x0erecovery.proto\x1a\n" +
-	"seal.proto\"\xdf\n" +
+	"seal.proto\x1a\x11transaction.proto\"\xdf\n" +
 	"\n" +
 	"\aCommand\x125\n" +
 	"\vcreate_root\x18\x01 \x01(\v2\x12.roamfs.CreateRootH\x00R\n" +
@@ -1962,10 +1866,11 @@ const file_state_proto_rawDesc = "" +
 	"\vCreateDraft\x12&\n" +
 	"\x06origin\x18\x01 \x01(\v2\x0e.roamfs.OriginR\x06origin\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x10R\x06timeNs\x12)\n" +
-	"\btemplate\x18\x03 \x01(\v2\r.roamfs.InodeR\btemplate\"v\n" +
+	"\btemplate\x18\x03 \x01(\v2\r.roamfs.InodeR\btemplate\"\xa7\x01\n" +
 	"\x0fFreezeFragments\x12,\n" +
 	"\arequest\x18\x01 \x01(\v2\x12.roamfs.FreezeTreeR\arequest\x125\n" +
-	"\vcredentials\x18\x02 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\"`\n" +
+	"\vcredentials\x18\x02 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x12/\n" +
+	"\x13records_directories\x18\x03 \x01(\bR\x12recordsDirectories\"`\n" +
 	"\rThawFragments\x12\x14\n" +
 	"\x05draft\x18\x01 \x01(\x06R\x05draft\x12\x1b\n" +
 	"\tis_sealed\x18\x02 \x01(\bR\bisSealed\x12\x1c\n" +
@@ -1995,14 +1900,7 @@ const file_state_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\v2\x0f.roamfs.OutcomeR\afailure\x12#\n" +
 	"\rallows_paging\x18P \x01(\bR\fallowsPaging\"2\n" +
 	"\tSlicePage\x12%\n" +
-	"\x06slices\x18\x01 \x03(\v2\r.roamfs.SliceR\x06slices\"|\n" +
-	"\bDecision\x127\n" +
-	"\vtransaction\x18\x01 \x01(\v2\x15.roamfs.TransactionIDR\vtransaction\x127\n" +
-	"\fparticipants\x18\x02 \x03(\v2\x13.roamfs.ParticipantR\fparticipants\"U\n" +
-	"\vParticipant\x12\x1a\n" +
-	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\rR\x04site\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\"K\n" +
+	"\x06slices\x18\x01 \x03(\v2\r.roamfs.SliceR\x06slices\"K\n" +
 	"\x06Intent\x12)\n" +
 	"\aprepare\x18\x01 \x01(\v2\x0f.roamfs.PrepareR\aprepare\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\"6\n" +
@@ -2062,10 +1960,11 @@ const file_state_proto_rawDesc = "" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x121\n" +
 	"\x12remaining_lease_ns\x18\x04 \x01(\x03H\x00R\x10remainingLeaseNs\x88\x01\x01\x121\n" +
 	"\x14changes_registration\x18\b \x01(\bR\x13changesRegistrationB\x15\n" +
-	"\x13_remaining_lease_ns\"V\n" +
+	"\x13_remaining_lease_ns\"\x8a\x01\n" +
 	"\x03Pin\x12#\n" +
 	"\x05inode\x18\x01 \x01(\v2\r.roamfs.InodeR\x05inode\x12*\n" +
-	"\x11revoked_pin_clock\x18\x02 \x01(\x04R\x0frevokedPinClockB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\x11revoked_pin_clock\x18\x02 \x01(\x04R\x0frevokedPinClock\x122\n" +
+	"\rrevoked_inode\x18\x03 \x01(\v2\r.roamfs.InodeR\frevokedInodeB1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_state_proto_rawDescOnce sync.Once
@@ -2079,7 +1978,7 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_state_proto_goTypes = []any{
 	(*Command)(nil),              // 0: roamfs.Command
 	(*DropLoanBackups)(nil),      // 1: roamfs.DropLoanBackups
@@ -2092,98 +1991,96 @@ var file_state_proto_goTypes = []any{
 	(*CreateRoot)(nil),           // 8: roamfs.CreateRoot
 	(*Execute)(nil),              // 9: roamfs.Execute
 	(*SlicePage)(nil),            // 10: roamfs.SlicePage
-	(*Decision)(nil),             // 11: roamfs.Decision
-	(*Participant)(nil),          // 12: roamfs.Participant
-	(*Intent)(nil),               // 13: roamfs.Intent
-	(*IntentList)(nil),           // 14: roamfs.IntentList
-	(*MountHistory)(nil),         // 15: roamfs.MountHistory
-	(*Outcome)(nil),              // 16: roamfs.Outcome
-	(*Release)(nil),              // 17: roamfs.Release
-	(*ReleaseCandidate)(nil),     // 18: roamfs.ReleaseCandidate
-	(*EntryDelta)(nil),           // 19: roamfs.EntryDelta
-	(*Install)(nil),              // 20: roamfs.Install
-	(*TrimOutbox)(nil),           // 21: roamfs.TrimOutbox
-	(*UpdatePointers)(nil),       // 22: roamfs.UpdatePointers
-	(*ChangeHolderRegistry)(nil), // 23: roamfs.ChangeHolderRegistry
-	(*Pin)(nil),                  // 24: roamfs.Pin
-	(*Prepare)(nil),              // 25: roamfs.Prepare
-	(*Resolve)(nil),              // 26: roamfs.Resolve
-	(*TransactionID)(nil),        // 27: roamfs.TransactionID
-	(*Inode)(nil),                // 28: roamfs.Inode
-	(*RevokePin)(nil),            // 29: roamfs.RevokePin
-	(*StoredWorkingSet)(nil),     // 30: roamfs.StoredWorkingSet
-	(*Recover)(nil),              // 31: roamfs.Recover
-	(*EntryBatch)(nil),           // 32: roamfs.EntryBatch
-	(*EntryCopy)(nil),            // 33: roamfs.EntryCopy
-	(*Pointer)(nil),              // 34: roamfs.Pointer
-	(*Origin)(nil),               // 35: roamfs.Origin
-	(*FreezeTree)(nil),           // 36: roamfs.FreezeTree
-	(*Credentials)(nil),          // 37: roamfs.Credentials
-	(*Reference)(nil),            // 38: roamfs.Reference
-	(*Operation)(nil),            // 39: roamfs.Operation
-	(*Slice)(nil),                // 40: roamfs.Slice
-	(*Abandoned)(nil),            // 41: roamfs.Abandoned
-	(Code)(0),                    // 42: roamfs.Code
-	(*Extent)(nil),               // 43: roamfs.Extent
-	(*Entry)(nil),                // 44: roamfs.Entry
-	(*Deliver)(nil),              // 45: roamfs.Deliver
+	(*Intent)(nil),               // 11: roamfs.Intent
+	(*IntentList)(nil),           // 12: roamfs.IntentList
+	(*MountHistory)(nil),         // 13: roamfs.MountHistory
+	(*Outcome)(nil),              // 14: roamfs.Outcome
+	(*Release)(nil),              // 15: roamfs.Release
+	(*ReleaseCandidate)(nil),     // 16: roamfs.ReleaseCandidate
+	(*EntryDelta)(nil),           // 17: roamfs.EntryDelta
+	(*Install)(nil),              // 18: roamfs.Install
+	(*TrimOutbox)(nil),           // 19: roamfs.TrimOutbox
+	(*UpdatePointers)(nil),       // 20: roamfs.UpdatePointers
+	(*ChangeHolderRegistry)(nil), // 21: roamfs.ChangeHolderRegistry
+	(*Pin)(nil),                  // 22: roamfs.Pin
+	(*Prepare)(nil),              // 23: roamfs.Prepare
+	(*Resolve)(nil),              // 24: roamfs.Resolve
+	(*TransactionID)(nil),        // 25: roamfs.TransactionID
+	(*Inode)(nil),                // 26: roamfs.Inode
+	(*RevokePin)(nil),            // 27: roamfs.RevokePin
+	(*StoredWorkingSet)(nil),     // 28: roamfs.StoredWorkingSet
+	(*Recover)(nil),              // 29: roamfs.Recover
+	(*EntryBatch)(nil),           // 30: roamfs.EntryBatch
+	(*EntryCopy)(nil),            // 31: roamfs.EntryCopy
+	(*Pointer)(nil),              // 32: roamfs.Pointer
+	(*Origin)(nil),               // 33: roamfs.Origin
+	(*FreezeTree)(nil),           // 34: roamfs.FreezeTree
+	(*Credentials)(nil),          // 35: roamfs.Credentials
+	(*Reference)(nil),            // 36: roamfs.Reference
+	(*Operation)(nil),            // 37: roamfs.Operation
+	(*Decision)(nil),             // 38: roamfs.Decision
+	(*Slice)(nil),                // 39: roamfs.Slice
+	(*Abandoned)(nil),            // 40: roamfs.Abandoned
+	(Code)(0),                    // 41: roamfs.Code
+	(*Extent)(nil),               // 42: roamfs.Extent
+	(*Entry)(nil),                // 43: roamfs.Entry
+	(*Deliver)(nil),              // 44: roamfs.Deliver
 }
 var file_state_proto_depIdxs = []int32{
 	8,  // 0: roamfs.Command.create_root:type_name -> roamfs.CreateRoot
 	9,  // 1: roamfs.Command.execute:type_name -> roamfs.Execute
-	25, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
-	26, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
-	27, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
-	17, // 5: roamfs.Command.release:type_name -> roamfs.Release
-	20, // 6: roamfs.Command.install:type_name -> roamfs.Install
-	21, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
-	22, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
-	23, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
-	28, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
-	29, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
+	23, // 2: roamfs.Command.prepare:type_name -> roamfs.Prepare
+	24, // 3: roamfs.Command.resolve:type_name -> roamfs.Resolve
+	25, // 4: roamfs.Command.forget_decision:type_name -> roamfs.TransactionID
+	15, // 5: roamfs.Command.release:type_name -> roamfs.Release
+	18, // 6: roamfs.Command.install:type_name -> roamfs.Install
+	19, // 7: roamfs.Command.trim_outbox:type_name -> roamfs.TrimOutbox
+	20, // 8: roamfs.Command.update_pointers:type_name -> roamfs.UpdatePointers
+	21, // 9: roamfs.Command.change_holder_registry:type_name -> roamfs.ChangeHolderRegistry
+	26, // 10: roamfs.Command.store_pin:type_name -> roamfs.Inode
+	27, // 11: roamfs.Command.revoke_pin:type_name -> roamfs.RevokePin
 	6,  // 12: roamfs.Command.drop_pins:type_name -> roamfs.FragmentList
 	7,  // 13: roamfs.Command.clear_pin_requests:type_name -> roamfs.ClearPinRequests
-	30, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
+	28, // 14: roamfs.Command.store_working_set:type_name -> roamfs.StoredWorkingSet
 	2,  // 15: roamfs.Command.create_draft:type_name -> roamfs.CreateDraft
 	3,  // 16: roamfs.Command.freeze_fragments:type_name -> roamfs.FreezeFragments
 	4,  // 17: roamfs.Command.thaw_fragments:type_name -> roamfs.ThawFragments
 	5,  // 18: roamfs.Command.change_references:type_name -> roamfs.ChangeReferences
-	31, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
-	32, // 20: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
-	33, // 21: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
+	29, // 19: roamfs.Command.recover:type_name -> roamfs.Recover
+	30, // 20: roamfs.Command.store_entries:type_name -> roamfs.EntryBatch
+	31, // 21: roamfs.Command.discard_entry_copy:type_name -> roamfs.EntryCopy
 	1,  // 22: roamfs.Command.drop_loan_backups:type_name -> roamfs.DropLoanBackups
-	34, // 23: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
-	35, // 24: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
-	28, // 25: roamfs.CreateDraft.template:type_name -> roamfs.Inode
-	36, // 26: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
-	37, // 27: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
-	38, // 28: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
-	38, // 29: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
-	38, // 30: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
-	35, // 31: roamfs.Execute.origin:type_name -> roamfs.Origin
-	39, // 32: roamfs.Execute.operations:type_name -> roamfs.Operation
-	11, // 33: roamfs.Execute.decision:type_name -> roamfs.Decision
-	16, // 34: roamfs.Execute.failure:type_name -> roamfs.Outcome
-	40, // 35: roamfs.SlicePage.slices:type_name -> roamfs.Slice
-	27, // 36: roamfs.Decision.transaction:type_name -> roamfs.TransactionID
-	12, // 37: roamfs.Decision.participants:type_name -> roamfs.Participant
-	25, // 38: roamfs.Intent.prepare:type_name -> roamfs.Prepare
-	13, // 39: roamfs.IntentList.intents:type_name -> roamfs.Intent
-	16, // 40: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
-	41, // 41: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
-	42, // 42: roamfs.Outcome.code:type_name -> roamfs.Code
-	18, // 43: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
-	43, // 44: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
-	19, // 45: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
-	44, // 46: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
-	45, // 47: roamfs.Install.deliver:type_name -> roamfs.Deliver
-	34, // 48: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
-	28, // 49: roamfs.Pin.inode:type_name -> roamfs.Inode
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	32, // 23: roamfs.DropLoanBackups.loans:type_name -> roamfs.Pointer
+	33, // 24: roamfs.CreateDraft.origin:type_name -> roamfs.Origin
+	26, // 25: roamfs.CreateDraft.template:type_name -> roamfs.Inode
+	34, // 26: roamfs.FreezeFragments.request:type_name -> roamfs.FreezeTree
+	35, // 27: roamfs.FreezeFragments.credentials:type_name -> roamfs.Credentials
+	36, // 28: roamfs.ChangeReferences.added:type_name -> roamfs.Reference
+	36, // 29: roamfs.ChangeReferences.settled:type_name -> roamfs.Reference
+	36, // 30: roamfs.ChangeReferences.removed:type_name -> roamfs.Reference
+	33, // 31: roamfs.Execute.origin:type_name -> roamfs.Origin
+	37, // 32: roamfs.Execute.operations:type_name -> roamfs.Operation
+	38, // 33: roamfs.Execute.decision:type_name -> roamfs.Decision
+	14, // 34: roamfs.Execute.failure:type_name -> roamfs.Outcome
+	39, // 35: roamfs.SlicePage.slices:type_name -> roamfs.Slice
+	23, // 36: roamfs.Intent.prepare:type_name -> roamfs.Prepare
+	11, // 37: roamfs.IntentList.intents:type_name -> roamfs.Intent
+	14, // 38: roamfs.MountHistory.outcomes:type_name -> roamfs.Outcome
+	40, // 39: roamfs.MountHistory.abandoned:type_name -> roamfs.Abandoned
+	41, // 40: roamfs.Outcome.code:type_name -> roamfs.Code
+	16, // 41: roamfs.Release.candidates:type_name -> roamfs.ReleaseCandidate
+	42, // 42: roamfs.ReleaseCandidate.staged:type_name -> roamfs.Extent
+	17, // 43: roamfs.ReleaseCandidate.entry_delta:type_name -> roamfs.EntryDelta
+	43, // 44: roamfs.EntryDelta.entries:type_name -> roamfs.Entry
+	44, // 45: roamfs.Install.deliver:type_name -> roamfs.Deliver
+	32, // 46: roamfs.UpdatePointers.moves:type_name -> roamfs.Pointer
+	26, // 47: roamfs.Pin.inode:type_name -> roamfs.Inode
+	26, // 48: roamfs.Pin.revoked_inode:type_name -> roamfs.Inode
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2196,6 +2093,7 @@ func file_state_proto_init() {
 	file_prefetch_proto_init()
 	file_recovery_proto_init()
 	file_seal_proto_init()
+	file_transaction_proto_init()
 	file_state_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_CreateRoot)(nil),
 		(*Command_Execute)(nil),
@@ -2221,14 +2119,14 @@ func file_state_proto_init() {
 		(*Command_DiscardEntryCopy)(nil),
 		(*Command_DropLoanBackups)(nil),
 	}
-	file_state_proto_msgTypes[23].OneofWrappers = []any{}
+	file_state_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
