@@ -4,10 +4,16 @@ import (
 	"bytes"
 	"context"
 	"io/fs"
+	"math"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -22,7 +28,7 @@ func (client *Client) Lstat(ctx context.Context, path string) (fs.FileInfo, erro
 	return client.describePath(ctx, "lstat", path, keepLast)
 }
 
-func (client *Client) describePath(ctx context.Context, operation, path string, follows bool) (info fs.FileInfo, err error) {
+func (client *Client) describePath(ctx context.Context, operation, path string, follows symlinkPolicy) (info fs.FileInfo, err error) {
 	err = client.useInode(ctx, operation, path, follows, func(inode volume.Attributes) error {
 		info = newFileInfo(path, inode)
 		return nil
@@ -46,11 +52,7 @@ func (client *Client) changeOwned(ctx context.Context, operation, path string, c
 		if err := client.checkOwnership(inode); err != nil {
 			return err
 		}
-		caller := client.caller
-		if caller.Uid != 0 && permission.IsGivenAway(caller, change, inode.UID, inode.GID) {
-			return syscall.EPERM
-		}
-		_, err := client.volume.SetAttributes(ctx, caller, inode.ID, change)
+		_, err := client.volume.SetAttributes(ctx, client.caller, inode.ID, change)
 		return err
 	})
 }
@@ -60,8 +62,11 @@ func (client *Client) Chmod(ctx context.Context, path string, mode fs.FileMode) 
 	return client.changeOwned(ctx, "chmod", path, &pb.SetAttributes{Mode: new(encodePermissions(mode))})
 }
 
-// Chown sets the owner and the group. A value of -1 leaves it unchanged.
+// Chown sets the owner and the group. A value of -1 leaves it unchanged. A file loses its set-ID bits and capabilities.
 func (client *Client) Chown(ctx context.Context, path string, uid, gid int) error {
+	if min(uid, gid) < -1 || int64(max(uid, gid)) >= math.MaxUint32 {
+		return newPathError("chown", path, syscall.EINVAL)
+	}
 	change := new(pb.SetAttributes)
 	if uid != -1 {
 		change.Uid = new(uint32(uid))
@@ -76,31 +81,36 @@ func (client *Client) Chown(ctx context.Context, path string, uid, gid int) erro
 func (client *Client) Chtimes(ctx context.Context, path string, accessTime, modificationTime time.Time) error {
 	change := new(pb.SetAttributes)
 	if !accessTime.IsZero() {
-		change.AtimeNs = new(accessTime.UnixNano())
+		change.AtimeNs = encodeTime(accessTime)
 	}
 	if !modificationTime.IsZero() {
-		change.MtimeNs = new(modificationTime.UnixNano())
+		change.MtimeNs = encodeTime(modificationTime)
 	}
 	return client.changeOwned(ctx, "chtimes", path, change)
 }
 
+// encodeTime saturates outside the years 1678 to 2262, as a mount does.
+func encodeTime(moment time.Time) *int64 { return new(int64(moment.Sub(time.Unix(0, 0)))) }
+
 // Truncate sets the size of a file. Added bytes are a hole.
 func (client *Client) Truncate(ctx context.Context, path string, size int64) error {
-	return client.usePermitted(ctx, "truncate", path, permission.Write, func(id uint64) error { return client.setSize(ctx, id, size) })
+	return client.usePermitted(ctx, "truncate", path, permission.Write, func(id uint64) error { return client.setSize(ctx, id, size, false) })
 }
 
-func (client *Client) setSize(ctx context.Context, file uint64, size int64) error {
+func (client *Client) setSize(ctx context.Context, file uint64, size int64, isOpen bool) error {
 	if size < 0 {
 		return syscall.EINVAL
 	}
-	_, err := client.volume.SetAttributes(ctx, client.caller, file, &pb.SetAttributes{Size: new(uint64(size))})
+	_, err := client.volume.SetAttributes(ctx, client.caller, file, &pb.SetAttributes{Size: new(uint64(size)), IsOpen: isOpen})
 	return err
 }
 
 // GetXattr returns the value of an extended attribute. A missing one is syscall.ENODATA.
 func (client *Client) GetXattr(ctx context.Context, path, name string) (value []byte, err error) {
-	err = client.usePermitted(ctx, "getxattr", path, permission.Read, func(id uint64) (err error) {
-		value, err = client.volume.GetXattr(ctx, id, name)
+	err = client.useInode(ctx, "getxattr", path, followLast, func(inode volume.Attributes) (err error) {
+		if err = client.checkXattrAccess(inode, name, permission.Read); err == nil {
+			value, err = client.volume.GetXattr(ctx, inode.ID, name)
+		}
 		return err
 	})
 	return bytes.Clone(value), err
@@ -112,7 +122,7 @@ func (client *Client) ListXattrs(ctx context.Context, path string) (names []stri
 		names, err = client.volume.ListXattrs(ctx, id)
 		return err
 	})
-	return names, err
+	return slices.DeleteFunc(names, client.isHiddenXattr), err
 }
 
 // SetXattr creates or replaces an extended attribute.
@@ -126,7 +136,31 @@ func (client *Client) RemoveXattr(ctx context.Context, path, name string) error 
 }
 
 func (client *Client) changeXattr(ctx context.Context, operation, path string, change *pb.SetXattr) error {
-	return client.usePermitted(ctx, operation, path, permission.Write, func(id uint64) error {
-		return client.volume.SetXattr(ctx, client.caller, id, change)
+	return client.useInode(ctx, operation, path, followLast, func(inode volume.Attributes) error {
+		if err := client.checkXattrAccess(inode, string(change.Name), permission.Write); err != nil {
+			return err
+		}
+		return client.volume.SetXattr(ctx, client.caller, inode.ID, change)
 	})
+}
+
+func (client *Client) isHiddenXattr(name string) bool {
+	return strings.HasPrefix(name, "trusted.") && !permission.HasCapability(client.caller, unix.CAP_SYS_ADMIN)
+}
+
+// checkXattrAccess makes the checks that the kernel makes for a mount.
+func (client *Client) checkXattrAccess(inode volume.Attributes, name string, access permission.Access) error {
+	isUserName, fileType := strings.HasPrefix(name, "user."), inode.Mode&syscall.S_IFMT
+	isUnavailable := client.isHiddenXattr(name) || isUserName && fileType != syscall.S_IFREG && fileType != syscall.S_IFDIR
+	switch {
+	case !fragment.HasXattrNamespace(name):
+		return syscall.EOPNOTSUPP
+	case isUnavailable && access == permission.Read:
+		return syscall.ENODATA
+	case isUnavailable, !isUserName && access == permission.Write && !permission.HasCapability(client.caller, unix.CAP_SYS_ADMIN):
+		return syscall.EPERM
+	case isUserName && access == permission.Read:
+		return client.checkAccess(inode, access)
+	}
+	return nil
 }

@@ -84,7 +84,7 @@ func (connection *Connection) NewClient(options Options) *Client {
 	if user == nil {
 		user = getProcessUser()
 	}
-	caller := &pb.Credentials{Uid: user.UID, Gid: user.GID, Groups: user.Groups}
+	caller := permission.NewCaller(user.UID, user.GID, user.Groups)
 	if connection.site.GetIdentity().RootSquash {
 		caller = permission.SquashRoot(caller)
 	}

@@ -41,7 +41,7 @@ func (client *Client) checkAddition(found location, addsDirectory bool) error {
 
 // Mkdir creates a directory with exactly the given permissions. No umask applies.
 func (client *Client) Mkdir(ctx context.Context, path string, mode fs.FileMode) error {
-	return client.useLocation(ctx, "mkdir", path, keepLast, func(found location) error {
+	return client.useLocation(ctx, "mkdir", path, changeLast, func(found location) error {
 		if err := client.checkAddition(found, true); err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func (client *Client) MkdirAll(ctx context.Context, path string, mode fs.FileMod
 
 // Remove removes a file or an empty directory. A file that is open stays usable until it is closed.
 func (client *Client) Remove(ctx context.Context, path string) error {
-	return client.useLocation(ctx, "remove", path, keepLast, func(found location) error {
+	return client.useLocation(ctx, "remove", path, changeLast, func(found location) error {
 		if found.inode.ID == 0 {
 			return syscall.ENOENT
 		}
@@ -83,7 +83,7 @@ func (client *Client) Remove(ctx context.Context, path string) error {
 
 // RemoveAll removes path and everything below it. It is not atomic. A missing path is no error.
 func (client *Client) RemoveAll(ctx context.Context, path string) error {
-	path = cmp.Or(strings.TrimRight(path, "/"), path) // A trailing slash would follow a symbolic link.
+	path = cmp.Or(strings.TrimRight(path, "/"), path) // Remove would refuse a symbolic link before a slash.
 	err := client.Remove(ctx, path)
 	if errors.Is(err, syscall.ENOTEMPTY) {
 		if err = client.removeChildren(ctx, path); err == nil {
@@ -111,13 +111,13 @@ func (client *Client) removeChildren(ctx context.Context, directory string) erro
 }
 
 // usePair calls use with the locations of an existing oldPath and of newPath, and returns an *os.LinkError.
-func (client *Client) usePair(ctx context.Context, operation, oldPath, newPath string, use func(source, target location) error) error {
+func (client *Client) usePair(ctx context.Context, operation, oldPath, newPath string, oldPolicy symlinkPolicy, use func(source, target location) error) error {
 	err := retryWhileStale(func() error {
-		source, err := client.resolvePath(ctx, oldPath, keepLast)
+		source, err := client.resolvePath(ctx, oldPath, oldPolicy)
 		if err != nil || source.inode.ID == 0 {
 			return cmp.Or(err, error(syscall.ENOENT))
 		}
-		target, err := client.resolvePath(ctx, newPath, keepLast)
+		target, err := client.resolvePath(ctx, newPath, changeLast)
 		if err != nil {
 			return err
 		}
@@ -145,8 +145,8 @@ func (client *Client) Exchange(ctx context.Context, path, otherPath string) erro
 }
 
 func (client *Client) renamePath(ctx context.Context, oldPath, newPath string, flags uint32) error {
-	return client.usePair(ctx, "rename", oldPath, newPath, func(source, target location) error {
-		if target.mustBeDirectory && !isDirectory(source.inode) {
+	return client.usePair(ctx, "rename", oldPath, newPath, changeLast, func(source, target location) error {
+		if flags != unix.RENAME_EXCHANGE && target.mustBeDirectory && !isDirectory(source.inode) {
 			return syscall.ENOTDIR
 		}
 		if err := cmp.Or(client.checkNameChange(source), client.checkNameChange(target)); err != nil {
@@ -158,7 +158,7 @@ func (client *Client) renamePath(ctx context.Context, oldPath, newPath string, f
 
 // Link creates newPath as a hard link to the file oldPath.
 func (client *Client) Link(ctx context.Context, oldPath, newPath string) error {
-	return client.usePair(ctx, "link", oldPath, newPath, func(source, target location) error {
+	return client.usePair(ctx, "link", oldPath, newPath, keepLast, func(source, target location) error {
 		if err := client.checkAddition(target, false); err != nil {
 			return err
 		}
@@ -169,7 +169,7 @@ func (client *Client) Link(ctx context.Context, oldPath, newPath string) error {
 
 // Symlink creates path as a symbolic link to target.
 func (client *Client) Symlink(ctx context.Context, target, path string) error {
-	return client.useLocation(ctx, "symlink", path, keepLast, func(found location) error {
+	return client.useLocation(ctx, "symlink", path, changeLast, func(found location) error {
 		if err := client.checkAddition(found, false); err != nil {
 			return err
 		}

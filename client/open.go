@@ -30,7 +30,11 @@ func (client *Client) Create(ctx context.Context, path string) (*File, error) {
 func (client *Client) OpenFile(ctx context.Context, path string, flags int, mode fs.FileMode) (*File, error) {
 	file := &File{client: client, path: path, flags: flags, openedAt: clock.Now()}
 	isExclusive := flags&(os.O_CREATE|os.O_EXCL) == os.O_CREATE|os.O_EXCL
-	err := client.useLocation(ctx, "open", path, !isExclusive && flags&syscall.O_NOFOLLOW == 0, func(found location) error {
+	follows := followLast
+	if isExclusive || flags&syscall.O_NOFOLLOW != 0 {
+		follows = keepLast
+	}
+	err := client.useLocation(ctx, "open", path, follows, func(found location) error {
 		if flags&os.O_CREATE == 0 || found.inode.ID != 0 && !isExclusive {
 			return file.openExisting(ctx, found.inode)
 		}

@@ -17,10 +17,15 @@ const (
 	maxResolveAttempts = 16
 )
 
-// Whether the last component of a path is followed if it is a symbolic link.
+// symlinkPolicy says whether the last component of a path is followed if it is a symbolic link.
+type symlinkPolicy int
+
 const (
-	followLast = true
-	keepLast   = false
+	followLast symlinkPolicy = iota
+	// keepLast follows it only before a slash.
+	keepLast
+	// changeLast never follows it, because the call adds or removes that name.
+	changeLast
 )
 
 // location is a resolved path.
@@ -45,7 +50,7 @@ func (client *Client) checkAccess(inode volume.Attributes, access permission.Acc
 }
 
 func (client *Client) checkOwnership(inode volume.Attributes) error {
-	if client.caller.Uid != 0 && client.caller.Uid != inode.UID {
+	if !permission.HasOwnerRights(client.caller, inode.UID, inode.GID) {
 		return syscall.EPERM
 	}
 	return nil
@@ -56,11 +61,14 @@ func (client *Client) checkNameChange(found location) error {
 	if found.name == "" {
 		return syscall.EBUSY
 	}
+	if found.inode.ID != 0 && found.mustBeDirectory && !isDirectory(found.inode) {
+		return syscall.ENOTDIR
+	}
 	return volume.CheckNameChange(client.caller, found.parent, found.inode)
 }
 
 // resolvePath walks path. Only its last component may be missing.
-func (client *Client) resolvePath(ctx context.Context, path string, follows bool) (location, error) {
+func (client *Client) resolvePath(ctx context.Context, path string, follows symlinkPolicy) (location, error) {
 	found, err := client.walkPath(ctx, path, follows)
 	if err == nil && found.inode.IsPathOnly {
 		found.inode, err = client.volume.GetAttributes(ctx, found.inode.ID)
@@ -69,7 +77,7 @@ func (client *Client) resolvePath(ctx context.Context, path string, follows bool
 }
 
 // walkPath is resolvePath, except that the times of directories may be outdated.
-func (client *Client) walkPath(ctx context.Context, path string, follows bool) (found location, err error) {
+func (client *Client) walkPath(ctx context.Context, path string, follows symlinkPolicy) (found location, err error) {
 	if path == "" {
 		return found, syscall.ENOENT
 	}
@@ -97,7 +105,9 @@ func (client *Client) walkPath(ctx context.Context, path string, follows bool) (
 		found.inode = entry.Attributes
 		switch isLast := strings.Trim(path, "/") == ""; {
 		case err != nil:
-		case found.inode.Mode&syscall.S_IFMT == syscall.S_IFLNK && (follows || found.mustBeDirectory):
+		case isLast && follows == changeLast:
+			return found, nil
+		case found.inode.Mode&syscall.S_IFMT == syscall.S_IFLNK && (follows == followLast || found.mustBeDirectory):
 			if symlinkCount++; symlinkCount > fragment.MaxSymlinkCount {
 				return found, syscall.ELOOP
 			}
@@ -144,7 +154,7 @@ func newPathError(operation, path string, err error) error {
 }
 
 // useLocation calls use with the location of path, and returns an *fs.PathError.
-func (client *Client) useLocation(ctx context.Context, operation, path string, follows bool, use func(location) error) error {
+func (client *Client) useLocation(ctx context.Context, operation, path string, follows symlinkPolicy, use func(location) error) error {
 	return newPathError(operation, path, retryWhileStale(func() error {
 		found, err := client.resolvePath(ctx, path, follows)
 		if err != nil {
@@ -155,7 +165,7 @@ func (client *Client) useLocation(ctx context.Context, operation, path string, f
 }
 
 // useInode is useLocation for a path that must exist.
-func (client *Client) useInode(ctx context.Context, operation, path string, follows bool, use func(volume.Attributes) error) error {
+func (client *Client) useInode(ctx context.Context, operation, path string, follows symlinkPolicy, use func(volume.Attributes) error) error {
 	return client.useLocation(ctx, operation, path, follows, func(found location) error {
 		if found.inode.ID == 0 {
 			return syscall.ENOENT

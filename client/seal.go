@@ -48,15 +48,14 @@ func (client *Client) Seal(ctx context.Context, path string, options SealOptions
 		}
 		target := source
 		if request.IsSnapshot {
-			if target, err = client.resolvePath(ctx, options.As, keepLast); err != nil {
+			if target, err = client.resolvePath(ctx, options.As, changeLast); err != nil {
 				return err
 			}
 		}
-		if request.Target = target.getName(); request.IsSnapshot || !source.inode.IsSealed {
-			if err := client.checkNameChange(target); err != nil {
-				return err
-			}
+		if err := client.checkNameChange(target); err != nil {
+			return err
 		}
+		request.Target = target.getName()
 		return client.volume.Seal(ctx, client.caller, request)
 	})
 }

@@ -3,6 +3,7 @@ package fusefs
 import (
 	"encoding/binary"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -93,7 +94,7 @@ func (fs *fileSystem) setAttributes(request request) error {
 	}
 	fs.cache.BeginTruncation(request.id, size)
 	defer fs.cache.FinishTruncation(request.id)
-	attributes, err := fs.backend.SetAttributes(uninterruptible, request.getCaller(), request.id, change)
+	attributes, err := fs.backend.SetAttributes(uninterruptible, fs.getChangingCaller(request, change), request.id, change)
 	if err != nil {
 		return err
 	}
@@ -114,9 +115,21 @@ func (fs *fileSystem) setAttributes(request request) error {
 	return nil
 }
 
+// getChangingCaller is getCaller for change. The kernel leaves the set-group-ID bit in a chmod only for a member of the
+// group that it has cached, which therefore stands in for groups that are unknown.
+func (fs *fileSystem) getChangingCaller(request request, change *pb.SetAttributes) *pb.Credentials {
+	caller := request.getCaller()
+	if caller.HasUnknownGroups && !request.hasRootSquash && change.GetMode()&syscall.S_ISGID != 0 {
+		caller.Groups = fs.cache.ListKernelGroups(request.NodeId)
+	}
+	return caller
+}
+
 func convertChange(input *fuse.SetAttrIn) *pb.SetAttributes {
-	change := &pb.SetAttributes{}
-	if mode, isSet := input.GetMode(); isSet {
+	const touchFields = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
+	change := &pb.SetAttributes{IsOpen: input.Valid&fuse.FATTR_FH != 0, IsTouch: input.Valid&touchFields == touchFields}
+	// Beside owners or a size, the mode is the kernel's cached one without the set-ID bits. The file's owner clears those itself.
+	if mode, isSet := input.GetMode(); isSet && input.Valid&(fuse.FATTR_UID|fuse.FATTR_GID|fuse.FATTR_SIZE) == 0 {
 		change.Mode = &mode
 	}
 	if uid, isSet := input.GetUID(); isSet {

@@ -22,21 +22,13 @@ const (
 
 func (request request) isRoot() bool { return request.Uid == 0 && !request.hasRootSquash }
 
-// getCaller returns the user and the primary group of the request. Under root squash the owners check
-// permissions, so it adds the supplementary groups.
+// getCaller returns the credentials of the thread that waits for the request. That costs a read of /proc.
 func (request request) getCaller() *pb.Credentials {
-	if request.hasRootSquash {
-		return request.getCallerWithGroups()
-	}
-	return &pb.Credentials{Uid: request.Uid, Gid: request.Gid}
+	return procfs.Thread(request.Pid).ReadCredentials(request.Uid, request.Gid)
 }
 
-// getCallerWithGroups also reads the supplementary groups. A thread in another PID namespace has none.
-func (request request) getCallerWithGroups() *pb.Credentials {
-	caller := &pb.Credentials{Uid: request.Uid, Gid: request.Gid}
-	caller.Groups = procfs.Thread(request.Pid).ReadStatus().ParseNumbers("Groups")
-	return caller
-}
+// getCallerWithGroups is getCaller.
+func (request request) getCallerWithGroups() *pb.Credentials { return request.getCaller() }
 
 // GetProcess is the value of volume.Config.GetProcess.
 func GetProcess(thread uint32) (process, parent uint32) {

@@ -119,13 +119,10 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		fs.cache.AddLocker(id, 1)
 		defer fs.cache.AddLocker(id, -1)
 	}
-	var err error
 	if operation.locksDirectory || message.Opcode == fusedev.OpGetattr || message.Opcode == fusedev.OpOpen || message.Opcode == fusedev.OpOpendir {
 		fs.cache.RecordCaller(request.getThread())
 	}
-	if request.hasRootSquash {
-		err = fs.checkSquashedRequest(request)
-	}
+	err := fs.checkRequestAccess(request)
 	if err == nil {
 		err = fs.checkLockOwner(request)
 	}

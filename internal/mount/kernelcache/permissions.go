@@ -52,3 +52,13 @@ func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, 
 	return maySkip && (use == SizeUnused || isEquivalent || requester.IsStat != nil && requester.IsStat()) &&
 		cache.checkNotification(cache.kernel.InvalidateAttributes(nodeIDs[0]))
 }
+
+// ListKernelGroups returns the group that the kernel was last sent for nodeID, if there is one.
+func (cache *Cache) ListKernelGroups(nodeID uint64) (groups []uint32) {
+	cache.updateNode(nodeID, func(node *node) {
+		if node.sent.permissions != (permissions{}) {
+			groups = []uint32{node.sent.permissions.gid}
+		}
+	})
+	return groups
+}

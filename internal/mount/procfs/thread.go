@@ -81,8 +81,10 @@ func (status Status) getField(name string) string {
 func (status Status) IsRunnable() bool { return strings.HasPrefix(status.getField("State"), "R") }
 
 // ParseNumbers returns the numbers in the field name.
-func (status Status) ParseNumbers(name string) (numbers []uint32) {
-	for field := range strings.FieldsSeq(status.getField(name)) {
+func (status Status) ParseNumbers(name string) []uint32 { return parseNumbers(status.getField(name)) }
+
+func parseNumbers(text string) (numbers []uint32) {
+	for field := range strings.FieldsSeq(text) {
 		if number, err := strconv.ParseUint(field, 10, 32); err == nil {
 			numbers = append(numbers, uint32(number))
 		}

@@ -108,6 +108,9 @@ func (volume *Volume) SetAttributes(ctx context.Context, caller *pb.Credentials,
 	if change.Size != nil {
 		change = change.CloneVT()
 		change.Cleared = volume.getClearedPrivileges(ctx, caller)
+	} else if (change.Uid != nil || change.Gid != nil) && !fragment.IsDirectory(id) {
+		change = change.CloneVT()
+		change.Cleared = &pb.Privileges{SetId: true, Capabilities: true}
 	}
 	if volume.bufferAttributes(caller, id, change) {
 		return volume.GetAttributes(ctx, id)
@@ -198,6 +201,9 @@ func (volume *Volume) ListXattrs(ctx context.Context, id uint64) ([]string, erro
 
 // SetXattr sets or removes an extended attribute.
 func (volume *Volume) SetXattr(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetXattr) error {
+	if errno := fragment.CheckXattr(change.Name, change.Value); errno != 0 {
+		return errno
+	}
 	_, err := volume.mutateCreated(ctx, id, newUpdate(caller, &pb.Operation{Fragment: id, Kind: &pb.Operation_SetXattr{SetXattr: change}}))
 	return err
 }

@@ -20,6 +20,10 @@ func (volume *Volume) bufferAttributes(caller *pb.Credentials, file uint64, chan
 	if writer.pending == nil || writer.isUncertain {
 		return false
 	}
+	caller = volume.getEffectiveCaller(caller)
+	if state.CheckPermission(caller, writer.pending.inode, &pb.Operation{Kind: &pb.Operation_SetAttributes{SetAttributes: change}}) != nil {
+		return false
+	}
 	next := *writer.pending
 	next.create, next.inode = next.create.CloneVT(), next.inode.CloneVT()
 	// The bytes move into the create too, because a later commit of them would set the modification time.
@@ -35,7 +39,7 @@ func (volume *Volume) bufferAttributes(caller *pb.Credentials, file uint64, chan
 	}
 	next.create.TimeNs = clock.GetWallTime().UnixNano()
 	inode := next.inode
-	state.AssignAttributes(inode, change, next.create.TimeNs)
+	state.AssignAttributes(caller, inode, change, next.create.TimeNs)
 	next.create.Attributes = &pb.SetAttributes{Mode: &inode.Mode, Uid: &inode.Uid, Gid: &inode.Gid, AtimeNs: &inode.AtimeNs, MtimeNs: &inode.MtimeNs}
 
 	return writer.replacePending(&next)

@@ -12,6 +12,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -116,7 +118,8 @@ func (pending *pendingCreate) buildMutation(commit *pb.CommitWrite) *pb.Mutation
 	if commit.Change != nil || commit.Release {
 		create.Commit = commit
 	}
-	return &pb.Mutation{Credentials: pending.caller, Kind: &pb.Mutation_Create{Create: create}}
+	// addPending and bufferAttributes have checked their callers, under the directory's write lease.
+	return &pb.Mutation{Credentials: permission.SkipChecks(pending.caller), Kind: &pb.Mutation_Create{Create: create}}
 }
 
 // clearPending ends the overlay of a create that was committed or rejected. The caller holds operation.
@@ -142,7 +145,7 @@ func (volume *Volume) isSquashed(caller *pb.Credentials) bool {
 // createBuffered creates a file without a request. It returns no handle if that is not possible,
 // and the owner must decide. The caller has locked the name.
 func (volume *Volume) createBuffered(ctx context.Context, caller *pb.Credentials, create *pb.Create, flags int) (Entry, *Handle) {
-	if volume.isSquashed(caller) {
+	if volume.isSquashed(caller) || create.Mode&syscall.S_ISGID != 0 {
 		return Entry{}, nil
 	}
 	state := volume.states.retainState(create.Directory)
@@ -186,8 +189,8 @@ func (writer *directoryWriter) acquireIfUncontended(ctx context.Context, caller 
 	writer.setTimer(directoryIdleTimeout)
 }
 
-// addPending completes pending and opens its file, if the lease is valid, the name is known to be free
-// and the directory has room.
+// addPending completes pending and opens its file, if the lease is valid, the name is known to be free,
+// and the directory exists, has room and admits the caller.
 func (writer *directoryWriter) addPending(pending *pendingCreate, flags int) (*Handle, clock.Instant) {
 	volume, create, name := writer.volume, pending.create, string(pending.create.Name)
 	writer.mutex.Lock()
@@ -198,6 +201,10 @@ func (writer *directoryWriter) addPending(pending *pendingCreate, flags int) (*H
 	existing, isKnown := volume.session.Peek(create.Directory, session.Query{Name: name})
 	directory, isHeld := writer.peekLeasedLocked()
 	if !isKnown || existing.Entry != nil || !isHeld || directory.Inode.EntryCount+uint64(len(writer.pending)) >= fragment.MaxEntryCount {
+		return nil, 0
+	}
+	addition := &pb.Operation{Kind: &pb.Operation_SetEntry{SetEntry: new(pb.SetEntry)}}
+	if state.IsOrphan(directory.Inode) || state.CheckPermission(volume.getEffectiveCaller(pending.caller), directory.Inode, addition) != nil {
 		return nil, 0
 	}
 	writer.lastUse, writer.lastCreateNs = clock.Now(), clock.GetWallTime().UnixNano()

@@ -2,10 +2,12 @@ package volume
 
 import (
 	"context"
+	"strings"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -96,8 +98,13 @@ func (volume *Volume) MakeNode(ctx context.Context, caller *pb.Credentials, dire
 
 // MakeSymlink creates a symbolic link to target.
 func (volume *Volume) MakeSymlink(ctx context.Context, caller *pb.Credentials, directory uint64, name, target string) (Entry, error) {
-	if target == "" {
+	switch {
+	case target == "":
 		return Entry{}, syscall.ENOENT
+	case len(target) > fragment.MaxSymlinkLength:
+		return Entry{}, syscall.ENAMETOOLONG
+	case strings.Contains(target, "\x00"):
+		return Entry{}, syscall.EINVAL
 	}
 	create := &pb.Create{Directory: directory, Name: []byte(name), Mode: syscall.S_IFLNK | 0o777, SymlinkTarget: []byte(target)}
 	entry, err := volume.createClosed(ctx, caller, create)
@@ -112,10 +119,13 @@ func (volume *Volume) Link(ctx context.Context, caller *pb.Credentials, file, di
 	if fragment.IsDirectory(file) {
 		return Entry{}, syscall.EPERM
 	}
+	if caller = caller.CloneVT(); caller != nil {
+		caller.MayLinkAnyFile = !procfs.AreHardLinksProtected()
+	}
 	added := Name{directory, name}
 	var entry Entry
-	err := volume.changeNames(ctx, []Name{added}, func(current []*pb.Entry, _ bool) error {
-		if current[0].Child != 0 {
+	err := volume.changeNames(ctx, []Name{added}, func(current []nameState, _ bool) error {
+		if current[0].entry.Child != 0 {
 			return syscall.EEXIST
 		}
 		attributes, err := volume.GetAttributes(ctx, file)

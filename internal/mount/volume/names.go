@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"syscall"
 
@@ -71,13 +72,33 @@ func (locks *nameLocks) tryLock(names []Name, unlocked chan struct{}) chan struc
 
 // CheckNameChange checks that caller may add, remove or replace the name of child, which may be zero, in directory.
 func CheckNameChange(caller *pb.Credentials, directory, child Attributes) error {
-	switch uid := caller.GetUid(); {
+	switch {
 	case !fragment.IsDirectory(directory.ID):
 		return syscall.ENOTDIR
 	case !permission.IsGranted(caller, permission.Write|permission.Search, directory.Mode, directory.UID, directory.GID):
 		return syscall.EACCES
-	case directory.Mode&syscall.S_ISVTX != 0 && child.ID != 0 && uid != 0 && uid != directory.UID && uid != child.UID:
+	case child.ID != 0 && permission.NeedsOwnedChild(caller, directory.Mode, directory.UID) && !permission.HasOwnerRights(caller, child.UID, child.GID):
 		return syscall.EPERM
 	}
 	return nil
+}
+
+// claimOwnership returns caller with Credentials.owned set for those children of names that are in a sticky directory.
+func (volume *Volume) claimOwnership(ctx context.Context, caller *pb.Credentials, names ...nameState) (*pb.Credentials, error) {
+	claimant := volume.getEffectiveCaller(caller).CloneVT()
+	for _, name := range names {
+		if name.entry.Child == 0 || !permission.NeedsOwnedChild(claimant, name.directory.GetMode(), name.directory.GetUid()) {
+			continue
+		}
+		child, err := volume.GetAttributes(ctx, name.entry.Child)
+		if errors.Is(err, syscall.ESTALE) {
+			return nil, session.ErrConflict // It was removed after its entry was read.
+		} else if err != nil {
+			return nil, err
+		}
+		if permission.HasOwnerRights(claimant, child.UID, child.GID) {
+			claimant.Owned = append(claimant.Owned, child.ID)
+		}
+	}
+	return claimant, nil
 }

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -13,7 +16,7 @@ var errHasPrivileges = errors.New("the file has privileges that its change must 
 type setIDRightKey struct{}
 
 // WithSetIDRight returns a context whose writes keep the set-ID bits of a file exactly if hasRight, which is
-// CAP_FSETID. Without it, they do if the handle's caller is root. Under root squash they never do.
+// CAP_FSETID. Without it, they do if the handle's caller has that capability. Under root squash they never do.
 func WithSetIDRight(ctx context.Context, hasRight bool) context.Context {
 	return context.WithValue(ctx, setIDRightKey{}, hasRight)
 }
@@ -22,7 +25,7 @@ func WithSetIDRight(ctx context.Context, hasRight bool) context.Context {
 func (volume *Volume) getClearedPrivileges(ctx context.Context, caller *pb.Credentials) *pb.Privileges {
 	hasRight, isKnown := ctx.Value(setIDRightKey{}).(bool)
 	if !isKnown {
-		hasRight = caller.GetUid() == 0
+		hasRight = permission.HasCapability(caller, unix.CAP_FSETID)
 	}
 	return &pb.Privileges{SetId: !hasRight || volume.HasRootSquash(), Capabilities: true}
 }
@@ -32,7 +35,7 @@ func (volume *Volume) getClearedPrivileges(ctx context.Context, caller *pb.Crede
 func (handle *Handle) changeFile(ctx context.Context, write *writeRequest, change func(writer *fileWriter, base *pb.Inode) error) error {
 	for {
 		err := handle.changeLeasedFile(ctx, write, func(writer *fileWriter, base *pb.Inode) error {
-			if state.HasCapabilities(base) || state.GetSetIDBits(base.Mode) != 0 && handle.volume.getClearedPrivileges(ctx, handle.caller).SetId {
+			if state.HasCapabilities(base) || state.GetSetIDBits(handle.volume.getEffectiveCaller(handle.caller), base) != 0 && handle.volume.getClearedPrivileges(ctx, handle.caller).SetId {
 				return errHasPrivileges
 			}
 			return change(writer, base)

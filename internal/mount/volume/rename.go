@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -13,22 +14,28 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// changeNames locks names and calls change with their entries, whose child is 0 for a missing name.
-// It repeats that with uncached entries while the mutation of change meets a conflict.
-func (volume *Volume) changeNames(ctx context.Context, names []Name, change func(current []*pb.Entry, isRetry bool) error) error {
+// nameState is a name with its directory, as of one read. The child of entry is 0 for a missing name.
+type nameState struct {
+	directory *pb.Inode
+	entry     *pb.Entry
+}
+
+// changeNames locks names and calls change with their states. It repeats that with uncached ones while the mutation of
+// change meets a conflict, and once after EPERM: a directory that has become sticky needs other claims of ownership.
+func (volume *Volume) changeNames(ctx context.Context, names []Name, change func(current []nameState, isRetry bool) error) error {
 	unlock, err := volume.names.lockNames(ctx, names...)
 	if err != nil {
 		return err
 	}
 	defer unlock()
 	for attempt := 0; ; attempt++ {
-		current := make([]*pb.Entry, len(names))
+		current := make([]nameState, len(names))
 		for index, name := range names {
 			if current[index], err = volume.readCommittedEntry(ctx, name, attempt > 0); err != nil {
 				return err
 			}
 		}
-		if err := change(current, attempt > 0); !errors.Is(err, session.ErrConflict) {
+		if err := change(current, attempt > 0); !errors.Is(err, session.ErrConflict) && (attempt > 0 || !errors.Is(err, syscall.EPERM)) {
 			return err
 		}
 		for _, name := range names {
@@ -40,15 +47,12 @@ func (volume *Volume) changeNames(ctx context.Context, names []Name, change func
 	}
 }
 
-func (volume *Volume) readCommittedEntry(ctx context.Context, name Name, isUncached bool) (*pb.Entry, error) {
+func (volume *Volume) readCommittedEntry(ctx context.Context, name Name, isUncached bool) (nameState, error) {
 	if err := volume.commitCreate(name); err != nil {
-		return nil, err
+		return nameState{}, err
 	}
 	view, err := volume.session.Read(ctx, name.Directory, session.Query{Name: name.Name, Uncached: isUncached})
-	if view.Entry == nil {
-		return &pb.Entry{Name: []byte(name.Name)}, err
-	}
-	return view.Entry, err
+	return nameState{view.Inode, cmp.Or(view.Entry, &pb.Entry{Name: []byte(name.Name)})}, err
 }
 
 // mutateRemoving sends a mutation that removes a link of child, which may be 0. A directory is kept
@@ -82,8 +86,8 @@ func (volume *Volume) RemoveDirectory(ctx context.Context, caller *pb.Credential
 }
 
 func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, name Name, isDirectory bool) error {
-	return volume.changeNames(ctx, []Name{name}, func(current []*pb.Entry, _ bool) error {
-		child := current[0].Child
+	return volume.changeNames(ctx, []Name{name}, func(current []nameState, _ bool) error {
+		child := current[0].entry.Child
 		switch {
 		case child == 0:
 			return syscall.ENOENT
@@ -92,8 +96,12 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 		case !isDirectory && fragment.IsDirectory(child):
 			return syscall.EISDIR
 		}
-		remove := &pb.Remove{Directory: name.Directory, Entry: current[0]}
-		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Remove{Remove: remove}}, child)
+		claimant, err := volume.claimOwnership(ctx, caller, current...)
+		if err != nil {
+			return err
+		}
+		remove := &pb.Remove{Directory: name.Directory, Entry: current[0].entry}
+		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: claimant, Kind: &pb.Mutation_Remove{Remove: remove}}, child)
 	})
 }
 
@@ -102,10 +110,10 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 	if flags != 0 && flags != unix.RENAME_NOREPLACE && flags != unix.RENAME_EXCHANGE {
 		return syscall.EINVAL
 	}
-	return volume.changeNames(ctx, []Name{source, target}, func(current []*pb.Entry, isRetry bool) error {
+	return volume.changeNames(ctx, []Name{source, target}, func(current []nameState, isRetry bool) error {
 		rename := &pb.Rename{
-			SourceDirectory: source.Directory, Source: current[0], TargetDirectory: target.Directory, Target: current[1],
-			Exchange: flags == unix.RENAME_EXCHANGE, ReplacesAnyFile: flags == 0 && !fragment.IsDirectory(current[0].Child),
+			SourceDirectory: source.Directory, Source: current[0].entry, TargetDirectory: target.Directory, Target: current[1].entry,
+			Exchange: flags == unix.RENAME_EXCHANGE, ReplacesAnyFile: flags == 0 && !fragment.IsDirectory(current[0].entry.Child),
 		}
 		moved, replaced := rename.Source.Child, rename.Target.Child
 		switch {
@@ -130,7 +138,11 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		if rename.Exchange {
 			replaced = 0
 		}
-		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: volume.claimOwnership(ctx, caller, current), Kind: &pb.Mutation_Rename{Rename: rename}}, replaced)
+		claimant, err := volume.claimOwnership(ctx, caller, current...)
+		if err != nil {
+			return err
+		}
+		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: claimant, Kind: &pb.Mutation_Rename{Rename: rename}}, replaced)
 	})
 }
 

@@ -34,11 +34,11 @@ type SealRequest struct {
 }
 
 // Seal makes an immutable tree with the content of request.Source, or adds copies to one. caller needs read
-// access to the source, and unless it takes a snapshot write access. Seal does not check the access to the target's directory.
+// access to the source, and unless it takes a snapshot write access.
 func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request SealRequest) error {
 	source, root := request.Source, request.Source.ID
 	options := sealedtree.SealOptions{
-		Caller: caller, Source: source.ID, Mode: source.Mode, UID: source.UID, GID: source.GID,
+		Source: source.ID, Mode: source.Mode, UID: source.UID, GID: source.GID,
 		Directory: request.Target.Directory, Name: request.Target.Name, IsInPlace: !request.IsSnapshot,
 	}
 	for _, site := range request.CopySites {
@@ -57,10 +57,11 @@ func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request 
 	case !request.IsSnapshot && source.IsSealed:
 		return fmt.Errorf("it is part of a sealed tree: %w", syscall.EROFS)
 	default:
-		err = volume.changeTreeName(ctx, request.Target, func(current uint64) (err error) {
+		err = volume.changeTreeName(ctx, caller, request.Target, func(claimant *pb.Credentials, current uint64) (err error) {
 			if request.IsSnapshot && current != 0 {
 				return syscall.EEXIST
 			}
+			options.Caller = claimant
 			root, err = sealedtree.Seal(cluster, options)
 			return err
 		})
@@ -75,12 +76,12 @@ func (volume *Volume) Seal(ctx context.Context, caller *pb.Credentials, request 
 }
 
 // Unseal replaces the sealed tree at name by an ordinary one with the same content, which this site owns, or
-// with isRemoved by nothing. It does not check the access to the name's directory. report is Subtree.Report.
+// with isRemoved by nothing. report is Subtree.Report.
 func (volume *Volume) Unseal(ctx context.Context, caller *pb.Credentials, name Name, isRemoved bool, report func(Progress)) error {
 	if fragment.IsSealed(name.Directory) {
 		return fmt.Errorf("it is not the root of its sealed tree: %w", syscall.EROFS)
 	}
-	return volume.changeTreeName(ctx, name, func(root uint64) error {
+	return volume.changeTreeName(ctx, caller, name, func(caller *pb.Credentials, root uint64) error {
 		cluster := &treeCluster{volume: volume, ctx: ctx, report: report}
 		switch {
 		case root == 0:
@@ -95,7 +96,7 @@ func (volume *Volume) Unseal(ctx context.Context, caller *pb.Credentials, name N
 }
 
 // changeTreeName locks name before anything is frozen, since a mutation that waits for a freeze may hold that lock.
-func (volume *Volume) changeTreeName(ctx context.Context, name Name, change func(current uint64) error) error {
+func (volume *Volume) changeTreeName(ctx context.Context, caller *pb.Credentials, name Name, change func(claimant *pb.Credentials, current uint64) error) error {
 	unlock, err := volume.names.lockNames(ctx, name)
 	if err != nil {
 		return err
@@ -105,10 +106,13 @@ func (volume *Volume) changeTreeName(ctx context.Context, name Name, change func
 	if err == nil {
 		err = volume.commitCreates(name.Directory)
 	}
+	if err == nil {
+		caller, err = volume.claimOwnership(ctx, caller, current)
+	}
 	if err != nil {
 		return err
 	}
-	return change(current.Child)
+	return change(caller, current.entry.Child)
 }
 
 // treeCluster implements sealedtree.Cluster for one call.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
@@ -14,12 +16,12 @@ import (
 // HasRootSquash reports whether the volume's certificate has root squash.
 func (volume *Volume) HasRootSquash() bool { return volume.config.Connection.GetIdentity().RootSquash }
 
-// CheckSquashedAccess returns EACCES unless caller, after root squash, has access to id. User 0 must
-// also be able to search its ancestors, because the kernel lets root through cached names unchecked.
+// CheckSquashedAccess returns EACCES unless caller, after root squash, has access to id. A caller with capabilities
+// must also be able to search its ancestors, because the kernel lets it through cached names unchecked.
 func (volume *Volume) CheckSquashedAccess(ctx context.Context, caller *pb.Credentials, id uint64, access permission.Access) error {
 	squashed := permission.SquashRoot(caller)
 	links, err := volume.readPermittedLinks(ctx, squashed, id, access)
-	if err != nil || caller.Uid != 0 {
+	if err != nil || caller.Uid != 0 && caller.Capabilities&(1<<unix.CAP_DAC_OVERRIDE|1<<unix.CAP_DAC_READ_SEARCH) == 0 {
 		return err
 	}
 	for _, link := range links {
@@ -53,20 +55,10 @@ func (volume *Volume) readPermittedLinks(ctx context.Context, caller *pb.Credent
 	return volume.getLinks(ctx, view)
 }
 
-// claimOwnership returns caller with Credentials.owned set for the children of entries, under root
-// squash. A child that cannot be read is left out: the mutation then reports the cause.
-func (volume *Volume) claimOwnership(ctx context.Context, caller *pb.Credentials, entries []*pb.Entry) *pb.Credentials {
-	if !volume.HasRootSquash() {
-		return caller
+// getEffectiveCaller returns caller as the owners see it.
+func (volume *Volume) getEffectiveCaller(caller *pb.Credentials) *pb.Credentials {
+	if volume.HasRootSquash() {
+		return permission.SquashRoot(caller)
 	}
-	claimant := permission.SquashRoot(caller)
-	for _, entry := range entries {
-		if entry.Child == 0 {
-			continue
-		}
-		if child, err := volume.GetAttributes(ctx, entry.Child); err == nil && child.UID == claimant.Uid {
-			claimant.Owned = append(claimant.Owned, entry.Child)
-		}
-	}
-	return claimant
+	return caller
 }

@@ -1,6 +1,7 @@
 package fragment
 
 import (
+	"bytes"
 	"strings"
 	"syscall"
 
@@ -16,6 +17,25 @@ func CheckName(directory uint64, name string) syscall.Errno {
 		return syscall.ENAMETOOLONG
 	case name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00"):
 		return syscall.EINVAL
+	}
+	return 0
+}
+
+// HasXattrNamespace reports whether extended attributes like name are supported. The system namespace, which holds
+// access control lists, is not: the kernel would neither enforce them nor check who sets them.
+func HasXattrNamespace(name string) bool {
+	return strings.HasPrefix(name, "user.") || strings.HasPrefix(name, "trusted.") || strings.HasPrefix(name, "security.")
+}
+
+// CheckXattr returns 0 if an extended attribute can have name and value.
+func CheckXattr(name, value []byte) syscall.Errno {
+	switch {
+	case len(name) == 0 || len(name) > MaxNameLength:
+		return syscall.ERANGE
+	case bytes.IndexByte(name, 0) >= 0:
+		return syscall.EINVAL
+	case len(value) > MaxXattrBytes:
+		return syscall.E2BIG
 	}
 	return 0
 }

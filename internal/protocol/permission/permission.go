@@ -1,10 +1,12 @@
-// Package permission evaluates POSIX permission bits, for callers that the kernel has not checked.
+// Package permission evaluates POSIX permission bits and Linux's capabilities.
 package permission
 
 import (
 	"cmp"
 	"slices"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -25,38 +27,44 @@ const MaxGroupCount = 1 << 16
 // NobodyID replaces user and group 0 under root squash.
 const NobodyID = 65534
 
-// SquashRoot returns caller without user and group 0. Absent credentials are those of root.
+// SquashRoot returns caller without user 0, group 0 and capabilities. Absent credentials are those of root.
 func SquashRoot(caller *pb.Credentials) *pb.Credentials {
 	return &pb.Credentials{
 		Uid: cmp.Or(caller.GetUid(), NobodyID), Gid: cmp.Or(caller.GetGid(), NobodyID),
 		Groups:     slices.DeleteFunc(slices.Clone(caller.GetGroups()), func(group uint32) bool { return group == 0 }),
-		IsSquashed: true, Owned: caller.GetOwned(),
+		IsSquashed: true, IsChecked: true, Owned: caller.GetOwned(),
 	}
 }
 
 // IsMember reports whether gid is the primary or a supplementary group of caller.
 func IsMember(caller *pb.Credentials, gid uint32) bool {
-	return caller.Gid == gid || slices.Contains(caller.Groups, gid)
+	return caller.GetGid() == gid || slices.Contains(caller.GetGroups(), gid)
 }
 
 // IsGivenAway reports whether change is a chown that needs root: to a user other than uid, or from
 // gid to a group that caller is not in.
 func IsGivenAway(caller *pb.Credentials, change *pb.SetAttributes, uid, gid uint32) bool {
-	return change.Uid != nil && *change.Uid != uid || change.Gid != nil && *change.Gid != gid && !IsMember(caller, *change.Gid)
+	return change.Uid != nil && *change.Uid != uid ||
+		change.Gid != nil && *change.Gid != gid && !IsMember(caller, *change.Gid) && !caller.GetHasUnknownGroups()
 }
 
 // IsGranted reports whether caller has all of access to an inode with the given mode, uid and gid.
-// User 0 has every access.
+// Only the kernel checks that a file which a privileged caller executes has an execute bit.
 func IsGranted(caller *pb.Credentials, access Access, mode, uid, gid uint32) bool {
+	const userShift, groupShift = 6, 3
+	hasBits := func(shift int) bool { return Access(mode>>shift)&access == access }
+	isReading := access == Read || mode&syscall.S_IFMT == syscall.S_IFDIR && access&Write == 0
 	switch {
-	case caller.GetUid() == 0:
+	case HasCapabilityFor(caller, unix.CAP_DAC_OVERRIDE, uid, gid), isReading && HasCapabilityFor(caller, unix.CAP_DAC_READ_SEARCH, uid, gid):
 		return true
 	case caller.Uid == uid:
-		mode >>= 6
+		return hasBits(userShift)
+	case caller.HasUnknownGroups && caller.Gid != gid:
+		return hasBits(groupShift) || hasBits(0)
 	case IsMember(caller, gid):
-		mode >>= 3
+		return hasBits(groupShift)
 	}
-	return Access(mode)&access == access
+	return hasBits(0)
 }
 
 // CheckAccess returns EACCES unless IsGranted.
@@ -69,9 +77,9 @@ func CheckAccess(caller *pb.Credentials, access Access, mode, uid, gid uint32) e
 
 // NewSubtreeCheck returns the check that an operation on a subtree makes for each inode: caller needs
 // access to it, and must be able to list a directory. The owner passes, since it could change the mode.
-// It returns nil for user 0, who needs no check.
+// It returns nil for a caller who has every access.
 func NewSubtreeCheck(caller *pb.Credentials, access Access) func(mode, uid, gid uint32) error {
-	if caller.GetUid() == 0 {
+	if HasCapability(caller, unix.CAP_DAC_OVERRIDE) {
 		return nil
 	}
 	return func(mode, uid, gid uint32) error {

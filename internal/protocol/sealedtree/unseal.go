@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -44,7 +45,18 @@ type restorer struct {
 type restoredName struct {
 	directory uint64
 	entry     *pb.Entry
-	path      string
+	// parent is nil in the top directory.
+	parent *restoredName
+}
+
+// formatPath is for errors only: the paths of all names of a deep tree take quadratic memory.
+func (name *restoredName) formatPath() string {
+	var components []string
+	for ; name != nil; name = name.parent {
+		components = append(components, string(name.entry.Name))
+	}
+	slices.Reverse(components)
+	return path.Join(components...)
 }
 
 // Unseal is Remove that puts an ordinary tree with the same content, at the mount's site, in the place of root.
@@ -62,7 +74,8 @@ func Unseal(cluster Cluster, caller *pb.Credentials, directory uint64, name stri
 		return err
 	}
 	defer cluster.HoldDraft(draft)()
-	restore := &restorer{cluster: cluster, caller: caller, tree: tree, created: make([]uint64, len(tree.encoded))}
+	// The new inodes get the owners that the tree had, whoever unseals it.
+	restore := &restorer{cluster: cluster, caller: permission.SkipChecks(caller), tree: tree, created: make([]uint64, len(tree.encoded))}
 	restore.created[0] = draft
 	if err := restore.fillDraft(top); err != nil {
 		return err
@@ -94,7 +107,7 @@ func (restore *restorer) fillDraft(top *pb.SealedNode) error {
 // listNames returns the first name of each node by depth, and the other names.
 func (restore *restorer) listNames(top *pb.SealedNode) (levels [][]restoredName, links []restoredName, err error) {
 	isListed := map[uint64]bool{}
-	for next := listEntries(top, "."); len(next) > 0; {
+	for next := listEntries(top, nil); len(next) > 0; {
 		var level, children []restoredName
 		for _, name := range next {
 			if isListed[name.entry.Child] {
@@ -105,16 +118,16 @@ func (restore *restorer) listNames(top *pb.SealedNode) (levels [][]restoredName,
 			if err != nil {
 				return nil, nil, err
 			}
-			isListed[name.entry.Child], level, children = true, append(level, name), append(children, listEntries(node, name.path)...)
+			isListed[name.entry.Child], level, children = true, append(level, name), append(children, listEntries(node, &name)...)
 		}
 		levels, next = append(levels, level), children
 	}
 	return levels, links, nil
 }
 
-func listEntries(directory *pb.SealedNode, directoryPath string) (names []restoredName) {
+func listEntries(directory *pb.SealedNode, parent *restoredName) (names []restoredName) {
 	for _, entry := range directory.Entries {
-		names = append(names, restoredName{directory.Inode.Id, entry, path.Join(directoryPath, string(entry.Name))})
+		names = append(names, restoredName{directory.Inode.Id, entry, parent})
 	}
 	return names
 }
@@ -122,7 +135,7 @@ func listEntries(directory *pb.SealedNode, directoryPath string) (names []restor
 func (restore *restorer) visitNames(names []restoredName, visit func(restoredName) error) error {
 	return restore.cluster.RunAll(len(names), maxConcurrentCreates, func(index int) error {
 		if err := visit(names[index]); err != nil {
-			return fmt.Errorf("%q: %w", names[index].path, err)
+			return fmt.Errorf("%q: %w", names[index].formatPath(), err)
 		}
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -18,7 +19,7 @@ func planOperations(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation, s
 		return planPublish(kind.Publish)
 	case *pb.Mutation_Create:
 		if kind.Create.GetTemplate() != nil {
-			return planRestore(kind.Create, parent)
+			return planRestore(kind.Create, mutation.Credentials, parent)
 		}
 		return planCreate(kind.Create, mutation.Credentials, parent)
 	case *pb.Mutation_Link:
@@ -100,6 +101,8 @@ func planCreate(create *pb.Create, credentials *pb.Credentials, parent *pb.Inode
 	if parent.Mode&syscall.S_ISGID != 0 {
 		if inode.Gid = parent.Gid; fileType == syscall.S_IFDIR {
 			inode.Mode |= syscall.S_ISGID
+		} else if credentials.GetIsChecked() && state.IsSetGIDProgram(inode.Mode) && !permission.MaySetGID(credentials, parent.Uid, parent.Gid) {
+			inode.Mode &^= syscall.S_ISGID
 		}
 	}
 	operations := []*pb.Operation{
@@ -204,7 +207,7 @@ func checkUpdate(operation *pb.Operation) syscall.Errno {
 	case *pb.Operation_CommitWrite:
 		return checkContent(kind.CommitWrite.GetChange())
 	case *pb.Operation_SetXattr:
-		isValid = len(kind.SetXattr.GetName()) > 0 && len(kind.SetXattr.Name) <= fragment.MaxNameLength
+		return fragment.CheckXattr(kind.SetXattr.GetName(), kind.SetXattr.GetValue())
 	case *pb.Operation_SetLock:
 		isValid = kind.SetLock.GetStart() <= kind.SetLock.GetEnd() && pb.LockType_name[int32(kind.SetLock.GetType())] != ""
 	case *pb.Operation_SetHold:

@@ -39,7 +39,7 @@ func planPublish(publish *pb.Publish) ([]*pb.Operation, syscall.Errno) {
 }
 
 // planRestore is planCreate with Create.template.
-func planRestore(create *pb.Create, parent *pb.Inode) ([]*pb.Operation, syscall.Errno) {
+func planRestore(create *pb.Create, caller *pb.Credentials, parent *pb.Inode) ([]*pb.Operation, syscall.Errno) {
 	template, plain := create.Template, &pb.Create{Directory: create.Directory, Name: create.Name, Mode: create.Mode, Rdev: create.Rdev, AcquireWrite: create.AcquireWrite}
 	fileType := create.Mode & syscall.S_IFMT
 	if fileType == syscall.S_IFLNK {
@@ -51,6 +51,9 @@ func planRestore(create *pb.Create, parent *pb.Inode) ([]*pb.Operation, syscall.
 	}
 	if fileType != syscall.S_IFREG && template.Size != uint64(len(plain.SymlinkTarget)) || !areValidXattrs(template.Xattrs) {
 		return nil, syscall.EINVAL
+	}
+	if caller.GetIsSquashed() && template.Gid == 0 && (parent.Mode&syscall.S_ISGID == 0 || parent.Gid != 0) {
+		return nil, syscall.EPERM
 	}
 	created := operations[1].GetCreateInode()
 	created.InlineContent, created.KeepsTimes = create.InlineContent, true

@@ -37,20 +37,23 @@ func (edit *change) setAttributes(inode *pb.Inode, operation *pb.SetAttributes) 
 			return err
 		}
 	}
-	AssignAttributes(inode, operation, timeNs)
+	AssignAttributes(edit.origin.GetCredentials(), inode, operation, timeNs)
 	return nil
 }
 
-// AssignAttributes applies all fields of operation except the size.
-func AssignAttributes(inode *pb.Inode, operation *pb.SetAttributes, timeNs int64) {
+// AssignAttributes applies all fields of caller's operation except the size.
+func AssignAttributes(caller *pb.Credentials, inode *pb.Inode, operation *pb.SetAttributes, timeNs int64) {
 	if operation.Mode != nil {
 		inode.Mode = inode.Mode&syscall.S_IFMT | operation.GetMode()&0o7777
+		if isSetGIDForbidden(caller, inode) {
+			inode.Mode &^= syscall.S_ISGID
+		}
 	}
+	clearPrivileges(caller, inode, operation.Cleared)
 	assignIfPresent(&inode.Uid, operation.Uid)
 	assignIfPresent(&inode.Gid, operation.Gid)
 	assignIfPresent(&inode.AtimeNs, operation.AtimeNs)
 	assignIfPresent(&inode.MtimeNs, operation.MtimeNs)
-	clearPrivileges(inode, operation.Cleared)
 	inode.CtimeNs = timeNs
 }
 

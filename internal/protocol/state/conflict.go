@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -63,14 +64,24 @@ func IsLeased(operation *pb.Operation) bool {
 
 // RevokesPins reports whether operation changes state that path pins cover.
 func RevokesPins(operation *pb.Operation) bool {
-	attributes := operation.GetSetAttributes()
-	changesPermissions := attributes != nil && (attributes.Mode != nil || attributes.Uid != nil || attributes.Gid != nil)
-	changesPermissions = changesPermissions || operation.GetDetachSites() != 0 // A restored directory may differ from its pins.
+	changesPermissions := setsPermissions(operation) || operation.GetDetachSites() != 0 // A restored directory may differ from its pins.
 	return fragment.IsDirectory(operation.Fragment) && (changesPermissions || operation.GetChangeLink() != nil)
+}
+
+func setsPermissions(operation *pb.Operation) bool {
+	attributes := operation.GetSetAttributes()
+	return attributes != nil && (attributes.Mode != nil || attributes.Uid != nil || attributes.Gid != nil)
 }
 
 // FindConflictingIntent returns an intent that must be resolved before operation, or nil.
 func FindConflictingIntent(intents []*pb.Intent, operation *pb.Operation) *pb.Intent {
+	for _, intent := range intents {
+		// The permissions that a change of an entry was checked against must last until its decision.
+		if setsPermissions(operation) && intent.Prepare.Origin.GetCredentials().GetIsChecked() &&
+			slices.ContainsFunc(intent.Prepare.Operations, func(prepared *pb.Operation) bool { return prepared.GetSetEntry() != nil }) {
+			return intent
+		}
+	}
 	return findIntent(intents, func(prepared *pb.Operation) bool { return areConflicting(prepared, operation) })
 }
 

@@ -14,7 +14,7 @@ func (state *machine) createDraft(command *pb.CreateDraft) *Result {
 	inode := &pb.Inode{Mode: syscall.S_IFDIR | template.GetMode()&0o7777, Uid: template.GetUid(), Gid: template.GetGid(), IsDraft: true}
 	var id uint64
 	if caller := command.Origin.GetCredentials(); template.GetSeal() == nil {
-		if caller.GetIsSquashed() && inode.Uid != caller.Uid {
+		if caller.GetIsSquashed() && (inode.Uid != caller.Uid || caller.IsChecked && inode.Gid == 0) {
 			return makeFailure(syscall.EPERM)
 		}
 		id = state.allocateID(inode.Mode)

@@ -4,21 +4,35 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // CapabilityXattr is the extended attribute that holds a program's capabilities.
 const CapabilityXattr = "security.capability"
 
-// GetSetIDBits returns the bits of mode that make a regular file run as its owner or group.
-func GetSetIDBits(mode uint32) uint32 {
+const setIDBits = syscall.S_ISUID | syscall.S_ISGID
+
+// IsSetGIDProgram reports whether a file with mode runs as its group.
+func IsSetGIDProgram(mode uint32) bool {
+	const programBits = syscall.S_ISGID | syscall.S_IXGRP
+	return mode&syscall.S_IFMT != syscall.S_IFDIR && mode&programBits == programBits
+}
+
+// isSetGIDForbidden reports whether caller's changes remove the set-group-ID bit of inode, even if its group cannot execute it.
+func isSetGIDForbidden(caller *pb.Credentials, inode *pb.Inode) bool {
+	return caller.GetIsChecked() && !permission.MaySetGID(caller, inode.Uid, inode.Gid)
+}
+
+// GetSetIDBits returns the bits of the mode of inode that Privileges.set_id of caller removes.
+func GetSetIDBits(caller *pb.Credentials, inode *pb.Inode) uint32 {
 	switch {
-	case mode&syscall.S_IFMT != syscall.S_IFREG:
+	case inode.Mode&syscall.S_IFMT == syscall.S_IFDIR || inode.Mode&setIDBits == 0:
 		return 0
-	case mode&syscall.S_IXGRP == 0:
-		return mode & syscall.S_ISUID
+	case IsSetGIDProgram(inode.Mode) || isSetGIDForbidden(caller, inode):
+		return inode.Mode & setIDBits
 	}
-	return mode & (syscall.S_ISUID | syscall.S_ISGID)
+	return inode.Mode & syscall.S_ISUID
 }
 
 // HasCapabilities reports whether inode has CapabilityXattr.
@@ -26,9 +40,9 @@ func HasCapabilities(inode *pb.Inode) bool { return slices.ContainsFunc(inode.Xa
 
 func isCapability(xattr *pb.Xattr) bool { return string(xattr.Name) == CapabilityXattr }
 
-func clearPrivileges(inode *pb.Inode, cleared *pb.Privileges) {
+func clearPrivileges(caller *pb.Credentials, inode *pb.Inode, cleared *pb.Privileges) {
 	if cleared.GetSetId() {
-		inode.Mode &^= GetSetIDBits(inode.Mode)
+		inode.Mode &^= GetSetIDBits(caller, inode)
 	}
 	if cleared.GetCapabilities() {
 		inode.Xattrs = slices.DeleteFunc(inode.Xattrs, isCapability)

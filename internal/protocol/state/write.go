@@ -26,7 +26,7 @@ func (edit *change) acquireWrite(inode *pb.Inode, operation *pb.AcquireWrite) er
 		edit.addWrite(func() { state.store.Set(makeReservationKey(writer), encodeNumber(writer.FirstSequence)) })
 	}
 	if operation.Truncate {
-		clearPrivileges(inode, operation.Cleared)
+		clearPrivileges(edit.origin.GetCredentials(), inode, operation.Cleared)
 		return edit.changeContent(inode, &pb.ContentChange{TruncateSize: new(uint64), MtimeNs: edit.getChangeTime(inode)})
 	}
 	return nil

@@ -38,6 +38,6 @@ func (edit *change) writeThrough(inode *pb.Inode, write *pb.WriteThrough) error 
 		return syscall.EBUSY
 	}
 	edit.writeOffset = offset
-	clearPrivileges(inode, write.Cleared)
+	clearPrivileges(edit.origin.GetCredentials(), inode, write.Cleared)
 	return edit.changeContent(inode, content)
 }

@@ -1,0 +1,92 @@
+package fusefs
+
+import (
+	"context"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// executeFlag is FMODE_EXEC, which marks the open of execve(2).
+const executeFlag = 0x20
+
+// AccessCheck returns EACCES unless caller has access to the fragment id.
+type AccessCheck func(ctx context.Context, caller *pb.Credentials, id uint64, access permission.Access) error
+
+// checkRequestAccess repeats the permission check of a request that reads, because the kernel may have ignored the reply
+// with the current mode, and lets a privileged process pass root squash. The owners of the fragments check changes.
+func (fs *fileSystem) checkRequestAccess(request request) error {
+	access, isChecked := getRequiredAccess(request)
+	switch {
+	case !isChecked:
+		return nil
+	case request.hasRootSquash:
+		return fs.checkSquashedAccess(uninterruptible, request.getCaller(), request.id, access)
+	case fragment.IsSealed(request.id):
+		return nil
+	}
+	attributes, err := fs.backend.GetPermissions(uninterruptible, request.id)
+	if err != nil {
+		return err
+	}
+	return request.checkAccess(&attributes, access)
+}
+
+// checkAccess returns EACCES unless the thread of the request has access to the inode with attributes.
+func (request request) checkAccess(attributes *volume.Attributes, access permission.Access) error {
+	check := func(caller *pb.Credentials) error {
+		if request.hasRootSquash {
+			caller = permission.SquashRoot(caller)
+		}
+		return permission.CheckAccess(caller, access, attributes.Mode, attributes.UID, attributes.GID)
+	}
+	// Most checks pass without capabilities, both inside and outside the inode's group, and so need no read of /proc.
+	outsider := &pb.Credentials{Uid: request.Uid, Gid: request.Gid, IsChecked: true}
+	member := &pb.Credentials{Uid: request.Uid, Gid: attributes.GID, IsChecked: true}
+	if check(outsider) == nil && check(member) == nil {
+		return nil
+	}
+	return check(request.getCaller())
+}
+
+// getRequiredAccess returns the access that request needs to the fragment that it addresses.
+// Requests on open handles are not checked.
+func getRequiredAccess(request request) (access permission.Access, isChecked bool) {
+	switch request.Opcode {
+	case fusedev.OpLookup:
+		return permission.Search, true
+	case fusedev.OpOpendir:
+		return permission.Read, true
+	case fusedev.OpOpen:
+		input, _ := fusedev.ParseInput[fuse.OpenIn](request.Request)
+		return getOpenAccess(input.Flags), true
+	case fusedev.OpGetxattr:
+		_, name, _ := parseName[fuse.GetXAttrIn](request)
+		return permission.Read, strings.HasPrefix(name.Name, "user.") || request.hasRootSquash && strings.HasPrefix(name.Name, "trusted.")
+	case fusedev.OpMknod, fusedev.OpMkdir, fusedev.OpSymlink, fusedev.OpLink, fusedev.OpCreate,
+		fusedev.OpUnlink, fusedev.OpRmdir, fusedev.OpRename, fusedev.OpRename2:
+		return permission.Write | permission.Search, request.hasRootSquash
+	}
+	return 0, false
+}
+
+// getOpenAccess returns the access that the flags of open(2) need.
+func getOpenAccess(flags uint32) (access permission.Access) {
+	if flags&executeFlag != 0 {
+		return permission.Search
+	}
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		access |= permission.Read
+	}
+	if !isReadOnly(flags) {
+		access |= permission.Write
+	}
+	return access
+}

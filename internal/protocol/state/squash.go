@@ -1,0 +1,80 @@
+package state
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// checkSquashedOperation has the rules of a mount with root squash, which is not trusted about its descriptors or
+// about what its kernel has permitted. Log entries of format versions 1 and 2 depend on their exact results.
+func checkSquashedOperation(caller *pb.Credentials, inode *pb.Inode, operation *pb.Operation) error {
+	switch kind := operation.Kind.(type) {
+	case *pb.Operation_CreateInode:
+		return checkSquashedCreation(caller, inode)
+	case *pb.Operation_SetEntry:
+		return checkEntryChange(caller, inode, kind.SetEntry)
+	case *pb.Operation_ChangeLink:
+		return checkLinkChange(caller, inode, kind.ChangeLink)
+	case *pb.Operation_SetAttributes:
+		return checkSquashedAttributes(caller, inode, kind.SetAttributes)
+	case *pb.Operation_SetXattr:
+		return checkSquashedXattr(caller, inode, kind.SetXattr)
+	case *pb.Operation_AcquireWrite, *pb.Operation_WriteThrough, *pb.Operation_SetHold:
+		return checkOwnerOrWriter(caller, inode)
+	case *pb.Operation_SetCopies:
+		return checkUnseal(caller, inode)
+	}
+	return nil // A commit needs the write lease. Locks are advisory.
+}
+
+func checkSquashedCreation(caller *pb.Credentials, inode *pb.Inode) error {
+	if inode.Uid != caller.Uid || slices.ContainsFunc(inode.Xattrs, func(xattr *pb.Xattr) bool { return !isUserXattr(xattr.Name) }) {
+		return syscall.EPERM
+	}
+	if fileType := inode.Mode & syscall.S_IFMT; fileType == syscall.S_IFCHR || fileType == syscall.S_IFBLK {
+		return syscall.EPERM
+	}
+	return checkSetGID(caller, inode.Mode, inode.Gid)
+}
+
+// checkSetGID refuses a program that would run with a group that caller is not in.
+func checkSetGID(caller *pb.Credentials, mode, gid uint32) error {
+	if IsSetGIDProgram(mode) && !permission.IsMember(caller, gid) {
+		return syscall.EPERM
+	}
+	return nil
+}
+
+// checkSquashedAttributes lets a writer set the size and the times, and clear the set-ID bits as a write does.
+func checkSquashedAttributes(caller *pb.Credentials, inode *pb.Inode, change *pb.SetAttributes) error {
+	next := &pb.Inode{Mode: inode.Mode, Uid: inode.Uid, Gid: inode.Gid}
+	AssignAttributes(caller, next, change, 0)
+	var clearedBits uint32
+	if !fragment.IsDirectory(inode.Id) {
+		clearedBits = inode.Mode &^ next.Mode & setIDBits
+	}
+	switch {
+	case permission.IsGivenAway(caller, change, inode.Uid, inode.Gid):
+		return syscall.EPERM
+	case caller.Uid == inode.Uid && change.Mode != nil:
+		return checkSetGID(caller, next.Mode, next.Gid)
+	case caller.Uid != inode.Uid && (next.Gid != inode.Gid || next.Mode != inode.Mode&^clearedBits):
+		return syscall.EPERM
+	}
+	return checkOwnerOrWriter(caller, inode)
+}
+
+// checkSquashedXattr admits the user namespace, and the removal of file capabilities that a write causes.
+func checkSquashedXattr(caller *pb.Credentials, inode *pb.Inode, change *pb.SetXattr) error {
+	if !isUserXattr(change.Name) && (string(change.Name) != CapabilityXattr || !change.Remove) {
+		return syscall.EPERM
+	}
+	return checkOwnerOrWriter(caller, inode)
+}
+
+func isUserXattr(name []byte) bool { return strings.HasPrefix(string(name), "user.") }

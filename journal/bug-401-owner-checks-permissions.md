@@ -1,0 +1,30 @@
+# Bugs 401, 402 and 706: changes were checked only against a kernel's cache
+
+**Found by** the independent testers of the guards and of the clients (models). After root's `chown` at another mount, the former owner's
+`fchmod(04777)` succeeded. A `chmod` that overlapped the `chown` was applied after it. A `rename` in a sticky directory replaced a file that
+another user had just saved. The Go client lacked many of the kernel's checks.
+
+**Cause.** `setattr_prepare` and the sticky rule use the kernel's cached owner and send no request. Even a fresh check is a WAN delay
+older than the change. The owning site checked only under root squash.
+
+**Fix.** Mounts and Go clients send the caller's groups, capabilities and user namespace with `Credentials.is_checked`, and the log entry
+repeats each check of Linux that depends on the inode (`state/permission.go`). Entries of earlier formats lack the flag, so they replay as before.
+
+- A `chown` or truncation no longer carries the mode that the kernel derived from its cache. The entry clears the set-ID bits itself.
+- The sticky rule needs two fragments. The mount claims the children that the caller owns, and each child's owner verifies the claim.
+- A change of permissions waits for a prepared change of an entry, which was checked against the old ones.
+- A buffered create is checked in the mount with the same function, under the directory's write lease. A refusal at its commit would lose returned writes.
+- Writes through a descriptor are not checked, since a descriptor outlives a `chmod`.
+- Any user has all capabilities in a user namespace of their own, so `CapEff` alone would have reopened the hole. The namespace's ID ranges go with it.
+- The Go client checks what does not depend on the inode: namespaces of attributes, lengths, NUL bytes, ID and time ranges, and `link/`.
+
+**Rejected.** Without `default_permissions` the kernel would leave all checks to the mount, but it then walks cached names with no check at all.
+Treating a caller that `/proc` does not show as having no groups would break every group-writable directory of a mount that runs in a container.
+
+**What remains.** The kernel's own mode change for `fallocate` looks like a `chmod`, so a former owner who may still write a file can clear its
+set-ID bits by `chmod`, as by a write.
+
+**Cost.** One read of `/proc` per change, and two for a caller with capabilities. A removal from another user's sticky directory reads the child first.
+
+**Tests:** `TestOwnerChecksAttributeChanges`, `TestOwnerChecksNameChanges`, `TestClientMakesTheChecksOfAKernel`,
+`TestFormerOwnerLosesItsRightsAtOnce`, `TestOwnerAcceptsTheGroupsAndCapabilitiesOfAThread`.
