@@ -61,8 +61,8 @@ func (volume *Volume) Open(ctx context.Context, caller *pb.Credentials, file uin
 		return nil, Attributes{}, syscall.EROFS
 	}
 	handle := volume.newHandle(caller, file, flags)
-	var err error
-	if flags&syscall.O_TRUNC != 0 {
+	err := volume.session.Settle(ctx, file)
+	if err == nil && flags&syscall.O_TRUNC != 0 {
 		err = handle.truncateAtOpen(ctx)
 	}
 	var view session.View

@@ -12,6 +12,7 @@
 //     Its handling never waits for a request.
 //   - A request fails for lack of an answer only when no leader of its shard has answered anything
 //     for fragment.RefusalTimeout. It is never failed for being slow.
+//   - After a mutation has ended with an unknown outcome, its names are read only once it can no longer take effect later.
 //   - A grant without a lease answers only calls that began before its request was sent.
 //   - No lock is shared by two shards on the path of a cache hit.
 //

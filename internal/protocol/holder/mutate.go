@@ -115,8 +115,14 @@ func (session *Session) MutateWithRecall(ctx context.Context, mutation *pb.Mutat
 }
 
 func (session *Session) sendMutation(ctx context.Context, mutation *pb.Mutation, prepare func(affected []uint64)) (*pb.Reply, error) {
-	if session.isClosed.Load() {
-		return nil, ErrClosed
+	reply, err := session.exchangeMutation(ctx, mutation, prepare)
+	return session.checkReply(fragment.ListAffected(mutation)[0], reply, err)
+}
+
+// exchangeMutation returns the reply, which may be a failure.
+func (session *Session) exchangeMutation(ctx context.Context, mutation *pb.Mutation, prepare func(affected []uint64)) (*pb.Reply, error) {
+	if err := session.checkUsable(ctx); err != nil {
+		return nil, err
 	}
 	mutation.Mount, mutation.Site = session.address.Mount, session.address.Site
 	unresolved := session.mutations.addMutation(mutation)
@@ -127,10 +133,20 @@ func (session *Session) sendMutation(ctx context.Context, mutation *pb.Mutation,
 		Fragment: coordinator, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Mutation{Mutation: mutation},
 	})
 	session.dropLeasesKeptElsewhere(mutation)
-	reply, err = session.checkReply(coordinator, reply, err)
-	session.mutations.removeMutation(unresolved, IsOutcomeUnknown(err))
+	isAbandoned := err != nil || IsOutcomeUnknown(convertReplyCode(reply))
+	session.mutations.removeMutation(unresolved, isAbandoned)
+	if isAbandoned && mayUndoLaterCalls(mutation) {
+		session.unsettled.addMutation(mutation, unresolved.affected)
+	}
 	session.env.Notify(unresolved.done)
 	return reply, err
+}
+
+// mayUndoLaterCalls reports whether mutation must be settled after it was abandoned. The holder of a write lease
+// settles its commits and buffered creates itself, and a lock's holder its lock.
+func mayUndoLaterCalls(mutation *pb.Mutation) bool {
+	update := mutation.GetUpdate()
+	return update.GetSettle() == nil && update.GetCommitWrite() == nil && update.GetSetLock() == nil && mutation.GetCreate().GetFile() == 0
 }
 
 // ConfirmCommit must follow a Mutate of buffered bytes or of a buffered create whose outcome is unknown,

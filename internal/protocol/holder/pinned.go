@@ -9,7 +9,7 @@ import (
 // owner is cut off. Every path walk of the site would otherwise ask the shards of the top directories.
 // The view has no expiry, because a recall of the pin or of the child does not name the directory.
 func (session *Session) PeekPinned(directory uint64, query Query) (view View, isCached bool) {
-	if !fragment.IsDirectory(directory) || query.List {
+	if !fragment.IsDirectory(directory) || query.List || session.unsettled.blocksQuery(directory, query) {
 		return View{}, false
 	}
 	shard, now := session.getShard(directory), session.env.Now()

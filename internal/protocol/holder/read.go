@@ -39,6 +39,9 @@ type fetch struct {
 
 // Read answers query from a lease or else from the shard.
 func (session *Session) Read(ctx context.Context, id uint64, query Query) (View, error) {
+	if view, isPinned, err := session.settleEntries(ctx, id, query); isPinned || err != nil {
+		return view, err
+	}
 	shard, now := session.getShard(id), session.env.Now()
 	shard.mutex.Lock()
 	shard.queryCount++

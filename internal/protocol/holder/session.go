@@ -61,6 +61,7 @@ type Session struct {
 	shards        []atomic.Pointer[shard]
 	lastRequestID atomic.Uint64
 	mutations     mutationTable
+	unsettled     unsettledTable
 
 	// isPolling is true while the timers run at pollInterval.
 	isPolling             atomic.Bool
@@ -77,6 +78,7 @@ func NewSession(config Config, env Environment, handler Handler) *Session {
 		address:   &pb.Address{Site: config.Site, Mount: config.Mount},
 		shards:    make([]atomic.Pointer[shard], config.ShardCount),
 		mutations: mutationTable{byFragment: map[uint64][]*unresolvedMutation{}, unconfirmed: map[uint64][]uint64{}},
+		unsettled: unsettledTable{byFragment: map[uint64]*unsettledFragment{}},
 		lastTick:  now, nextRenewal: now.Add(config.FirstRenewalDelay),
 	}
 }
@@ -141,11 +143,22 @@ func (session *Session) iterateShards(yield func(*shard) bool) {
 // Call sends a request about message.Fragment and returns its successful reply. The caller sets the
 // fragment, the class and the body. Reads and mutations have their own methods.
 func (session *Session) Call(ctx context.Context, message *pb.Message) (*pb.Reply, error) {
-	if session.isClosed.Load() {
-		return nil, ErrClosed
+	if err := session.checkUsable(ctx); err != nil {
+		return nil, err
 	}
 	reply, err := session.getShard(message.Fragment).exchangeWithPages(ctx, message)
 	return session.checkReply(message.Fragment, reply, err)
+}
+
+// checkUsable keeps a request from being sent after Close, or after the end of ctx.
+func (session *Session) checkUsable(ctx context.Context) error {
+	switch {
+	case session.isClosed.Load():
+		return ErrClosed
+	case ctx.Err() != nil:
+		return NewInterruptError(ctx)
+	}
+	return nil
 }
 
 func (session *Session) checkReply(id uint64, reply *pb.Reply, err error) (*pb.Reply, error) {

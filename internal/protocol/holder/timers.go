@@ -61,6 +61,7 @@ func (session *Session) RunTimers() {
 func (session *Session) runTick(current tick) {
 	if current.isRenewalDue && !session.isClosed.Load() {
 		session.handler.RunMaintenance()
+		session.startSettling()
 	}
 	// A request that is admitted after this store sets the flag again.
 	session.isPolling.Store(false)

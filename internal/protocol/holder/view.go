@@ -64,6 +64,9 @@ func (session *Session) Peek(id uint64, query Query) (view View, isCached bool) 
 
 func (shard *shard) peekLocked(id uint64, query Query, now clock.Instant) (view View, isCached bool) {
 	shard.lastUse = now
+	if shard.session.unsettled.blocksQuery(id, query) {
+		return View{}, false
+	}
 	if query.Name != "" {
 		view.Entry, view.Expiry = shard.cache.GetEntry(id, query.Name, now)
 	} else {
