@@ -29,3 +29,22 @@ func TestSilentMountKeepsOrphanUntilMountTimeout(t *testing.T) {
 		expectStored(false, "after MountTimeout")
 	})
 }
+
+func TestMountThatReturnsFromSilenceKeepsLaterOrphan(t *testing.T) {
+	for name, idleDuration := range map[string]time.Duration{"active": 0, "idle": 3 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(sim *simulation) {
+				started := newFixture(sim)
+				owner, user, file := started.mounts[0], started.mounts[1], started.sourceFile
+				user.runTask(func() { user.readFragment(file, query{}) })
+				user.isOpen[file], user.isIsolated = true, true
+				sim.runFor(fragment.MountTimeout + 15*time.Second + idleDuration)
+				user.isIsolated = false
+				owner.runTask(func() { owner.removeEntry(subject{started.source, "a"}) })
+				if sim.runFor(2 * fragment.MountTimeout); sim.findOwner(file) == 0 {
+					sim.reportViolation("the open file was deleted, although its mount has answered since the removal")
+				}
+			})
+		})
+	}
+}

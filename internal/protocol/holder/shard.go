@@ -46,6 +46,8 @@ type shard struct {
 	// isUnreachable is true from the refusal of the requests until the next answer.
 	isUnreachable bool
 	lastUse       clock.Instant
+	// lastHeartbeat is when the timers last sent one.
+	lastHeartbeat clock.Instant
 	// queryCount counts the calls of Read, and missCount those that waited for a request.
 	queryCount, missCount uint64
 	// usage waits for the next heartbeat.

@@ -16,8 +16,11 @@ const (
 	// searchDelay is the silence after which the periodic heartbeat goes to all replicas of the shard.
 	// A new leader announces itself, so searching more often would only add to an overload.
 	searchDelay = 250 * time.Millisecond
-	// idleTimeout is the time without use after which a shard gets no heartbeats, so its leases expire.
+	// idleTimeout is the time without use after which a shard gets too few heartbeats to keep its leases.
 	idleTimeout = 2 * time.Minute
+	// presenceInterval is the period of the heartbeats to an idle shard. They register the mount again if the shard has
+	// taken it for dead. An orphan is first examined later than that after its last name has gone.
+	presenceInterval = 10 * time.Second
 	// pauseThreshold is the gap between two ticks above which this process was paused or suspended.
 	pauseThreshold = 2 * lease.RenewalInterval
 )
@@ -102,6 +105,10 @@ func (shard *shard) runTick(current tick) (usedBytes int) {
 		heartbeat.IsPeriodic = true
 		messages, shard.usage = append(messages, heartbeat), nil
 		shard.expectAnswerLocked(current.now)
+		shard.lastHeartbeat = current.now
+	} else if shard.lastUse != 0 && current.now.Sub(max(shard.lastUse, shard.lastHeartbeat)) >= presenceInterval {
+		messages, shard.lastHeartbeat = append(messages, shard.session.newHeartbeat(nil)), current.now
+		shard.leader = cmp.Or(shard.env.GetLeader(shard.number), shard.leader)
 	}
 	if len(shard.requests) > 0 {
 		shard.session.isPolling.Store(true)

@@ -55,6 +55,11 @@ func (heartbeats *heartbeatManager) serveHeartbeat(request *pb.Message, heartbea
 			heartbeats.registry.getSession(holder)
 		}
 	}
+	// A mount that has returned from a long silence may refer to fragments that it does not read again.
+	if holder.Mount != 0 && !heartbeat.GetClose() && !heartbeats.registry.isEnrolled(holder) && !heartbeats.registry.isChanging(holder) &&
+		holder.Mount <= lease.MaxMountID && !heartbeats.view.IsRegistered(holder.Mount) {
+		heartbeats.scheduler.Go(func() { heartbeats.registry.enrollHolder(holder) })
+	}
 	if heartbeat.GetClose() {
 		heartbeats.registry.markReset(holder)
 		if session := heartbeats.table.GetSession(holder); session != nil {
