@@ -85,7 +85,7 @@ type run struct {
 func New(background context.Context, source Source, maxBytes int) *Cache {
 	return &Cache{
 		source: source, background: background, maxBytes: maxBytes, runs: map[blockKey]*run{},
-		frames: newFramePool(), history: newStreamHistory(maxBytes),
+		frames: newFramePool(maxBytes / readAheadDivisor), history: newStreamHistory(maxBytes),
 		readAheadBytes: semaphore.NewWeighted(int64(maxBytes / readAheadDivisor)),
 	}
 }

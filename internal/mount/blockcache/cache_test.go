@@ -125,7 +125,7 @@ func TestVectorKeepsItsBytesDuringEviction(t *testing.T) {
 		t.Error("the parts differ from the slices and the gaps between them")
 	}
 	vector.Reset()
-	if allocatedBytes := cache.frames.mappedBytes - len(cache.frames.unused) - len(cache.frames.free)*frameLength; allocatedBytes > cache.usedBytes {
+	if allocatedBytes := cache.frames.mappedBytes - len(cache.frames.unused) - (len(cache.frames.free)+len(cache.frames.released))*frameLength; allocatedBytes > cache.usedBytes {
 		t.Errorf("%d bytes of frames are allocated after Reset, but the cache has %d", allocatedBytes, cache.usedBytes)
 	}
 }

@@ -21,20 +21,26 @@ const (
 	maxMappingLength = 64 << 20
 )
 
-// framePool allocates frames outside the Go heap, where the collector would double their cost. It
-// keeps its peak size until it is unreachable, so the user of a frame must keep the pool reachable.
+// framePool allocates frames outside the Go heap, where the collector would double their cost. It keeps
+// its mappings until it is unreachable, so the user of a frame must keep the pool reachable.
 type framePool struct {
 	growthSlots chan struct{}
+	// maxFreeCount bounds free. The memory of further frames returns to the kernel.
+	maxFreeCount int
 
 	mutex sync.Mutex
 	// free is a stack, because the latest frames are the most likely to be in the CPU's cache.
 	free [][]byte
+	// released has the free frames without memory.
+	released [][]byte
 	// unused is the part of the latest mapping that is not yet divided into frames.
 	unused      []byte
 	mappedBytes int
 }
 
-func newFramePool() *framePool { return &framePool{growthSlots: make(chan struct{}, maxGrowthCount)} }
+func newFramePool(maxFreeBytes int) *framePool {
+	return &framePool{growthSlots: make(chan struct{}, maxGrowthCount), maxFreeCount: getFrameCount(max(maxFreeBytes, chunkLength))}
+}
 
 func getFrameCount(length int) int { return (length + frameLength - 1) / frameLength }
 
@@ -63,6 +69,10 @@ func (pool *framePool) allocateFrames(length int) ([][]byte, error) {
 func (pool *framePool) takeFreeFrames(count int) (frames [][]byte) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
+	if missingCount := count - len(pool.free); missingCount > 0 && missingCount <= len(pool.released) {
+		first := len(pool.released) - missingCount
+		pool.free, pool.released = append(pool.free, pool.released[first:]...), pool.released[:first]
+	}
 	if first := len(pool.free) - count; first >= 0 {
 		frames, pool.free = slices.Clone(pool.free[first:]), pool.free[:first]
 	}
@@ -92,7 +102,14 @@ func (pool *framePool) takeChunk() (chunk []byte, err error) {
 func (pool *framePool) freeFrames(frames [][]byte) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	pool.free = append(pool.free, frames...)
+	keptCount := min(len(frames), pool.maxFreeCount-len(pool.free))
+	if unix.Getpagesize() > frameLength { // The kernel would also discard the other frames of a page.
+		keptCount = len(frames)
+	}
+	for _, frame := range frames[keptCount:] {
+		_ = unix.Madvise(frame, unix.MADV_DONTNEED) // It cannot fail for whole pages of a private mapping.
+	}
+	pool.free, pool.released = append(pool.free, frames[:keptCount]...), append(pool.released, frames[keptCount:]...)
 }
 
 // iterateFrameRange yields the parts of frames that hold length bytes from position.

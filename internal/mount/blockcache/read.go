@@ -11,7 +11,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
-// maxBatchRuns bounds the runs that one read keeps in memory at a time.
+// maxBatchRuns bounds the runs that one read keeps in memory at a time, and so does the size of the cache.
 const maxBatchRuns = 32
 
 // piece is the part of a read that one run serves.
@@ -32,7 +32,7 @@ func (current piece) iterateParts() iter.Seq[[]byte] {
 // reference. isMiss reports that the call waited for a fetch. Errors are those of the Source.
 func (cache *Cache) Read(ctx context.Context, file uint64, slices []*pb.Slice, output []byte, outputOffset uint64, vector *Vector) (isMiss bool, err error) {
 	var storage [4]piece
-	pieces := storage[:0]
+	pieces, batchBytes := storage[:0], 0
 	for _, slice := range slices {
 		if uint64(slice.ExtentOffset)+uint64(slice.Length) > uint64(min(slice.Extent.GetLength(), fragment.MaxExtentLength)) {
 			err = fmt.Errorf("%w: slice at file offset %d exceeds its extent", extentrpc.ErrInvalid, slice.FileOffset)
@@ -43,8 +43,9 @@ func (cache *Cache) Read(ctx context.Context, file uint64, slices []*pb.Slice, o
 			length := min(source.end, end) - offset
 			pieces = append(pieces, piece{source, isNew, offset, position, int(length)})
 			offset, position = offset+length, position+int(length)
-			if len(pieces) == maxBatchRuns {
+			if batchBytes += source.getLength(); len(pieces) == maxBatchRuns || batchBytes >= cache.maxBytes {
 				err, pieces = cache.deliverPieces(ctx, file, pieces, output, vector, &isMiss), pieces[:0]
+				batchBytes = 0
 			}
 		}
 	}

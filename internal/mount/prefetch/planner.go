@@ -170,11 +170,11 @@ func (plan *planner) observeAccess(access *Access) {
 		plan.visitDirectory(plan.getDirectory(access.Directory, 0), plan.now)
 	case fragment.IsDirectory(inode.Id):
 		dir := plan.getDirectory(inode.Id, 0)
-		dir.inode, dir.site = inode, access.Site
+		dir.inode, dir.site = omitXattrs(inode), access.Site
 		plan.visitDirectory(dir, plan.now)
 	case len(inode.Links) > 0:
 		used := plan.getFile(inode.Id, plan.getDirectory(inode.Links[0].Directory, 0), inode.Links[0].Name)
-		used.inode, used.site = inode, access.Site
+		used.inode, used.site = omitXattrs(inode), access.Site
 		plan.visitFile(used, plan.now)
 		plan.observeFile(used, access, stalled, isPredicted)
 	}

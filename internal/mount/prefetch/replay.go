@@ -203,7 +203,7 @@ func (plan *planner) loadMember(running *replay, index int) {
 	member := running.states[running.set.Accesses[index].Member]
 	refreshMember := func() (isComplete bool) {
 		cached := plan.view.GetCached(member.ID)
-		if member.inode = cached.Inode; cached.Inode != nil {
+		if member.inode = omitXattrs(cached.Inode); cached.Inode != nil {
 			member.site = cached.Site
 		}
 		return cached.HasData || cached.Inode != nil && !fragment.IsDirectory(member.ID) && member.InlineLength == 0

@@ -29,6 +29,15 @@ type node struct {
 	debt
 }
 
+// omitXattrs returns an inode to keep. The predictor is bounded by its number of nodes, which says nothing about their extended attributes.
+func omitXattrs(inode *pb.Inode) *pb.Inode {
+	if len(inode.GetXattrs()) > 0 {
+		inode = inode.CloneVT()
+		inode.Xattrs = nil
+	}
+	return inode
+}
+
 type directory struct {
 	node
 	parent         *directory
@@ -147,7 +156,7 @@ func (candidate *file) markPending() {
 func (known *tree) refreshNode(target *node) Cached {
 	cached := known.view.GetCached(target.id)
 	if cached.Inode != nil {
-		target.inode, target.site = cached.Inode, cached.Site
+		target.inode, target.site = omitXattrs(cached.Inode), cached.Site
 	}
 	if target.knownSince == 0 && (cached.HasData || cached.Inode != nil && !fragment.IsDirectory(target.id)) {
 		target.knownSince = known.roundTime

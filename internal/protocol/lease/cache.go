@@ -238,13 +238,26 @@ func (cached *object) mergeData(grant *pb.Grant) {
 	cached.mergeEntries(grant)
 }
 
+// getVariableBytes estimates the heap usage of the lists of inode.
+func getVariableBytes(inode *pb.Inode) int {
+	const elementOverheadBytes = 112
+	size := sliceOverheadBytes*len(inode.Slices) + elementOverheadBytes*(len(inode.Xattrs)+len(inode.Locks)+max(len(inode.Links)-1, 0))
+	for _, xattr := range inode.Xattrs {
+		size += len(xattr.Name) + len(xattr.Value)
+	}
+	for _, link := range inode.Links {
+		size += len(link.GetName())
+	}
+	return size
+}
+
 // updateUsage accounts for the size of cached and evicts other objects. An evicted lease stays
 // registered at its grantor, which still sends its recall.
 func (cache *Cache) updateUsage(cached *object) {
 	if !cached.hasAllEntries && cached.entryBytes > cache.maxBytes/2 {
 		cached.discardData() // Missing names are unbounded.
 	}
-	size := objectOverheadBytes + len(cached.content) + cached.entryBytes + sliceOverheadBytes*len(cached.inode.Slices)
+	size := objectOverheadBytes + len(cached.content) + cached.entryBytes + getVariableBytes(cached.inode)
 	cache.usedBytes += size - cached.usedBytes
 	cached.usedBytes = size
 	cache.evictObjects(cache.maxBytes, cached)
