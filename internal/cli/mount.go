@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,9 +17,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/rpc/metrics"
 )
-
-// volumeCloseTimeout limits the time to save the buffered writes after unmounting.
-const volumeCloseTimeout = 7 * time.Second
 
 type mountOptions struct {
 	daemonOptions
@@ -132,9 +128,8 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	stop()
 	controlServer.Wait()
 
-	closing, cancel := context.WithTimeout(context.Background(), volumeCloseTimeout)
-	defer cancel()
-	if err = mounted.Close(closing); err != nil {
+	// The save takes as long as its link needs. A cut ends it with a refusal.
+	if err = mounted.Close(context.Background()); err != nil {
 		err = fmt.Errorf("save the buffered writes: %w", err)
 	}
 	logger.Info("unmounted")
