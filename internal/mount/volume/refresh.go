@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 )
 
-const refreshInterval = 4 * time.Second
+const refreshInterval = 2 * time.Second
 
 type refreshSchedule struct {
 	// next is used only by the session's timer goroutine.
@@ -30,7 +31,9 @@ func (volume *Volume) startRefresh() {
 		group.SetLimit(maxBackgroundConcurrency)
 		for _, state := range volume.states.listStates() {
 			if state.locks.Load() != nil {
-				group.Go(func() error { return volume.releaseLocks(state, func(lockOwner, *Handle) bool { return false }) })
+				group.Go(func() error {
+					return errors.Join(volume.releaseLocks(state, func(lockOwner, *Handle) bool { return false }), volume.releaseUnconfirmedLocks(state))
+				})
 			}
 		}
 		_ = group.Wait()
