@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"syscall"
 	"time"
@@ -188,7 +189,7 @@ func (writer *fileWriter) applyChange(handle *Handle, base *pb.Inode, change fun
 // prepareChange waits for space in the buffer and acquires the lease.
 func (writer *fileWriter) prepareChange(ctx context.Context, handle *Handle, isLeaseOptional bool) error {
 	lockLossCount := writer.state.getLockLossCount()
-	err := handle.getFailure()
+	err := cmp.Or(handle.getFailure(), writer.volume.checkOpen())
 	switch {
 	case err != nil:
 	case writer.isUncertain:
@@ -251,6 +252,9 @@ func (writer *fileWriter) resetBuffer() {
 // discardBuffer loses the unsaved writes, and reports that to the handles that made them.
 func (writer *fileWriter) discardBuffer(cause error) {
 	for handle := range writer.unsavedHandles {
+		if cause != nil {
+			writer.volume.unreportedLosses.Store(handle, fmt.Errorf("writes to %q were discarded: %w", writer.formatPath(), cause))
+		}
 		handle.failure.Store(&cause)
 	}
 	if writer.lastMappableHandle != 0 && cause != nil {

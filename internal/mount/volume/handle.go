@@ -125,7 +125,7 @@ func (handle *Handle) Sync(context.Context) error {
 	if writer := handle.state.fileWriter.Load(); writer != nil {
 		err = writer.runCommit(commitAndKeep)
 	}
-	return cmp.Or(handle.getFailure(), err)
+	return cmp.Or(handle.reportFailure(), err)
 }
 
 // saveWrites commits the file's buffer and gives up its write lease.
@@ -142,7 +142,7 @@ func (handle *Handle) saveWrites() error {
 	} else if writer.Fence != 0 {
 		writer.setTimer(releaseDelay)
 	}
-	return cmp.Or(handle.getFailure(), err)
+	return cmp.Or(handle.reportFailure(), err)
 }
 
 // Flush is close(2) of one descriptor: it commits the buffered writes, and then releases the
@@ -164,5 +164,5 @@ func (handle *Handle) Release(context.Context) error {
 	err := handle.saveWrites()
 	_ = handle.volume.releaseLocks(handle.state, func(_ lockOwner, holder *Handle) bool { return holder == handle })
 	handle.closeState()
-	return err
+	return cmp.Or(err, handle.getLockFailure())
 }

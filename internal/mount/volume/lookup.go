@@ -25,6 +25,11 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 		if err != nil || child == 0 {
 			return Entry{Expiry: found.Expiry, IsSealed: fragment.IsSealed(directory)}, err
 		}
+		if !fragment.IsDirectory(child) {
+			if err := volume.session.Settle(ctx, child); err != nil {
+				return Entry{}, err
+			}
+		}
 		view, attributes, err := volume.readAttributes(ctx, child, session.Query{
 			IsWalk: isWalk && fragment.IsDirectory(child), IsLocalOnly: found.IsPathOnly,
 		})

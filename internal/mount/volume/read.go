@@ -66,7 +66,10 @@ func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, 
 // attributes belong to the same instant as the bytes. It does not check the access mode.
 func (handle *Handle) Read(ctx context.Context, buffer []byte, offset uint64) (int, Attributes, error) {
 	result, err := handle.readAndObserve(ctx, buffer, offset, nil)
-	return result.length, result.attributes, err
+	if err != nil {
+		return 0, Attributes{}, err
+	}
+	return result.length, result.attributes, nil
 }
 
 // VectorWriter receives the result of ReadVector.
@@ -93,7 +96,7 @@ func (handle *Handle) ReadVector(ctx context.Context, buffer []byte, offset uint
 func (handle *Handle) readAndObserve(ctx context.Context, buffer []byte, offset uint64, vector *blockcache.Vector) (readResult, error) {
 	result, err := handle.volume.readFile(ctx, handle.state.id, buffer, offset, &handle.stream, vector)
 	if err == nil {
-		err = handle.checkLocks(result.view.Inode)
+		err = cmp.Or(handle.checkLocks(result.view.Inode), handle.volume.checkOpen()) // Close releases the locks.
 	}
 	if view := result.view; result.length > 0 && handle.opened != nil && (len(view.Inode.Slices) > 0 || view.MissedAt != 0) {
 		handle.volume.prefetcher.Observe(prefetch.Access{

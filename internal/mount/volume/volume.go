@@ -13,7 +13,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/blockcache"
@@ -70,6 +69,11 @@ type Volume struct {
 	// background is the context of commits and other work that no caller may abandon. Close ends it.
 	background     context.Context
 	stopBackground context.CancelFunc
+
+	// isClosing is set at the start of Close. Nothing enters a buffer afterwards.
+	isClosing atomic.Bool
+	// unreportedLosses maps each *Handle whose writes were discarded to the error, until a Sync or a close of it has returned that.
+	unreportedLosses sync.Map
 
 	states      stateTable
 	names       nameLocks
@@ -141,31 +145,6 @@ func (nullInvalidator) InvalidateFragments([]uint64)     {}
 func (nullInvalidator) GetRecallWait(uint64) func()      { return nil }
 func (nullInvalidator) InvalidateShard(uint32)           {}
 func (nullInvalidator) PrepareMutation([]uint64, []Name) {}
-
-// Close commits all buffered writes, and releases all leases and locks. It gives up when ctx ends.
-// An error means that some writes may not be saved.
-func (volume *Volume) Close(ctx context.Context) error {
-	defer context.AfterFunc(ctx, volume.stopBackground)()
-	var group errgroup.Group
-	group.SetLimit(maxBackgroundConcurrency)
-	for _, state := range volume.states.listStates() {
-		group.Go(func() error {
-			var err error
-			if writer := state.fileWriter.Load(); writer != nil {
-				err = writer.runCommit(commitAndRelease)
-			}
-			if writer := state.directoryWriter.Load(); writer != nil {
-				err = writer.runRelease()
-			}
-			return cmp.Or(err, volume.releaseLocks(state, func(lockOwner, *Handle) bool { return true }))
-		})
-	}
-	err := group.Wait()
-	volume.stopBackground()
-	volume.prefetcher.Close()
-	volume.session.Close()
-	return err
-}
 
 // GetSite returns the number of the mount's site.
 func (volume *Volume) GetSite() uint32 { return volume.config.Connection.GetIdentity().Site }

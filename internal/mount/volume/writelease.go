@@ -47,6 +47,9 @@ func (volume *Volume) isWriterOf(inode *pb.Inode, fence uint64) bool {
 // sendUnderLocks. The caller holds operation.
 func (lease *writeLease) acquireLease(ctx context.Context, caller *pb.Credentials, acquire *pb.AcquireWrite, lockLossCount uint64) (*pb.Writer, error) {
 	volume, id := lease.volume, lease.state.id
+	if err := volume.checkOpen(); err != nil {
+		return nil, err
+	}
 	lease.mutex.Lock()
 	lease.acquisition = make(chan struct{})
 	lease.mutex.Unlock()
