@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 )
@@ -28,13 +29,21 @@ func (client *Client) Create(ctx context.Context, path string) (*File, error) {
 
 // OpenFile is os.OpenFile, except that no umask applies to mode. ctx covers only the open.
 func (client *Client) OpenFile(ctx context.Context, path string, flags int, mode fs.FileMode) (*File, error) {
+	return client.openFile(ctx, ctx, path, flags, mode)
+}
+
+// openFile resolves path under lookupContext, and then creates, truncates or opens the file under ctx.
+func (client *Client) openFile(lookupContext, ctx context.Context, path string, flags int, mode fs.FileMode) (*File, error) {
 	file := &File{client: client, path: path, flags: flags, openedAt: clock.Now()}
 	isExclusive := flags&(os.O_CREATE|os.O_EXCL) == os.O_CREATE|os.O_EXCL
 	follows := followLast
 	if isExclusive || flags&syscall.O_NOFOLLOW != 0 {
 		follows = keepLast
 	}
-	err := client.useLocation(ctx, "open", path, follows, func(found location) error {
+	err := client.useLocation(lookupContext, "open", path, follows, func(found location) error {
+		if lookupContext.Err() != nil {
+			return session.NewInterruptError(lookupContext)
+		}
 		if flags&os.O_CREATE == 0 || found.inode.ID != 0 && !isExclusive {
 			return file.openExisting(ctx, found.inode)
 		}
@@ -113,9 +122,10 @@ func readWholeFile(ctx context.Context, handle *volume.Handle, capacity uint64) 
 }
 
 // WriteFile creates or truncates a file, writes content and saves it. A reader can see the file
-// empty in between; write a temporary file and Rename it to replace content atomically.
+// empty in between; write a temporary file and Rename it to replace content atomically. ctx covers only the
+// lookup of path, so its end leaves the file as it was.
 func (client *Client) WriteFile(ctx context.Context, path string, content []byte, mode fs.FileMode) error {
-	file, err := client.OpenFile(ctx, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	file, err := client.openFile(ctx, context.WithoutCancel(ctx), path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,47 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/lab/sim/wan"
+	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
+)
+
+func TestEndedContextLosesNoSave(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 20 * time.Millisecond
+	cluster := testcluster.Start(t, testcluster.Options{SiteCount: 2, ShardCount: 2, Shape: wan.Shape{RTT: roundTrip}})
+	near, far := dialSite(t, cluster, 1), dialSite(t, cluster, 2)
+	requireSuccess(t, near.Hold(t.Context(), "/", near.GetSite(), nil))
+	for timeout := time.Duration(0); timeout < 2*roundTrip; timeout += roundTrip / 8 {
+		path := fmt.Sprint("/file-", timeout)
+		requireSuccess(t, far.WriteFile(t.Context(), path, []byte("first"), 0o644))
+
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		expected := "second"
+		if err := far.WriteFile(ctx, path, []byte(expected), 0o644); err != nil {
+			requireError(t, err, context.DeadlineExceeded)
+			expected = "first"
+		}
+		cancel()
+		requireContent(t, far, path, []byte(expected))
+
+		ctx, cancel = context.WithTimeout(t.Context(), timeout)
+		if err := far.Remove(ctx, path); err != nil {
+			requireError(t, err, context.DeadlineExceeded)
+		}
+		cancel()
+		_, ownErr := far.Stat(t.Context(), path)
+		time.Sleep(2 * roundTrip)
+		if _, laterErr := near.Stat(t.Context(), path); errors.Is(ownErr, fs.ErrNotExist) != errors.Is(laterErr, fs.ErrNotExist) {
+			t.Fatalf("after a Remove with a timeout of %v, Stat returned %v and later %v, expected the same", timeout, ownErr, laterErr)
+		}
+		requireSuccess(t, far.WriteFile(t.Context(), path, []byte("third"), 0o644))
+		requireContent(t, near, path, []byte("third"))
+	}
+}

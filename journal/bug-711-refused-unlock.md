@@ -1,0 +1,9 @@
+# 711: a refused unlock left the range locked
+
+**Found by** the independent tester of the connectors (a model). Samba ignores the result of an unlock, and so do most programs.
+
+**Cause.** The mount counted the unlock as done, but repeated only that of a close. The same mistake kept a *lock* that was granted although its reply was lost.
+
+**Fix.** After any lock request with an unknown outcome, the mount unlocks each range in which that owner has no confirmed lock. It tries every 2 s, instead of 4. A queue of the refused unlocks would have missed the second case.
+
+**Tests.** `TestRefusedLockRequestLeavesOnlyConfirmedLocks`; `clients/samba_unlock_in_cut_leaves_lock`.

@@ -1,0 +1,32 @@
+"""SMB clients at two sites both get an exclusive lock on the same bytes, with the settings of docs/samba.md.
+
+smbd turns an exclusive lock on a read-only handle into F_RDLCK, and sends no fcntl lock for an offset from 2^63 on or
+for a named stream. Needs smbd, smbclient and samba-vfs-modules.
+
+With --control both clients use the same Samba server.
+"""
+from clients_common import IS_CONTROL, report_check, require_condition, run_check
+from smb2_client import (ACCESS_READ, ACCESS_READ_WRITE, FILE_OPEN_IF, LOCK_EXCLUSIVE, LOCK_FAIL_IMMEDIATELY, SmbSession,
+                         start_samba_server)
+
+CASES = [
+    ("writable handles", "plain", ACCESS_READ_WRITE, 0),
+    ("read-only handles", "read-only", ACCESS_READ, 0),
+    ("offset 2^63", "high", ACCESS_READ_WRITE, 1 << 63),
+    ("a named stream", "streams:state", ACCESS_READ_WRITE, 0),
+]
+
+
+def check_shares(simulation):
+    simulation.run_sim("link", "vancouver", "tokyo", "--rtt", "40ms")
+    port = start_samba_server(simulation, "vancouver")
+    sessions = [SmbSession(port), SmbSession(port if IS_CONTROL else start_samba_server(simulation, "tokyo"))]
+    for description, path, access, offset in CASES:
+        (simulation.get_mount_path("vancouver") / path.split(":")[0]).write_text("content")
+        handles = [session.open_file(path, access, FILE_OPEN_IF) for session in sessions]
+        first, second = (session.lock_range(handle, offset, 7, LOCK_EXCLUSIVE | LOCK_FAIL_IMMEDIATELY) for session, handle in zip(sessions, handles))
+        require_condition(first == "SUCCESS", f"the first lock returned {first}")
+        report_check(second == "LOCK_NOT_GRANTED", f"second exclusive lock with {description}", second, "LOCK_NOT_GRANTED")
+
+
+run_check(check_shares)
