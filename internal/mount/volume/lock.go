@@ -40,7 +40,7 @@ type lockTable struct {
 }
 
 func (file *inodeState) getLockTable() *lockTable {
-	return loadOrCreate(&file.locks, func() *lockTable { 
+	return loadOrCreate(&file.locks, func() *lockTable {
 		return &lockTable{holders: map[lockOwner]*Handle{}, uncertainOwners: map[lockOwner]struct{}{}}
 	})
 }
