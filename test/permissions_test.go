@@ -3,6 +3,7 @@ package test
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"syscall"
@@ -76,4 +77,39 @@ func TestOwnerAcceptsTheGroupsAndCapabilitiesOfAThread(t *testing.T) {
 	contained.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{ContainerID: 0, HostID: firstUID - 1, Size: 2}}
 	contained.SysProcAttr.GidMappings = contained.SysProcAttr.UidMappings
 	expectOutput(t, contained, true, "")
+}
+
+func TestCommandsKeepToTheirMount(t *testing.T) {
+	first, second := startTwoMounts(t)
+	runScript := func(fixture *mountFixture, uid uint32, script string, isSuccess bool, expected string) {
+		t.Helper()
+		expectOutput(t, fixture.newShellCommand(uid, nil, script), isSuccess, expected)
+	}
+	runScript(first, 0, "mkdir -p shot current kept/inner sealed; touch shot/scene; ln -s current latest; chown -R 2001 .; $0 seal sealed", true, "")
+	runScript(first, 0, `cd sealed; $0 unseal "" --remove`, false, "no such file")
+
+	harness.RequireNoError(t, unix.Mount("", second.mountPoint, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY, ""))
+	for _, script := range []string{"seal shot", "seal shot --as copy", "unseal sealed", "unseal sealed --remove", `hold shot --at "$SITE"`, `move shot --to "$SITE"`} {
+		runScript(second, firstUID, "$0 "+script, false, "read-only")
+	}
+	runScript(second, firstUID, "$0 where -r shot; $0 prefetch shot --wait", true, "")
+
+	// Each bind mount ends with the mount namespace of its script.
+	runInNamespace := func(script string, isSuccess bool, expected string) {
+		t.Helper()
+		command := first.newShellCommand(0, nil, script)
+		command.SysProcAttr.Unshareflags = unix.CLONE_NEWNS
+		expectOutput(t, command, isSuccess, expected)
+	}
+	runInNamespace("mount --bind shot current; $0 where current/scene; $0 where latest/scene", true, "")
+	runInNamespace("mount --bind shot current; $0 seal current --as copy", false, "another mount")
+	runInNamespace("mount --bind shot current; $0 seal current", false, "is a mount point")
+	runInNamespace("mount --bind shot kept/inner; $0 seal kept", false, "is a mount point")
+	runInNamespace("mount -t tmpfs none current; $0 where latest", false, "not inside")
+
+	harness.RequireNoError(t, os.Chmod(filepath.Dir(first.mountPoint), 0o700))
+	command := exec.Command(string(harness.Program), "unseal", first.getPath("sealed"), "--remove")
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: firstUID, Gid: firstUID}}
+	expectOutput(t, command, false, "permission denied")
+	runScript(first, 0, "ls | xargs", true, "current kept latest sealed shot")
 }

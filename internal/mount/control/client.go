@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -52,7 +53,7 @@ func followRedirects(ctx context.Context, path string, message request, report f
 		if err != nil {
 			return nil, err
 		}
-		message.Root, message.Path = []byte(mount.Root), []byte(relativePath)
+		message.Path = []byte(relativePath)
 		final, err := exchangeMessages(ctx, mount, message, report)
 		switch {
 		case ctx.Err() != nil:
@@ -85,7 +86,10 @@ func exchangeMessages(ctx context.Context, mount *mountinfo.Info, message reques
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	if err := json.NewEncoder(connection).Encode(message); err != nil {
+	if err = sendMountPoint(connection, mount.Mountpoint); err == nil {
+		err = json.NewEncoder(connection).Encode(message)
+	}
+	if err != nil && !errors.Is(err, syscall.EPIPE) { // A mount that refuses the connection has sent its reason.
 		return response{}, err
 	}
 	for decoder := json.NewDecoder(connection); ; {
@@ -117,7 +121,7 @@ func dialMount(mount *mountinfo.Info) (*net.UnixConn, error) {
 		if err != nil {
 			continue
 		}
-		peer, err := getPeerCredentials(connection)
+		peer, _, err := getPeerCredentials(connection)
 		if err == nil && slices.Contains(strings.Split(mount.VFSOptions, ","), fmt.Sprintf("user_id=%d", peer.Uid)) {
 			return connection, nil
 		}

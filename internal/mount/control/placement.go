@@ -95,6 +95,9 @@ func RegisterPlacement(ctx context.Context, server *Server, mounted *volume.Volu
 func (call *Call) resolveTree(ctx context.Context, access permission.Access) (volume.Subtree, error) {
 	permit := permission.NewSubtreeCheck(call.Caller, access)
 	root, err := call.ResolvePath(ctx)
+	if err == nil && access&permission.Write != 0 {
+		err = call.mount.checkWritable()
+	}
 	if err != nil {
 		return volume.Subtree{}, err
 	}

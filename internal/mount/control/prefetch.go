@@ -70,7 +70,7 @@ func (methods *placement) prefetchPaths(ctx context.Context, call *Call, list pa
 
 // resolvePaths returns the distinct inodes of paths. The concurrent lookups in one directory share a request.
 func (methods *placement) resolvePaths(ctx context.Context, call *Call, paths [][]byte) (files []uint64, failures []pathFailure, err error) {
-	exact := &Call{Caller: call.Caller, namespace: volume.ExactResolver{Volume: methods.volume}, root: call.root}
+	exact := &Call{Caller: call.Caller, namespace: volume.ExactResolver{Volume: methods.volume}, mount: call.mount}
 	root, err := exact.resolveSteps(ctx)
 	if err != nil {
 		return nil, nil, err

@@ -4,19 +4,22 @@
 //   - A command finds the socket from /proc alone and sends the path as text, which the mount process
 //     resolves. No system call of a command enters the mount, so a cut-off site cannot block it.
 //   - Each side identifies the other with SO_PEERCRED. A command trusts only a socket of the user
-//     who mounted; the mount process applies POSIX permissions to the command's user and groups.
-//   - One connection carries one request, as a JSON value, and then responses until one is final.
+//     who mounted; the mount process applies POSIX permissions to the command's user and groups, and the
+//     options and nested mount points of the mount through which the command came (mountView).
+//   - One connection carries a descriptor of the mount point, one request as a JSON value, and then responses until one is final.
 package control
 
 import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -35,9 +38,7 @@ type Method[Parameters, Result any] string
 type request struct {
 	Version int    `json:"version"`
 	Method  string `json:"method"`
-	// Root is the directory that the mount point shows. It is not "/" in a bind mount.
-	Root []byte `json:"root"`
-	// Path is relative to Root.
+	// Path is relative to the mount point.
 	Path       []byte          `json:"path"`
 	Parameters json.RawMessage `json:"parameters"`
 }
@@ -59,30 +60,29 @@ func getSocketPrefix(major, minor int) string {
 	return fmt.Sprintf("@roamfs/%d:%d/", major, minor)
 }
 
-// getPeerCredentials returns the user and groups that the peer had when it connected or listened.
-func getPeerCredentials(connection *net.UnixConn) (*pb.Credentials, error) {
+// getPeerCredentials returns the user and groups that the peer had when it connected or listened, and its process.
+func getPeerCredentials(connection *net.UnixConn) (credentials *pb.Credentials, process procfs.Thread, err error) {
 	raw, err := connection.SyscallConn()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	var credentials *pb.Credentials
-	if controlErr := raw.Control(func(descriptor uintptr) { credentials, err = readPeerOptions(descriptor) }); controlErr != nil {
-		return nil, controlErr
+	if controlErr := raw.Control(func(descriptor uintptr) { credentials, process, err = readPeerOptions(descriptor) }); controlErr != nil {
+		return nil, 0, controlErr
 	}
-	return credentials, err
+	return credentials, process, err
 }
 
-func readPeerOptions(descriptor uintptr) (*pb.Credentials, error) {
+func readPeerOptions(descriptor uintptr) (*pb.Credentials, procfs.Thread, error) {
 	peer, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED)
 	if err != nil {
-		return nil, fmt.Errorf("getsockopt(SO_PEERCRED): %w", err)
+		return nil, 0, fmt.Errorf("getsockopt(SO_PEERCRED): %w", err)
 	}
 	const groupSize = 4
 	groups, length := make([]uint32, permission.MaxGroupCount), uint32(permission.MaxGroupCount*groupSize)
 	_, _, errno := syscall.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_PEERGROUPS,
 		uintptr(unsafe.Pointer(&groups[0])), uintptr(unsafe.Pointer(&length)), 0)
 	if errno != 0 {
-		return nil, fmt.Errorf("getsockopt(SO_PEERGROUPS): %w", errno)
+		return nil, 0, fmt.Errorf("getsockopt(SO_PEERGROUPS): %w", errno)
 	}
-	return &pb.Credentials{Uid: peer.Uid, Gid: peer.Gid, Groups: groups[:length/groupSize]}, nil
+	return permission.NewCaller(peer.Uid, peer.Gid, slices.Clone(groups[:length/groupSize])), procfs.Thread(peer.Pid), nil
 }

@@ -8,10 +8,14 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 )
+
+// maxPathLength has room for a working directory and a path of PATH_MAX bytes each.
+const maxPathLength = 2 * syscall.PathMax
 
 // Namespace is the part of volume.Volume that resolves paths.
 type Namespace interface {
@@ -63,9 +67,12 @@ func (call *Call) resolveSteps(ctx context.Context) ([]step, error) {
 	if err != nil {
 		return nil, volume.NameFragments(err, nil, "/")
 	}
-	steps, err := call.walkPath(ctx, []step{{inode: root}}, call.root)
+	steps, err := call.walkPath(ctx, []step{{inode: root}}, call.mount.root)
 	if err != nil {
 		return nil, err
+	}
+	if id := call.mount.rootID; id != 0 && id != steps[len(steps)-1].inode.ID {
+		return nil, fmt.Errorf("the source of bind mount %q has been renamed or replaced: %w", call.mount.mountPoint, syscall.ESTALE)
 	}
 	return call.walkPath(ctx, steps, call.path)
 }
@@ -77,8 +84,14 @@ func (call *Call) CheckAccess(inode volume.Attributes, access permission.Access)
 
 // walkPath extends ancestors by path, which leaves the mount if it goes above the last of them.
 func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) ([]step, error) {
+	if len(path) > maxPathLength {
+		return nil, syscall.ENAMETOOLONG
+	}
 	startLength, names := len(ancestors), splitPath(path)
 	for symlinkCount := 0; len(names) > 0; {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		directory, name := ancestors[len(ancestors)-1].inode, names[0]
 		if directory.Mode&syscall.S_IFMT != syscall.S_IFDIR {
 			return nil, syscall.ENOTDIR
@@ -98,10 +111,15 @@ func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) (
 			directoryPath := formatSteps(ancestors)
 			return nil, volume.NameFragments(err, map[uint64]string{directory.ID: directoryPath}, filepath.Join(directoryPath, name))
 		}
-		names = slices.Concat(splitPath(target), names[1:])
-		switch {
-		case target == "":
-			ancestors = append(ancestors, step{name, child})
+		if names = names[1:]; target == "" {
+			if ancestors = append(ancestors, step{name, child}); call.isNestedMountPoint(ancestors) {
+				return nil, redirectError(strings.Join(append([]string{call.mount.getOuterPath(formatSteps(ancestors))}, names...), "/"))
+			}
+			continue
+		}
+		switch names = slices.Concat(splitPath(target), names); {
+		case !call.mayFollow(directory, child):
+			return nil, syscall.EACCES
 		case target[0] == '/':
 			return nil, redirectError("/" + strings.Join(names, "/"))
 		case symlinkCount == fragment.MaxSymlinkCount:
@@ -111,6 +129,18 @@ func (call *Call) walkPath(ctx context.Context, ancestors []step, path string) (
 		}
 	}
 	return ancestors, nil
+}
+
+func (call *Call) isNestedMountPoint(steps []step) bool {
+	return slices.ContainsFunc(call.mount.nestedPaths, func(path string) bool {
+		return filepath.Base(path) == steps[len(steps)-1].name && path == formatSteps(steps)
+	})
+}
+
+// mayFollow is the rule of Linux's fs.protected_symlinks.
+func (call *Call) mayFollow(directory, link volume.Attributes) bool {
+	const sharedBits = syscall.S_ISVTX | syscall.S_IWOTH
+	return directory.Mode&sharedBits != sharedBits || link.UID == call.Caller.Uid || link.UID == directory.UID || !procfs.AreSymlinksProtected()
 }
 
 // lookUpChild returns a target that is not empty if the child is a symbolic link.

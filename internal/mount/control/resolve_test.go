@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -53,7 +54,7 @@ func (tree testNamespace) ReadSymlink(_ context.Context, id uint64) (target []by
 }
 
 func resolveTestPath(root, path string) (volume.Attributes, error) {
-	call := &Call{Caller: &pb.Credentials{Uid: 1000, Gid: 1000}, namespace: testTree, root: root, path: path}
+	call := &Call{Caller: &pb.Credentials{Uid: 1000, Gid: 1000}, namespace: testTree, mount: mountView{root: root}, path: path}
 	return call.ResolvePath(context.Background())
 }
 
@@ -74,6 +75,7 @@ func TestResolvePath(t *testing.T) {
 		{"/", "shot/missing", 0, syscall.ENOENT},
 		{"/", "shot/file/..", 0, syscall.ENOTDIR},
 		{"/", "shot/loop", 0, syscall.ELOOP},
+		{"/", strings.Repeat("shot/../", 2000), 0, syscall.ENAMETOOLONG},
 	} {
 		inode, err := resolveTestPath(test.root, test.path)
 		if !errors.Is(err, test.expectedErr) || err == nil && inode.ID != test.expectedID {

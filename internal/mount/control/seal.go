@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"strings"
@@ -35,16 +36,19 @@ type UnsealParameters struct {
 	Remove bool `json:"remove"`
 }
 
-// CanonicalPath is a path from the root of the file system, without symbolic links.
+// CanonicalPath is a path from a mount point, without symbolic links.
 type CanonicalPath struct {
 	// Mount identifies the mount that resolved it.
-	Mount uint64 `json:"mount"`
+	Mount int    `json:"mount"`
 	Path  []byte `json:"path"`
 }
 
 // FindNewPath resolves all of newPath but its last component.
 func FindNewPath(ctx context.Context, newPath string) (*CanonicalPath, error) {
 	directory, name := path.Split(strings.TrimRight(newPath, "/"))
+	if newPath == "" {
+		return nil, fmt.Errorf("%q: %w", newPath, syscall.ENOENT)
+	}
 	if name == "" || name == "." || name == ".." {
 		return nil, fmt.Errorf("%q: %w", newPath, syscall.EEXIST)
 	}
@@ -79,13 +83,9 @@ func describeSeal(seal *pb.Seal, config *cluster.Config) *SealInfo {
 	}
 }
 
-func (methods *placement) canonicalizePath(ctx context.Context, call *Call, _ struct{}) (CanonicalPath, error) {
+func (*placement) canonicalizePath(ctx context.Context, call *Call, _ struct{}) (CanonicalPath, error) {
 	steps, err := call.resolveSteps(ctx)
-	result := CanonicalPath{Mount: methods.volume.GetMountID()}
-	for _, step := range steps {
-		result.Path = append(result.Path, "/"+step.name...)
-	}
-	return result, err
+	return CanonicalPath{Mount: call.mount.id, Path: []byte(strings.TrimPrefix(formatSteps(steps), call.mount.root))}, err
 }
 
 // getChangeableName returns the name of the last of steps, if the caller may replace it.
@@ -93,17 +93,31 @@ func (call *Call) getChangeableName(steps []step) (volume.Name, error) {
 	if len(steps) == 1 {
 		return volume.Name{}, fmt.Errorf("it is the root directory: %w", syscall.EBUSY)
 	}
+	if err := call.mount.checkWritable(); err != nil {
+		return volume.Name{}, err
+	}
 	parent, last := steps[len(steps)-2].inode, steps[len(steps)-1]
 	return volume.Name{Directory: parent.ID, Name: last.name}, volume.CheckNameChange(call.Caller, parent, last.inode)
 }
 
-func (methods *placement) resolveSnapshotName(ctx context.Context, call *Call, snapshot *CanonicalPath) (volume.Name, error) {
-	if snapshot.Mount != methods.volume.GetMountID() {
+// getReplaceableName is getChangeableName for a tree that is detached. Its mount points would be too.
+func (call *Call) getReplaceableName(steps []step) (volume.Name, error) {
+	name, err := call.getChangeableName(steps)
+	if err != nil {
+		return name, err
+	}
+	return name, call.mount.checkNoMountPoint(formatSteps(steps))
+}
+
+func (call *Call) resolveSnapshotName(ctx context.Context, snapshot *CanonicalPath) (volume.Name, error) {
+	if snapshot.Mount != call.mount.id {
 		return volume.Name{}, fmt.Errorf("it is in another mount: %w", syscall.EXDEV)
 	}
 	directory, name := path.Split(string(snapshot.Path))
-	steps, err := (&Call{Caller: call.Caller, namespace: call.namespace, root: directory}).resolveSteps(ctx)
-	if err != nil {
+	steps, err := (&Call{Caller: call.Caller, namespace: call.namespace, mount: call.mount, path: directory}).resolveSteps(ctx)
+	if _, isRedirect := errors.AsType[redirectError](err); isRedirect {
+		return volume.Name{}, fmt.Errorf("it leaves the mount: %w", syscall.EXDEV)
+	} else if err != nil {
 		return volume.Name{}, err
 	}
 	return call.getChangeableName(append(steps, step{name: name}))
@@ -120,13 +134,16 @@ func (methods *placement) sealTree(ctx context.Context, call *Call, parameters S
 	}
 	switch request.Source = steps[len(steps)-1].inode; {
 	case request.IsSnapshot:
-		if request.Target, err = methods.resolveSnapshotName(ctx, call, parameters.Snapshot); err != nil {
+		if request.Target, err = call.resolveSnapshotName(ctx, parameters.Snapshot); err != nil {
 			return none, fmt.Errorf("the new path: %w", err)
 		}
-	case !request.Source.IsSealed:
-		if request.Target, err = call.getChangeableName(steps); err != nil {
-			return none, err
-		}
+	case request.Source.IsSealed:
+		request.Target, err = call.getChangeableName(steps)
+	default:
+		request.Target, err = call.getReplaceableName(steps)
+	}
+	if err != nil {
+		return none, err
 	}
 	return none, methods.volume.Seal(ctx, call.Caller, request)
 }
@@ -136,7 +153,7 @@ func (methods *placement) unsealTree(ctx context.Context, call *Call, parameters
 	if err != nil {
 		return none, err
 	}
-	name, err := call.getChangeableName(steps)
+	name, err := call.getReplaceableName(steps)
 	if err != nil {
 		return none, err
 	}

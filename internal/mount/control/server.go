@@ -15,8 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -24,7 +23,8 @@ import (
 
 const (
 	// maxRequestBytes has room for about 150,000 paths.
-	maxRequestBytes    = 32 << 20
+	maxRequestBytes = 32 << 20
+	// maxConnectionCount is that of one user.
 	maxConnectionCount = 256
 	// socketTimeout limits the time to receive a request and to send one response.
 	socketTimeout       = 10 * time.Second
@@ -40,6 +40,9 @@ type Server struct {
 	namespace Namespace
 	logger    *slog.Logger
 	handlers  map[string]func(context.Context, *Call, json.RawMessage) (any, error)
+	// mutex guards connectionCounts, which is indexed by user.
+	mutex            sync.Mutex
+	connectionCounts map[uint32]int
 }
 
 // Call is one control call in progress.
@@ -47,8 +50,10 @@ type Call struct {
 	// Caller is the user and the groups of the command.
 	Caller *pb.Credentials
 
-	namespace  Namespace
-	root, path string
+	namespace Namespace
+	mount     mountView
+	// path is relative to the mount point.
+	path string
 	// resolvedID and resolvedPath are set by ResolvePath. The path starts at the root of the file system.
 	resolvedID   uint64
 	resolvedPath string
@@ -69,6 +74,8 @@ func NewServer(namespace Namespace, logger *slog.Logger) *Server {
 		namespace: namespace,
 		logger:    logger,
 		handlers:  map[string]func(context.Context, *Call, json.RawMessage) (any, error){},
+
+		connectionCounts: map[uint32]int{},
 	}
 }
 
@@ -96,22 +103,28 @@ func (server *Server) Serve(ctx context.Context, listener *net.UnixListener, all
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
-	slots := semaphore.NewWeighted(maxConnectionCount)
-	for slots.Acquire(ctx, 1) == nil {
+	for ctx.Err() == nil {
 		connection, err := listener.AcceptUnix()
 		if err != nil {
-			slots.Release(1)
 			if ctx.Err() == nil {
 				server.logger.Warn("cannot accept a control connection", "error", err)
 				time.Sleep(acceptRetryInterval)
 			}
 			continue
 		}
-		handlers.Go(func() {
-			defer slots.Release(1)
-			server.serveConnection(ctx, connection, allowOther)
-		})
+		handlers.Go(func() { server.serveConnection(ctx, connection, allowOther) })
 	}
+}
+
+// countConnection adds delta to the connections of uid, and returns their number.
+func (server *Server) countConnection(uid uint32, delta int) int {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	count := server.connectionCounts[uid] + delta
+	if server.connectionCounts[uid] = count; count == 0 {
+		delete(server.connectionCounts, uid)
+	}
+	return count
 }
 
 func (server *Server) serveConnection(ctx context.Context, connection *net.UnixConn, allowOther bool) {
@@ -123,7 +136,18 @@ func (server *Server) serveConnection(ctx context.Context, connection *net.UnixC
 			cancel()
 		}
 	}
-	call, message, err := server.receiveRequest(connection, allowOther)
+	caller, process, err := getPeerCredentials(connection)
+	if err != nil {
+		send(response{Error: err.Error()})
+		return
+	}
+	defer server.countConnection(caller.Uid, -1)
+	if server.countConnection(caller.Uid, 1) > maxConnectionCount {
+		send(response{Error: fmt.Sprintf("user %d already runs %d commands on this mount", caller.Uid, maxConnectionCount), Errno: syscall.EAGAIN})
+		return
+	}
+	call := &Call{Caller: caller, namespace: server.namespace}
+	message, err := server.receiveRequest(connection, call, process, allowOther)
 	if err != nil {
 		send(response{Error: err.Error()})
 		return
@@ -152,20 +176,22 @@ func (server *Server) serveConnection(ctx context.Context, connection *net.UnixC
 	}
 }
 
-func (server *Server) receiveRequest(connection *net.UnixConn, allowOther bool) (*Call, request, error) {
-	var message request
-	caller, err := getPeerCredentials(connection)
+// receiveRequest completes call, which process makes.
+func (server *Server) receiveRequest(connection *net.UnixConn, call *Call, process procfs.Thread, allowOther bool) (message request, err error) {
+	if err := connection.SetReadDeadline(time.Now().Add(socketTimeout)); err != nil {
+		return message, err
+	}
+	mountPoint, reader, err := receiveMountPoint(connection)
+	if mountPoint != nil {
+		defer mountPoint.Close()
+	}
+	if err == nil {
+		err = errors.Join(json.NewDecoder(io.LimitReader(reader, maxRequestBytes)).Decode(&message), connection.SetReadDeadline(time.Time{}))
+	}
 	if err != nil {
-		return nil, message, err
+		return message, fmt.Errorf("read the control request: %w", err)
 	}
-	if err := errors.Join(
-		connection.SetReadDeadline(time.Now().Add(socketTimeout)),
-		json.NewDecoder(io.LimitReader(connection, maxRequestBytes)).Decode(&message),
-		connection.SetReadDeadline(time.Time{}),
-	); err != nil {
-		return nil, message, fmt.Errorf("read the control request: %w", err)
-	}
-	call := &Call{Caller: caller, namespace: server.namespace, root: string(message.Root), path: string(message.Path)}
+	call.path = string(message.Path)
 	switch {
 	case !allowOther && !call.IsPrivileged():
 		err = fmt.Errorf("the mount belongs to user %d and has no allow_other option: %w", os.Geteuid(), syscall.EACCES)
@@ -173,11 +199,19 @@ func (server *Server) receiveRequest(connection *net.UnixConn, allowOther bool) 
 		err = fmt.Errorf("the command has control protocol version %d, the mount process has %d: mount again with the same version of roamfs as the command", message.Version, protocolVersion)
 	case server.handlers[message.Method] == nil:
 		err = fmt.Errorf("the mount process has no method %q: mount again with this version of roamfs", message.Method)
+	case mountPoint == nil:
+		err = fmt.Errorf("the command has sent no descriptor of the mount point: %w", syscall.EACCES)
+	default:
+		call.mount, err = readMountView(mountPoint, process, connection.LocalAddr().String())
 	}
-	if server.HasRootSquash {
+	switch caller := call.Caller; {
+	case server.HasRootSquash:
 		call.Caller = permission.SquashRoot(caller)
+	case caller.Uid == 0: // Root may have dropped capabilities. Another user could gain some by an execve after the connect.
+		current := process.ReadCredentials(caller.Uid, caller.Gid)
+		caller.Capabilities, caller.UserNamespace = current.Capabilities, current.UserNamespace
 	}
-	return call, message, err
+	return message, err
 }
 
 func buildResponse(result any, err error) response {

@@ -56,8 +56,14 @@ func parseIDMap(content string) (ranges []*pb.IDRange) {
 	return ranges
 }
 
-// AreHardLinksProtected returns the machine's setting fs.protected_hardlinks, or true if it cannot be read.
-func AreHardLinksProtected() bool {
-	content, _ := os.ReadFile("/proc/sys/fs/protected_hardlinks")
+// AreHardLinksProtected returns the machine's setting fs.protected_hardlinks.
+func AreHardLinksProtected() bool { return isProtectionEnabled("protected_hardlinks") }
+
+// AreSymlinksProtected returns the machine's setting fs.protected_symlinks.
+func AreSymlinksProtected() bool { return isProtectionEnabled("protected_symlinks") }
+
+// isProtectionEnabled reports true if the setting cannot be read.
+func isProtectionEnabled(setting string) bool {
+	content, _ := os.ReadFile("/proc/sys/fs/" + setting)
 	return strings.TrimSpace(string(content)) != "0"
 }
