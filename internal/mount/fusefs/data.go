@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -16,6 +17,12 @@ var (
 	privilegedWrite   = volume.WithSetIDRight(uninterruptible, true)
 	unprivilegedWrite = volume.WithSetIDRight(uninterruptible, false)
 )
+
+// pageCache implements writeback.Kernel.
+type pageCache struct {
+	*kernelcache.Cache
+	*fusedev.Device
+}
 
 func (fs *fileSystem) readFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request)
@@ -28,6 +35,9 @@ func (fs *fileSystem) readFile(request request) error {
 		offset, err := file.translateOffset(input.Offset)
 		if err != nil {
 			return err
+		}
+		if destination := fs.findMappedDestination(request, input); destination != nil {
+			return fs.readIntoMapping(request, handle, buffer, offset, destination)
 		}
 		return handle.ReadVector(uninterruptible, buffer, offset, request.Request)
 	}
@@ -84,12 +94,29 @@ func (fs *fileSystem) allocateRange(request request) error {
 	input, _ := fusedev.ParseInput[fuse.FallocateIn](request.Request)
 	switch input.Mode {
 	case 0:
-		return fs.getHandle(input.Fh).Extend(uninterruptible, input.Offset+input.Length)
+		return fs.extendFile(request, fs.files.getState(input.Fh), input.Offset+input.Length)
 	case unix.FALLOC_FL_KEEP_SIZE:
 		return nil
 	default:
 		return syscall.EOPNOTSUPP
 	}
+}
+
+func (fs *fileSystem) extendFile(request request, file *openFile, size uint64) error {
+	extension := fs.cache.BeginExtension(request.id, request.Pid)
+	if err := file.handle.Extend(volume.WithWriteHook(uninterruptible, extension), size); err != nil {
+		extension.FinishExtension(0)
+		return err
+	}
+	if file.isSynchronous {
+		if err := file.handle.Sync(uninterruptible); err != nil {
+			extension.FinishExtension(0)
+			fs.cache.InvalidateFragments([]uint64{request.id}) // The file has grown, and a failure leaves the kernel's size.
+			return err
+		}
+	}
+	extension.FinishExtension(size)
+	return nil
 }
 
 func (fs *fileSystem) seekFile(request request) (err error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -91,7 +92,7 @@ type cacheBackend struct {
 	fs *fileSystem
 }
 
-func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64, thread uint32)) (kernelSize uint64, err error) {
+func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64)) (kernelSize uint64, err error) {
 	fs := backend.fs
 	// The lookup writes dirty pages back, and a recall waits for it. So that write must not wait for a lease.
 	defer fs.device.BeginPageDrop(file)()
@@ -113,7 +114,7 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64, th
 		output := fusedev.NewOutput[fuse.EntryOut](request.Request)
 		output.NodeId, _ = grant.AddInode(request.NodeId, &attributes)
 		if output.Attr = convertAttributes(&attributes); !grant.IsIgnored() {
-			onReply(attributes.Size, request.Pid)
+			onReply(attributes.Size)
 		}
 		return nil
 	})
@@ -136,4 +137,34 @@ func (backend cacheBackend) LookUpFile(file uint64, onReply func(size uint64, th
 		err = errors.Join(*fetchErr.Load(), err)
 	}
 	return kernelSize, err
+}
+
+// lockXattrName is in a namespace for which the kernel checks no permission, and which checkXattrName refuses.
+const lockXattrName = "system.roamfs.lock"
+
+func (backend cacheBackend) UseInode(file uint64, admitReply func() bool, use func(waitForLock func() (uint64, error))) error {
+	name, removeName := backend.fs.internalNames.addName(func(request request) error {
+		if !admitReply() {
+			return syscall.ENOENT
+		}
+		*fusedev.NewOutput[fuse.EntryOut](request.Request) = fuse.EntryOut{NodeId: file, Attr: fuse.Attr{Ino: file, Mode: syscall.S_IFREG, Nlink: 1}}
+		return nil
+	})
+	defer removeName()
+	return backend.fs.device.UseOwnMount(func(mountPoint string) error {
+		path := filepath.Join(mountPoint, name)
+		descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return os.NewSyscallError("open", err)
+		}
+		use(func() (uint64, error) {
+			// The kernel sends the request under the inode's lock.
+			if err := unix.Removexattr("/proc/thread-self/fd/"+strconv.Itoa(descriptor), lockXattrName); !errors.Is(err, syscall.EOPNOTSUPP) {
+				return 0, fmt.Errorf("removexattr of %s returned %w, expected EOPNOTSUPP", lockXattrName, err)
+			}
+			return getKernelSize(descriptor, "")
+		})
+		_, _ = getKernelSize(unix.AT_FDCWD, path) // The name is now missing, so the kernel drops its dentry.
+		return unix.Close(descriptor)
+	})
 }

@@ -5,7 +5,7 @@
 //   - The kernel checks permissions; root squash adds checks. The kernel caches no writes, except in shared memory mappings.
 //   - Handles bypass the page cache. Those of sealed files do not, nor read-only ones with Mount.HasCachedReads.
 //   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
-//   - The process uses its own mount only to look up internalNames, and the names that package lookahead predicts.
+//   - The process uses its own mount only through internalNames, for the names that package lookahead predicts, and in copyVerified.
 package fusefs
 
 import (
@@ -24,11 +24,11 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 )
 
-// capabilities are enabled where the kernel offers them. AUTO_INVAL_DATA makes each read(2)
-// revalidate expired attributes. HANDLE_KILLPRIV_V2 is left out, because direct writes send no
-// GETXATTR without it either, and truncationFilter needs that of ftruncate(2).
-const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS | fuse.CAP_ATOMIC_O_TRUNC |
-	fuse.CAP_AUTO_INVAL_DATA | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_CACHE_SYMLINKS |
+// capabilities are enabled where the kernel offers them. With EXPLICIT_INVAL_DATA, new attributes drop no page, into which
+// a read may be in progress. HANDLE_KILLPRIV_V2 is left out, because direct writes send no GETXATTR without it either, and
+// a truncation needs its own (truncation.go). With ATOMIC_O_TRUNC, the kernel would set its size to 0 after a later write.
+const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS |
+	fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_CACHE_SYMLINKS |
 	fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
 	fuse.CAP_NO_EXPORT_SUPPORT
 

@@ -34,8 +34,9 @@ const (
 type openFile struct {
 	handle Handle
 	kind   kernelcache.HandleKind
-	// mayStore states that the handle can back a writable shared mapping.
-	mayStore         bool
+	// isSynchronous states that the handle was opened with O_DSYNC.
+	isSynchronous    bool
+	failedPart       atomic.Pointer[failedPart]
 	lastMarkedAppend atomic.Pointer[markedAppend]
 }
 
@@ -47,10 +48,6 @@ func isReadOnly(flags uint32) bool {
 
 func (fs *fileSystem) openFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.OpenIn](request.Request)
-	if input.Flags&syscall.O_TRUNC != 0 {
-		fs.cache.BeginTruncation(request.id, 0)
-		defer fs.cache.FinishTruncation(request.id)
-	}
 	grant := fs.cache.BeginGrant()
 	handle, attributes, err := fs.openInode(request, request.id, input.Flags)
 	if err == nil {
@@ -76,17 +73,17 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 // requests, OPEN and RELEASE.
 func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
 	number, file := fs.files.addHandle(request.Unique)
-	*file = openFile{handle: handle, kind: kernelcache.HandleKind{
+	*file = openFile{handle: handle, isSynchronous: flags&syscall.O_DSYNC != 0, kind: kernelcache.HandleKind{
 		NeedsNoLease: attributes.IsSealed || flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND,
 		IsAppending:  flags&syscall.O_APPEND != 0 && !isReadOnly(flags),
-		IsTruncated:  flags&syscall.O_TRUNC != 0 && request.Opcode == fusedev.OpOpen, IsCreated: request.Opcode == fusedev.OpCreate,
-		Opener: procfs.Thread(request.Pid),
+		IsWritable:   !isReadOnly(flags), MayStore: flags&syscall.O_ACCMODE == syscall.O_RDWR,
+		IsCreated: request.Opcode == fusedev.OpCreate, Opener: procfs.Thread(request.Pid),
 	}}
 	isContended := grant.Open(attributes, file.kind)
 	if attributes.IsSealed { // It has no writers and no recorded locks.
 		return fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH}
 	}
-	if file.mayStore = flags&syscall.O_ACCMODE == syscall.O_RDWR; file.mayStore {
+	if file.kind.MayStore {
 		fs.mappings.AddHandle(attributes.ID)
 	}
 	output := fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE}
@@ -159,7 +156,7 @@ func (fs *fileSystem) flushFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.FlushIn](request.Request)
 	file := fs.files.getState(input.Fh)
 	var err error
-	if file.mayStore {
+	if file.kind.MayStore {
 		err = fs.mappings.WaitForStores(request.id)
 	}
 	return cmp.Or(file.handle.Flush(uninterruptible, input.LockOwner), err)
@@ -169,7 +166,7 @@ func (fs *fileSystem) flushFile(request request) error {
 func (fs *fileSystem) releaseFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.ReleaseIn](request.Request)
 	file := fs.files.getState(input.Fh)
-	if file.mayStore {
+	if file.kind.MayStore {
 		fs.mappings.RemoveHandle(request.id, file.handle)
 	}
 	if err := file.handle.Release(uninterruptible); err != nil {

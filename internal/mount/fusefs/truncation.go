@@ -2,82 +2,54 @@ package fusefs
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
 
-	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 )
 
-// maxTruncationStateCount limits the threads in a truncationFilter.
-const maxTruncationStateCount = 16 << 10
+// The kernel undoes a failed asynchronous write by a truncation to its cached size, which would cut off what other mounts
+// have appended. That SETATTR equals the one of ftruncate(2), but no capability probe precedes it (journal/kernel-writes.md).
 
-var errUnannouncedTruncation = fmt.Errorf("no ftruncate(2) has requested this size: %w", syscall.EPERM)
-
-// truncationFilter tells ftruncate(2) from the truncation with which the kernel undoes a failed asynchronous
-// write. That one has the kernel's cached size, and would cut off what other mounts have appended. Their
-// SETATTR requests are equal, but only ftruncate(2) first reads the file's capabilities (journal/kernel-writes.md).
-type truncationFilter struct {
-	threads *lru.Cache[truncationKey, truncationState]
-}
-
-type truncationState int
-
-const (
-	isOpening truncationState = iota + 1
-	hasAnnounced
+var (
+	errUnannouncedTruncation = fmt.Errorf("no ftruncate(2) has requested this size: %w", syscall.EINTR)
+	errOvertakenTruncation   = fmt.Errorf("another mount has changed the file's size during a truncation to its previous size: %w", syscall.EINTR)
 )
 
-// truncationKey has thread 0 for all threads of another PID namespace.
-type truncationKey struct {
-	thread uint32
-	nodeID uint64
+// otherProbingCalls also ask for the length of a file's capabilities, and truncate nothing.
+var otherProbingCalls = []int{
+	unix.SYS_FALLOCATE, unix.SYS_FCHOWN, unix.SYS_FCHOWNAT, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_FGETXATTR,
 }
 
-func (request request) getTruncationKey() truncationKey {
-	return truncationKey{request.Pid, request.NodeId}
+// recordCapabilityProbe precedes the reply to a request for the length of a file's capabilities.
+func (fs *fileSystem) recordCapabilityProbe(request request) {
+	fs.cache.RecordCapabilityProbe(uninterruptible, request.id, func() bool {
+		call, err := procfs.Thread(request.Pid).ReadSystemCall()
+		return err != nil || !slices.Contains(otherProbingCalls, call.Number)
+	})
 }
 
-func newTruncationFilter() truncationFilter {
-	threads, _ := lru.New[truncationKey, truncationState](maxTruncationStateCount) // It fails only for a size below 1.
-	return truncationFilter{threads}
-}
-
-// recordCapabilityRead records a request that may announce an ftruncate(2).
-func (filter truncationFilter) recordCapabilityRead(request request) {
-	state, _ := filter.threads.Peek(request.getTruncationKey())
-	if state == isOpening {
-		filter.threads.Remove(request.getTruncationKey())
-	} else {
-		filter.threads.Add(request.getTruncationKey(), hasAnnounced)
+// checkTruncation keeps the kernel's own truncation, whose result the kernel ignores, from changing the size. If the request
+// may be either kind, it removes a size from input that the file already has, and refuses another one that the kernel has had.
+func (fs *fileSystem) checkTruncation(request request, input *fuse.SetAttrIn) error {
+	if input.Valid != fuse.FATTR_SIZE|fuse.FATTR_FH|fuse.FATTR_LOCKOWNER {
+		return nil
 	}
-}
-
-// recordResult follows each request. It discards the capability reads of other calls than ftruncate(2), except
-// for thread 0, where they may be another thread's. A WRITE that succeeds may overlap its thread's next call.
-func (filter truncationFilter) recordResult(request request, err error) {
-	switch request.Opcode {
-	case fusedev.OpOpen: // With O_TRUNC, a capability read follows, but no SETATTR.
-		if input, _ := fusedev.ParseInput[fuse.OpenIn](request.Request); input.Flags&syscall.O_TRUNC != 0 && err == nil && request.Pid != 0 {
-			filter.threads.Add(request.getTruncationKey(), isOpening)
-		}
-	case fusedev.OpSetattr, fusedev.OpFallocate:
-		if request.Pid != 0 {
-			filter.threads.Remove(request.getTruncationKey())
-		}
-	case fusedev.OpWrite:
-		if err != nil {
-			filter.threads.Remove(request.getTruncationKey())
-		}
-	}
-}
-
-// checkRequest refuses the kernel's own truncation, whose result the kernel ignores.
-func (filter truncationFilter) checkRequest(request request, input *fuse.SetAttrIn) error {
-	const truncationFields = fuse.FATTR_SIZE | fuse.FATTR_FH | fuse.FATTR_LOCKOWNER
-	if state, _ := filter.threads.Peek(request.getTruncationKey()); input.Valid == truncationFields && state != hasAnnounced {
+	isProbed, isKernelSize := fs.cache.TakeCapabilityProbe(request.id, input.Size)
+	if call, err := procfs.Thread(request.Pid).ReadSystemCall(); err == nil && call.Number == unix.SYS_FTRUNCATE {
+		return nil
+	} else if !isProbed || err == nil && call.Number == unix.SYS_IO_SUBMIT {
 		return errUnannouncedTruncation
+	} else if !isKernelSize {
+		return nil
 	}
-	return nil
+	attributes, err := fs.backend.GetAttributes(uninterruptible, request.id)
+	if err == nil && attributes.Size != input.Size {
+		return errOvertakenTruncation
+	}
+	input.Valid &^= fuse.FATTR_SIZE
+	return err
 }

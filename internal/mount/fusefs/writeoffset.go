@@ -2,11 +2,8 @@ package fusefs
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -25,9 +22,9 @@ type offsetSource int
 const (
 	offsetFromCaller offsetSource = iota
 	offsetFromKernel
-	// offsetUnknown is that of io_uring, and of an io_submit(2) that mixes both kinds.
+	// offsetUnknown is that of io_uring, of an io_submit(2) that mixes both kinds, and of a thread that has gone on.
 	offsetUnknown
-	// offsetHidden is that of a thread whose system call this process may not read.
+	// offsetHidden is that of a thread whose system call this process cannot read.
 	offsetHidden
 )
 
@@ -47,94 +44,79 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	if !errors.Is(err, volume.ErrSizeChanged) {
 		return offset, err
 	}
-	// A repetition of a failed write finds the marker.
-	thread := procfs.Thread(request.Pid)
-	switch source := getOffsetSource(thread); {
-	case source == offsetFromKernel:
+	switch fs.getOffsetSource(request) {
+	case offsetFromKernel:
 		return handle.Append(ctx, data)
-	case source == offsetUnknown && write.IsOvertaken(func() bool { return isWaitingForExtension(thread) }):
-		return offset, err
-	case source == offsetHidden && write.IsOvertaken(nil) && !isHoleBeforeData(ctx, handle, offset, len(data)):
-		return offset, errOvertaken
+	case offsetFromCaller:
+		return offset, handle.Write(ctx, data, offset)
+	case offsetHidden:
+		err = errOvertaken
+	case offsetUnknown:
 	}
-	return offset, handle.Write(ctx, data, offset)
+	write.Reject(ctx)
+	return offset, err
 }
 
-// isHoleBeforeData reports whether a range is empty, and the file has data after it. An append that lands there gives the
-// same content as one that precedes the other mount's write, so writers of disjoint ranges need not fail.
-func isHoleBeforeData(ctx context.Context, handle Handle, offset uint64, length int) bool {
-	dataOffset, err := handle.Seek(ctx, offset, unix.SEEK_DATA)
-	return err == nil && dataOffset >= offset+uint64(length)
-}
-
-// getOffsetSource reads the system call in which thread waits.
-func getOffsetSource(thread procfs.Thread) offsetSource {
-	const argumentCount = 6
+// getOffsetSource reads the system call in which the thread of request waits. An append extends the kernel's size, so
+// the kernel keeps its thread waiting, also if it is asynchronous.
+func (fs *fileSystem) getOffsetSource(request request) offsetSource {
+	thread := procfs.Thread(request.Pid)
 	if name, _ := thread.ReadFile("comm"); strings.HasPrefix(name, "iou-") {
 		return offsetUnknown
 	}
-	call, err := thread.ReadWhenAsleep("syscall", kernelcache.ReplyMargin)
-	if err != nil {
+	call, err := thread.ReadSystemCall()
+	if errors.Is(err, procfs.ErrNoSystemCall) {
+		return offsetUnknown
+	} else if err != nil {
 		return offsetHidden
 	}
-	fields := strings.Fields(call)
-	if len(fields) <= argumentCount { // Only an asynchronous write within the kernel's size lets its thread go on.
+	switch call.Number {
+	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
 		return offsetFromCaller
-	}
-	getArgument := func(index int) uint64 {
-		value, _ := strconv.ParseUint(fields[1+index], 0, 64)
-		return value
-	}
-	switch number, _ := strconv.Atoi(fields[0]); number {
-	case unix.SYS_IO_SUBMIT:
-		return getSubmittedOffsetSource(thread, getArgument(1), getArgument(2))
-	case unix.SYS_IO_URING_ENTER:
-		return offsetUnknown
 	case unix.SYS_PWRITEV2:
-		if getArgument(5)&unix.RWF_APPEND != 0 {
+		if call.Arguments[5]&unix.RWF_APPEND == 0 {
+			return offsetFromCaller
+		} else if fs.isDescriptorOf(request, uint32(call.Arguments[0])) {
 			return offsetFromKernel
 		}
+	case unix.SYS_IO_SUBMIT:
+		return fs.getSubmittedOffsetSource(request, call.Arguments[1], call.Arguments[2])
+	case unix.SYS_IO_URING_ENTER, unix.SYS_IO_GETEVENTS, unix.SYS_IO_PGETEVENTS:
+		return offsetUnknown
 	}
-	return offsetFromCaller
-}
-
-// isWaitingForExtension reports whether the kernel keeps thread waiting for an asynchronous write, as it does
-// only for one past its cached size.
-func isWaitingForExtension(thread procfs.Thread) bool {
-	function, _ := thread.ReadWhenAsleep("wchan", kernelcache.ReplyMargin)
-	return strings.Contains(function, "fuse_direct_IO")
+	return offsetHidden // A 32-bit program has other numbers.
 }
 
 // controlBlock is the start of struct iocb on a little-endian machine.
 type controlBlock struct {
-	_      uint64
-	_      uint32
-	Flags  uint32
-	Opcode uint16
+	_          uint64
+	_          uint32
+	Flags      uint32
+	Opcode     uint16
+	_          uint16
+	Descriptor uint32
 }
 
-// getSubmittedOffsetSource reads the flags of the count control blocks whose pointers thread has at address.
-func getSubmittedOffsetSource(thread procfs.Thread, count, address uint64) offsetSource {
+// getSubmittedOffsetSource reads the flags of the count control blocks whose pointers the thread of request has at address.
+func (fs *fileSystem) getSubmittedOffsetSource(request request, count, address uint64) offsetSource {
 	const opcodeWrite, opcodeWriteVector, maxCount = 1, 8, 1 << 12
-	memory, err := thread.OpenFile("mem")
-	if err != nil {
+	if count > maxCount {
 		return offsetUnknown
 	}
-	defer memory.Close()
-	readValue := func(address uint64, value any) error {
-		return binary.Read(io.NewSectionReader(memory, int64(address), int64(binary.Size(value))), binary.NativeEndian, value)
-	}
-	pointers := make([]uint64, min(count, maxCount))
-	if count > maxCount || readValue(address, pointers) != nil {
+	thread, pointers, blocks := procfs.Thread(request.Pid), make([]uint64, count), make([]controlBlock, count)
+	if fs.device.UseOwnMount(func(string) error {
+		err := thread.ReadValue(address, pointers)
+		for index := 0; err == nil && index < len(blocks); index++ {
+			err = thread.ReadValue(pointers[index], &blocks[index])
+		}
+		return err
+	}) != nil {
 		return offsetUnknown
 	}
 	var hasAppend, hasPositionalWrite bool
-	for _, pointer := range pointers {
-		var block controlBlock
-		if readValue(pointer, &block) != nil {
-			return offsetUnknown
-		}
-		if isAppend := block.Flags&unix.RWF_APPEND != 0; block.Opcode == opcodeWrite || block.Opcode == opcodeWriteVector {
+	for _, block := range blocks {
+		if (block.Opcode == opcodeWrite || block.Opcode == opcodeWriteVector) && fs.isDescriptorOf(request, block.Descriptor) {
+			isAppend := block.Flags&unix.RWF_APPEND != 0
 			hasAppend, hasPositionalWrite = hasAppend || isAppend, hasPositionalWrite || !isAppend
 		}
 	}

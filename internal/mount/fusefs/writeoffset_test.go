@@ -22,14 +22,14 @@ func TestOvertakenWriteOfAHiddenThreadOverwritesNothing(t *testing.T) {
 	}
 	t.Parallel()
 	mount := startMount(t, directReadsVariable+"=1", otherNamespaceSetting)
-	writeByte := func(name, overtaking string, flags int) (failureCount int) {
+	writeByte := func(name, overtaking string, flags int) {
 		mount.addFile(name, "a")
 		file := mount.openFile(name, os.O_WRONLY)
 		mount.callDaemon("AppendAtNextWrite", []byte(overtaking))
-		for ; ; failureCount++ {
+		for {
 			if _, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("c")}, 1, flags); !errors.Is(err, syscall.EINTR) {
 				checkError(t, err)
-				return failureCount
+				return
 			}
 		}
 	}
@@ -37,9 +37,7 @@ func TestOvertakenWriteOfAHiddenThreadOverwritesNothing(t *testing.T) {
 	mount.expectContent("append", "abbc")
 	writeByte("overwrite", "bb", 0)
 	mount.expectContent("overwrite", "acb")
-	if failureCount := writeByte("hole", "\x00b", 0); failureCount != 0 {
-		t.Errorf("a write into a hole failed %d times, expected 0", failureCount)
-	}
+	writeByte("hole", "\x00b", 0)
 	mount.expectContent("hole", "acb")
 }
 

@@ -40,10 +40,10 @@ func (fs *fileSystem) getXattr(request request) error {
 	if err := checkXattrName(name.Name); err != nil {
 		return err
 	}
-	if name.Name == state.CapabilityXattr {
-		fs.truncations.recordCapabilityRead(request)
-	}
 	value, err := fs.backend.GetXattr(request.getReadContext(), request.id, name.Name)
+	if name.Name == state.CapabilityXattr && input.Size == 0 {
+		fs.recordCapabilityProbe(request)
+	}
 	if err != nil {
 		return err
 	}

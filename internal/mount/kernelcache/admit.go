@@ -63,6 +63,12 @@ func (grant *Grant) IsIgnored() bool { return grant.isIgnored }
 // recordSize records the size in a reply, and reports whether the kernel may store its attributes. The
 // caller holds the stripe's lock.
 func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayBeStored bool) {
+	// A change of this mount has overtaken the reply. The kernel ignores the reply, or applies that change after it.
+	if state := &pages.size; state.ownChangeCount > grant.invalidationCount && !grant.isIgnored {
+		if size = max(size, state.ownEnd); state.announced < SizeMarker {
+			size = state.announced
+		}
+	}
 	switch {
 	case grant.isIgnored: // The kernel stores it all the same if it has just evicted the inode.
 		pages.size.lowerBound = min(pages.size.lowerBound, size)
@@ -114,7 +120,7 @@ func (grant *Grant) admitAttributes(ctx context.Context, attributes *volume.Attr
 		})
 	}
 	switch {
-	case hasUsers && use == SizeFromKernel:
+	case use == SizeFromKernel:
 		if mustWithhold {
 			grant.ignoreReply(file)
 		}

@@ -72,6 +72,15 @@ func (cache *Cache) notifyRanges(file uint64, parts []byteRange, done chan<- str
 	}
 }
 
+// DropPages returns once the kernel has written back and dropped each page of an open file that was filled before the call.
+func (cache *Cache) DropPages(file uint64) {
+	if pages := cache.updatePages(file, func(*node) {}); pages != nil {
+		pages.changeMutex.Lock()
+		defer pages.changeMutex.Unlock()
+		cache.dropPages(file)
+	}
+}
+
 // dropPages requires changeMutex.
 func (cache *Cache) dropPages(file uint64) {
 	var mustDrop, hadLastPage bool

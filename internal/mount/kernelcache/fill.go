@@ -75,6 +75,7 @@ func (pages *pageState) removeFill(removed *fill) {
 func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32, current *fill, read func() (int, volume.Attributes, error), receivedAt instant) (int, error) {
 	var isCovered, isDrained bool
 	var writeNumber uint64
+	cache.waitWhile(file, leaseTimeout, (*pageState).areFillsHeld)
 	if current.waitingSince != 0 {
 		cache.waitWhile(file, fillTimeout, func(pages *pageState) bool { return pages.preparedCount > 0 && !pages.size.isDraining })
 	}
@@ -105,14 +106,14 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		cache.waitWhile(file, fillOrderTimeout, func(pages *pageState) bool { return pages.wakeFills(current.end) })
 	}
 	filled := byteRange{current.start, current.start + uint64(length)}
-	cache.waitForZeroing(file, filled)
+	cache.waitForTruncatingLookups(file, filled)
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		switch {
 		case err != nil:
-		case pages.size.isZeroedByLookup(filled): // The failure lets the lookup finish. The kernel repeats a read-ahead.
+		case pages.isTruncatedByLookup(filled): // The failure lets the lookup finish. The kernel repeats a read-ahead.
 			err = fmt.Errorf("the kernel is still storing the size that file %s had under an expired lease: %w", fragment.Format(file), syscall.EHOSTUNREACH)
-		case current.isOutdated || !current.isCovered, isShort && (pages.preparedCount > 0 || pages.writeNumber != writeNumber || !pages.watchdogSlot.RecordPadding(attributes.Size)):
+		case current.isOutdated || !current.isCovered || pages.areFillsHeld(), isShort && (pages.preparedCount > 0 || pages.writeNumber != writeNumber || !pages.watchdogSlot.RecordPadding(attributes.Size)):
 			err = errNotCovered
 		}
 		if current.isCovered = false; err != nil {
@@ -131,7 +132,6 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 func (pages *pageState) commitFill(committed *fill, fileSize uint64, thread uint32) {
 	pages.removeFill(committed)
 	if pages.mayExist, pages.filledAt = true, getNow(); committed.waitingSince != 0 {
-		pages.waitedFill.start, pages.waitedFill.end = committed.waitingSince, pages.filledAt
 		pages.priorityUntil = max(pages.priorityUntil, pages.filledAt+min(pages.filledAt-committed.waitingSince, instant(fillTimeout)))
 	}
 	if fileSize >= committed.end {

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -23,15 +21,12 @@ const (
 	// lowerSize fails after minMismatchCount ignored lookups in a row that span mismatchTimeout.
 	minMismatchCount = 20
 	mismatchTimeout  = 2 * time.Second
+	// truncatingLookupTimeout is how long a READ waits for a lookup before it fails.
+	truncatingLookupTimeout = ReplyMargin
 )
 
-// sizeLookup is a call of Backend.LookUpFile that was answered with size, and that thread makes.
-type sizeLookup struct {
-	size   uint64
-	thread uint32
-	// hasZeroed states that it only drops pages from now on.
-	hasZeroed bool
-}
+// sizeLookup is a call of Backend.LookUpFile that was answered with size.
+type sizeLookup struct{ size uint64 }
 
 // lowerSize returns once the kernel's size is not above that of attributes, which have a lease, or else
 // fails with errNotCovered. The request that needs this arrived at receivedAt. beforeWait precedes a long wait.
@@ -116,9 +111,9 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 	for range lookupCount {
 		go func() {
 			lookup := new(sizeLookup)
-			size, err := cache.backend.LookUpFile(file, func(size uint64, thread uint32) {
+			size, err := cache.backend.LookUpFile(file, func(size uint64) {
 				cache.updateNode(file, func(node *node) {
-					lookup.size, lookup.thread, node.pages.size.lookups = size, thread, append(node.pages.size.lookups, lookup)
+					lookup.size, node.pages.size.lookups = size, append(node.pages.size.lookups, lookup)
 				})
 				time.AfterFunc(ReplyMargin, func() { results <- result{size: size} })
 			})
@@ -154,62 +149,19 @@ func (cache *Cache) finishLookups(file uint64) {
 	cache.updateNode(file, func(node *node) { node.pages.isFinishingLookups = false })
 }
 
-// waitForZeroing returns when no lookup can overwrite filled, when one needs its pages for that, or after ReplyMargin. One can
-// outlast its lease behind the READ of another page. Its kernel stack, which only root can read, shows its step.
-func (cache *Cache) waitForZeroing(file uint64, filled byteRange) {
-	for deadline := getNow().addDuration(ReplyMargin); getNow() < deadline; time.Sleep(threadPollInterval) {
-		var lookups []*sizeLookup
-		cache.updateNode(file, func(node *node) {
-			if node.pages.size.isZeroedByLookup(filled) {
-				lookups = slices.Clone(node.pages.size.lookups)
-				node.pages.wakeFills(0)
-			}
-		})
-		if len(lookups) == 0 {
-			return
-		}
-		for _, lookup := range lookups {
-			stack, _ := procfs.Thread(lookup.thread).ReadFile("stack")
-			switch step := parseLookupStep(stack); {
-			case step == stepAfterZeroing:
-				cache.updateNode(file, func(*node) { lookup.hasZeroed = true })
-			case step == stepLocksLastPage && lookup.overlapsPadding(filled):
-				return // Readers can take the page's lock before it several times, so each failure must be quick.
-			}
-		}
-	}
+// waitForTruncatingLookups returns when no lookup can destroy filled, or after truncatingLookupTimeout, because a lookup
+// may be waiting for those pages. One can outlast its lease behind the READ of another page.
+func (cache *Cache) waitForTruncatingLookups(file uint64, filled byteRange) {
+	cache.waitWhile(file, truncatingLookupTimeout, func(pages *pageState) bool {
+		return pages.isTruncatedByLookup(filled) && pages.wakeFills(0)
+	})
 }
 
-// lookupStep is where a lookup that stores a size waits for a READ. Its truncation finds and locks the last page,
-// zeroes it, and locks the later ones until none is left. It then drops the others.
-type lookupStep int
-
-const (
-	stepUnknown lookupStep = iota
-	stepLocksLastPage
-	stepAfterZeroing
-)
-
-func parseLookupStep(stack string) lookupStep {
-	calledFrames, _, isTruncating := strings.Cut(stack, "truncate_inode_pages_range")
-	hasFrame := func(name string) bool { return strings.Contains(calledFrames, name) }
-	switch {
-	case hasFrame("invalidate_inode_pages2"):
-		return stepAfterZeroing
-	case !isTruncating || !hasFrame("folio_wait_bit") || hasFrame("partial_folio") || hasFrame("writeback"):
-		return stepUnknown
-	case hasFrame("filemap_get_folio"):
-		return stepLocksLastPage
-	}
-	return stepAfterZeroing
-}
-
-// overlapsPadding reports whether filled has bytes that the size of lookup makes the padding of the last page.
-func (lookup *sizeLookup) overlapsPadding(filled byteRange) bool {
-	return lookup.size%uint64(os.Getpagesize()) != 0 && filled.start < lookup.size && lookup.size < filled.end
-}
-
-// isZeroedByLookup reports whether a lookup in progress may overwrite some of filled with zeros.
-func (size *sizeState) isZeroedByLookup(filled byteRange) bool {
-	return slices.ContainsFunc(size.lookups, func(lookup *sizeLookup) bool { return !lookup.hasZeroed && lookup.overlapsPadding(filled) })
+// isTruncatedByLookup reports whether a lookup in progress may overwrite some of filled with zeros, or discard
+// a store into it. The kernel drops the pages after the last one without a write-back.
+func (pages *pageState) isTruncatedByLookup(filled byteRange) bool {
+	return slices.ContainsFunc(pages.size.lookups, func(lookup *sizeLookup) bool {
+		hasPadding := lookup.size%uint64(os.Getpagesize()) != 0 && filled.start < lookup.size
+		return max(lookup.size, filled.start) < filled.end && (hasPadding || pages.storerCount > 0)
+	})
 }

@@ -1,17 +1,37 @@
 package kernelcache
 
-import "testing"
+import (
+	"context"
+	"os"
+	"testing"
 
-func TestParseLookupStep(t *testing.T) {
-	for stack, expected := range map[string]lookupStep{
-		"": stepUnknown,
-		"folio_wait_bit_common folio_wait_writeback truncate_inode_partial_folio truncate_inode_pages_range": stepUnknown,
-		"folio_wait_bit_common __filemap_get_folio_mpol truncate_inode_pages_range truncate_pagecache":       stepLocksLastPage,
-		"folio_wait_bit_common truncate_inode_pages_range truncate_pagecache":                                stepAfterZeroing,
-		"folio_wait_bit_common invalidate_inode_pages2_range fuse_iget":                                      stepAfterZeroing,
-	} {
-		if actual := parseLookupStep(stack); actual != expected {
-			t.Errorf("parseLookupStep(%q) = %d, expected %d", stack, actual, expected)
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+)
+
+func TestPageThatALookupWillDiscardIsNotFilledForStores(t *testing.T) {
+	pageSize := uint64(os.Getpagesize())
+	for _, mayStore := range []bool{false, true} {
+		file := openLeasedFile(3 * pageSize)
+		grant, attributes := file.cache.BeginGrant(), file.buildAttributes()
+		grant.Open(&attributes, HandleKind{MayStore: mayStore})
+		file.cache.updateNode(file.id, func(node *node) { node.pages.size.lookups = []*sizeLookup{{size: pageSize}} })
+		_, err := file.cache.FillPages(t.Context(), file.id, 0, func(_ context.Context, buffer []byte, _ uint64) (int, volume.Attributes, error) {
+			return len(buffer), attributes, nil
+		}, func() {}, make([]byte, pageSize), pageSize)
+		if (err != nil) != mayStore {
+			t.Errorf("with MayStore %t the READ returned %v, expected an error only with it", mayStore, err)
 		}
 	}
+}
+
+func TestOlderAttributesDoNotUndoAnExtension(t *testing.T) {
+	file := openLeasedFile(100)
+	grant, attributes := file.cache.BeginGrant(), file.buildAttributes()
+	file.cache.BeginExtension(file.id, 0).FinishExtension(200)
+	grant.AddAttributes(file.id, &attributes)
+	file.cache.updateNode(file.id, func(node *node) {
+		if announced := node.pages.size.announced; announced != 200 {
+			t.Errorf("the recorded size is %d, expected the kernel's 200", announced)
+		}
+	})
 }

@@ -20,7 +20,9 @@ type pageState struct {
 	version dataVersion
 	// userCount counts the open handles through which the kernel may use the pages or its file size.
 	userCount int
-	openers   openerList
+	// writerCount counts those that are open for writing, and storerCount those that can back a writable mapping.
+	writerCount, storerCount int
+	openers                  openerList
 	// writeCount counts the writes in progress that bypass the page cache.
 	writeCount int
 	// preparedCount counts those that may have changed the file. writeNumber increases at each change of it.
@@ -30,8 +32,8 @@ type pageState struct {
 	fills    []*fill
 	filledAt instant
 	refused  *refusedFill
-	// waitedFill is the duration of the latest that had to wait.
-	waitedFill struct{ start, end instant }
+	// fillsHeldUntil ends the wait of READ requests for a truncation (truncation.go).
+	fillsHeldUntil instant
 	// priorityUntil is when the READ requests after one that has waited stop delaying writers.
 	priorityUntil instant
 	// demandedAt is when a request last had to demand a lease.
@@ -73,10 +75,10 @@ func (pages *pageState) isOutdated(attributes *volume.Attributes) bool {
 type HandleKind struct {
 	// NeedsNoLease states that the file is sealed, or that the handle can neither read nor write at the kernel's file size.
 	NeedsNoLease bool
-	// IsAppending states that the handle has O_APPEND.
-	IsAppending bool
-	// IsTruncated states that the kernel drops all pages and sets its size to 0 after the reply.
-	IsTruncated bool
+	// IsWritable states that the handle is open for writing, and IsAppending that it also has O_APPEND.
+	IsWritable, IsAppending bool
+	// MayStore states that the handle can back a writable shared mapping.
+	MayStore bool
 	// IsCreated states that the reply has the attributes, which the kernel applies in any case.
 	IsCreated bool
 	// Opener is the thread that opens it.
@@ -88,7 +90,7 @@ type HandleKind struct {
 func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isContended bool) {
 	cache, file := grant.cache, attributes.ID
 	if kind.IsAppending {
-		defer cache.addAppender(file, !kind.IsTruncated && !kind.IsCreated && getLeaseExpiry(attributes) != 0)
+		defer cache.addAppender(file, !kind.IsCreated && getLeaseExpiry(attributes) != 0)
 	}
 	var isFinished, isCovered, mustRevoke bool
 	pages := cache.updatePages(file, func(node *node) {
@@ -99,27 +101,25 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 		}
 		pages := &node.pages
 		pages.openers.addOpener(kind.Opener)
-		if pages.userCount++; pages.userCount == 1 {
+		if pages.countUser(kind, 1); pages.userCount == 1 {
 			pages.expiry = 0
 		}
 		isCovered = cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
-		mustRevoke = pages.expiry == 0 || pages.userCount == 1 && pages.size.announced > attributes.Size
+		mustRevoke = pages.expiry == 0 || pages.userCount == 1 && pages.size.mayExceed(attributes.Size)
 		// Nearly every open finds the pages and the size current and unchanging, and needs only this step.
 		if !mustRevoke && pages.size.lowerBound >= attributes.Size && !pages.isOutdated(attributes) && pages.changeMutex.TryLock() {
 			defer pages.changeMutex.Unlock()
-			if isFinished = !kind.IsTruncated && !kind.IsCreated; isCovered {
+			if isFinished = !kind.IsCreated; isCovered {
 				pages.version = getDataVersion(attributes)
 			}
 		}
 		pages.size.isLastPageIdle = pages.userCount == 1 && !isFinished
 	})
-	if pages == nil || isFinished && !kind.IsTruncated {
+	if pages == nil || isFinished {
 		return isContended
 	}
 	defer cache.updateNode(file, func(*node) { pages.size.isLastPageIdle = false })
 	switch {
-	case kind.IsTruncated:
-		cache.updateNode(file, func(*node) { cache.recordImposedSize(file, pages, 0) })
 	case kind.IsCreated:
 		cache.dropOutdatedPages(attributes, pages)
 		cache.updateNode(file, func(*node) { cache.recordImposedSize(file, pages, attributes.Size) })
@@ -132,11 +132,23 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 	return isContended
 }
 
+func (pages *pageState) countUser(kind HandleKind, delta int) {
+	if pages.userCount += delta; kind.MayStore {
+		pages.storerCount += delta
+	}
+	if kind.IsWritable {
+		pages.writerCount += delta
+	}
+	if pages.writerCount == 0 {
+		clear(pages.size.former.sizes)
+	}
+}
+
 // Release is the inverse of Open.
 func (cache *Cache) Release(file uint64, kind HandleKind) {
 	cache.updateNode(file, func(node *node) {
 		if node.openCount--; !kind.NeedsNoLease {
-			node.pages.userCount--
+			node.pages.countUser(kind, -1)
 		}
 		if node.pages.userCount == 0 {
 			cache.disarmWatchdog(file, node)

@@ -3,7 +3,6 @@ package kernelcache
 import (
 	"maps"
 	"math"
-	"slices"
 	"syscall"
 	"time"
 
@@ -47,9 +46,12 @@ type sizeState struct {
 	markedAt instant
 	// marker is the highest size that the kernel was given as a marker, or by an append at one.
 	marker uint64
-	// formerSizes are the latest that a marker replaced, and the ends of writes that began at one. A write takes
-	// its offset before it waits for a READ, so it can arrive after several changes.
-	formerSizes []formerSize
+	former formerSizes
+	// ownChangeCount is the Cache.invalidationCount of this mount's latest write, extension or truncation. ownEnd
+	// is the highest end of its writes and extensions since the marker was set.
+	ownChangeCount, ownEnd uint64
+	// probedSizes has each size that the kernel may have had since RecordCapabilityProbe. It is nil without a probe.
+	probedSizes []uint64
 	// The lookups of lowerSize have been ignored mismatchCount times in a row, first at mismatchedAt.
 	mismatchCount int
 	mismatchedAt  instant
@@ -89,13 +91,24 @@ type sizeState struct {
 	truncatedAt     instant
 }
 
+// setAnnounced is the only function that changes announced.
+func (size *sizeState) setAnnounced(value uint64) {
+	if value != size.announced && size.probedSizes != nil {
+		if size.probedSizes = append(size.probedSizes, value); len(size.probedSizes) > maxProbedSizeCount {
+			size.probedSizes = nil
+		}
+	}
+	size.announced = value
+}
+
 func (size *sizeState) announceSize(value uint64) {
 	if value < size.announced {
 		size.loweringCount++
 		size.decreasedAt = getNow()
 		size.recordExcess(size.announced, 0)
 	}
-	size.lowerBound, size.announced, size.isMarked = min(size.lowerBound, value), value, false
+	size.setAnnounced(value)
+	size.lowerBound, size.isMarked = min(size.lowerBound, value), false
 }
 
 // recordExcess records that the kernel may have value as its size, or store it within delay.
@@ -108,29 +121,16 @@ func (size *sizeState) recordExcess(value uint64, delay time.Duration) {
 // write raises it only if it was an extension when it was submitted, which may have been before a decrease.
 func (size *sizeState) recordWrite(end uint64, receivedAt instant, isWrong bool) (mayStayBelow bool) {
 	mayStayBelow = !isWrong && !size.isMarked && end > size.lowerBound && size.decreasedAt != 0 && receivedAt < size.decreasedAt.addDuration(ReplyMargin)
-	switch size.announced = max(size.announced, end); {
-	case isWrong:
-		if size.marker = max(size.marker, end); end < SizeMarker {
-			size.addFormerSize(end)
-		}
+	size.setAnnounced(max(size.announced, end))
+	if isWrong {
+		size.marker = max(size.marker, end)
 		size.recordExcess(end, ReplyMargin)
-	case !mayStayBelow:
+		return false
+	}
+	if size.ownEnd = max(size.ownEnd, end); !mayStayBelow {
 		size.lowerBound = max(size.lowerBound, end)
 	}
 	return mayStayBelow
-}
-
-type formerSize struct {
-	value      uint64
-	replacedAt instant
-}
-
-func (size *sizeState) addFormerSize(value uint64) {
-	const maxCount = 16
-	size.formerSizes = slices.DeleteFunc(size.formerSizes, func(former formerSize) bool { return former.value == value })
-	if size.formerSizes = append(size.formerSizes, formerSize{value, getNow()}); len(size.formerSizes) > maxCount {
-		size.formerSizes = slices.Delete(size.formerSizes, 0, 1)
-	}
 }
 
 // mayExceed reports whether the kernel's size can be above value.
@@ -150,41 +150,6 @@ func (size *sizeState) addReader(thread uint32) {
 	}
 	maps.DeleteFunc(size.readers, func(_ uint32, repliedAt instant) bool { return repliedAt.addDuration(ReplyMargin) < now })
 	size.readers[thread] = now
-}
-
-// BeginTruncation precedes a request after which the kernel sets the size of file itself, even if the
-// reply is outdated. size is the requested size, or math.MaxUint64. FinishTruncation must follow.
-func (cache *Cache) BeginTruncation(file, size uint64) {
-	cache.updateNode(file, func(node *node) {
-		node.pages.size.truncationCount++
-		node.pages.size.lowerBound = min(node.pages.size.lowerBound, size)
-	})
-}
-
-// FinishTruncation must be followed by the reply without a wait for the pages of file.
-func (cache *Cache) FinishTruncation(file uint64) {
-	cache.updateNode(file, func(node *node) {
-		node.pages.size.truncationCount--
-		node.pages.size.truncatedAt = getNow()
-	})
-}
-
-// MarkAfterTruncation revokes a contended file that this mount has just truncated. The reply must then have marker as
-// its size, so that the kernel finds it unchanged. It would otherwise wait for each READ, and ignore all sizes
-// meanwhile, so that after a recall no READ could replace the marker.
-func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bool) {
-	cache.updateNode(file, func(node *node) {
-		pages := &node.pages
-		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
-		isMarked = pages.userCount > 0 && (pages.expiry == 0 || isInUse && getNow() < node.contendedUntil)
-	})
-	if isMarked {
-		cache.revokeFile(file)
-		cache.updateNode(file, func(node *node) {
-			marker, isMarked = node.pages.size.marker, node.pages.userCount > 0 && node.pages.size.marker >= SizeMarker
-		})
-	}
-	return marker, isMarked
 }
 
 // KeepKernelSize returns the size for the reply to thread's change of other attributes of file, whose result has resultSize.
@@ -211,7 +176,7 @@ func (cache *Cache) KeepKernelSize(file uint64, thread uint32, resultSize uint64
 // lease. The caller holds the stripe's lock.
 func (cache *Cache) recordImposedSize(file uint64, pages *pageState, size uint64) {
 	if size >= SizeMarker {
-		pages.size.announced = size
+		pages.size.setAnnounced(size)
 		cache.scheduleRestoration(file, pages)
 		return
 	}
@@ -261,7 +226,7 @@ func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse, isSupe
 	var loweringCount uint64
 	cache.updateNode(file, func(node *node) {
 		if mustRaise = node.mustRaiseSize(attributes, use) && !isSuperseded(&node.pages.size); mustRaise {
-			node.pages.size.announced = max(node.pages.size.announced, size)
+			node.pages.size.setAnnounced(max(node.pages.size.announced, size))
 			loweringCount = node.pages.size.loweringCount
 		}
 	})
@@ -318,10 +283,14 @@ func (cache *Cache) markSize(file uint64) {
 // recordMarker records that the kernel's size of file is the returned marker. The caller holds the stripe's lock.
 func (cache *Cache) recordMarker(file uint64, node *node) (marker uint64) {
 	size := &node.pages.size
-	if marker = max(size.marker, SizeMarker); size.announced < SizeMarker && !size.isLastPageIdle {
-		size.addFormerSize(size.announced)
+	if marker = max(size.marker, SizeMarker); !size.isLastPageIdle {
+		node.pages.addFormerSize(size.announced)
+		if size.excessSize != 0 {
+			node.pages.addFormerSize(size.excessSize)
+		}
 	}
-	size.announced, size.marker, size.isMarked, size.markedAt = marker, marker, true, getNow()
+	size.setAnnounced(marker)
+	size.marker, size.isMarked, size.markedAt, size.ownEnd = marker, true, getNow(), 0
 	node.sent.content.size, node.sent.recalledExpiry = math.MaxUint64, node.sent.expiry
 	if size.markedAt < size.imposedUntil {
 		cache.scheduleMark(file, size, settleDuration)

@@ -1,9 +1,9 @@
 package kernelcache
 
 import (
+	"context"
 	"math"
 	"os"
-	"slices"
 	"time"
 )
 
@@ -15,18 +15,13 @@ import (
 type Write struct {
 	// IsAtMarker states that the kernel took the offset from the marker, so the write is an append.
 	// MayBeAtEnd states that the offset is a size that the kernel has had.
-	IsAtMarker, MayBeAtEnd bool
-	// isAtEnd states that it is the present one, and followsMarker that the marker has only just replaced it.
-	isAtEnd, followsMarker bool
-	// followsRead states that a READ may have held it back since then, and fitsSize that it ends within the present size.
-	followsRead, fitsSize        bool
+	IsAtMarker, MayBeAtEnd       bool
 	isPrepared, isWrittenThrough bool
 
-	cache       *Cache
-	file        uint64
-	thread      uint32
-	recallCount uint64
-	receivedAt  instant
+	cache      *Cache
+	file       uint64
+	thread     uint32
+	receivedAt instant
 	// kernelOffset is the offset of the request. The write ends at or before maxEnd.
 	kernelOffset, maxEnd uint64
 }
@@ -39,14 +34,7 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 		size := &node.pages.size
 		node.pages.writeCount++
 		size.misplacedAt = 0 // The inode's lock has ordered this write after that one.
-		write.IsAtMarker, write.isAtEnd, write.recallCount = size.markedAt != 0 && isMarker(kernelOffset), kernelOffset == size.announced, node.pages.recallCount
-		index := slices.IndexFunc(size.formerSizes, func(former formerSize) bool { return former.value == kernelOffset })
-		if write.MayBeAtEnd = write.isAtEnd; !write.isAtEnd && index >= 0 {
-			settleTime, waited := size.formerSizes[index].replacedAt.addDuration(settleDuration), node.pages.waitedFill
-			write.MayBeAtEnd, write.followsMarker = true, getNow() < settleTime
-			write.followsRead = waited.end != 0 && waited.start < settleTime && getNow() < waited.end.addDuration(ReplyMargin)
-			write.fitsSize = size.announced >= write.maxEnd
-		}
+		write.IsAtMarker, write.MayBeAtEnd = size.markedAt != 0 && isMarker(kernelOffset), size.mayHaveBeen(kernelOffset)
 	})
 	if isAppend || write.MayBeAtEnd {
 		write.maxEnd = math.MaxUint64
@@ -54,14 +42,25 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 	return write
 }
 
-// IsOvertaken reports whether the write began at the kernel's size, and its file has been recalled since.
-// isExtension, if it is not nil, reports whether the kernel has taken it for a write past its size.
-func (write *Write) IsOvertaken(isExtension func() bool) (isOvertaken bool) {
-	if write.followsMarker || isExtension == nil && write.followsRead || isExtension != nil && (write.followsRead || write.fitsSize) && isExtension() {
-		return true
+// BeginExtension precedes thread's fallocate(2). FinishExtension must follow. The padding of the last page is
+// right for an extension with zeros, so that page is kept.
+func (cache *Cache) BeginExtension(file uint64, thread uint32) *Write {
+	write := cache.BeginWrite(file, thread, 0, 0, false)
+	write.maxEnd = 0
+	cache.updateNode(file, func(node *node) { node.pages.endCapabilityProbe() })
+	return write
+}
+
+// Reject precedes Finish if the write fails because it may be an append, and another mount has changed the size. The
+// kernel then has another size than the offset, so a repetition is at that offset only if its caller has chosen it.
+func (write *Write) Reject(ctx context.Context) {
+	var isKernelSize bool
+	write.cache.updateNode(write.file, func(node *node) { isKernelSize = !node.pages.size.isMarked })
+	if isKernelSize {
+		write.cache.revokeFile(write.file)
 	}
-	write.cache.updateNode(write.file, func(node *node) { isOvertaken = write.isAtEnd && node.pages.recallCount != write.recallCount })
-	return isOvertaken
+	write.cache.refreshUnleasedSize(ctx, write.file)
+	write.cache.updateNode(write.file, func(node *node) { delete(node.pages.size.former.sizes, write.kernelOffset) })
 }
 
 // PrepareWrite implements volume.WriteHook.
@@ -131,8 +130,7 @@ func (cache *Cache) dropPadding(file uint64, pages *pageState) {
 func (write *Write) Finish(offset uint64, length int) {
 	cache, file := write.cache, write.file
 	isMisplaced := length > 0 && offset != write.kernelOffset
-	var mustDrop, mustRevoke, mustRaise bool
-	var loweringCount uint64
+	var mustDrop, mustRevoke bool
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		// The kernel then raises its size to a value that the file never had, or that a later truncation has replaced.
@@ -145,24 +143,36 @@ func (write *Write) Finish(offset uint64, length int) {
 	} else if mustDrop {
 		cache.dropRange(file, byteRange{offset, offset + uint64(length)})
 	}
+	write.recordEnd(write.kernelOffset+uint64(length), length > 0, isMisplaced)
+}
+
+// FinishExtension records that the kernel raises its size to size after the reply, which is 0 after a failure.
+func (write *Write) FinishExtension(size uint64) { write.recordEnd(size, size > 0, false) }
+
+// recordEnd ends the write. With hasEffect, the kernel raises its size to kernelEnd after the reply.
+func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) {
+	cache, file := write.cache, write.file
+	var mustRaise bool
+	var loweringCount uint64
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		if pages.writeCount--; write.isPrepared {
 			pages.preparedCount--
 			pages.writeNumber++
 		}
-		if length > 0 {
-			pages.version.isBuffered, pages.restoration.delay = true, 0
-			mustRaise = pages.size.recordWrite(write.kernelOffset+uint64(length), write.receivedAt, isMisplaced) && pages.userCount > 0
+		if hasEffect {
+			pages.version.isBuffered, pages.restoration.delay, pages.size.ownChangeCount = true, 0, cache.invalidationCount.Add(1)
+			mustRaise = pages.size.recordWrite(kernelEnd, write.receivedAt, isMisplaced) && pages.userCount > 0
 			loweringCount = pages.size.loweringCount
 		}
 		if isMisplaced {
+			pages.addFormerSize(kernelEnd) // The next part of the call starts there.
 			pages.size.misplacedAt, pages.size.misplacedThread = getNow(), write.thread
 			cache.scheduleRestoration(file, pages)
 		}
 	})
 	if mustRaise {
-		cache.sendLargerSize(file, offset+uint64(length), loweringCount)
+		cache.sendLargerSize(file, kernelEnd, loweringCount)
 	}
 }
 

@@ -34,6 +34,8 @@ type confirmedLocks struct {
 	// lossCount numbers the losses, and lostOwners has the latest one of each fcntl(2) owner.
 	lossCount  uint64
 	lostOwners map[uint64]*lockLoss
+	// failedHandles have relied on a lost lock. Some may be released.
+	failedHandles []*Handle
 }
 
 // lockLoss is one fence of this mount on a file.
@@ -112,6 +114,7 @@ func (volume *Volume) failDependentsLocked(file *inodeState) {
 	loss := &lockLoss{confirmed.lossCount, confirmed.locks}
 	for dependent := range confirmed.dependents {
 		dependent.handle.lockLoss.CompareAndSwap(nil, loss)
+		confirmed.failedHandles = append(confirmed.failedHandles, dependent.handle)
 	}
 	for _, lock := range confirmed.locks {
 		if !lock.IsFlock {
@@ -192,6 +195,23 @@ func (handle *Handle) checkLocks(inode *pb.Inode) error {
 
 func (handle *Handle) getLockFailure() error {
 	if handle.lockLoss.Load() != nil {
+		return errLockLost
+	}
+	return nil
+}
+
+// checkStoreLocks fails if stores that the kernel writes back through the handle may rely on a lost lock. The kernel names
+// no process, and chooses any mapped handle. So that holds for a handle from before a loss, and while one that had the lock is open.
+func (handle *Handle) checkStoreLocks() error {
+	table := handle.state.locks.Load()
+	if table == nil {
+		return nil
+	}
+	confirmed := &table.confirmed
+	confirmed.mutex.Lock()
+	defer confirmed.mutex.Unlock()
+	confirmed.failedHandles = slices.DeleteFunc(confirmed.failedHandles, func(failed *Handle) bool { return failed.isReleased.Load() })
+	if confirmed.lossCount > handle.lockLossCount || len(confirmed.failedHandles) > 0 {
 		return errLockLost
 	}
 	return nil

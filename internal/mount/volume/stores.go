@@ -36,6 +36,9 @@ func (handle *Handle) ApplyPatches(ctx context.Context, listPatches func() []fil
 			if !isBuffered || writer.Fence != fence {
 				return errLeaseChanged
 			}
+			if err := handle.checkStoreLocks(); err != nil {
+				return err
+			}
 			isApplied = true
 			// The whole range is rewritten, because a slice for each run of stored bytes would fragment the file.
 			for index, content := range contents {

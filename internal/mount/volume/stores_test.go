@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"syscall"
 	"testing"
 
@@ -54,6 +55,27 @@ func TestFencedStoresFailEachHandleThatMayHaveMadeThem(t *testing.T) {
 		requireErrno(t, handle.Sync(ctx), 0)
 	}
 	far.requireContent(file, []byte("other"))
+}
+
+func TestStoresFailAfterALostLockOfAnotherHandle(t *testing.T) {
+	const exclusive = pb.LockType_LOCK_TYPE_EXCLUSIVE
+	cluster, near, far := startTwoSites(t)
+	ctx, locker := t.Context(), far.createFile(fragment.RootID, "file", []byte("old"))
+	file, store := locker.GetFile(), buildPatchLister(filebuffer.Patch{Before: []byte("old"), After: []byte("bad")})
+	requireErrno(t, errors.Join(locker.Flush(ctx, 0), locker.SetLock(ctx, newByteLock(1, 0, exclusive), false)), 0)
+	mapper := far.openFile(file, syscall.O_RDWR)
+	cluster.SetSiteDown(2, true)
+	requireErrno(t, near.openFile(file, syscall.O_RDWR).SetLock(ctx, newByteLock(1, 0, exclusive), true), 0)
+	near.replaceContent(file, "new")
+	cluster.SetSiteDown(2, false)
+	cluster.WaitUntil("the site is reachable", func() bool { _, err := far.inspectFragment(ctx, file); return err == nil })
+	requireErrno(t, mapper.ApplyPatches(ctx, store), syscall.EIO)
+	later := far.openFile(file, syscall.O_RDWR)
+	requireErrno(t, later.ApplyPatches(ctx, store), syscall.EIO)
+	requireErrno(t, locker.Release(ctx), syscall.EIO)
+	requireErrno(t, mapper.ApplyPatches(ctx, store), syscall.EIO)
+	near.requireContent(file, []byte("new"))
+	requireErrno(t, later.ApplyPatches(ctx, store), 0)
 }
 
 func TestChangesOfContentClearPrivilegesThatAnotherMountHasSet(t *testing.T) {

@@ -3,31 +3,20 @@ package writeback
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"hash/maphash"
 	"os"
-	"syscall"
-
-	lru "github.com/hashicorp/golang-lru/v2"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
+// maxFillDelay bounds the wait of one READ for the limits. The write-backs that end it can be queued behind that READ.
+const maxFillDelay = time.Second
+
 var (
-	pageSize     = os.Getpagesize()
-	checksumSeed = maphash.MakeSeed()
-
-	errUnknownContent = fmt.Errorf("another mount has changed a dirty page whose previous content is no longer in memory: %w", syscall.EIO)
+	pageSize = os.Getpagesize()
+	zeroPage = make([]byte, pageSize)
 )
-
-// pageCopies holds immutable contents of pages by their checksum.
-type pageCopies = lru.Cache[uint64, []byte]
-
-func newPageCopies(count int) *pageCopies {
-	copies, _ := lru.New[uint64, []byte](max(count, 1)) // It fails only for a size below 1.
-	return copies
-}
 
 // ReadFunc is volume.Handle.Read.
 type ReadFunc = func(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
@@ -39,11 +28,25 @@ func (tracker *Tracker) WrapRead(id uint64, read ReadFunc) ReadFunc {
 		return read
 	}
 	return func(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error) {
+		file.waitForLimits()
 		length, attributes, err := file.readPages(ctx, read, buffer, offset)
 		for start := 0; err == nil && start+pageSize <= len(buffer); start += pageSize {
 			file.recordPage(offset+uint64(start), buffer[start:start+pageSize])
 		}
 		return length, attributes, err
+	}
+}
+
+// waitForLimits delays a READ, since only a filled page can become dirty.
+func (file *mappedFile) waitForLimits() {
+	tracker := file.tracker
+	for deadline := time.Now().Add(maxFillDelay); time.Now().Before(deadline); time.Sleep(notificationPollInterval) {
+		file.mutex.Lock()
+		isQueueLong := len(file.queue) > 0 && tracker.queuedBytes.Load() > int64(tracker.limits.QueuedBytes)
+		file.mutex.Unlock()
+		if !isQueueLong && !tracker.isEvicting.Load() {
+			return
+		}
 	}
 }
 
@@ -62,21 +65,25 @@ func (file *mappedFile) readPages(ctx context.Context, read ReadFunc, buffer []b
 
 // recordPage records the content of the clean page at offset.
 func (file *mappedFile) recordPage(offset uint64, content []byte) {
-	tracker, checksum := file.tracker, maphash.Bytes(checksumSeed, content)
-	if _, isKept := tracker.copies.Get(checksum); !isKept {
-		tracker.copies.Add(checksum, bytes.Clone(content))
+	tracker, kept := file.tracker, zeroPage
+	if !bytes.Equal(content, zeroPage) {
+		kept = bytes.Clone(content)
 	}
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	if file.isRemoved {
 		return
 	}
-	if file.checksums == nil {
-		file.checksums = map[uint64]uint64{}
+	if !file.wasFilled {
+		file.wasFilled = true
+		tracker.filledFileCount.Add(1)
 	}
-	previousCount := len(file.checksums)
-	file.checksums[offset] = checksum
-	if tracker.pageCount.Add(int64(len(file.checksums)-previousCount)) > int64(tracker.limits.PageCount) && !tracker.isEvicting.Swap(true) {
+	if file.cleanPages == nil {
+		file.cleanPages = map[uint64][]byte{}
+	}
+	previousCount := len(file.cleanPages)
+	file.cleanPages[offset] = kept
+	if tracker.pageCount.Add(int64(len(file.cleanPages)-previousCount)) > int64(tracker.limits.PageCount) && !tracker.isEvicting.Swap(true) {
 		go tracker.evictLargestFile()
 	}
 }
@@ -89,8 +96,8 @@ func (tracker *Tracker) evictLargestFile() {
 	for _, value := range tracker.files.Range {
 		file := value.(*mappedFile)
 		file.mutex.Lock()
-		if len(file.checksums) > largestCount {
-			largest, largestCount = file, len(file.checksums)
+		if len(file.cleanPages) > largestCount {
+			largest, largestCount = file, len(file.cleanPages)
 		}
 		file.mutex.Unlock()
 	}
@@ -98,49 +105,42 @@ func (tracker *Tracker) evictLargestFile() {
 		return
 	}
 	largest.mutex.Lock()
-	tracker.pageCount.Add(-int64(len(largest.checksums)))
-	largest.evictedChecksums, largest.checksums = largest.checksums, nil
+	evicted := largest.cleanPages
+	largest.evictedPages, largest.cleanPages = evicted, nil
 	largest.mutex.Unlock()
-	_ = tracker.kernel.InvalidatePages(largest.id, 0, 0) // It fails only if the kernel no longer has the file.
+	tracker.kernel.DropPages(largest.id)
 	largest.mutex.Lock()
 	defer largest.mutex.Unlock()
-	largest.evictedChecksums = nil
+	largest.evictedPages = nil
+	tracker.pageCount.Add(-int64(len(evicted)))
 }
 
-// getCleanPage returns what the page at offset held before its stores. It returns nil for a page that
-// no READ has filled.
-func (file *mappedFile) getCleanPage(handle Handle, offset uint64) ([]byte, error) {
+// getCleanPage returns what the page at offset held before its stores, or nil if no READ has filled it.
+// isEvicted states that the kernel is dropping the page.
+func (file *mappedFile) getCleanPage(offset uint64) (content []byte, isEvicted bool) {
 	file.mutex.Lock()
-	checksum, isKnown := file.checksums[offset]
-	if !isKnown {
-		checksum, isKnown = file.evictedChecksums[offset]
+	defer file.mutex.Unlock()
+	if content = file.cleanPages[offset]; content != nil {
+		return content, false
 	}
-	file.mutex.Unlock()
-	if !isKnown {
-		return nil, nil
+	content = file.evictedPages[offset]
+	return content, content != nil
+}
+
+// replaceEvictedPage is recordPage for a page that the kernel is dropping.
+func (file *mappedFile) replaceEvictedPage(offset uint64, content []byte) {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	if file.evictedPages[offset] != nil {
+		file.evictedPages[offset] = bytes.Clone(content)
 	}
-	if content, isKept := file.tracker.copies.Get(checksum); isKept {
-		return content, nil
-	}
-	// Another mount can change the file only after the page is dropped, unless this mount's lease has expired.
-	content := make([]byte, pageSize)
-	if _, _, err := file.readPages(context.Background(), handle.Read, content, offset); err != nil {
-		return nil, err
-	}
-	if maphash.Bytes(checksumSeed, content) != checksum {
-		return nil, errUnknownContent
-	}
-	return content, nil
 }
 
 // buildPatch returns the stores in data, which starts at a page. Its After is empty if there are none.
-func (file *mappedFile) buildPatch(handle Handle, data []byte, offset uint64) (filebuffer.Patch, error) {
+func (file *mappedFile) buildPatch(data []byte, offset uint64) filebuffer.Patch {
 	before, page := make([]byte, len(data)), make([]byte, pageSize)
 	for start := 0; start < len(data); start += pageSize {
-		clean, err := file.getCleanPage(handle, offset+uint64(start))
-		if err != nil {
-			return filebuffer.Patch{}, err
-		}
+		clean, isEvicted := file.getCleanPage(offset + uint64(start))
 		dirty := data[start:min(start+pageSize, len(data))]
 		if clean == nil { // All its bytes count as stored.
 			clean = make([]byte, pageSize)
@@ -150,8 +150,11 @@ func (file *mappedFile) buildPatch(handle Handle, data []byte, offset uint64) (f
 		}
 		copy(before[start:], clean)
 		copy(page, clean)
-		copy(page, dirty)
-		file.recordPage(offset+uint64(start), page)
+		if copy(page, dirty); isEvicted {
+			file.replaceEvictedPage(offset+uint64(start), page)
+		} else {
+			file.recordPage(offset+uint64(start), page)
+		}
 	}
 	start, end := 0, len(data)
 	for start < end && data[start] == before[start] {
@@ -160,5 +163,5 @@ func (file *mappedFile) buildPatch(handle Handle, data []byte, offset uint64) (f
 	for start < end && data[end-1] == before[end-1] {
 		end--
 	}
-	return filebuffer.Patch{Offset: offset + uint64(start), Before: bytes.Clone(before[start:end]), After: bytes.Clone(data[start:end])}, nil
+	return filebuffer.Patch{Offset: offset + uint64(start), Before: bytes.Clone(before[start:end]), After: bytes.Clone(data[start:end])}
 }

@@ -40,16 +40,12 @@ type applyAttempt struct {
 // lost, or as soon as a notification may be waiting for it.
 func (tracker *Tracker) WritePages(id uint64, handle Handle, data []byte, offset uint64) {
 	file := tracker.findFile(id)
-	patch, err := file.buildPatch(handle, data, offset)
-	if err != nil {
-		file.reportLoss(handle, err)
-		return
-	}
+	patch := file.buildPatch(data, offset)
 	if len(patch.After) == 0 {
 		return
 	}
-	isOverLimit := tracker.queuedBytes.Add(int64(len(patch.After))) > int64(tracker.limits.QueuedBytes)
-	queued := &queuedPatch{Patch: patch, handle: handle, removed: make(chan struct{}), isLastAttempt: isOverLimit}
+	tracker.queuedBytes.Add(int64(len(patch.After)))
+	queued := &queuedPatch{Patch: patch, handle: handle, removed: make(chan struct{})}
 	file.mutex.Lock()
 	file.queue = append(file.queue, queued)
 	attempt := file.startAttemptLocked()
@@ -57,7 +53,7 @@ func (tracker *Tracker) WritePages(id uint64, handle Handle, data []byte, offset
 
 	ticker := time.NewTicker(notificationPollInterval)
 	defer ticker.Stop()
-	for isOverLimit || !tracker.kernel.HasPageNotification(id) {
+	for !tracker.kernel.HasPageNotification(id) {
 		select {
 		case <-queued.removed:
 			return
@@ -187,7 +183,7 @@ func (file *mappedFile) reportLoss(handle Handle, cause error) {
 	}
 	go func() {
 		for count := file.lossCount.Load(); count > 0; count = file.lossCount.Add(-count) {
-			_ = file.tracker.kernel.InvalidatePages(file.id, 0, 0) // It fails only if the kernel no longer has the file.
+			file.tracker.kernel.DropPages(file.id)
 		}
 	}()
 }

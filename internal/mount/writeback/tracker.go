@@ -19,47 +19,42 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
-	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
-// Kernel is the page cache of a mount. *fusedev.Device documents the methods.
+// Kernel is the page cache of a mount. *kernelcache.Cache and *fusedev.Device document the methods.
 type Kernel interface {
-	InvalidatePages(nodeID uint64, offset, length int64) error
+	DropPages(file uint64)
 	HasPageNotification(nodeID uint64) bool
 }
 
 // Handle is an open file. volume.Handle documents the methods.
 type Handle interface {
-	Read(ctx context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error)
 	ApplyPatches(ctx context.Context, listPatches func() []filebuffer.Patch) error
 	ReportLostStores(cause error)
 }
 
-// Limits bounds the memory of a Tracker.
+// Limits bounds the memory of a Tracker. A limit delays page faults, and discards no store.
 type Limits struct {
-	// CopyCount is the number of distinct page contents that are kept. Others are read again when needed.
-	CopyCount int
-	// PageCount is the number of checksums above which the kernel must drop the pages of a file.
+	// PageCount is the number of pages above which the kernel must drop those of a file. It also bounds the
+	// dirty pages, which a recall must write back one at a time before its lease ends.
 	PageCount int
-	// QueuedBytes is the length of the unapplied patches above which a write-back always waits, and loses
-	// its stores if the owner is unreachable.
+	// QueuedBytes is the length of the unapplied patches above which their files' page faults wait.
 	QueuedBytes int
 }
 
-// DefaultLimits take about 64 MiB, 70 MiB and 256 MiB with pages of 4 KiB.
-var DefaultLimits = Limits{CopyCount: 16 << 10, PageCount: 2 << 20, QueuedBytes: 128 << 20}
+// DefaultLimits take about 64 MiB and 256 MiB with pages of 4 KiB.
+var DefaultLimits = Limits{PageCount: 16 << 10, QueuedBytes: 128 << 20}
 
 // Tracker follows the writable mappings of one mount. It is safe for concurrent use.
 type Tracker struct {
 	kernel Kernel
 	limits Limits
 	// files maps the ID of each tracked file to its *mappedFile. It changes under mutex.
-	files  sync.Map
-	mutex  sync.Mutex
-	copies *pageCopies
-	// pageCount and queuedBytes are sums over files.
-	pageCount, queuedBytes atomic.Int64
-	isEvicting             atomic.Bool
+	files sync.Map
+	mutex sync.Mutex
+	// These are sums over files.
+	pageCount, queuedBytes, filledFileCount atomic.Int64
+	isEvicting                              atomic.Bool
 }
 
 type mappedFile struct {
@@ -72,11 +67,13 @@ type mappedFile struct {
 
 	// mutex guards the rest. It is never held during a request or a notification.
 	mutex sync.Mutex
-	// checksums has what the kernel's pages held when they were last clean, by offset. evictedChecksums
-	// is its previous value while the kernel drops those pages.
-	checksums, evictedChecksums map[uint64]uint64
+	// cleanPages has what the kernel's pages held when they were last clean, by offset. evictedPages
+	// is its previous value while the kernel drops those pages. The contents are immutable.
+	cleanPages, evictedPages map[uint64][]byte
 	// isRemoved states that the file is no longer tracked.
 	isRemoved bool
+	// wasFilled states that a page has been recorded.
+	wasFilled bool
 	// queue has the unapplied patches, oldest first. Its elements are never overwritten.
 	queue []*queuedPatch
 	// attempt is not nil while a goroutine runs applyQueue. retryTimer starts one after a refusal.
@@ -86,7 +83,7 @@ type mappedFile struct {
 
 // New returns a Tracker with no files.
 func New(kernel Kernel, limits Limits) *Tracker {
-	return &Tracker{kernel: kernel, limits: limits, copies: newPageCopies(limits.CopyCount)}
+	return &Tracker{kernel: kernel, limits: limits}
 }
 
 func (tracker *Tracker) findFile(id uint64) *mappedFile {
@@ -95,6 +92,9 @@ func (tracker *Tracker) findFile(id uint64) *mappedFile {
 	}
 	return nil
 }
+
+// MayHaveMappings reports whether any tracked file has had a page, as the destination of a read into a mapping has.
+func (tracker *Tracker) MayHaveMappings() bool { return tracker.filledFileCount.Load() > 0 }
 
 // AddHandle records a handle of the file id that is open for reading and writing.
 func (tracker *Tracker) AddHandle(id uint64) {
@@ -120,7 +120,9 @@ func (tracker *Tracker) RemoveHandle(id uint64, handle Handle) {
 	tracker.files.Delete(id)
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	tracker.pageCount.Add(-int64(len(file.checksums)))
-	file.checksums = nil
-	file.isRemoved = true
+	tracker.pageCount.Add(-int64(len(file.cleanPages)))
+	file.cleanPages = nil
+	if file.isRemoved = true; file.wasFilled {
+		tracker.filledFileCount.Add(-1)
+	}
 }

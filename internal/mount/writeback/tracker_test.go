@@ -24,6 +24,7 @@ type testFile struct {
 	*Tracker
 	hasNotification atomic.Bool
 	dropCount       atomic.Int32
+	dropDuration    time.Duration
 	// leaseGranted blocks ApplyPatches until it is closed.
 	leaseGranted chan struct{}
 	applyCount   atomic.Int32
@@ -43,9 +44,9 @@ func newTestFile(limits Limits, content []byte) *testFile {
 
 func (file *testFile) HasPageNotification(uint64) bool { return file.hasNotification.Load() }
 
-func (file *testFile) InvalidatePages(uint64, int64, int64) error {
+func (file *testFile) DropPages(uint64) {
 	file.dropCount.Add(1)
-	return nil
+	time.Sleep(file.dropDuration)
 }
 
 func (file *testFile) Read(_ context.Context, buffer []byte, offset uint64) (int, volume.Attributes, error) {
@@ -176,49 +177,56 @@ func TestRefusedStoresAreRetriedUntilTheirHandleEnds(t *testing.T) {
 }
 
 func TestLostStoresAreReportedAndLeaveThePageCache(t *testing.T) {
-	for cause, limit := range map[error]int{syscall.ENOSPC: 100, syscall.EHOSTUNREACH: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			file := newTestFile(Limits{CopyCount: 1, PageCount: 1, QueuedBytes: limit}, []byte("...."))
-			file.setApplyError(cause)
-			file.storeFirstByte('S')
-			file.expectState(t, "....", cause)
-			if count := file.dropCount.Load(); count != 1 {
-				t.Errorf("the pages were dropped %d times after %v, expected once", count, cause)
-			}
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		file := newTestFile(DefaultLimits, []byte("...."))
+		file.setApplyError(syscall.ENOSPC)
+		file.storeFirstByte('S')
+		file.expectState(t, "....", syscall.ENOSPC)
+		if count := file.dropCount.Load(); count != 1 {
+			t.Errorf("the pages were dropped %d times, expected once", count)
+		}
+	})
 }
 
-func TestPageWithoutCopyIsReadAgain(t *testing.T) {
+func TestStoresAboveTheQueueLimitDelayReadsAndSurviveACut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, test := range []struct {
-			changed, expected string
-			loss              error
-		}{{"..", "S.", nil}, {".W", ".W", syscall.EIO}} {
-			file := newTestFile(Limits{CopyCount: 1, PageCount: 2, QueuedBytes: 100}, bytes.Repeat([]byte("."), pageSize+1))
-			pages := file.fillPages()
-			pages[0] = 'S'
-			copy(file.content, test.changed)
-			file.WritePages(fileID, file, pages[:pageSize], 0)
-			file.expectState(t, test.expected, test.loss)
+		file := newTestFile(Limits{PageCount: 1}, []byte("...."))
+		file.setApplyError(syscall.EHOSTUNREACH)
+		file.storeFirstByte('S')
+		start := time.Now()
+		if file.fillPages(); time.Since(start) < maxFillDelay {
+			t.Errorf("the READ took %v, expected %v", time.Since(start), maxFillDelay)
 		}
+		file.setApplyError(nil)
+		time.Sleep(retryInterval)
+		file.expectState(t, "S...", nil)
+	})
+}
+
+func TestStoreIntoAPageAboveTheLimitSurvivesAnotherMountsWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := newTestFile(Limits{PageCount: 1, QueuedBytes: 100}, bytes.Repeat([]byte("."), pageSize+1))
+		file.dropDuration = time.Millisecond
+		pages := file.fillPages()
+		synctest.Wait()
+		pages[0], file.content[1] = 'S', 'W'
+		file.WritePages(fileID, file, pages[:pageSize], 0)
+		file.expectState(t, "SW..", nil)
+		time.Sleep(file.dropDuration)
 	})
 }
 
 func TestMemoryIsBoundedAndUsedOnlyForWritableFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		file := newTestFile(Limits{CopyCount: 2, PageCount: 4}, make([]byte, 5*pageSize))
-		for index := range 5 {
-			file.content[index*pageSize] = byte(index)
-		}
+		file := newTestFile(Limits{PageCount: 4}, make([]byte, 5*pageSize))
 		_, _, _ = file.WrapRead(fileID+1, file.Read)(t.Context(), make([]byte, pageSize), 0)
-		if count := file.copies.Len(); count != 0 {
-			t.Errorf("a file without a writable handle has %d copies, expected none", count)
+		if count := file.pageCount.Load(); count != 0 || file.MayHaveMappings() {
+			t.Errorf("a file without a writable handle has %d copies or counts as mapped, expected neither", count)
 		}
 		file.fillPages()
 		synctest.Wait()
-		if copyCount, pageCount, dropCount := file.copies.Len(), file.pageCount.Load(), file.dropCount.Load(); copyCount != 2 || pageCount != 0 || dropCount != 1 {
-			t.Errorf("got %d copies, %d checksums and %d drops, expected 2, 0 and 1", copyCount, pageCount, dropCount)
+		if pageCount, dropCount := file.pageCount.Load(), file.dropCount.Load(); pageCount != 0 || dropCount != 1 || !file.MayHaveMappings() {
+			t.Errorf("got %d copies and %d drops, expected 0 and 1 of a file that counts as mapped", pageCount, dropCount)
 		}
 	})
 }

@@ -1,0 +1,109 @@
+package fusefs
+
+import (
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+)
+
+// hangTimeout is longer than any call of these tests.
+const hangTimeout = 10 * time.Second
+
+func (mount *testMount) mapForStores(file *os.File, length int) []byte {
+	mapping, err := unix.Mmap(int(file.Fd()), 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	checkError(mount.t, err)
+	mount.t.Cleanup(func() { checkError(mount.t, unix.Munmap(mapping)) })
+	return mapping
+}
+
+// abortOnHang ends the connection after hangTimeout, because no signal ends a call that waits for its reply.
+func (mount *testMount) abortOnHang() {
+	timer := time.AfterFunc(hangTimeout, func() { _ = unix.Unmount(mount.root, unix.MNT_FORCE) })
+	mount.t.Cleanup(func() { timer.Stop() })
+}
+
+func TestReadIntoAMappingSurvivesADropOfItsPages(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the mount needs root to read the system call of another process")
+	}
+	length := 3 * os.Getpagesize()
+	splitBuffer := func(buffer []byte) [][]byte { return [][]byte{buffer[:5], {}, buffer[5:]} }
+	for name, read := range map[string]func(descriptor int, buffer []byte) (int, error){
+		"read":  unix.Read,
+		"pread": func(descriptor int, buffer []byte) (int, error) { return unix.Pread(descriptor, buffer, 1) },
+		"readv": func(descriptor int, buffer []byte) (int, error) { return unix.Readv(descriptor, splitBuffer(buffer)) },
+		"preadv": func(descriptor int, buffer []byte) (int, error) {
+			return unix.Preadv(descriptor, splitBuffer(buffer), 1)
+		},
+		"preadv2": func(descriptor int, buffer []byte) (int, error) {
+			return unix.Preadv2(descriptor, splitBuffer(buffer), -1, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mount, content := startMount(t, directReadsVariable+"=1"), strings.Repeat("abcde", length/5-1)
+			mount.addFile("input", "-"+content)
+			mount.addFile("output", strings.Repeat(".", length))
+			input, output := mount.openFile("input", os.O_RDONLY), mount.openFile("output", os.O_RDWR)
+			_, err := input.Seek(1, io.SeekStart)
+			checkError(t, err)
+			mapping := mount.mapForStores(output, length)
+			_, err = readMapping(mapping)
+			checkError(t, err)
+			mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpRead, Duration: 200 * time.Millisecond, IsBeforeHandler: true}, func() {
+				if count, err := read(int(input.Fd()), mapping); count != len(content) || err != nil {
+					t.Errorf("the read returned %d and error %v, expected %d", count, err, len(content))
+				}
+			}, func() { mount.mapFile(output, length) })
+			checkError(t, output.Sync())
+			if actual, err := os.ReadFile(mount.getPath("output")); err != nil || string(actual) != content+strings.Repeat(".", length-len(content)) {
+				t.Errorf("the output has %d of its old bytes (error %v), expected %d", strings.Count(string(actual), "."), err, length-len(content))
+			}
+		})
+	}
+}
+
+func TestTruncationOfAContendedFileWithADirtyPageReturns(t *testing.T) {
+	t.Parallel()
+	mount, content := startMount(t, directReadsVariable+"=1"), strings.Repeat(".", 3*os.Getpagesize())
+	mount.abortOnHang()
+	mount.addFile("file", content)
+	file := mount.openFile("file", os.O_RDWR)
+	mapping := mount.mapForStores(file, 1)
+	mount.writeRemotely("file", content)
+	_, err := file.Seek(0, io.SeekEnd)
+	checkError(t, err)
+	mapping[0] = 'S'
+	checkError(t, file.Truncate(2))
+	checkError(t, file.Sync())
+	mount.expectContent("file", "S.")
+}
+
+func TestRecallDoesNotWaitForATruncationOfAFileWithADirtyPage(t *testing.T) {
+	t.Parallel()
+	const delay = 2 * time.Second
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.abortOnHang()
+	mount.addFile("file", "....")
+	file := mount.openFile("file", os.O_RDWR)
+	mount.mapForStores(file, 1)[0] = 'S'
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpSetattr, Duration: delay, IsBeforeHandler: true}, func() {
+		if err := file.Truncate(3); err != nil {
+			t.Error(err)
+		}
+	}, func() {
+		start := time.Now()
+		mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Data: []byte("W"), Offset: 1, Size: 4})
+		if duration := time.Since(start); duration > delay*3/4 {
+			t.Errorf("the recall took %v, expected it to end before the truncation", duration)
+		}
+	})
+	checkError(t, file.Sync())
+	mount.expectContent("file", "SW.")
+}

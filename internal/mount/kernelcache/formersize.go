@@ -1,0 +1,120 @@
+package kernelcache
+
+import (
+	"maps"
+	"sync"
+	"time"
+)
+
+// A write with RWF_APPEND arrives as one at the size that the kernel had when the call took the inode's lock, and
+// can wait for any time in between. So each size that the kernel has had stays a possible end of file until a lock
+// barrier, which takes that lock itself, has shown that all earlier calls have ended.
+
+// barrierLookupTimeout is how long a revocation waits for the lookup with which a lock barrier begins.
+const barrierLookupTimeout = 100 * time.Millisecond
+
+type formerSizes struct {
+	// sizes has the value of count at the latest addition of each size.
+	sizes map[uint64]uint64
+	count uint64
+	// hasBarrier states that a lock barrier is in progress.
+	hasBarrier bool
+}
+
+func (pages *pageState) addFormerSize(value uint64) {
+	former := &pages.size.former
+	if value >= SizeMarker || pages.writerCount == 0 {
+		return
+	}
+	if former.sizes == nil {
+		former.sizes = map[uint64]uint64{}
+	}
+	former.count++
+	former.sizes[value] = former.count
+}
+
+// mayHaveBeen reports whether a call in progress may have read value as the kernel's size.
+func (size *sizeState) mayHaveBeen(value uint64) bool {
+	_, isFormer := size.former.sizes[value]
+	return isFormer || value == size.announced || value == size.excessSize && value != 0 && !size.isMarked
+}
+
+// MayBeAtEnd returns what Write.MayBeAtEnd would be for a write at offset.
+func (cache *Cache) MayBeAtEnd(file, offset uint64) (isPossible bool) {
+	cache.updateNode(file, func(node *node) { isPossible = node.pages.size.mayHaveBeen(offset) })
+	return isPossible
+}
+
+// startLockBarrier follows the marker of file. It does not wait for the lock, which a write can hold while it waits for
+// this recall. The lookup discards the replies in flight, so it must not happen once another mount may change the file.
+func (cache *Cache) startLockBarrier(file uint64) {
+	var isNeeded bool
+	cache.updateNode(file, func(node *node) {
+		former := &node.pages.size.former
+		if isNeeded = len(former.sizes) > 0 && !former.hasBarrier && !cache.isDisabled.Load(); isNeeded {
+			former.hasBarrier = true
+			node.openCount++ // The state must outlive a concurrent close.
+		}
+	})
+	if !isNeeded {
+		return
+	}
+	var lookup sync.Once
+	ended := make(chan struct{})
+	admitReply := func() (isAdmitted bool) {
+		lookup.Do(func() {
+			defer close(ended)
+			if isAdmitted = cache.kernel.InvalidateAttributes(file) == nil; isAdmitted {
+				cache.updateNode(file, func(node *node) { node.lookupCount++ })
+			}
+		})
+		return isAdmitted
+	}
+	go func() {
+		isRunning := true
+		// After a failure the sizes remain, which is safe.
+		_ = cache.backend.UseInode(file, admitReply, func(waitForLock func() (uint64, error)) {
+			for isRunning {
+				isRunning = cache.runLockBarrier(file, waitForLock)
+			}
+		})
+		lookup.Do(func() { close(ended) })
+		cache.updateNode(file, func(node *node) {
+			if node.openCount--; isRunning {
+				node.pages.size.former.hasBarrier = false
+			}
+		})
+	}()
+	select {
+	case <-ended:
+	case <-time.After(barrierLookupTimeout):
+		lookup.Do(func() {})
+	}
+}
+
+// runLockBarrier forgets the sizes that no call can use any more. It reports whether there are newer ones, and otherwise ends the barrier.
+func (cache *Cache) runLockBarrier(file uint64, waitForLock func() (uint64, error)) (mustRepeat bool) {
+	var count uint64
+	// The kernel has a size until the marker that replaces it is sent.
+	cache.waitWhile(file, leaseTimeout, func(pages *pageState) bool {
+		count = pages.size.former.count
+		return pages.revocationCount > 0
+	})
+	kernelSize, err := waitForLock()
+	var mustRevoke bool
+	cache.updateNode(file, func(node *node) {
+		pages := &node.pages
+		former := &pages.size.former
+		if err == nil {
+			maps.DeleteFunc(former.sizes, func(value, addedAt uint64) bool { return addedAt <= count && value != kernelSize })
+			// A thread that held the lock has stored the size of its reply after the marker.
+			mustRevoke = kernelSize < SizeMarker && pages.size.isMarked && pages.revocationCount == 0 && former.count == count
+		}
+		mustRepeat = err == nil && former.count > count
+		former.hasBarrier = mustRepeat
+	})
+	if mustRevoke {
+		go cache.revokeFile(file) // This thread has no descriptor of the device.
+	}
+	return mustRepeat
+}

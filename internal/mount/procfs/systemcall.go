@@ -1,0 +1,77 @@
+package procfs
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxSleepRunTime is more processor time than a thread takes from sending a request to waiting for its reply.
+	maxSleepRunTime = time.Millisecond
+	// sleepTimeout replaces maxSleepRunTime if the kernel reports no processor time.
+	sleepTimeout = 250 * time.Millisecond
+)
+
+// ErrNoSystemCall is the result of ReadSystemCall for a thread that waits in none.
+var ErrNoSystemCall = errors.New("the thread waits in no system call")
+
+// SystemCall is the call in which a thread waits. Number is that of the thread's architecture.
+type SystemCall struct {
+	Number    int
+	Arguments [6]uint64
+}
+
+// ReadSystemCall waits for a preempted thread, until that sleeps or has shown that it waits for nothing.
+func (thread Thread) ReadSystemCall() (call SystemCall, err error) {
+	var startTime time.Duration
+	for deadline := time.Now().Add(sleepTimeout); ; time.Sleep(pollInterval) {
+		line, err := thread.ReadFile("syscall")
+		if err != nil {
+			return call, err
+		} else if line != "running\n" {
+			return parseSystemCall(line)
+		}
+		runTime, isRunnable := thread.ReadRunTime()
+		if startTime == 0 {
+			startTime = runTime
+		}
+		if runTime-startTime > maxSleepRunTime || !isRunnable && time.Now().After(deadline) {
+			return call, ErrNoSystemCall
+		}
+	}
+}
+
+func parseSystemCall(line string) (call SystemCall, err error) {
+	fields := strings.Fields(line)
+	if len(fields) <= len(call.Arguments) {
+		return call, ErrNoSystemCall
+	}
+	call.Number, err = strconv.Atoi(fields[0])
+	for index := 0; err == nil && index < len(call.Arguments); index++ {
+		call.Arguments[index], err = strconv.ParseUint(fields[1+index], 0, 64)
+	}
+	return call, err
+}
+
+// StatDescriptor returns the device and the inode number of a descriptor of thread. It sends no request to a file system.
+func (thread Thread) StatDescriptor(descriptor uint32) (status unix.Statx_t, err error) {
+	if thread == 0 || !isOwnNamespace() {
+		return status, errOtherNamespace
+	}
+	err = unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/fd/%d", thread, descriptor), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
+	return status, err
+}
+
+// ReadPosition returns the position of a descriptor of thread, which a read in progress has not advanced yet.
+func (thread Thread) ReadPosition(descriptor uint32) (position uint64, err error) {
+	content, err := thread.ReadFile("fdinfo/" + strconv.FormatUint(uint64(descriptor), 10))
+	if err == nil {
+		_, err = fmt.Sscanf(content, "pos:%d", &position)
+	}
+	return position, err
+}
