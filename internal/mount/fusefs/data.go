@@ -64,6 +64,7 @@ func (fs *fileSystem) writeFile(request request) error {
 	handle := fs.getHandle(input.Fh)
 	fusedev.NewOutput[fuse.WriteOut](request.Request).Size = uint32(len(data))
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 { // The kernel writes back pages of a shared mapping.
+		fs.cache.RecordWriteBack(request.id)
 		fs.mappings.WritePages(request.id, handle, data, input.Offset)
 		return nil
 	}
@@ -125,8 +126,24 @@ func (fs *fileSystem) seekFile(request request) (err error) {
 		return err
 	}
 	output := fusedev.NewOutput[fuse.LseekOut](request.Request)
+	if fs.cache.MayHaveStores(request.id) { // They can be in any hole.
+		attributes, err := fs.backend.GetAttributes(uninterruptible, request.id)
+		if output.Offset = input.Offset; err == nil && input.Offset >= attributes.Size {
+			return syscall.ENXIO
+		} else if input.Whence == unix.SEEK_HOLE {
+			output.Offset = attributes.Size
+		}
+		return err
+	}
 	output.Offset, err = fs.getHandle(input.Fh).Seek(uninterruptible, input.Offset, int(input.Whence))
 	return err
+}
+
+// writeBackBeforeTimes keeps earlier stores into a mapping from replacing the modification time that input sets.
+func (fs *fileSystem) writeBackBeforeTimes(request request, input *fuse.SetAttrIn) {
+	if input.Valid&(fuse.FATTR_MTIME|fuse.FATTR_SIZE) == fuse.FATTR_MTIME && fs.cache.MayHaveStores(request.id) {
+		fs.cache.DropPages(request.id)
+	}
 }
 
 func (fs *fileSystem) syncFile(request request) error {

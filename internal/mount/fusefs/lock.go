@@ -31,29 +31,39 @@ var lockTypes = map[uint32]pb.LockType{
 
 // beginLockRequest returns the arguments of the request, once the earlier closes of its file have
 // released their locks. The kernel queues RELEASE during close(2), but does not wait for the reply.
-func (fs *fileSystem) beginLockRequest(request request) (Handle, *pb.Lock) {
+func (fs *fileSystem) beginLockRequest(request request) (Handle, *pb.Lock, error) {
 	input, _ := fusedev.ParseInput[fuse.LkIn](request.Request)
 	fs.locks[request.id%lockSlotCount].Store(request.id)
 	fs.device.WaitForReleases(request.NodeId)
-	return fs.getHandle(input.Fh), &pb.Lock{
+	lock := &pb.Lock{
 		Owner: input.Owner, Type: lockTypes[input.Lk.Typ], Start: input.Lk.Start, End: input.Lk.End,
 		IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Pid: input.Lk.Pid,
 	}
+	return fs.getHandle(input.Fh), lock, fs.translateLockRange(request.id, lock)
 }
 
 func (fs *fileSystem) setLock(request request) error {
-	handle, lock := fs.beginLockRequest(request)
+	handle, lock, err := fs.beginLockRequest(request)
+	if err != nil {
+		return err
+	}
 	return handle.SetLock(uninterruptible, lock, false)
 }
 
 func (fs *fileSystem) waitForLock(request request) error {
-	handle, lock := fs.beginLockRequest(request)
+	handle, lock, err := fs.beginLockRequest(request)
+	if err != nil {
+		return err
+	}
 	request.Detach(func(ctx context.Context) syscall.Errno { return volume.GetErrno(handle.SetLock(ctx, lock, true)) })
 	return nil
 }
 
 func (fs *fileSystem) findConflictingLock(request request) error {
-	handle, lock := fs.beginLockRequest(request)
+	handle, lock, err := fs.beginLockRequest(request)
+	if err != nil {
+		return err
+	}
 	conflict, err := handle.FindConflictingLock(uninterruptible, lock)
 	output := fusedev.NewOutput[fuse.LkOut](request.Request)
 	output.Lk = fuse.FileLock{Start: conflict.GetStart(), End: conflict.GetEnd(), Pid: conflict.GetPid()}

@@ -107,3 +107,28 @@ func TestRecallDoesNotWaitForATruncationOfAFileWithADirtyPage(t *testing.T) {
 	checkError(t, file.Sync())
 	mount.expectContent("file", "SW.")
 }
+
+func TestHoleWithAStoreIsReportedAsData(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", strings.Repeat("\x00", size))
+	file := mount.openFile("file", os.O_RDWR)
+	mount.mapForStores(file, size)[size/2] = 'S'
+	var status unix.Stat_t
+	checkError(t, unix.Stat(mount.getPath("file"), &status))
+	if offset, err := file.Seek(size/2, unix.SEEK_DATA); offset != size/2 || err != nil || status.Blocks == 0 {
+		t.Errorf("SEEK_DATA returned %d and error %v, and stat %d blocks, expected %d and some", offset, err, status.Blocks, size/2)
+	}
+}
+
+func TestStoresAreWrittenBackBeforeAChangeOfTimes(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	path := mount.addFile("file", "old")
+	mount.mapForStores(mount.openFile("file", os.O_RDWR), 1)[0] = 'S'
+	checkError(t, os.Chtimes(path, time.Unix(1000, 0), time.Unix(1000, 0)))
+	if count := mount.takeCounts().Requests[fusedev.OpWrite]; count != 1 {
+		t.Errorf("%d write-backs preceded the end of utimensat, expected 1", count)
+	}
+}

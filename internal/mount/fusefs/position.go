@@ -2,9 +2,12 @@ package fusefs
 
 import (
 	"fmt"
+	"math"
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // The position after an append is the kernel's file size plus the length, and no reply can correct it. If that size
@@ -28,4 +31,25 @@ func (file *openFile) translateOffset(kernelOffset uint64) (uint64, error) {
 	default:
 		return last.offset + (kernelOffset - last.kernelOffset), nil
 	}
+}
+
+// translateLockRange corrects a range that the kernel has derived from the marker, as it does for SEEK_END.
+func (fs *fileSystem) translateLockRange(file uint64, lock *pb.Lock) error {
+	marker := fs.cache.GetMarker(file)
+	isNearMarker := func(offset uint64) bool {
+		return marker != 0 && max(offset, marker)-min(offset, marker) <= fragment.MaxFileSize
+	}
+	if !isNearMarker(lock.Start) {
+		return nil
+	}
+	attributes, err := fs.backend.GetAttributes(uninterruptible, file)
+	if err != nil {
+		return err
+	} else if lock.Start+attributes.Size < marker {
+		return syscall.EINVAL
+	}
+	if lock.Start += attributes.Size - marker; lock.End != math.MaxInt64 {
+		lock.End += attributes.Size - marker
+	}
+	return nil
 }

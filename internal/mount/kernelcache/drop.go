@@ -72,9 +72,15 @@ func (cache *Cache) notifyRanges(file uint64, parts []byteRange, done chan<- str
 	}
 }
 
-// DropPages returns once the kernel has written back and dropped each page of an open file that was filled before the call.
+// DropPages returns once the kernel has written back and dropped each page of file that was filled before the call.
+// If the file is closed, its next open drops those that are not saved.
 func (cache *Cache) DropPages(file uint64) {
-	if pages := cache.updatePages(file, func(*node) {}); pages != nil {
+	pages := cache.updatePages(file, func(node *node) {
+		if node.openCount == 0 {
+			node.pages.outdateUnsavedPages()
+		}
+	})
+	if pages != nil {
 		pages.changeMutex.Lock()
 		defer pages.changeMutex.Unlock()
 		cache.dropPages(file)

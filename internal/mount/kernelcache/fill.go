@@ -41,8 +41,12 @@ func (cache *Cache) FillPages(ctx context.Context, file uint64, thread uint32, r
 	current := &fill{byteRange: byteRange{offset, offset + uint64(len(buffer))}, wakeup: make(chan struct{}, 1)}
 	wait := cache.beginLeaseWait(file)
 	var refusal error
+	hasLease := cache.backend.GetLeaseExpiry(file) != 0
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
+		if hasLease { // The cause of the refusal has ended.
+			pages.refused = nil
+		}
 		if refusal = pages.refused.takeRepeatedError(current, thread); refusal == nil {
 			pages.fills, wait.isWithheld = append(pages.fills, current), pages.demandedAt != 0 && wait.start < pages.demandedAt.addDuration(contentionDuration)
 		}

@@ -63,7 +63,7 @@ func (grant *Grant) AddAttributes(nodeID uint64, attributes *volume.Attributes) 
 		// A timeout on a file that other mounts keep changing would delay each change.
 		isContended := node.contendedUntil != 0 && !fragment.IsDirectory(attributes.ID) && getNow() < node.contendedUntil
 		delaysRestoration := node.pages.restoration.appenderCount > 0 && node.pages.userCount > 0
-		if node.sent.recordReply(attributes); isContended || delaysRestoration || grant.cache.isChanging(&node.sent) {
+		if node.sent.recordReply(attributes); isContended || delaysRestoration || node.pages.mayHaveStores() || grant.cache.isChanging(&node.sent) {
 			return
 		}
 		if timeout = grant.extendValidity(grant.cache.getStripe(nodeID), &node.attributes, attributes.Expiry, maxAttributeValidity); timeout > 0 {

@@ -152,6 +152,16 @@ func (size *sizeState) addReader(thread uint32) {
 	size.readers[thread] = now
 }
 
+// GetMarker returns the size that the kernel last got for file without a lease, or 0 if it never has.
+func (cache *Cache) GetMarker(file uint64) (marker uint64) {
+	cache.updateNode(file, func(node *node) {
+		if cache.adoptWatchdogMarker(file, node); node.pages.size.marker >= SizeMarker {
+			marker = node.pages.size.marker
+		}
+	})
+	return marker
+}
+
 // KeepKernelSize returns the size for the reply to thread's change of other attributes of file, whose result has resultSize.
 // The kernel takes a size below its own for a truncation. It then waits for each READ, and zeroes the page beyond that
 // size, although the READ may have brought newer bytes. So the reply repeats the kernel's size, also if that is the marker.

@@ -14,7 +14,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
-// leasedFile is the kernel and the backend of one open file that always has a lease.
+// leasedFile is the kernel and the backend of one open file that has a lease.
 type leasedFile struct {
 	Notifier
 	Backend
@@ -90,20 +90,37 @@ func TestShortReadThatOverlapsAnAppendIsRepeated(t *testing.T) {
 	}
 }
 
-func TestRepeatedPageFaultIsRefusedWithoutARequest(t *testing.T) {
-	file := openLeasedFile(100)
-	requestCount := 0
-	for range 2 * refusalCycle {
-		_, err := file.cache.FillPages(t.Context(), file.id, 1, func(context.Context, []byte, uint64) (int, volume.Attributes, error) {
-			requestCount++
-			return 0, volume.Attributes{}, syscall.EHOSTUNREACH
-		}, func() {}, make([]byte, 4096), 0)
-		if !errors.Is(err, syscall.EHOSTUNREACH) {
-			t.Errorf("the READ returned %v, expected EHOSTUNREACH", err)
-		}
+// expiringFile is a leasedFile that has no lease when a READ arrives.
+type expiringFile struct {
+	*leasedFile
+	callCount int
+}
+
+func (file *expiringFile) GetLeaseExpiry(id uint64) clock.Instant {
+	if file.callCount++; file.callCount == 1 {
+		return 0
 	}
-	if requestCount != refusalCycle {
-		t.Errorf("%d of %d READs made a request, expected half", requestCount, 2*refusalCycle)
+	return file.leasedFile.GetLeaseExpiry(id)
+}
+
+func TestRepeatedPageFaultIsRefusedWithoutARequestUntilTheFileHasALease(t *testing.T) {
+	for hasLease, expectedCount := range map[bool]int{false: refusalCycle, true: 2 * refusalCycle} {
+		file, requestCount := openLeasedFile(100), 0
+		for range 2 * refusalCycle {
+			if !hasLease {
+				file.cache.SetBackend(&expiringFile{leasedFile: file})
+			}
+			_, err := file.cache.FillPages(t.Context(), file.id, 1, func(context.Context, []byte, uint64) (int, volume.Attributes, error) {
+				requestCount++
+				return 0, volume.Attributes{}, syscall.EHOSTUNREACH
+			}, func() {}, make([]byte, 4096), 0)
+			if !errors.Is(err, syscall.EHOSTUNREACH) {
+				t.Errorf("the READ returned %v, expected EHOSTUNREACH", err)
+			}
+		}
+		if requestCount != expectedCount {
+			t.Errorf("with hasLease %t, %d of %d READs made a request, expected %d", hasLease, requestCount, 2*refusalCycle, expectedCount)
+		}
 	}
 }
 

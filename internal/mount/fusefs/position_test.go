@@ -1,0 +1,31 @@
+package fusefs
+
+import (
+	"context"
+	"io"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// FindConflictingLock behaves as if another mount held the requested lock.
+func (*memoryFile) FindConflictingLock(_ context.Context, lock *pb.Lock) (*pb.Lock, error) {
+	return lock, nil
+}
+
+func TestLockFromTheEndFollowsARemoteChange(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", "a")
+	file := mount.openFile("file", os.O_RDWR)
+	mount.writeRemotely("file", "abcde")
+	for _, length := range []int64{0, 2} {
+		lock := unix.Flock_t{Type: unix.F_WRLCK, Whence: io.SeekEnd, Start: -2, Len: length}
+		if err := unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock); err != nil || lock.Start != 3 || lock.Len != length {
+			t.Errorf("the lock has %d bytes at %d (error %v), expected %d at 3", lock.Len, lock.Start, err, length)
+		}
+	}
+}
