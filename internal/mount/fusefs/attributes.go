@@ -68,6 +68,9 @@ func (fs *fileSystem) getAttributes(request request) error {
 		return err
 	}
 	fs.cache.AdmitWalk(&attributes, fs.backend.ListDirectory)
+	if fs.cache.MayHaveStores(request.id) { // tar takes a file without blocks for one hole.
+		attributes.AllocatedBytes = attributes.Size
+	}
 	request.replyAttributes(&grant, &attributes)
 	return nil
 }
@@ -81,12 +84,10 @@ func (request request) replyAttributes(grant *kernelcache.Grant, attributes *vol
 
 func (fs *fileSystem) setAttributes(request request) error {
 	input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request)
-	if err := fs.truncations.checkRequest(request, input); err != nil {
+	if err := fs.checkTruncation(request, input); err != nil {
 		return err
 	}
-	if err := fs.mappings.WaitForStores(request.id); err != nil {
-		return err
-	}
+	fs.writeBackBeforeTimes(request, input)
 	change := convertChange(input)
 	size := uint64(math.MaxUint64)
 	if change.Size != nil {
@@ -94,6 +95,9 @@ func (fs *fileSystem) setAttributes(request request) error {
 	}
 	fs.cache.BeginTruncation(request.id, size)
 	defer fs.cache.FinishTruncation(request.id)
+	if err := fs.mappings.WaitForStores(request.id); err != nil {
+		return err
+	}
 	attributes, err := fs.backend.SetAttributes(uninterruptible, fs.getChangingCaller(request, change), request.id, change)
 	if err != nil {
 		return err

@@ -31,8 +31,6 @@ type fileSystem struct {
 	locks         lockTracker
 	retries       retryTracker
 	removals      removalRun
-	truncations   truncationFilter
-	failedAppends failedAppends
 	mappings      *writeback.Tracker
 	internalNames *internalNames
 	lookahead     *lookahead.Workers
@@ -97,8 +95,8 @@ var operations = [fusedev.OpcodeCount]struct {
 func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 	fs := &fileSystem{
 		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger, refusalLogs: rate.Sometimes{Interval: time.Second},
-		retries:     retryTracker{retries: map[uint32]retry{}},
-		truncations: newTruncationFilter(), mappings: writeback.New(mount.device, writeback.DefaultLimits),
+		retries:    retryTracker{retries: map[uint32]retry{}},
+		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultLimits),
 		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(),
 	}
 	fs.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: fs.device.UseOwnMount, GetPath: fs.cache.GetKernelPath})
@@ -129,7 +127,6 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 	if err == nil {
 		err = operation.serve(fs, request)
 	}
-	fs.truncations.recordResult(request, err)
 	errno := volume.GetErrno(err)
 	if errno == syscall.ESTALE && !errors.Is(err, errLookUpAgain) {
 		fs.retries.recordRetry(message.Pid, "")
