@@ -243,6 +243,9 @@ func (file *memoryFile) ReadVector(ctx context.Context, buffer []byte, offset ui
 }
 
 func (file *memoryFile) Write(ctx context.Context, data []byte, offset uint64) error {
+	if offset > fragment.MaxFileSize {
+		return syscall.EFBIG
+	}
 	volume.RunWriteHook(ctx)
 	file.backend.invalidator.PrepareMutation([]uint64{file.id}, nil)
 	file.backend.mutex.Lock()

@@ -2,12 +2,14 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -28,4 +30,19 @@ func TestLockFromTheEndFollowsARemoteChange(t *testing.T) {
 			t.Errorf("the lock has %d bytes at %d (error %v), expected %d at 3", lock.Len, lock.Start, err, length)
 		}
 	}
+}
+
+func TestPositionalWriteAtTheMarkerFails(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the mount needs root to read the system call of another process")
+	}
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.addFile("file", "a")
+	file := mount.openFile("file", os.O_RDWR)
+	mount.writeRemotely("file", "ab")
+	if _, err := file.WriteAt([]byte("c"), kernelcache.SizeMarker); !errors.Is(err, unix.EFBIG) {
+		t.Errorf("pwrite returned %v, expected EFBIG", err)
+	}
+	mount.expectContent("file", "ab")
 }

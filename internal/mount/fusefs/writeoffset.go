@@ -35,9 +35,9 @@ var errOvertaken = fmt.Errorf("another mount has changed the file's size during 
 func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fuse.WriteIn, data []byte, write *kernelcache.Write) (uint64, error) {
 	handle, offset := fs.getHandle(input.Fh), input.Offset
 	switch {
-	case write.IsAtMarker || input.Flags&syscall.O_APPEND != 0:
+	case input.Flags&syscall.O_APPEND != 0 || write.IsAtMarker && !isExplicitOffset(procfs.Thread(request.Pid), offset):
 		return handle.Append(ctx, data)
-	case !write.MayBeAtEnd:
+	case !write.MayBeAtEnd || write.IsAtMarker:
 		return offset, handle.Write(ctx, data, offset)
 	}
 	err := handle.WriteAtEnd(ctx, data, offset)
@@ -55,6 +55,13 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	}
 	write.Reject(ctx)
 	return offset, err
+}
+
+// isExplicitOffset reports whether thread is known to wait in a positional write at offset.
+func isExplicitOffset(thread procfs.Thread, offset uint64) bool {
+	call, err := thread.ReadSystemCall()
+	isPositional := call.Number == unix.SYS_PWRITE64 || call.Number == unix.SYS_PWRITEV || call.Number == unix.SYS_PWRITEV2 && call.Arguments[5]&unix.RWF_APPEND == 0
+	return err == nil && isPositional && call.Arguments[3] == offset
 }
 
 // getOffsetSource reads the system call in which the thread of request waits. An append extends the kernel's size, so

@@ -41,6 +41,8 @@ func (file *leasedFile) buildAttributes() volume.Attributes {
 
 func (*leasedFile) GetLeaseExpiry(uint64) clock.Instant { return clock.Now().Add(time.Hour) }
 
+func (*leasedFile) InvalidateAttributes(uint64) error { return nil }
+
 func (file *leasedFile) InvalidatePages(uint64, int64, int64) error {
 	file.dropCount.Add(1)
 	return nil
