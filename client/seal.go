@@ -14,7 +14,8 @@ import (
 type SealOptions struct {
 	// As, if not empty, leaves the source writable and creates the sealed tree at this new path.
 	As string
-	// CopyAt names the sites that keep a durable copy, which they read while they are cut off.
+	// CopyAt names the sites that keep a durable copy, which they read while they are cut off. If one site
+	// alone would have part of the tree, a second one gets a copy too.
 	CopyAt []string
 	// Wait returns only when each copy is durable and its path pinned. Otherwise the sites finish them by themselves.
 	Wait bool

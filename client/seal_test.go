@@ -68,10 +68,13 @@ func TestSealOfTreeWithSealedTreesAndOutsideLinks(t *testing.T) {
 	}
 	contents["/linked"] = generateBytes(1, 100_000)
 	withCopy := client.SealOptions{CopyAt: []string{remote.GetSite()}, Wait: true}
-	requireSuccess(t, errors.Join(writes.Wait(), user.Seal(ctx, "/library/v1", withCopy),
+	requireSuccess(t, errors.Join(writes.Wait(), user.Seal(ctx, "/library/v1", client.SealOptions{}),
+		user.MkdirAll(ctx, "/library/v2", 0o755), user.Seal(ctx, "/library/v2", withCopy),
 		user.WriteFile(ctx, "/outside", contents["/linked"], 0o644), user.Link(ctx, "/outside", "/library/linked")))
 
 	requireError(t, user.Seal(ctx, "/library", client.SealOptions{}), syscall.EINVAL)
+	requireError(t, user.Seal(ctx, "/library", withCopy), syscall.EINVAL)
+	requireSuccess(t, user.RemoveSealed(ctx, "/library/v2"))
 	requireSuccess(t, errors.Join(user.Seal(ctx, "/library", withCopy), user.WriteFile(ctx, "/outside", []byte("changed"), 0o644),
 		remote.Seal(ctx, "/library/v1", client.SealOptions{As: "/v1"}), remote.Seal(ctx, "/library", client.SealOptions{As: "/restored"}),
 		remote.Unseal(ctx, "/restored", nil), remote.Move(ctx, "/restored", user.GetSite(), nil), remote.Prefetch(ctx, "/library/v1", nil)))

@@ -30,7 +30,8 @@ The command fails if it finds damage or cannot reach a site or shard. Fragments 
 missing replicas are reported, but are not damage: the cluster resolves both by itself.
 
 After "site remove", --repair first lists what was lost and frees those names. It gives what has
-survived below a lost directory a path again. It may be repeated, and needs all remaining sites.`,
+survived below a lost directory a path again. It prints each path before it changes it, with --json
+to standard error. It may be repeated, and needs all remaining sites.`,
 		Example: `  roamfs fsck /mnt/show
   roamfs fsck /mnt/show --repair
   roamfs fsck --cluster cluster.toml --cert admin.pem --skip-data --json`,
@@ -46,15 +47,16 @@ survived below a lost directory a path again. It may be repeated, and needs all 
 			return options.runWithClient(command, arguments, func(client *admin.Client) error {
 				var repair *fsck.RepairReport
 				var err error
-				if isRepair {
-					repair, err = fsck.Repair(command.Context(), client, &pb.Credentials{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())})
+				if output := command.OutOrStdout(); isRepair {
+					if hasJSONFlag(command) {
+						output = command.ErrOrStderr()
+					}
+					if repair, err = fsck.Repair(command.Context(), client, &pb.Credentials{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}, output); err != nil {
+						return err
+					}
 				}
-				var report *fsck.Report
-				if err == nil {
-					report, err = fsck.Run(command.Context(), client, auditOptions)
-				}
+				report, err := fsck.Run(command.Context(), client, auditOptions)
 				if err != nil {
-					writeRepairReport(command.ErrOrStderr(), repair) // A repetition does not list these again.
 					return err
 				}
 				report.Repair = repair
@@ -77,7 +79,6 @@ func writeFsckReport(table io.Writer, report *fsck.Report) {
 	if report.IncompleteFiles > 0 {
 		fmt.Fprintf(table, "incomplete files\t%d\n", report.IncompleteFiles)
 	}
-	writeRepairReport(table, report.Repair)
 	if report.SealedTrees > 0 {
 		fmt.Fprintf(table, "sealed trees\t%d\n", report.SealedTrees)
 	}
@@ -86,27 +87,5 @@ func writeFsckReport(table io.Writer, report *fsck.Report) {
 	}
 	for _, detail := range report.Details {
 		fmt.Fprintln(table, detail)
-	}
-}
-
-// writeRepairReport writes nothing if report is nil.
-func writeRepairReport(output io.Writer, report *fsck.RepairReport) {
-	if report == nil {
-		return
-	}
-	for _, list := range []struct {
-		label string
-		paths []string
-	}{
-		{"lost", report.Lost},
-		{"restored from its copy", report.Restored},
-		{"rebuilt without its lost entries", report.Rebuilt},
-		{"recovered as it was before its handoff", report.Reclaimed},
-		{"named again", report.Relinked},
-		{"incomplete", report.Incomplete},
-	} {
-		for _, path := range list.paths {
-			fmt.Fprintf(output, "%s: %q\n", list.label, path)
-		}
 	}
 }

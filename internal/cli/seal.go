@@ -22,7 +22,8 @@ func newSealCommand() *cobra.Command {
 fails with EROFS. With --as, PATH stays writable and the sealed tree is a snapshot at NEW_PATH. Both
 share the files' stored data, and fail if a file is open for writing.
 
-A site with a copy reads the tree while it is cut off, and after the loss of all other sites. To add
+A site with a copy reads the tree while it is cut off, and after the loss of all other sites. If it
+alone would have part of the tree, a second site gets a copy too, which "roamfs where" shows. To add
 a copy later, run the command again on the sealed tree.
 
 You must be able to read each file and directory, and without --as to write it, or own it.`,

@@ -40,10 +40,7 @@ func removeSites(change *membershipChange, argument string) error {
 	if err := change.writeClusterFile(); err != nil {
 		return err
 	}
-	recovery := fsck.NewRecovery(change.client)
-	err := recovery.DetachSites(ctx)
-	writeRepairReport(change.command.OutOrStdout(), recovery.GetReport())
-	if err != nil {
+	if err := fsck.NewRecovery(change.client, change.command.OutOrStdout()).DetachSites(ctx); err != nil {
 		return fmt.Errorf("%s is removed, but the other sites still wait for it; repeat the command: %w", argument, err)
 	}
 	change.printProgress("Removed %s. Run \"roamfs fsck PATH --repair\" to list what was lost and to free those names.", argument)

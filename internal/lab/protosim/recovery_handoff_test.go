@@ -14,7 +14,7 @@ import (
 // repairWithHook runs one uninterrupted recovery, calls onSleep before each of its pauses, and checks the result.
 func (sim *simulation) repairWithHook(onSleep func(time.Duration)) *fsck.RepairReport {
 	sim.stopMounts()
-	before := sim.listStored()
+	before := sim.listSurvivors()
 	sim.isRecovering, sim.lostSites[len(sim.lostSites)-1].isRemoved = true, true
 	recovery := sim.newRecovery(1 << 30)
 	recovery.Sleep = func(_ context.Context, duration time.Duration) error {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
@@ -116,7 +119,7 @@ func (sim *simulation) newRecovery(stepCount int) *fsck.Recovery {
 		}
 		stepCount--
 		return sim.runRecoveryStep(request.Site, request.GetRecoverShard(), stepCount <= 0)
-	}, config))
+	}, config), io.Discard)
 	recovery.Sleep = func(_ context.Context, duration time.Duration) error {
 		sim.runFor(duration)
 		return nil
@@ -177,6 +180,40 @@ func (sim *simulation) listStored() map[uint64]*pb.Inode {
 	return stored
 }
 
+// listSurvivors is listStored with the links that the recovery must leave: those after each transaction of a lost
+// site that a remaining one has committed.
+func (sim *simulation) listSurvivors() map[uint64]*pb.Inode {
+	stored := sim.listStored()
+	for id, inode := range stored {
+		if owner := sim.findOwner(id); owner != 0 {
+			for _, intent := range sim.getSite(owner).getGroup(id).view.GetIntents(id) {
+				for _, operation := range intent.Prepare.Operations {
+					if change := operation.GetChangeLink(); change != nil && sim.isCommittedAtRemainingSite(intent.Prepare.Transaction) {
+						inode.Links = slices.DeleteFunc(append(inode.Links, change.Added), func(link *pb.ParentLink) bool { return link == nil || proto.Equal(link, change.Removed) })
+					}
+				}
+			}
+		}
+	}
+	return stored
+}
+
+// isCommittedAtRemainingSite reads the logs, and not the rows that a recovery uses.
+func (sim *simulation) isCommittedAtRemainingSite(transaction *pb.TransactionID) bool {
+	for _, site := range sim.sites {
+		for _, group := range site.groups {
+			for _, logged := range group.commands {
+				command := new(pb.Command)
+				sim.requireSuccess(command.UnmarshalVT(logged.encoded))
+				if resolve := command.GetResolve(); resolve.GetSerial() != 0 && proto.Equal(resolve.Transaction, transaction) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // stopMounts returns when their requests have ended.
 func (sim *simulation) stopMounts() {
 	for len(sim.mounts) > 0 {
@@ -188,7 +225,7 @@ func (sim *simulation) stopMounts() {
 // recoverCluster checks the result of a recovery. The model then continues from the stored state.
 func (sim *simulation) recoverCluster() {
 	sim.stopMounts()
-	before := sim.listStored()
+	before := sim.listSurvivors()
 	sim.runRecoveries()
 	sim.finishRecovery(before)
 }
@@ -231,7 +268,8 @@ func (sim *simulation) runRecoveries() {
 		}
 		report := recovery.GetReport()
 		for name, paths := range map[string][]string{
-			"lost": report.Lost, "restored": report.Restored, "rebuilt": report.Rebuilt, "reclaimed": report.Reclaimed, "relinked": report.Relinked, "incomplete": report.Incomplete,
+			"lost": report.Lost, "restored": report.Restored, "rebuilt": report.Rebuilt, "reclaimed": report.Reclaimed, "undone": report.Undone,
+			"relinked": report.Relinked, "incomplete": report.Incomplete,
 		} {
 			sim.counts[name] += len(paths)
 		}
@@ -249,7 +287,7 @@ func (sim *simulation) runRecoveries() {
 func (sim *simulation) checkDetachment() {
 	for _, site := range sim.sites {
 		for _, group := range site.groups {
-			if stranded := group.view.ListStranded(); len(stranded) > 0 {
+			if stranded, _ := group.view.ListStranded(); len(stranded) > 0 {
 				sim.reportViolation("site %d still hands %v to a lost site", site.number, stranded)
 			}
 			for _, id := range group.view.ListIntentFragments(0, 1<<30) {

@@ -116,9 +116,11 @@ func (model *model) applyPublish(publish *pb.Publish, source uint64) {
 		delete(model.isDetached, draft)
 	}
 	if publish.Seal != nil && replaced != 0 {
-		members := model.listSubtree(replaced)
-		for _, id := range members {
-			if id == replaced || !slices.ContainsFunc(model.getCurrent(id).links, func(link subject) bool { return !slices.Contains(members, link.id) }) {
+		for _, id := range model.listSubtree(replaced) {
+			if tree := model.sealed[id]; tree != nil && model.sim.getSeal(id).GetCopySites() != 0 {
+				model.sim.reportViolation("%s has absorbed %s, which has copies", fragment.Format(draft), fragment.Format(id))
+			}
+			if fragment.IsDirectory(id) {
 				model.retiredBy[id] = draft
 			}
 		}
@@ -127,6 +129,19 @@ func (model *model) applyPublish(publish *pb.Publish, source uint64) {
 	model.isDetached[replaced] = true
 	model.sim.counts[fmt.Sprintf("publish (sealed %t, replacing %t)", publish.Seal != nil, replaced != 0)]++
 	model.sim.checkSealedExtents()
+}
+
+// retireFiles retires each file that has links, but only in replaced directories.
+func (model *model) retireFiles() {
+	if len(model.retiredBy) == 0 {
+		return
+	}
+	for _, id := range model.ids {
+		links := model.getCurrent(id).links
+		if model.retiredBy[id] == 0 && len(links) > 0 && !slices.ContainsFunc(links, func(link subject) bool { return model.retiredBy[link.id] == 0 }) {
+			model.retiredBy[id] = model.retiredBy[links[0].id]
+		}
+	}
 }
 
 // applyRestore adds the content that a mutation of an unseal gives the file id.

@@ -26,6 +26,15 @@ type treeCluster struct {
 func (cluster treeCluster) GetSite() uint32               { return cluster.site.number }
 func (cluster treeCluster) ReportProgress(uint64, uint64) {}
 
+func (cluster treeCluster) ListSites() (sites []uint32) {
+	for _, site := range slices.Concat(cluster.sim.sites, cluster.sim.lostSites) {
+		if !site.isRemoved {
+			sites = append(sites, site.number)
+		}
+	}
+	return slices.Sorted(slices.Values(sites))
+}
+
 // The model's files are too small for packs.
 func (cluster treeCluster) NewExtent() *pb.Extent                   { panic("unexpected pack") }
 func (cluster treeCluster) PutExtent(*pb.ExtentClaim, []byte) error { panic("unexpected pack") }

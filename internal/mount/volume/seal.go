@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -127,6 +128,10 @@ type treeCluster struct {
 }
 
 func (cluster *treeCluster) GetSite() uint32 { return cluster.volume.GetSite() }
+
+func (cluster *treeCluster) ListSites() []uint32 {
+	return slices.Sorted(slices.Values(cluster.volume.config.Connection.GetConfig().GetSiteNumbers()))
+}
 
 func (cluster *treeCluster) Call(message *pb.Message) (*pb.Reply, error) {
 	return cluster.volume.session.Call(cluster.ctx, message)

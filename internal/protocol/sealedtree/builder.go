@@ -49,8 +49,8 @@ type builtNode struct {
 	// sourceParents has the source of the directory of each of links.
 	links         []*pb.ParentLink
 	sourceParents []uint64
-	// sourceLinkCount includes the links outside the tree.
-	sourceLinkCount int
+	// hasRemovedExtents states that the source names a removed site for some of its extents.
+	hasRemovedExtents bool
 }
 
 type pack struct {
@@ -87,13 +87,15 @@ func (build *builder) walkTree() error {
 	}
 	// The first freeze of a file knew only one of its directories.
 	linked := slices.DeleteFunc(slices.Clone(build.nodes), func(node *builtNode) bool {
-		return !build.options.IsInPlace || fragment.IsSealed(node.source) || node.sourceLinkCount < 2 || node.sourceLinkCount != len(node.links)
+		return !build.options.IsInPlace || fragment.IsSealed(node.source) || len(node.links) < 2
 	})
-	if err := build.visitNodes(linked, func(*builtNode, *pb.Grant) error { return nil }); err != nil {
+	if err := build.visitNodes(linked, ignoreGrant); err != nil {
 		return err
 	}
 	return build.storePack(build.openPack)
 }
+
+func ignoreGrant(*builtNode, *pb.Grant) error { return nil }
 
 // visitNodes freezes the sources of nodes and passes them to visit. It reads those in sealed trees from their manifests.
 func (build *builder) visitNodes(nodes []*builtNode, visit func(*builtNode, *pb.Grant) error) error {
@@ -140,6 +142,9 @@ func (build *builder) freezeBatch(nodes []*builtNode, visit func(*builtNode, *pb
 			return build.explainRefusal(refused, syscall.Errno(reply.Tree.Errno))
 		}
 		for _, grant := range reply.Grants {
+			build.mutex.Lock()
+			build.frozen[shardAddress{grant.OwnerSite, fragment.GetShard(grant.Inode.Id)}] = grant.Inode.Id
+			build.mutex.Unlock()
 			if err := visit(remaining[grant.Inode.Id], grant); err != nil {
 				return err
 			}
@@ -156,6 +161,10 @@ func (build *builder) explainRefusal(node *builtNode, errno syscall.Errno) error
 		return fmt.Errorf("%q is being sealed by another command: %w", build.formatPath(node), errno)
 	case syscall.EROFS:
 		return fmt.Errorf("%q has been replaced by a sealed tree: %w", build.formatPath(node), errno)
+	case syscall.EPERM:
+		return fmt.Errorf("%q: %w", build.formatPath(node), errNotOwner)
+	case syscall.EINVAL:
+		return fmt.Errorf("%q is a sealed tree with copies, which would end: move it out, unseal it, or take a snapshot instead: %w", build.formatPath(node), errno)
 	default:
 		return fmt.Errorf("%q: %w", build.formatPath(node), errno)
 	}
@@ -166,9 +175,6 @@ func (build *builder) addGrant(node *builtNode, grant *pb.Grant) error {
 	for _, slice := range source.Slices {
 		slice.Extent.ClaimFile = fragment.GetClaimFile(slice.Extent, source.Id)
 	}
-	build.mutex.Lock()
-	build.frozen[shardAddress{grant.OwnerSite, fragment.GetShard(source.Id)}] = source.Id
-	build.mutex.Unlock()
 	return build.fillNode(node, &pb.SealedNode{Inode: source, Entries: grant.Entries, Content: grant.InlineContent})
 }
 
@@ -184,11 +190,13 @@ func (build *builder) addSealedNodes(nodes []*builtNode) error {
 		if err == nil && permit != nil {
 			err = permit(stored.Inode.Mode, stored.Inode.Uid, stored.Inode.Gid)
 		}
-		if err == nil && build.options.IsInPlace && node.source == tree.Root.Id {
-			err = build.checkReplacedSeal(node.source)
-		}
 		if err != nil {
 			return fmt.Errorf("%q: %w", build.formatPath(node), err)
+		}
+		if build.options.IsInPlace && node.source == tree.Root.Id { // It must get no copy before it is absorbed.
+			if err := build.freezeBatch([]*builtNode{node}, ignoreGrant); err != nil {
+				return err
+			}
 		}
 		if err := build.fillNode(node, stored); err != nil {
 			return err
@@ -197,23 +205,9 @@ func (build *builder) addSealedNodes(nodes []*builtNode) error {
 	return nil
 }
 
-// checkReplacedSeal fails unless the new tree may take the place of the sealed tree root below its source.
-func (build *builder) checkReplacedSeal(root uint64) error {
-	inode, err := InspectRoot(build.cluster, root)
-	switch {
-	case err != nil:
-		return err
-	case !state.MayUnseal(build.options.Caller, inode):
-		return errNotOwner
-	case inode.Seal.CopySites&^build.options.CopySites != 0:
-		return fmt.Errorf("this sealed tree has a copy at a site where the new one would have none: %w", syscall.EINVAL)
-	}
-	return nil
-}
-
 // fillNode takes ownership of source, which has the IDs of the source tree.
 func (build *builder) fillNode(node *builtNode, source *pb.SealedNode) error {
-	node.SealedNode, node.sourceLinkCount = source, len(source.Inode.Links)
+	node.SealedNode = source
 	node.Inode = copyAttributes(source.Inode)
 	// A copy of another user's program would keep its privileges after the original has been replaced.
 	if uid := build.options.Caller.GetUid(); uid != 0 && uid != node.Inode.Uid {
@@ -272,7 +266,7 @@ func (build *builder) storePack(stored *pack) error {
 
 // storeManifest returns the seal of the walked tree, and all its extents.
 func (build *builder) storeManifest() (*pb.Seal, []*pb.Extent, error) {
-	seal, manifest := &pb.Seal{NodeCount: uint64(len(build.nodes)), CopySites: build.options.CopySites}, new(pb.Manifest)
+	seal, manifest := &pb.Seal{NodeCount: uint64(len(build.nodes))}, new(pb.Manifest)
 	var extents extentSet
 	for _, node := range build.nodes {
 		node.Inode.Id, node.Inode.Links = node.id, node.links

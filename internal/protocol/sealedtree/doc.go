@@ -7,6 +7,7 @@
 //   - A directory is frozen before it is listed, and nothing is thawed before the draft is decided, so a
 //     manifest is its source at one instant.
 //   - Each extent of a manifest has a reference, and has been staged since, before the tree is published.
+//   - A tree with copies has its root and each extent at two sites, and no other tree absorbs it.
 //   - Between a freeze and the decision, no step waits for a mutation of its own mount.
 //
 // journal/sealed-trees.md explains the design.
@@ -17,6 +18,8 @@ import "github.com/guhl-pictures/roamfs/internal/rpc/pb"
 // Cluster is one mount's access to the shards and extents. Its errors unwrap to a syscall.Errno.
 type Cluster interface {
 	GetSite() uint32
+	// ListSites returns the sites that have not been removed, in ascending order.
+	ListSites() []uint32
 	// Call returns the successful reply to a request about message.Fragment. A deleted fragment gives ESTALE.
 	Call(message *pb.Message) (*pb.Reply, error)
 	// Mutate applies mutation at most once. It keeps no lease, so the mount's caches are recalled like any others.

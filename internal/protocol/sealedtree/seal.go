@@ -26,7 +26,7 @@ type SealOptions struct {
 	Directory uint64
 	Name      string
 	IsInPlace bool
-	// CopySites is a bit set.
+	// CopySites is a bit set. Seal adds a site if the tree would not be at two otherwise.
 	CopySites uint32
 }
 
@@ -69,8 +69,14 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 			return nil, fmt.Errorf("%q is open for writing: %w", build.formatPath(node), syscall.EBUSY)
 		}
 	}
+	if err := build.assignExtentSites(); err != nil {
+		return nil, err
+	}
 	seal, extents, err := build.storeManifest()
 	if err != nil {
+		return nil, err
+	}
+	if seal.CopySites, err = chooseCopySites(build.cluster, build.options.CopySites, fragment.GetHome(build.draft), extents); err != nil {
 		return nil, err
 	}
 	batches := batchReferences(extents, build.draft, 0)
@@ -83,9 +89,9 @@ func (build *builder) prepareSeal() (*pb.Seal, error) {
 		}
 	}
 	if err := addReferences(build.cluster, batches); err != nil {
-		return nil, err
+		return nil, cmp.Or(build.findLostFile(), err)
 	}
-	return seal, addReferences(build.cluster, batchCopies(extents, build.draft, build.options.CopySites))
+	return seal, startCopies(build.cluster, extents, build.draft, seal.CopySites)
 }
 
 // listWriters returns the files that any mount has open for writing, or none without isNeeded.
@@ -138,16 +144,16 @@ func releaseDraft(cluster Cluster, draft uint64) error {
 	return err
 }
 
-// InspectRoot returns the current fragment of a sealed root, from its owner.
-func InspectRoot(cluster Cluster, root uint64) (*pb.Inode, error) {
+// inspectRoot returns the current fragment of a sealed root, from its owner.
+func inspectRoot(cluster Cluster, root uint64) (inode *pb.Inode, ownerSite uint32, err error) {
 	reply, err := cluster.Call(&pb.Message{Fragment: root, Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Inspect{Inspect: &pb.Inspect{Fragments: []uint64{root}}}})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if len(reply.Grants) == 0 || reply.Grants[0].Inode.Seal == nil {
-		return nil, syscall.ESTALE
+		return nil, 0, syscall.ESTALE
 	}
-	return reply.Grants[0].Inode, nil
+	return reply.Grants[0].Inode, reply.Grants[0].OwnerSite, nil
 }
 
 // loadPermittedTree returns the tree of root if caller may unseal it.
@@ -157,66 +163,4 @@ func loadPermittedTree(cluster Cluster, caller *pb.Credentials, root uint64) (*T
 		err = errNotOwner
 	}
 	return tree, err
-}
-
-// AddCopies starts copies of the sealed tree root at the sites in the bit set siteMask.
-func AddCopies(cluster Cluster, caller *pb.Credentials, root uint64, siteMask uint32) error {
-	tree, err := loadPermittedTree(cluster, caller, root)
-	if err != nil || siteMask == 0 {
-		return err
-	}
-	extents, err := tree.ListExtents()
-	if err != nil {
-		return err
-	}
-	// A copy is complete when it has no pending reference, so all must exist before it is recorded.
-	if err := addReferences(cluster, batchCopies(extents, root, siteMask)); err != nil {
-		return err
-	}
-	change := &pb.Operation{Fragment: root, Kind: &pb.Operation_SetCopies{SetCopies: &pb.SetCopies{CopySites: siteMask}}}
-	_, err = cluster.Mutate(&pb.Mutation{Credentials: caller, Kind: &pb.Mutation_Update{Update: change}})
-	return err
-}
-
-// AdvanceCopies returns the bytes that the copies of root still lack. At 0 they are durable, and their paths pinned.
-func AdvanceCopies(cluster Cluster, root uint64) (pendingBytes uint64, err error) {
-	reply, err := callTree(cluster, root, pb.Class_CLASS_DEMAND, &pb.TreeRequest{Kind: &pb.TreeRequest_AdvanceCopies{AdvanceCopies: true}})
-	return reply.GetTree().GetPendingBytes(), err
-}
-
-const (
-	referenceBatchLength    = 512
-	maxConcurrentReferences = 32
-)
-
-// batchCopies returns the requests that make each site of siteMask copy those of extents that it lacks.
-func batchCopies(extents []*pb.Extent, root uint64, siteMask uint32) (batches []*pb.AddReferences) {
-	for _, site := range fragment.ListSites(siteMask) {
-		foreign := slices.DeleteFunc(slices.Clone(extents), func(extent *pb.Extent) bool { return extent.Site == site })
-		batches = append(batches, batchReferences(foreign, root, site)...)
-	}
-	return batches
-}
-
-// batchReferences groups the references of root by shard. They are for copySite or, if that is 0, for the sites of their extents.
-func batchReferences(extents []*pb.Extent, root uint64, copySite uint32) (batches []*pb.AddReferences) {
-	open := map[shardAddress]*pb.AddReferences{}
-	for _, extent := range extents {
-		address := shardAddress{cmp.Or(copySite, extent.Site), fragment.GetShard(extent.ClaimFile)}
-		batch := open[address]
-		if batch == nil || len(batch.References) == referenceBatchLength {
-			batch = &pb.AddReferences{Site: address.site, IsDeferred: copySite != 0}
-			open[address], batches = batch, append(batches, batch)
-		}
-		batch.References = append(batch.References, &pb.Reference{Extent: extent, Holder: root})
-	}
-	return batches
-}
-
-func addReferences(cluster Cluster, batches []*pb.AddReferences) error {
-	return cluster.RunAll(len(batches), maxConcurrentReferences, func(index int) error {
-		batch := batches[index]
-		_, err := callTree(cluster, batch.References[0].Extent.ClaimFile, pb.Class_CLASS_DEMAND, &pb.TreeRequest{Kind: &pb.TreeRequest_AddReferences{AddReferences: batch}})
-		return err
-	})
 }

@@ -221,11 +221,15 @@ func (set *extentSet) addExtents(extents ...*pb.Extent) {
 	}
 }
 
-func (set *extentSet) addNode(node *pb.SealedNode) {
+func (set *extentSet) addNode(node *pb.SealedNode) { set.addExtents(listNodeExtents(node)...) }
+
+// listNodeExtents returns the extent of each slice of node, not a copy of it.
+func listNodeExtents(node *pb.SealedNode) (extents []*pb.Extent) {
 	if node.PackedContent != nil {
-		set.addExtents(node.PackedContent.Extent)
+		extents = append(extents, node.PackedContent.Extent)
 	}
 	for _, slice := range node.Inode.Slices {
-		set.addExtents(slice.Extent)
+		extents = append(extents, slice.Extent)
 	}
+	return extents
 }

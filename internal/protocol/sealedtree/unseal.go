@@ -22,7 +22,7 @@ const (
 
 // Remove removes name in directory, which is the sealed tree root. The caller has checked that the user may change the name.
 func Remove(cluster Cluster, caller *pb.Credentials, directory uint64, name string, root uint64) error {
-	inode, err := InspectRoot(cluster, root)
+	inode, _, err := inspectRoot(cluster, root)
 	if err != nil {
 		return err
 	}

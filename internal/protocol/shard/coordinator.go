@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"syscall"
 
@@ -38,6 +39,8 @@ type coordinator struct {
 	lastTransaction uint64
 	// active has the transactions that a task of this leader is deciding or completing.
 	active map[transactionKey]bool
+	// completedBefore is nil, or not above any transaction that a participant may still wait for.
+	completedBefore *pb.TransactionID
 }
 
 func newCoordinator(term *termContext, peers *peerSet, rpc *rpcClient, resolver *intentResolver) *coordinator {
@@ -152,7 +155,7 @@ func (coordinator *coordinator) resolveParticipants(decision *pb.Decision, isCom
 		part := decision.Participants[index]
 		resolve := &pb.Resolve{Transaction: decision.Transaction, Fragment: part.Fragment}
 		if isCommitted {
-			resolve.Serial = part.Serial
+			resolve = coordinator.makeCommit(decision, part)
 		}
 		address := &pb.Address{Site: part.Site, Shard: fragment.GetShard(part.Fragment)}
 		if coordinator.rpc.callShard(address, &pb.Message{Body: &pb.Message_Resolve{Resolve: resolve}}).Code != pb.Code_CODE_OK && !coordinator.peers.isRemoved(part.Site) {
@@ -160,6 +163,29 @@ func (coordinator *coordinator) resolveParticipants(decision *pb.Decision, isCom
 		}
 	})
 	return isConfirmed
+}
+
+// makeCommit returns the Resolve for part of decision. If the loss of this site could leave one participant
+// committed and another in doubt, each of them stores a copy of decision.
+func (coordinator *coordinator) makeCommit(decision *pb.Decision, part *pb.Participant) *pb.Resolve {
+	commit := &pb.Resolve{Transaction: decision.Transaction, Fragment: part.Fragment, Serial: part.Serial}
+	remote := slices.DeleteFunc(slices.Clone(decision.Participants), func(other *pb.Participant) bool { return other.Site == coordinator.config.Site })
+	if part.Site != coordinator.config.Site && len(remote) > 1 {
+		commit.Participants, commit.CompletedBefore = remote, coordinator.completedBefore
+	}
+	return commit
+}
+
+// updateCompletedBefore takes the first stored decisions, in their order.
+func (coordinator *coordinator) updateCompletedBefore(decisions []*pb.Decision) {
+	keys := append(slices.Collect(maps.Keys(coordinator.active)), transactionKey{coordinator.config.Term, coordinator.lastTransaction + 1})
+	if len(decisions) > 0 {
+		keys = append(keys, getTransactionKey(decisions[0].Transaction))
+	}
+	lowest := slices.MinFunc(keys, func(a, b transactionKey) int {
+		return cmp.Or(cmp.Compare(a.term, b.term), cmp.Compare(a.sequence, b.sequence))
+	})
+	coordinator.completedBefore = &pb.TransactionID{Site: coordinator.config.Site, Shard: coordinator.config.Shard, Term: lowest.term, Sequence: lowest.sequence}
 }
 
 // completeTransaction commits the participants of an active, decided transaction.
@@ -172,7 +198,9 @@ func (coordinator *coordinator) completeTransaction(decision *pb.Decision) {
 
 // recoverTransactions resumes the decisions and the intents that no task is working on.
 func (coordinator *coordinator) recoverTransactions() {
-	for _, decision := range coordinator.view.ListDecisions(maxRecoveredDecisions) {
+	decisions := coordinator.view.ListDecisions(maxRecoveredDecisions)
+	coordinator.updateCompletedBefore(decisions)
+	for _, decision := range decisions {
 		isReachable := !slices.ContainsFunc(decision.Participants, func(part *pb.Participant) bool {
 			return coordinator.peers.isUnreachable(part.Site) && !coordinator.peers.isRemoved(part.Site)
 		})
@@ -197,10 +225,10 @@ func (coordinator *coordinator) serveQueryDecision(site uint32, query *pb.QueryD
 	}
 	for _, part := range decision.GetParticipants() {
 		if part.Fragment == query.Fragment && part.Site == site { // Serials of different sites can be equal.
-			return &pb.Reply{Sequence: part.Serial}
+			return &pb.Reply{Resolve: coordinator.makeCommit(decision, part)}
 		}
 	}
-	return new(pb.Reply)
+	return &pb.Reply{Resolve: &pb.Resolve{Transaction: query.Transaction, Fragment: query.Fragment}}
 }
 
 // getChangedPathSites returns the bit set of the sites whose paths the prepared part of a transaction interrupts.

@@ -100,7 +100,7 @@ func (copies *copyManager) serveEnsureCopy(root uint64) *pb.Reply {
 	if !copies.isValidID(root) {
 		return makeErrno(syscall.EINVAL)
 	}
-	failure, sum := copies.pins.ensurePathPinned(root), new(pb.TreeReply)
+	failure, sum := copies.pins.ensureCopyPinned(root), new(pb.TreeReply)
 	count := makeTreeMessage(0, &pb.TreeRequest{Kind: &pb.TreeRequest_CountPending{CountPending: root}})
 	copies.scheduler.RunAll(int(copies.config.ShardCount), func(shard int) {
 		reply := copies.rpc.callShard(&pb.Address{Site: copies.config.Site, Shard: uint32(shard)}, count)
@@ -136,6 +136,10 @@ func (copies *copyManager) advanceCopies(root uint64) *pb.Reply {
 		}
 	})
 	if change.CompleteSites != 0 {
+		// The owner's pins are the second record of the path, since a site with a copy may own the ancestors.
+		if failure := copies.pins.ensurePathPinned(root); failure != nil {
+			return failure
+		}
 		if _, failure := copies.executor.executeOwn(&pb.Operation{Fragment: root, Kind: &pb.Operation_SetCopies{SetCopies: change}}); failure != nil {
 			return failure
 		}

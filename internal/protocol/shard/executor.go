@@ -181,7 +181,9 @@ func (executor *executor) servePrepare(request *pb.Message) *pb.Reply {
 	if failure != nil {
 		return failure
 	}
-	frozen.waitForAllHolders()
+	if frozen.waitForAllHolders(); executor.peers.isRemoved(prepare.Transaction.Site) {
+		return makeCode(pb.Code_CODE_BUSY) // The recovery may have listed the intents of that site already.
+	}
 	return executor.makePrepareReply(request, executor.proposeCommand(&pb.Command{Kind: &pb.Command_Prepare{Prepare: prepare}}))
 }
 

@@ -138,7 +138,7 @@ func (sealer *sealer) proposeFreeze(caller *pb.Credentials, freeze *pb.FreezeTre
 		})
 	}
 	if reply == nil {
-		sealer.proposeCommand(&pb.Command{Kind: &pb.Command_FreezeFragments{FreezeFragments: &pb.FreezeFragments{Request: freeze, Credentials: caller}}})
+		sealer.proposeCommand(&pb.Command{Kind: &pb.Command_FreezeFragments{FreezeFragments: &pb.FreezeFragments{Request: freeze, Credentials: caller, RecordsDirectories: true}}})
 		sealer.drafts.watchDraft(freeze.Draft)
 	}
 	return reply

@@ -26,10 +26,14 @@ func (copies *copyManager) isValidReference(reference *pb.Reference) bool {
 		fragment.GetHome(reference.Holder) != 0 && fragment.GetShard(reference.Holder) < copies.config.ShardCount
 }
 
+func (copies *copyManager) areValidReferences(references []*pb.Reference) bool {
+	return len(references) <= maxTreeBatchLength && !slices.ContainsFunc(references, func(added *pb.Reference) bool { return !copies.isValidReference(added) })
+}
+
 func (copies *copyManager) serveAddReferences(request *pb.Message, add *pb.AddReferences) *pb.Reply {
 	references := add.GetReferences()
 	switch {
-	case len(references) > maxTreeBatchLength || slices.ContainsFunc(references, func(added *pb.Reference) bool { return !copies.isValidReference(added) }):
+	case !copies.areValidReferences(references):
 		return makeErrno(syscall.EINVAL)
 	case copies.peers.getPeer(add.GetSite()) != nil:
 		return copies.rpc.callShard(copies.getPeerAddress(add.Site), makeTreeMessage(0, request.GetTreeRequest()))

@@ -38,12 +38,19 @@ func newIntentResolver(term *termContext, peers *peerSet, rpc *rpcClient) *inten
 	}
 }
 
-// serveResolve needs no recall: the leases in use ended before the prepare, and none is granted on an intent.
+// serveResolve ignores the decision of a removed site, which the recovery may not have seen.
 func (resolver *intentResolver) serveResolve(resolve *pb.Resolve) *pb.Reply {
-	if state.IndexIntent(resolver.view.GetIntents(resolve.Fragment), resolve.Transaction) >= 0 {
-		resolver.proposeCommand(&pb.Command{Kind: &pb.Command_Resolve{Resolve: resolve}})
+	if !resolver.peers.isRemoved(resolve.GetTransaction().GetSite()) {
+		resolver.resolveIntent(resolve)
 	}
 	return new(pb.Reply)
+}
+
+// resolveIntent needs no recall: the leases in use ended before the prepare, and none is granted on an intent.
+func (resolver *intentResolver) resolveIntent(resolve *pb.Resolve) {
+	if resolve.GetTransaction() != nil && state.IndexIntent(resolver.view.GetIntents(resolve.Fragment), resolve.Transaction) >= 0 {
+		resolver.proposeCommand(&pb.Command{Kind: &pb.Command_Resolve{Resolve: resolve}})
+	}
 }
 
 func (resolver *intentResolver) hasIntent(id uint64, intent *pb.Intent) bool {
@@ -64,8 +71,8 @@ func (resolver *intentResolver) getInDoubtTransaction(id uint64, intent *pb.Inte
 				Body: &pb.Message_QueryDecision{QueryDecision: &pb.QueryDecision{Transaction: transaction, Fragment: id}},
 			})
 			started.isUnanswered = reply.Code == pb.Code_CODE_UNREACHABLE && !resolver.peers.isUnreachable(transaction.Site)
-			if reply.Code == pb.Code_CODE_OK || resolver.peers.isRemoved(transaction.Site) {
-				resolver.serveResolve(&pb.Resolve{Transaction: transaction, Fragment: id, Serial: reply.Sequence})
+			if reply.Code == pb.Code_CODE_OK {
+				resolver.serveResolve(reply.Resolve)
 			}
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -139,10 +140,23 @@ func (pins *pinHolder) renewPin(directory uint64) (failure *pb.Reply) {
 		}
 	}
 	pins.dropUnusedRevocations([]uint64{directory})
-	if !pins.view.IsOwned(directory) && pins.view.GetPin(directory) == nil {
+	if !pins.view.IsOwned(directory) && (pins.view.GetPin(directory) == nil || fragment.IsSealed(directory) && !pins.isPinOfCopy(directory)) {
 		return nil
 	}
 	return pins.ensurePathPinned(directory)
+}
+
+// ensureCopyPinned is ensurePathPinned for a sealed root with a copy at this site. It replaces a pin that is older
+// than that copy, because a repair restores Seal.copy_sites from the newest pin.
+func (pins *pinHolder) ensureCopyPinned(root uint64) (failure *pb.Reply) {
+	if failure := pins.ensurePathPinned(root); failure != nil {
+		return failure
+	}
+	defer pins.pinLocks.Lock(pins.scheduler, root)()
+	if pin := pins.view.GetPin(root).GetInode(); pin != nil && pin.Seal.GetCopySites()&(1<<pins.config.Site) == 0 {
+		return pins.acquirePin(root)
+	}
+	return nil
 }
 
 func (pins *pinHolder) serveEnsurePathPinned(request *pb.EnsurePathPinned) *pb.Reply {

@@ -112,7 +112,7 @@ func (pins *pinGrantor) revokePins(operations []*pb.Operation) (unmark func(), f
 // answer would otherwise lose its pin, and with it its paths, for a change that is refused.
 func (pins *pinGrantor) probePinSites(directory uint64) (failure *pb.Reply) {
 	inode := pins.view.GetHeader(directory)
-	if inode.GetEntryCount() == 0 {
+	if inode.GetEntryCount() == 0 && inode.GetSeal() == nil {
 		return nil // No path leads through it.
 	}
 	if last, isKnown := pins.probedAt.Get(directory); !isKnown || pins.env.Now().Sub(last) > probeReuseDuration {
@@ -136,7 +136,7 @@ func (pins *pinGrantor) checkPinSites(directory uint64, siteMask uint32) (failur
 
 // revokeSitePins revokes the pins on directory of the sites in the bit set siteMask.
 func (pins *pinGrantor) revokeSitePins(directory *pb.Inode, siteMask uint32) (failure *pb.Reply) {
-	return pins.sendRevocations(&pb.RevokePin{Directory: directory.Id, PinClock: directory.PinClock}, siteMask)
+	return pins.sendRevocations(&pb.RevokePin{Directory: directory.Id, PinClock: directory.PinClock, KeepsInode: true}, siteMask)
 }
 
 func (pins *pinGrantor) sendRevocations(revoke *pb.RevokePin, siteMask uint32) (failure *pb.Reply) {

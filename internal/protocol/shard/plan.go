@@ -213,7 +213,7 @@ func checkUpdate(operation *pb.Operation) syscall.Errno {
 	case *pb.Operation_SetHold:
 		isValid = kind.SetHold.GetSite() <= fragment.MaxSite
 	case *pb.Operation_SetCopies:
-		isValid = kind.SetCopies.GetCompleteSites() == 0
+		isValid = kind.SetCopies.GetCompleteSites()|kind.SetCopies.GetSalvagedSites() == 0
 	default:
 		return syscall.EPERM
 	}

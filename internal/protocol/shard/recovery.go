@@ -79,7 +79,16 @@ func (recovery *siteRecovery) serveRecover(request *pb.Recover) *pb.Reply {
 	switch step := request.Step.(type) {
 	case *pb.Recover_Fence:
 		recovery.finishFence()
-		reply.Stranded, reply.SealedCopies = recovery.view.ListStranded(), recovery.listSealedCopies()
+		reply.Stranded, reply.StrandedInodes = recovery.view.ListStranded()
+		reply.SealedCopies, reply.InDoubtIntents = recovery.listSealedCopies(), recovery.listInDoubtIntents()
+	case *pb.Recover_FindDecisions:
+		reply.Decisions = recovery.findDecisions(step.FindDecisions.GetTransactions())
+	case *pb.Recover_Resolve:
+		recovery.resolveInDoubtIntents(step.Resolve.GetResolves())
+	case *pb.Recover_Salvage:
+		reply.IsRepaired, failure = recovery.copies.salvageReferences(step.Salvage.GetReferences())
+	case *pb.Recover_SalvagedRoot:
+		failure = recovery.copies.recordSalvage(step.SalvagedRoot, request.RemovedSites)
 	case *pb.Recover_Reclaim, *pb.Recover_Reinstate, *pb.Recover_Finish:
 		reply.Fragments = recovery.proposeRecovery(request)
 	case *pb.Recover_Rebuild:
@@ -91,7 +100,7 @@ func (recovery *siteRecovery) serveRecover(request *pb.Recover) *pb.Reply {
 		reply.Fragments = recovery.proposeRecovery(request)
 		failure = recovery.detachFragments(reply.Fragments)
 	case *pb.Recover_DetachAfter:
-		reply.NextAfter, failure = recovery.detachPage(step.DetachAfter)
+		failure = recovery.detachPage(step.DetachAfter, reply)
 	case *pb.Recover_CreateDirectory:
 		failure = recovery.createRecoveryDirectory(step.CreateDirectory)
 	case *pb.Recover_RepairNames:
@@ -119,18 +128,9 @@ func (recovery *siteRecovery) isValidRebuild(directory *pb.RebuiltDirectory) boo
 		!slices.ContainsFunc(directory.Entries, func(entry *pb.Entry) bool { return checkEntry(inode.Id, entry) != 0 })
 }
 
-// finishFence aborts the intents of the removed sites, and returns when no mount of this site has a lease from them.
-// Such a transaction may have been committed at other participants. A repair of the names then reconciles them.
+// finishFence returns when no Prepare or Resolve of the removed sites can still be applied, and no mount of this site has a lease from them.
 func (recovery *siteRecovery) finishFence() {
-	scanBatches(recovery.view.ListIntentFragments, func(ids []uint64) {
-		for _, id := range ids {
-			for _, intent := range recovery.view.GetIntents(id) {
-				if transaction := intent.Prepare.Transaction; recovery.peers.isRemoved(transaction.Site) {
-					recovery.resolver.serveResolve(&pb.Resolve{Transaction: transaction, Fragment: id})
-				}
-			}
-		}
-	})
+	recovery.proposeRecovery(&pb.Recover{RemovedSites: recovery.peers.removedSites}) // It follows all that was proposed before the removal was applied.
 	recovery.registry.waitForMountRecovery()
 	for _, site := range fragment.ListSites(recovery.peers.removedSites) {
 		if remaining := recovery.cache.GetExpiry(site, site).Sub(recovery.env.Now()); remaining > 0 {
@@ -143,24 +143,28 @@ func (recovery *siteRecovery) finishFence() {
 // listSealedCopies returns the pinned sealed roots that the removed sites owned. A sealed root never leaves its home.
 func (recovery *siteRecovery) listSealedCopies() []uint64 {
 	return slices.DeleteFunc(recovery.view.ListPins(0, math.MaxInt), func(id uint64) bool {
-		return !fragment.IsSealed(id) || !recovery.peers.isRemoved(fragment.GetHome(id)) || recovery.view.GetPin(id).Inode == nil
+		pin := recovery.view.GetPin(id)
+		return !fragment.IsSealed(id) || !recovery.peers.isRemoved(fragment.GetHome(id)) || pin.Inode == nil && pin.RevokedInode == nil
 	})
 }
 
-// detachPage returns the last fragment that it has read, or 0 at the end of the shard.
-func (recovery *siteRecovery) detachPage(after uint64) (last uint64, failure *pb.Reply) {
+// detachPage sets the fields of reply that answer Recover.detach_after.
+func (recovery *siteRecovery) detachPage(after uint64, reply *pb.RecoveryReply) (failure *pb.Reply) {
 	var ids []uint64
-	owned := recovery.view.ListOwned(after, maxDetachScanCount)
+	owned, removedSites := recovery.view.ListOwned(after, maxDetachScanCount), recovery.peers.removedSites
 	for index, inode := range recovery.view.GetInodes(owned) {
-		if state.DependsOnSites(inode, recovery.peers.removedSites) || len(state.ListExtentsAt(inode, recovery.peers.removedSites)) > 0 {
+		if state.DependsOnSites(inode, removedSites) || len(state.ListExtentsAt(inode, removedSites)) > 0 {
 			ids = append(ids, inode.Id)
 		}
+		if state.LacksExtents(inode.Seal, removedSites) {
+			reply.Fragments = append(reply.Fragments, inode.Id)
+		}
 		if index+1 == maxDetachScanCount || len(ids) == scanBatchSize {
-			last = inode.Id
+			reply.NextAfter = inode.Id
 			break
 		}
 	}
-	return last, recovery.detachFragments(ids)
+	return recovery.detachFragments(ids)
 }
 
 func (recovery *siteRecovery) detachFragments(ids []uint64) (failure *pb.Reply) {

@@ -63,6 +63,7 @@ func (edit *change) setCopies(root *pb.Inode, operation *pb.SetCopies) error {
 	}
 	root.Seal.CopySites |= operation.CopySites
 	root.Seal.CompleteSites |= operation.CompleteSites
+	root.Seal.SalvagedSites |= operation.SalvagedSites
 	edit.indexIncompleteCopies(root)
 	return nil
 }

@@ -10,14 +10,14 @@ import (
 )
 
 // changesTree reports whether operation changes what a manifest records. That includes the choice of
-// extents, which must last until the tree has its references.
+// extents, which must last until the tree has its references, and the copies of an absorbed tree, which end with it.
 func changesTree(operation *pb.Operation) bool {
 	switch operation.Kind.(type) {
 	case *pb.Operation_SetEntry, *pb.Operation_ChangeLink, *pb.Operation_SetAttributes, *pb.Operation_SetXattr,
 		*pb.Operation_AcquireWrite, *pb.Operation_WriteThrough, *pb.Operation_ReplaceSlices:
 		return true
 	}
-	return false
+	return operation.GetSetCopies().GetCopySites() != 0
 }
 
 // IsFrozen reports whether inode waits for the decision on a draft.
@@ -37,22 +37,69 @@ func (edit *change) checkMutable(inode *pb.Inode, operation *pb.Operation) error
 		if edit.origin != nil && inode.Seal == nil && (!IsFrozen(inode) || !inode.Freeze.IsFinal) {
 			return errConflict
 		}
-	case inode.Freeze.GetIsRetired() && (edit.origin != nil || operation.GetReplaceSlices() != nil), fragment.IsSealed(inode.Id) && link.GetAdded() == nil:
+	case inode.Freeze.GetIsRetired() && (edit.origin != nil || operation.GetReplaceSlices() != nil),
+		fragment.IsSealed(inode.Id) && link.GetAdded() == nil && operation.GetSetCopies() == nil:
 		return syscall.EROFS
 	}
 	return nil
 }
 
-// isFinalFreeze reports whether the sealed tree replaces all names of inode.
-func isFinalFreeze(inode *pb.Inode, target *pb.FreezeTarget) bool {
-	return len(inode.Links) > 0 && !slices.ContainsFunc(inode.Links, func(link *pb.ParentLink) bool {
-		return !slices.Contains(target.ReplacedDirectories, link.Directory)
+// hasLiveLink reports whether inode has a link that is neither in a replaced tree nor in one of directories.
+func hasLiveLink(inode *pb.Inode, directories []uint64) bool {
+	return slices.ContainsFunc(inode.Links, func(link *pb.ParentLink) bool {
+		return !slices.Contains(directories, link.Directory) && !slices.Contains(inode.RetiredDirectories, link.Directory)
 	})
+}
+
+// isFinalFreeze reports whether the sealed tree replaces all remaining names of inode.
+func isFinalFreeze(inode *pb.Inode, target *pb.FreezeTarget) bool {
+	return len(inode.Links) > 0 && len(target.ReplacedDirectories) > 0 && !hasLiveLink(inode, target.ReplacedDirectories)
+}
+
+// selectLinkedDirectories returns those of directories in which inode has a link, sorted.
+func selectLinkedDirectories(inode *pb.Inode, directories []uint64) (selected []uint64) {
+	for _, link := range inode.Links {
+		if slices.Contains(directories, link.Directory) {
+			selected = append(selected, link.Directory)
+		}
+	}
+	slices.Sort(selected)
+	return slices.Compact(selected)
+}
+
+// updateRetirement follows a change of the links of inode. It retires a file whose only links are in replaced trees.
+func updateRetirement(inode *pb.Inode) {
+	inode.RetiredDirectories = selectLinkedDirectories(inode, inode.RetiredDirectories)
+	if inode.Freeze == nil && len(inode.RetiredDirectories) > 0 && !hasLiveLink(inode, nil) {
+		inode.Freeze = &pb.Freeze{IsFinal: true, IsRetired: true}
+	}
+}
+
+// HasRetiredLink reports whether a sealed tree has replaced any name of inode, which may be nil.
+func HasRetiredLink(inode *pb.Inode) bool {
+	return inode.GetFreeze().GetIsRetired() || len(inode.GetRetiredDirectories()) > 0
 }
 
 // HasFreeze reports whether inode has the freeze that target of draft asks for.
 func HasFreeze(inode *pb.Inode, draft uint64, target *pb.FreezeTarget) bool {
-	return inode.Freeze.GetDraft() == draft && (inode.Freeze.IsFinal || !isFinalFreeze(inode, target))
+	if freeze := inode.Freeze; freeze.GetDraft() != draft || freeze.GetIsFinal() {
+		return freeze.GetDraft() == draft
+	}
+	return !isFinalFreeze(inode, target) && !slices.ContainsFunc(selectLinkedDirectories(inode, target.ReplacedDirectories), func(directory uint64) bool {
+		return !slices.Contains(inode.Freeze.ReplacedDirectories, directory)
+	})
+}
+
+// checkAbsorption returns why another sealed tree cannot replace root, or 0. EINVAL means that root has a
+// copy, which would end long before that of its successor is complete.
+func checkAbsorption(caller *pb.Credentials, root *pb.Inode) syscall.Errno {
+	switch {
+	case !MayUnseal(caller, root):
+		return syscall.EPERM
+	case root.Seal.CopySites != 0:
+		return syscall.EINVAL
+	}
+	return 0
 }
 
 // CheckFreeze returns why caller can never freeze inode as target, or 0. A snapshot needs read access,
@@ -63,8 +110,10 @@ func CheckFreeze(caller *pb.Credentials, inode *pb.Inode, target *pb.FreezeTarge
 		access |= permission.Write
 	}
 	switch permit := permission.NewSubtreeCheck(caller, access); {
-	case inode.Freeze.GetIsRetired() || inode.IsDraft || fragment.IsSealed(inode.Id):
+	case inode.Freeze.GetIsRetired() || inode.IsDraft:
 		return syscall.EROFS
+	case inode.Seal != nil:
+		return checkAbsorption(caller, inode)
 	case permit != nil && permit(inode.Mode, inode.Uid, inode.Gid) != nil:
 		return syscall.EACCES
 	}
@@ -81,6 +130,9 @@ func (state *machine) freezeFragments(command *pb.FreezeFragments) *Result {
 			continue
 		}
 		inode.Freeze = &pb.Freeze{Draft: draft, IsFinal: isFinalFreeze(inode, targets[index])}
+		if command.RecordsDirectories && !inode.Freeze.IsFinal {
+			inode.Freeze.ReplacedDirectories = selectLinkedDirectories(inode, targets[index].ReplacedDirectories)
+		}
 		state.store.Set(makeInodeKey(inode.Id), Encode(inode))
 		state.setFlag(makeKey(tableFreeze, draft, inode.Id), true)
 	}
@@ -101,6 +153,9 @@ func (state *machine) thawFragments(command *pb.ThawFragments) *Result {
 		state.setFlag(makeKey(tableFreeze, command.Draft, command.Fragments[index]), false)
 		if !IsFrozen(inode) || inode.Freeze.Draft != command.Draft {
 			continue
+		}
+		if command.IsSealed {
+			inode.RetiredDirectories = append(inode.RetiredDirectories, inode.Freeze.ReplacedDirectories...)
 		}
 		if inode.Freeze.IsRetired = command.IsSealed && inode.Freeze.IsFinal; !inode.Freeze.IsRetired {
 			inode.Freeze = nil

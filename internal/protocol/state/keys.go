@@ -19,6 +19,7 @@ const (
 	tablePointer        = 'p' // fragment -> Pointer
 	tableHolderRegistry = 'r' // site, mount
 	tablePin            = 's' // directory -> Pin
+	tableDecisionCopy   = 't' // coordinator's site, shard, transaction -> Decision, at a participant
 	tableMount          = 'u' // mount: it may refer to fragments of this shard
 	tableMoveLog        = 'v' // sequence -> Pointer
 	tableReservation    = 'w' // last reserved sequence -> first reserved sequence
@@ -115,6 +116,10 @@ func makeLinkKey(link *pb.ParentLink, child uint64) []byte {
 
 func makeDecisionKey(transaction *pb.TransactionID) []byte {
 	return makeKey(tableDecision, transaction.Term, transaction.Sequence)
+}
+
+func makeDecisionCopyKey(transaction *pb.TransactionID) []byte {
+	return makeKey(tableDecisionCopy, uint64(transaction.GetSite()), uint64(transaction.GetShard()), transaction.GetTerm(), transaction.GetSequence())
 }
 
 func encodeNumber(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }

@@ -125,6 +125,7 @@ func (edit *change) changeLink(inode *pb.Inode, operation *pb.ChangeLink) error 
 		inode.Links = append(inode.Links, added)
 		edit.addLinks(inode, added)
 	}
+	updateRetirement(inode)
 	if IsOrphan(inode) {
 		if inode.IsDetached = inode.EntryCount > 0; inode.IsDetached && !operation.DetachesTree {
 			return syscall.ENOTEMPTY

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"syscall"
 
@@ -56,15 +57,28 @@ func (state *machine) revokePin(command *pb.RevokePin) {
 		return
 	}
 	state.dropPin(command.Directory)
-	state.store.Set(makeKey(tablePin, command.Directory), Encode(&pb.Pin{RevokedPinClock: command.PinClock}))
+	revoked := &pb.Pin{RevokedPinClock: command.PinClock}
+	if command.KeepsInode {
+		revoked.RevokedInode = cmp.Or(previous.GetInode(), previous.GetRevokedInode())
+		state.indexRevokedLinks(revoked, true)
+	}
+	state.store.Set(makeKey(tablePin, command.Directory), Encode(revoked))
 	if previous.GetInode() != nil {
 		state.requestPins([]*pb.ParentLink{{Directory: command.Directory}})
+	}
+}
+
+// indexRevokedLinks lets the revoked inode of pin keep the pin on its parent in use, under a name that no lookup matches.
+func (state *machine) indexRevokedLinks(pin *pb.Pin, isPresent bool) {
+	for _, link := range pin.RevokedInode.GetLinks() {
+		state.indexLinks(pin.RevokedInode, []*pb.ParentLink{{Directory: link.Directory, Name: []byte("/")}}, isPresent)
 	}
 }
 
 func (state *machine) dropPin(directory uint64) {
 	if pin := state.GetPin(directory); pin != nil {
 		state.indexLinks(pin.Inode, pin.Inode.GetLinks(), false)
+		state.indexRevokedLinks(pin, false)
 		state.store.Delete(makeKey(tablePin, directory))
 	}
 }

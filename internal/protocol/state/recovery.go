@@ -23,15 +23,21 @@ func (view View) GetRepairedSites() uint32 { return uint32(view.getCounter(count
 
 func (view View) isRemoved(site uint32) bool { return view.GetRemovedSites()&(1<<site) != 0 }
 
-// ListStranded returns the destination and the epoch of each fragment that is in an outbox for a removed site, or lent to one.
-func (view View) ListStranded() (stranded []*pb.Pointer) {
+// ListStranded returns the destination and the epoch of each fragment that is in an outbox for a removed site, or lent to
+// one. inodes has their IDs and links.
+func (view View) ListStranded() (stranded []*pb.Pointer, inodes []*pb.Inode) {
 	removedSites := view.GetRemovedSites()
 	view.ScanOutboxes(func(destination uint32, _ uint64, inode *pb.Inode) {
 		if removedSites&(1<<destination) != 0 {
 			stranded = append(stranded, &pb.Pointer{Fragment: inode.Id, Site: destination, Epoch: inode.Epoch})
+			inodes = append(inodes, &pb.Inode{Id: inode.Id, Links: inode.Links})
 		}
 	})
-	return append(stranded, view.listLoansTo(removedSites)...)
+	for _, loan := range view.listLoansTo(removedSites) {
+		backup := getMessage[pb.Inode](view, replaceTable(makeInodeKey(loan.Fragment), tableLoanBackup))
+		stranded, inodes = append(stranded, loan), append(inodes, &pb.Inode{Id: loan.Fragment, Links: backup.GetLinks()})
+	}
+	return stranded, inodes
 }
 
 func (state *machine) applyRecover(command *pb.Recover) *Result {
@@ -60,13 +66,18 @@ func (state *machine) applyRecover(command *pb.Recover) *Result {
 		}
 	case *pb.Recover_Reinstate:
 		for _, inode := range state.GetHeaders(step.Reinstate.Fragments) {
-			if inode.GetFreeze().GetIsRetired() {
-				inode.Freeze = nil
+			if HasRetiredLink(inode) {
+				if inode.RetiredDirectories = nil; !IsFrozen(inode) {
+					inode.Freeze = nil
+				}
 				state.store.Set(makeInodeKey(inode.Id), Encode(inode))
 			}
 		}
 	case *pb.Recover_Finish:
 		state.setCounter(counterRepairedSites, 0, uint64(state.GetRepairedSites()|command.RemovedSites))
+		for _, site := range fragment.ListSites(command.RemovedSites) {
+			state.removePrefix(makeKey(tableDecisionCopy, uint64(site)))
+		}
 	}
 	return result
 }
@@ -180,6 +191,14 @@ func (state *machine) recordPartialFragment(source uint32, transfer *pb.Transfer
 // ListExtentsAt returns the extents of inode whose site is in the bit set siteMask, lost ones included.
 func ListExtentsAt(inode *pb.Inode, siteMask uint32) []*pb.Extent {
 	return slices.DeleteFunc(fragment.ListExtents(inode.GetSlices()), func(extent *pb.Extent) bool { return siteMask&(1<<extent.Site) == 0 })
+}
+
+// LacksExtents reports whether seal, which may be nil, has extents of the sites in the bit set removedSites that
+// no remaining site keeps for it.
+func LacksExtents(seal *pb.Seal, removedSites uint32) bool {
+	return seal.GetCompleteSites()&^removedSites == 0 && slices.ContainsFunc(seal.GetShares(), func(share *pb.SealShare) bool {
+		return removedSites&^seal.SalvagedSites&(1<<share.Site) != 0
+	})
 }
 
 // DependsOnSites reports whether DetachSites with siteMask would change inode.

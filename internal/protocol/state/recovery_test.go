@@ -44,7 +44,7 @@ func TestRemovalDiscardsPartialTransfers(t *testing.T) {
 	apply(1, source, &pb.Command{Kind: &pb.Command_TrimOutbox{TrimOutbox: &pb.TrimOutbox{DestinationSite: 2, ThroughSequence: 1}}})
 	reclaim := &pb.Recover_Reclaim{Reclaim: &pb.ReclaimFragments{Copies: []*pb.Pointer{{Fragment: fragment.RootID, Epoch: 2}}}}
 	result := apply(1, source, &pb.Command{Kind: &pb.Command_Recover{Recover: &pb.Recover{RemovedSites: 1 << 2, Step: reclaim}}})
-	if stranded := NewView(source).ListStranded(); len(result.Fragments) > 0 || len(stranded) > 0 {
+	if stranded, _ := NewView(source).ListStranded(); len(result.Fragments) > 0 || len(stranded) > 0 {
 		t.Errorf("the source has reclaimed %v from a part of its rows, and still has %v", result.Fragments, stranded)
 	}
 }

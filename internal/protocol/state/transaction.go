@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -93,6 +94,7 @@ func (state *machine) applyResolve(command *pb.Resolve) *Result {
 	if intent.Serial != command.Serial {
 		return &Result{Fragments: []uint64{command.Fragment}}
 	}
+	state.updateDecisionCopies(command)
 	prepared := intent.Prepare
 	edit := &change{state: state, origin: prepared.Origin, timeNs: prepared.TimeNs, isPrepared: true}
 	if err := edit.applyOperations(prepared.Operations); err != nil {
@@ -101,4 +103,33 @@ func (state *machine) applyResolve(command *pb.Resolve) *Result {
 	result := edit.commitWrites()
 	edit.recordHistories(0, nil)
 	return result
+}
+
+// maxDeletedCopyCount bounds the work of one commit after a long cut, in which no decision of a coordinator has completed.
+const maxDeletedCopyCount = 256
+
+// updateDecisionCopies stores the decision that commit carries, and deletes those that no participant needs any more.
+func (state *machine) updateDecisionCopies(commit *pb.Resolve) {
+	if bound := commit.CompletedBefore; bound != nil {
+		var completed [][]byte
+		end := makeDecisionCopyKey(bound)
+		state.store.Scan(makeKey(tableDecisionCopy, uint64(bound.Site), uint64(bound.Shard)), nil, func(key, _ []byte) bool {
+			if bytes.Compare(key, end) >= 0 {
+				return false
+			}
+			completed = append(completed, bytes.Clone(key))
+			return len(completed) < maxDeletedCopyCount
+		})
+		for _, key := range completed {
+			state.store.Delete(key)
+		}
+	}
+	if len(commit.Participants) > 0 {
+		state.store.Set(makeDecisionCopyKey(commit.Transaction), Encode(&pb.Decision{Transaction: commit.Transaction, Participants: commit.Participants}))
+	}
+}
+
+// GetDecisionCopy returns the decision of another site that this shard has committed a part of, or nil.
+func (view View) GetDecisionCopy(transaction *pb.TransactionID) *pb.Decision {
+	return getMessage[pb.Decision](view, makeDecisionCopyKey(transaction))
 }

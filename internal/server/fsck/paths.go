@@ -19,22 +19,27 @@ func makeSelfNames(ids []uint64) []lookupKey {
 	return keys
 }
 
-// getPin returns the newest path pin of any site, or nil.
-func (sites observation) getPin() (newest *pb.Inode) {
+// getPin returns the newest path pin of any site, or nil. With isRevoked, its link may have changed since.
+func (sites observation) getPin() (newest *pb.Inode, isRevoked bool) {
+	isRevoked = true
 	for _, stored := range sites {
-		if pin := stored.record.GetPin(); pin != nil && (newest == nil || pin.PinClock > newest.PinClock) {
-			newest = pin
+		if pin := cmp.Or(stored.record.GetPin(), stored.record.GetRevokedPin()); pin != nil && (newest == nil || pin.PinClock > newest.PinClock) {
+			newest, isRevoked = pin, stored.record.Pin == nil
 		}
 	}
-	return newest
+	return newest, isRevoked
 }
 
 // getLink returns the first link that the owner or, without one, a pin has, or nil.
 func (sites observation) getLink() *pb.ParentLink {
-	links := sites.getPin().GetLinks()
 	if owners := sites.listOwners(); len(owners) > 0 {
-		links = owners[0].record.Links
+		return getFirstLink(owners[0].record.Links)
 	}
+	pin, _ := sites.getPin()
+	return getFirstLink(pin.GetLinks())
+}
+
+func getFirstLink(links []*pb.ParentLink) *pb.ParentLink {
 	if len(links) == 0 {
 		return nil
 	}
@@ -47,8 +52,8 @@ type ancestry struct {
 	isChanging map[uint64]bool
 }
 
-// readAncestry reads one level per round. Its result is incomplete after a failure.
-func (recovery *Recovery) readAncestry(ctx context.Context, names []lookupKey) (tree ancestry, err error) {
+// readAncestry reads one level per round. plannedLinks replaces the links of its fragments.
+func (recovery *Recovery) readAncestry(ctx context.Context, names []lookupKey, plannedLinks map[uint64]*pb.ParentLink) (tree ancestry, err error) {
 	tree = ancestry{map[uint64]*pb.ParentLink{fragment.RootID: nil}, map[uint64]bool{}}
 	var level []uint64
 	addToLevel := func(id uint64) {
@@ -63,7 +68,7 @@ func (recovery *Recovery) readAncestry(ctx context.Context, names []lookupKey) (
 		current, readErr := recovery.readFragments(ctx, level)
 		err, level = cmp.Or(err, readErr), nil
 		for key, sites := range current.fragments {
-			tree.links[key.fragment], tree.isChanging[key.fragment] = sites.getLink(), !sites.isSettled()
+			tree.links[key.fragment], tree.isChanging[key.fragment] = cmp.Or(plannedLinks[key.fragment], sites.getLink()), !sites.isSettled()
 			addToLevel(tree.links[key.fragment].GetDirectory())
 		}
 	}
@@ -96,13 +101,4 @@ func (tree ancestry) formatPath(name lookupKey) string {
 		return path.Join(fragment.Format(top), suffix)
 	}
 	return "/" + suffix
-}
-
-// addPaths appends the path of each of names to paths, even if it fails to read some ancestors.
-func (recovery *Recovery) addPaths(ctx context.Context, paths *[]string, names []lookupKey) error {
-	tree, err := recovery.readAncestry(ctx, names)
-	for _, name := range names {
-		*paths = append(*paths, tree.formatPath(name))
-	}
-	return err
 }

@@ -37,29 +37,26 @@ func (repair *namespaceRepair) rebuildDirectories(ctx context.Context, damage *d
 		return false, err
 	}
 	// The root is first, because lost+found is in it.
-	var rebuilt []uint64
 	if root := plan[fragment.RootID]; root != nil {
 		delete(plan, fragment.RootID)
-		rebuilt, err = repair.applyRebuild(ctx, rebuildPlan{fragment.RootID: root})
-	}
-	for _, id := range slices.Sorted(maps.Keys(plan)) {
-		if inode := plan[id].Inode; len(inode.Links) == 0 && err == nil {
-			inode.Links = make([]*pb.ParentLink, 1)
-			inode.Links[0], err = repair.makeRelocatedLink(ctx, id, "")
+		if err := repair.applyRebuild(ctx, rebuildPlan{fragment.RootID: root}); err != nil {
+			return true, err
 		}
 	}
-	if err == nil {
-		var others []uint64
-		others, err = repair.applyRebuild(ctx, plan)
-		rebuilt = append(rebuilt, others...)
+	for _, id := range slices.Sorted(maps.Keys(plan)) {
+		if inode := plan[id].Inode; len(inode.Links) == 0 {
+			link, err := repair.makeRelocatedLink(ctx, id, "")
+			if err != nil {
+				return true, err
+			}
+			inode.Links = []*pb.ParentLink{link}
+		}
 	}
-	sealed := slices.DeleteFunc(slices.Clone(rebuilt), func(id uint64) bool { return !fragment.IsSealed(id) })
-	return true, errors.Join(err, repair.addPaths(ctx, &repair.report.Restored, makeSelfNames(sealed)),
-		repair.addPaths(ctx, &repair.report.Rebuilt, makeSelfNames(slices.DeleteFunc(rebuilt, fragment.IsSealed))))
+	return true, repair.applyRebuild(ctx, plan)
 }
 
 // planRebuild climbs one level per round of reads. A directory takes its permissions and its link from a path
-// pin, or else its link from an entry that names it.
+// pin. An entry that names it supplies the link if that pin is missing or revoked.
 func (repair *namespaceRepair) planRebuild(ctx context.Context, damage *damageList) (rebuildPlan, error) {
 	plan, entryLinks := rebuildPlan{fragment.RootID: new(pb.RebuiltDirectory)}, map[uint64]*pb.ParentLink{}
 	for _, root := range repair.sealedCopies {
@@ -79,12 +76,12 @@ func (repair *namespaceRepair) planRebuild(ctx context.Context, damage *damageLi
 		}
 		var parents []uint64
 		for _, id := range level {
-			pin := current.getSites(id).getPin()
+			pin, isRevoked := current.getSites(id).getPin()
 			if !current.isLost(lookupKey{fragment: id}) || fragment.IsSealed(id) && pin == nil {
 				continue
 			}
 			inode := repair.buildInode(id, pin)
-			if plan[id].Inode = inode; len(inode.Links) == 0 && entryLinks[id] != nil {
+			if plan[id].Inode = inode; isRevoked && entryLinks[id] != nil {
 				inode.Links = []*pb.ParentLink{entryLinks[id]}
 			}
 			for _, link := range inode.Links {
@@ -104,6 +101,7 @@ func (repair *namespaceRepair) buildInode(id uint64, pin *pb.Inode) *pb.Inode {
 	inode := &pb.Inode{Id: id, Mode: syscall.S_IFDIR | 0o700, Uid: repair.owner.Uid, Gid: repair.owner.Gid}
 	switch {
 	case pin.GetSeal() != nil:
+		pin.Freeze, pin.Seal.SalvagedSites = nil, 0 // Both describe rows of the lost owner.
 		return pin
 	case pin != nil:
 		inode.Mode, inode.Uid, inode.Gid, inode.Links, inode.Xattrs = pin.Mode, pin.Uid, pin.Gid, pin.Links, pin.Xattrs
@@ -123,7 +121,28 @@ func (repair *namespaceRepair) chooseOwner(id uint64) uint32 {
 	return config.GetSiteNumbers()[0]
 }
 
-func (repair *namespaceRepair) applyRebuild(ctx context.Context, plan rebuildPlan) (rebuilt []uint64, err error) {
+func (repair *namespaceRepair) applyRebuild(ctx context.Context, plan rebuildPlan) error {
+	links := map[uint64]*pb.ParentLink{}
+	var sealed, ordinary []uint64
+	for _, id := range slices.Sorted(maps.Keys(plan)) {
+		if links[id] = getFirstLink(plan[id].Inode.Links); fragment.IsSealed(id) {
+			sealed = append(sealed, id)
+		} else {
+			ordinary = append(ordinary, id)
+		}
+	}
+	if err := errors.Join(repair.reportPaths(ctx, labelRestored, makeSelfNames(sealed), links), repair.reportPaths(ctx, labelRebuilt, makeSelfNames(ordinary), links)); err != nil {
+		return err
+	}
+	if err := repair.installDirectories(ctx, plan); err != nil {
+		return err
+	}
+	return repair.RunAll(len(sealed), func(index int) error {
+		return repair.salvageTree(ctx, repair.chooseOwner(sealed[index]), sealed[index])
+	})
+}
+
+func (repair *namespaceRepair) installDirectories(ctx context.Context, plan rebuildPlan) (err error) {
 	for pending := slices.Sorted(maps.Keys(plan)); len(pending) > 0 && err == nil; {
 		steps, entryCounts := map[siteShard]*pb.Recover{}, map[siteShard]int{}
 		pending = slices.DeleteFunc(pending, func(id uint64) bool {
@@ -138,9 +157,7 @@ func (repair *namespaceRepair) applyRebuild(ctx context.Context, plan rebuildPla
 			batch.Directories, entryCounts[target] = append(batch.Directories, plan[id]), entryCounts[target]+len(plan[id].Entries)
 			return true
 		})
-		var restored []uint64
-		restored, err = repair.restoreFragments(ctx, steps)
-		rebuilt = append(rebuilt, restored...)
+		err = repair.runSteps(ctx, steps)
 	}
-	return rebuilt, err
+	return err
 }

@@ -3,8 +3,8 @@ package fsck
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -19,38 +19,27 @@ import (
 
 const maxConcurrentStepCount = 64
 
-// RepairReport has sorted paths within the file system. A path starts with a fragment's ID if its ancestors are unknown.
-type RepairReport struct {
-	// Lost has the freed names. Each stands for all that was below it too.
-	Lost []string `json:"lost"`
-	// Restored has the sealed trees that exist again, from their copies.
-	Restored []string `json:"restored"`
-	// Rebuilt has the lost directories that exist again, with only the entries whose children have survived.
-	Rebuilt []string `json:"rebuilt"`
-	// Reclaimed has what was taken back from a handoff or a loan to a removed site. Changes at that site are lost.
-	Reclaimed []string `json:"reclaimed"`
-	// Relinked has the new names of fragments that had survived without one.
-	Relinked []string `json:"relinked"`
-	// Incomplete has the files and sealed trees with extents that only a removed site had. Reads of those give EIO.
-	Incomplete []string `json:"incomplete"`
-}
-
 // Recovery makes a running cluster independent of its removed sites.
 type Recovery struct {
 	// Sleep and RunAll, which calls function for each index below count, let a simulation supply time and order.
 	Sleep  func(context.Context, time.Duration) error
 	RunAll func(count int, function func(index int) error) error
+	// Output gets a line for each path before it is changed.
+	Output io.Writer
 
 	client       *admin.Client
 	removedSites uint32
 	// sealedCopies has the lost sealed roots that a remaining site has a copy of.
 	sealedCopies []uint64
-	report       RepairReport
+	isReported   map[reportLine]bool
 }
 
 // NewRecovery returns a Recovery from the removed sites that client knows.
-func NewRecovery(client *admin.Client) *Recovery {
-	return &Recovery{Sleep: clock.SleepFor, RunAll: runConcurrently, client: client, removedSites: client.GetConfig().GetRemovedSiteMask()}
+func NewRecovery(client *admin.Client, output io.Writer) *Recovery {
+	return &Recovery{
+		Sleep: clock.SleepFor, RunAll: runConcurrently, Output: output,
+		client: client, removedSites: client.GetConfig().GetRemovedSiteMask(), isReported: map[reportLine]bool{},
+	}
 }
 
 func runConcurrently(count int, function func(index int) error) error {
@@ -62,14 +51,14 @@ func runConcurrently(count int, function func(index int) error) error {
 	return group.Wait()
 }
 
-// Repair runs a whole Recovery, unless no site was removed. The report is also valid after a failure.
-func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials) (*RepairReport, error) {
+// Repair runs a whole Recovery, unless no site was removed. output is Recovery.Output.
+func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, output io.Writer) (*RepairReport, error) {
 	for _, site := range client.GetStatus(ctx).Sites {
 		if !site.IsReachable {
 			return nil, fmt.Errorf("a repair needs site %q; if that is lost for good, run \"roamfs site remove %[1]s\" first: %s", site.Name, site.Error)
 		}
 	}
-	recovery := NewRecovery(client)
+	recovery := NewRecovery(client, output)
 	if recovery.removedSites == 0 {
 		return recovery.GetReport(), nil
 	}
@@ -80,19 +69,11 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials) (*
 	return recovery.GetReport(), err
 }
 
-// GetReport returns what the recovery has changed and found so far.
-func (recovery *Recovery) GetReport() *RepairReport {
-	report := recovery.report
-	for _, paths := range []*[]string{&report.Lost, &report.Restored, &report.Rebuilt, &report.Reclaimed, &report.Relinked, &report.Incomplete} {
-		*paths = append([]string{}, slices.Compact(slices.Sorted(slices.Values(*paths)))...)
-	}
-	return &report
-}
-
 // DetachSites ends all that waits for the removed sites, and takes back the handoffs to them.
 func (recovery *Recovery) DetachSites(ctx context.Context) error {
 	var mutex sync.Mutex
-	stranded := map[siteShard][]*pb.Pointer{}
+	stranded, strandedLinks := map[siteShard][]*pb.Pointer{}, map[strandedCopy]*pb.ParentLink{}
+	var intents []*pb.InDoubtIntent
 	err := recovery.runAtShards(func(target siteShard) error {
 		reply, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_Fence{Fence: true}})
 		mutex.Lock()
@@ -101,12 +82,19 @@ func (recovery *Recovery) DetachSites(ctx context.Context) error {
 		if len(reply.GetStranded()) > 0 {
 			stranded[target] = reply.Stranded
 		}
+		for index, inode := range reply.GetStrandedInodes() {
+			strandedLinks[strandedCopy{inode.Id, reply.Stranded[index].Epoch}] = getFirstLink(inode.Links)
+		}
+		intents = append(intents, reply.GetInDoubtIntents()...)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := recovery.reclaimFragments(ctx, stranded); err != nil {
+	if err := recovery.resolveIntents(ctx, intents); err != nil {
+		return err
+	}
+	if err := recovery.reclaimFragments(ctx, stranded, strandedLinks); err != nil {
 		return err
 	}
 	return recovery.runAtShards(func(target siteShard) error { return recovery.detachShard(ctx, target) })
@@ -116,14 +104,21 @@ func (recovery *Recovery) DetachSites(ctx context.Context) error {
 func (recovery *Recovery) detachShard(ctx context.Context, target siteShard) error {
 	for after := uint64(0); ; {
 		reply, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_DetachAfter{DetachAfter: after}})
+		for _, root := range reply.GetFragments() {
+			if err := recovery.salvageTree(ctx, target.site, root); err != nil {
+				return err
+			}
+		}
 		if after = reply.GetNextAfter(); after == 0 {
 			return err
 		}
 	}
 }
 
+type strandedCopy struct{ fragment, epoch uint64 }
+
 // reclaimFragments needs all shards fenced, so that no transfer from a removed site can still be installed.
-func (recovery *Recovery) reclaimFragments(ctx context.Context, stranded map[siteShard][]*pb.Pointer) error {
+func (recovery *Recovery) reclaimFragments(ctx context.Context, stranded map[siteShard][]*pb.Pointer, links map[strandedCopy]*pb.ParentLink) error {
 	var ids []uint64
 	for _, copies := range stranded {
 		for _, stored := range copies {
@@ -134,14 +129,18 @@ func (recovery *Recovery) reclaimFragments(ctx context.Context, stranded map[sit
 	if err != nil {
 		return err
 	}
-	steps := map[siteShard]*pb.Recover{}
+	steps, reclaimed := map[siteShard]*pb.Recover{}, map[uint64]*pb.ParentLink{}
 	for target, copies := range stranded {
-		steps[target] = &pb.Recover{Step: &pb.Recover_Reclaim{Reclaim: &pb.ReclaimFragments{
-			Copies: slices.DeleteFunc(copies, func(stored *pb.Pointer) bool { return !current.isNewestCopy(stored) }),
-		}}}
+		copies = slices.DeleteFunc(copies, func(stored *pb.Pointer) bool { return !current.isNewestCopy(stored) })
+		steps[target] = &pb.Recover{Step: &pb.Recover_Reclaim{Reclaim: &pb.ReclaimFragments{Copies: copies}}}
+		for _, stored := range copies {
+			reclaimed[stored.Fragment] = links[strandedCopy{stored.Fragment, stored.Epoch}]
+		}
 	}
-	reclaimed, err := recovery.restoreFragments(ctx, steps)
-	return errors.Join(err, recovery.addPaths(ctx, &recovery.report.Reclaimed, makeSelfNames(reclaimed)))
+	if err := recovery.reportPaths(ctx, labelReclaimed, makeSelfNames(slices.Collect(maps.Keys(reclaimed))), reclaimed); err != nil {
+		return err
+	}
+	return recovery.runSteps(ctx, steps)
 }
 
 // isNewestCopy reports whether no remaining site has had the fragment since stored was released, or has deleted it.
@@ -155,16 +154,12 @@ func (current *reading) getSites(id uint64) observation {
 	return current.fragments[lookupKey{fragment: id}]
 }
 
-// restoreFragments runs steps and returns the fragments that they have installed.
-func (recovery *Recovery) restoreFragments(ctx context.Context, steps map[siteShard]*pb.Recover) ([]uint64, error) {
+func (recovery *Recovery) runSteps(ctx context.Context, steps map[siteShard]*pb.Recover) error {
 	targets := slices.SortedFunc(maps.Keys(steps), compareTargets)
-	restored := make([][]uint64, len(targets))
-	err := recovery.RunAll(len(targets), func(index int) error {
-		reply, err := recovery.runStep(ctx, targets[index], steps[targets[index]])
-		restored[index] = reply.GetFragments()
+	return recovery.RunAll(len(targets), func(index int) error {
+		_, err := recovery.runStep(ctx, targets[index], steps[targets[index]])
 		return err
 	})
-	return slices.Concat(restored...), err
 }
 
 func compareTargets(a, b siteShard) int {
@@ -181,13 +176,23 @@ func (recovery *Recovery) runAtShards(function func(siteShard) error) error {
 
 func (recovery *Recovery) runStep(ctx context.Context, target siteShard, step *pb.Recover) (*pb.RecoveryReply, error) {
 	step.RemovedSites = recovery.removedSites
-	response, err := recovery.client.Call(ctx, &pb.AdminRequest{
-		Site: target.site, Kind: &pb.AdminRequest_RecoverShard{RecoverShard: &pb.ShardRecovery{Shard: target.shard, Recover: step}},
-	})
+	response, err := recovery.callShard(ctx, target, &pb.AdminRequest{Kind: &pb.AdminRequest_RecoverShard{RecoverShard: &pb.ShardRecovery{Shard: target.shard, Recover: step}}})
+	return response.GetRecovery(), err
+}
+
+func (recovery *Recovery) readShard(ctx context.Context, target siteShard, read *pb.FsckRead) (*pb.FsckPage, error) {
+	read.Shard = target.shard
+	response, err := recovery.callShard(ctx, target, &pb.AdminRequest{Kind: &pb.AdminRequest_ReadShard{ReadShard: read}})
+	return response.GetPage(), err
+}
+
+func (recovery *Recovery) callShard(ctx context.Context, target siteShard, request *pb.AdminRequest) (*pb.AdminResponse, error) {
+	request.Site = target.site
+	response, err := recovery.client.Call(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("shard %d at %s: %w", target.shard, recovery.client.GetSiteName(target.site), err)
 	}
-	return response.Recovery, nil
+	return response, nil
 }
 
 func (recovery *Recovery) newAudit() *audit {

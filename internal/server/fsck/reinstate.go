@@ -26,7 +26,7 @@ func (recovery *Recovery) reinstateFragments(ctx context.Context, retired []site
 			ids = append(ids, link.Directory)
 		}
 	}
-	tree, err := recovery.readAncestry(ctx, makeSelfNames(ids))
+	tree, err := recovery.readAncestry(ctx, makeSelfNames(ids), nil)
 	if err != nil {
 		return false, err
 	}
@@ -51,6 +51,5 @@ func (recovery *Recovery) reinstateFragments(ctx context.Context, retired []site
 		}
 		steps[target].GetReinstate().Fragments = append(steps[target].GetReinstate().Fragments, id)
 	}
-	_, err = recovery.restoreFragments(ctx, steps)
-	return hasAny, err
+	return hasAny, recovery.runSteps(ctx, steps)
 }

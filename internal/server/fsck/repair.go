@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -53,10 +54,8 @@ type damageList struct {
 
 // isIncomplete reports whether a file or a sealed tree needs extents that only removedSites, a bit set, had.
 func isIncomplete(record *pb.FsckRecord, removedSites uint32) bool {
-	if seal := record.Seal; seal != nil {
-		return seal.CompleteSites&^removedSites == 0 && slices.ContainsFunc(seal.Shares, func(share *pb.SealShare) bool { return removedSites&(1<<share.Site) != 0 })
-	}
-	return slices.ContainsFunc(record.Extents, func(extent *pb.Extent) bool { return removedSites&(1<<extent.Site) != 0 })
+	return state.LacksExtents(record.Seal, removedSites) ||
+		slices.ContainsFunc(record.Extents, func(extent *pb.Extent) bool { return removedSites&(1<<extent.Site) != 0 })
 }
 
 func (list *damageList) addIncompleteFile(record *pb.FsckRecord) {
@@ -151,7 +150,7 @@ func (recovery *Recovery) RepairNames(ctx context.Context, owner *pb.Credentials
 			unverified, incompleteFiles = audit.damage.unverified, append(incompleteFiles, audit.damage.incompleteFiles...)
 		}
 		if !hasDamage && unverified.isEmpty() {
-			err := recovery.addPaths(ctx, &recovery.report.Incomplete, makeSelfNames(incompleteFiles))
+			err := recovery.reportPaths(ctx, labelIncomplete, makeSelfNames(incompleteFiles), nil)
 			return errors.Join(err, recovery.runAtShards(func(target siteShard) error {
 				_, err := recovery.runStep(ctx, target, &pb.Recover{Step: &pb.Recover_Finish{Finish: true}})
 				return err
@@ -285,40 +284,28 @@ func (repair *namespaceRepair) readOwner(ctx context.Context, subject suspect) (
 	return append(current.fragments[subject.listKeys()[0]].listOwners(), siteRecord{})[0], err
 }
 
-// applyRepairs reports the repairs that succeed. The next round finds the others again.
+// applyRepairs ignores a repair whose name has changed. The next round finds it again if it is still needed.
 func (repair *namespaceRepair) applyRepairs(ctx context.Context, planned []plannedRepair) error {
-	byTarget := map[siteShard][]plannedRepair{}
+	byTarget := map[siteShard][]*pb.NameRepair{}
+	var lost, relinked []lookupKey
 	for _, next := range planned {
 		target := siteShard{next.site, fragment.GetShard(cmp.Or(next.Link.GetDirectory(), next.Directory))}
-		byTarget[target] = append(byTarget[target], next)
-	}
-	targets := slices.SortedFunc(maps.Keys(byTarget), compareTargets)
-	applied := make([][]plannedRepair, len(targets))
-	err := repair.RunAll(len(targets), func(index int) error {
-		for batch := range slices.Chunk(byTarget[targets[index]], maxRepairsPerStep) {
-			request := new(pb.RepairNames)
-			for _, next := range batch {
-				request.Repairs = append(request.Repairs, next.NameRepair)
-			}
-			reply, err := repair.runStep(ctx, targets[index], &pb.Recover{Step: &pb.Recover_RepairNames{RepairNames: request}})
-			if err != nil {
-				return err
-			}
-			for batchIndex, isRepaired := range reply.IsRepaired {
-				if isRepaired {
-					applied[index] = append(applied[index], batch[batchIndex])
-				}
-			}
-		}
-		return nil
-	})
-	var lost, relinked []lookupKey
-	for _, next := range slices.Concat(applied...) {
-		if next.Link != nil {
+		if byTarget[target] = append(byTarget[target], next.NameRepair); next.Link != nil {
 			relinked = append(relinked, lookupKey{next.Link.Directory, string(next.Link.Name)})
 		} else if next.isLoss {
 			lost = append(lost, lookupKey{next.Directory, string(next.Entry.Name)})
 		}
 	}
-	return errors.Join(err, repair.addPaths(ctx, &repair.report.Lost, lost), repair.addPaths(ctx, &repair.report.Relinked, relinked))
+	if err := errors.Join(repair.reportPaths(ctx, labelLost, lost, nil), repair.reportPaths(ctx, labelRelinked, relinked, nil)); err != nil {
+		return err
+	}
+	targets := slices.SortedFunc(maps.Keys(byTarget), compareTargets)
+	return repair.RunAll(len(targets), func(index int) error {
+		for batch := range slices.Chunk(byTarget[targets[index]], maxRepairsPerStep) {
+			if _, err := repair.runStep(ctx, targets[index], &pb.Recover{Step: &pb.Recover_RepairNames{RepairNames: &pb.RepairNames{Repairs: batch}}}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }

@@ -20,17 +20,23 @@ import (
 // maxPageBytes is the size at which a scan ends a page. A directory is never split.
 const maxPageBytes = 1 << 20
 
+const movePageLength = 4096
+
 // ReadPage answers read from a snapshot of a shard's rows. It runs in a node.
 func ReadPage(rows kv.Reader, read *pb.FsckRead) *pb.FsckPage {
 	view := state.NewView(rows)
 	if after := read.GetAfterReference(); after != nil {
 		return readReferences(view, after)
 	}
+	if read != nil && read.AfterMove != nil {
+		moves, last := view.ListMoves(read.GetAfterMove(), movePageLength)
+		return &pb.FsckPage{Moves: moves, MoveSequence: last, HasMore: len(moves) == movePageLength}
+	}
 	transfers := map[uint64][]*pb.FsckTransfer{}
 	view.ScanOutboxes(func(destination uint32, sequence uint64, inode *pb.Inode) {
 		transfers[inode.Id] = append(transfers[inode.Id], &pb.FsckTransfer{DestinationSite: destination, Sequence: sequence})
 	})
-	page := &pb.FsckPage{}
+	page := &pb.FsckPage{MoveSequence: view.GetMoveLogEnd()}
 	for site := range uint32(fragment.MaxSite + 1) {
 		page.Received = append(page.Received, view.GetReceived(site))
 	}
@@ -46,13 +52,17 @@ func ReadPage(rows kv.Reader, read *pb.FsckRead) *pb.FsckPage {
 func lookUpKey(view state.View, key *pb.FsckKey, transfers []*pb.FsckTransfer) *pb.FsckRecord {
 	record := &pb.FsckRecord{Fragment: key.Fragment}
 	if inode := view.GetInode(key.Fragment); inode != nil {
-		record = buildRecord(inode)
+		seal := inode.Seal.CloneVT()
+		if record = buildRecord(inode); key.IncludesManifest {
+			record.Seal = seal
+		}
 		if len(key.Name) > 0 {
 			record.Entries = []*pb.Entry{view.GetEntry(key.Fragment, key.Name)}
 		}
 	}
 	record.Transfers, record.Pointer, record.HasIntent = transfers, view.GetPointer(key.Fragment), len(view.GetIntents(key.Fragment)) > 0
-	record.Pin = view.GetPin(key.Fragment).GetInode()
+	pin := view.GetPin(key.Fragment)
+	record.Pin, record.RevokedPin = pin.GetInode(), pin.GetRevokedInode()
 	return record
 }
 
@@ -81,7 +91,7 @@ func scanRecords(view state.View, read *pb.FsckRead, transfers map[uint64][]*pb.
 }
 
 func buildRecord(inode *pb.Inode) *pb.FsckRecord {
-	record := &pb.FsckRecord{Fragment: inode.Id, Epoch: inode.Epoch, Version: inode.Version, Links: inode.Links, Mode: inode.Mode, Uid: inode.Uid, IsRetired: inode.Freeze.GetIsRetired(), Seal: summarizeSeal(inode.Seal)}
+	record := &pb.FsckRecord{Fragment: inode.Id, Epoch: inode.Epoch, Version: inode.Version, Links: inode.Links, Mode: inode.Mode, Uid: inode.Uid, IsRetired: state.HasRetiredLink(inode), Seal: summarizeSeal(inode.Seal)}
 	isListed := map[extentID]bool{}
 	for _, slice := range inode.Slices {
 		if id := getExtentID(slice.Extent); !isListed[id] {

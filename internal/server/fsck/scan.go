@@ -60,10 +60,13 @@ func (audit *audit) scanShard(ctx context.Context, shard uint32) {
 	}
 	needsRead := func(page *pb.FsckPage) bool { return page.GetHasMore() && len(page.Records) == 0 }
 	var after uint64
+	firstMoves := make([]uint64, len(audit.sites))
 	for isFinished := false; !isFinished && ctx.Err() == nil; {
 		audit.runAtSites(func(index int, site uint32) {
 			if needsRead(pages[index]) {
-				pages[index] = audit.readPage(ctx, site, &pb.FsckRead{Shard: shard, AfterFragment: after})
+				if pages[index] = audit.readPage(ctx, site, &pb.FsckRead{Shard: shard, AfterFragment: after}); after == 0 {
+					firstMoves[index] = pages[index].GetMoveSequence()
+				}
 			}
 		})
 		var extents []extentSuspect
@@ -78,6 +81,9 @@ func (audit *audit) scanShard(ctx context.Context, shard uint32) {
 		audit.checkExtents(ctx, extents)
 		audit.recheckSuspects(ctx, audit.takeSuspects(maxSuspectCount))
 		audit.checkCycles(ctx, maxParentCount)
+	}
+	if audit.damage != nil {
+		audit.runAtSites(func(index int, site uint32) { audit.addArrivals(ctx, siteShard{site, shard}, firstMoves[index]) })
 	}
 }
 

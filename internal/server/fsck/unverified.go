@@ -1,6 +1,12 @@
 package fsck
 
-import "slices"
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
 
 // unverifiedSet has what an audit could neither confirm nor rule out as damage, because of a handoff or a transaction.
 type unverifiedSet struct {
@@ -43,6 +49,21 @@ func (list *damageList) addUnscanned(id uint64) {
 		list.mutex.Lock()
 		defer list.mutex.Unlock()
 		list.unverified.fragments[id] = true
+	}
+}
+
+// addArrivals records the fragments in the move log of target above the sequence number after as unscanned. A whole
+// handoff can fall between the scan's page of its destination and that of its source.
+func (audit *audit) addArrivals(ctx context.Context, target siteShard, after uint64) {
+	for hasMore := true; hasMore; {
+		page := audit.readPage(ctx, target.site, &pb.FsckRead{Shard: target.shard, AfterMove: &after})
+		for _, move := range page.GetMoves() {
+			audit.damage.addUnscanned(move.Fragment)
+		}
+		if page != nil && page.MoveSequence != after+uint64(len(page.Moves)) {
+			audit.addUnreachable(fmt.Sprintf("shard %d at %s: too many fragments have arrived during its scan", target.shard, audit.client.GetSiteName(target.site)))
+		}
+		after, hasMore = page.GetMoveSequence(), page.GetHasMore()
 	}
 }
 

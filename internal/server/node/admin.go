@@ -97,6 +97,9 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 		if err := node.router.checkShard(kind.ReadShard.GetShard()); err != nil {
 			return nil, err
 		}
+		if manifestExtent := kind.ReadShard.GetManifestExtent(); manifestExtent != nil {
+			return node.readManifestExtent(ctx, manifestExtent)
+		}
 		if request.Node == 0 {
 			return node.callLeader(ctx, kind.ReadShard.GetShard(), request)
 		}

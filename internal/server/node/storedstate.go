@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/guhl-pictures/roamfs/internal/base/kv"
@@ -21,6 +22,14 @@ func (node *Node) readShard(read *pb.FsckRead) *pb.AdminResponse {
 	response := &pb.AdminResponse{}
 	node.host.ViewState(replica.number, func(rows kv.Reader) { response.Page = fsck.ReadPage(rows, read) })
 	return response
+}
+
+func (node *Node) readManifestExtent(ctx context.Context, manifestExtent *pb.Extent) (*pb.AdminResponse, error) {
+	data, err := node.extents.ReadExtent(ctx, manifestExtent)
+	if errors.Is(err, extentrpc.ErrNotFound) {
+		data, err = nil, nil
+	}
+	return &pb.AdminResponse{Page: &pb.FsckPage{Data: data}}, err
 }
 
 func (node *Node) digestShard(shard uint32) (*pb.AdminResponse, error) {
