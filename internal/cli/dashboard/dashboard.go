@@ -19,9 +19,11 @@ import (
 	"math"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -31,6 +33,9 @@ import (
 
 // maxCountConcurrency is also the number of counts that a page requests at a time.
 const maxCountConcurrency = 4
+
+// mountTimeout limits a call that the mount answers from its memory.
+const mountTimeout = time.Second
 
 //go:embed assets
 var assets embed.FS
@@ -103,6 +108,14 @@ func newJSONHandler(concurrency int64, query func(*http.Request) (any, error)) h
 
 func (dashboard *Dashboard) getStatus(request *http.Request) (any, error) {
 	status, nodeCounts := dashboard.client.GetStatus(request.Context()), map[string]int{}
+	if !slices.ContainsFunc(status.Sites, func(site admin.SiteStatus) bool { return site.IsReachable }) {
+		// All queries pass through the mount, so its failure says nothing about the sites.
+		ctx, cancel := context.WithTimeout(request.Context(), mountTimeout)
+		defer cancel()
+		if _, err := control.NewAdminClient(ctx, dashboard.root); err != nil {
+			return nil, fmt.Errorf("the mount of %q does not answer: %w", dashboard.root, err)
+		}
+	}
 	for _, site := range dashboard.client.GetConfig().Sites {
 		nodeCounts[site.Name] = len(site.Nodes)
 	}

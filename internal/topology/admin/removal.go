@@ -57,23 +57,28 @@ func findLiveLink(sites []SiteStatus, siteMask uint32) error {
 }
 
 // listSiteStatuses asks all sites at once. An answer can reveal that the cluster file lacks a site or has a removed one.
-func (client *Client) listSiteStatuses(ctx context.Context) (statuses []SiteStatus) {
+func (client *Client) listSiteStatuses(ctx context.Context) []SiteStatus {
+	return askAllSites(client, func(site uint32) SiteStatus { return client.GetSiteStatus(ctx, site) })
+}
+
+// askAllSites returns the result of ask for each site, including those that client learns of meanwhile.
+func askAllSites[Answer any](client *Client, ask func(site uint32) Answer) (answers []Answer) {
+	bySite := map[uint32]*Answer{}
 	for {
-		var unasked []uint32
-		for _, site := range client.GetConfig().Sites {
-			if !slices.ContainsFunc(statuses, func(status SiteStatus) bool { return status.Number == site.Number }) {
-				unasked = append(unasked, site.Number)
+		var group sync.WaitGroup
+		sites, askedCount := client.GetConfig().Sites, len(bySite)
+		for _, site := range sites {
+			if bySite[site.Number] == nil {
+				answer := new(Answer)
+				bySite[site.Number] = answer
+				group.Go(func() { *answer = ask(site.Number) })
 			}
 		}
-		if len(unasked) == 0 {
-			return slices.DeleteFunc(statuses, func(status SiteStatus) bool { return client.GetConfig().GetSite(status.Number) == nil })
+		if group.Wait(); len(bySite) == askedCount {
+			for _, site := range sites {
+				answers = append(answers, *bySite[site.Number])
+			}
+			return answers
 		}
-		var group sync.WaitGroup
-		answers := make([]SiteStatus, len(unasked))
-		for index, site := range unasked {
-			group.Go(func() { answers[index] = client.GetSiteStatus(ctx, site) })
-		}
-		group.Wait()
-		statuses = append(statuses, answers...)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -39,25 +38,32 @@ type TrafficShare struct {
 
 // GetTraffic asks all sites at once. With an error, the result lacks the sites that it names.
 func (client *Client) GetTraffic(ctx context.Context) (Traffic, error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	sites := client.GetConfig().Sites
-	responses, failures := make([]*pb.AdminResponse, len(sites)), make([]error, len(sites))
-	var group sync.WaitGroup
-	for index, site := range sites {
-		group.Go(func() {
-			var err error
-			if responses[index], err = client.Call(ctx, &pb.AdminRequest{Site: site.Number, Kind: &pb.AdminRequest_SummarizeTraffic{SummarizeTraffic: true}}); err != nil {
-				failures[index] = fmt.Errorf("%s: %w", site.Name, err)
-			}
-		})
+	type siteTraffic struct {
+		name     string
+		response *pb.AdminResponse
+		err      error
 	}
-	group.Wait()
+	sites := askAllSites(client, func(site uint32) siteTraffic {
+		answer := siteTraffic{name: client.GetSiteName(site)}
+		// The map names the sites that the cluster file lacks.
+		if _, answer.err = client.GetSiteMap(ctx, site); answer.err == nil {
+			ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+			defer cancel()
+			answer.response, answer.err = client.Call(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_SummarizeTraffic{SummarizeTraffic: true}})
+		}
+		return answer
+	})
+	var failures []error
+	for _, site := range sites {
+		if site.err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", site.name, site.err))
+		}
+	}
 	nameShares := func(getShares func(*pb.AdminResponse) []*pb.TrafficShare) []TrafficShare {
 		named := []TrafficShare{}
-		for index, site := range sites {
-			for _, share := range getShares(responses[index]) {
-				named = append(named, TrafficShare{client.GetSiteName(share.SourceSite), site.Name, string(share.Name), share.ByteCount})
+		for _, site := range sites {
+			for _, share := range getShares(site.response) {
+				named = append(named, TrafficShare{client.GetSiteName(share.SourceSite), site.name, string(share.Name), share.ByteCount})
 			}
 		}
 		return named

@@ -6,6 +6,10 @@ import { createCell, createElement, createLabelledCell, createRow, createSiteLab
 // shown is the selection with its survey. counts has the latest count of each row, by its path.
 let shown;
 const counts = new Map();
+// A row is grey if its count is older than maxRowAgeMs, or began before outdatedUntil.
+const maxRowAgeMs = 15_000;
+let outdatedUntil = 0;
+let unreachableSites = [];
 
 export const encodeName = (base64) => atob(base64).replace(/[^\w.-]/g, (byte) => "%" + byte.charCodeAt(0).toString(16).padStart(2, "0"));
 
@@ -14,7 +18,7 @@ function decodeName(encoded) {
   return new TextDecoder().decode(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0)));
 }
 
-const createLink = (names, text, offset = 0) => createElement("a", { href: `#${names.join("/")}?${offset}` }, text);
+const createLink = (names, text, offset = 0) => createElement("a", { href: `#${names.join("/")}?${offset}` }, text.trim() ? text : JSON.stringify(text));
 
 export function getSelection() {
   const [path, offset] = location.hash.slice(1).split("?");
@@ -31,14 +35,29 @@ const createNote = (className, ...children) => createElement("p", { class: class
 // clearPlacement forgets the previous directory.
 export function clearPlacement() {
   counts.clear();
+  shown = undefined;
   updateContent("directories", createRow("", createWideCell("muted", 6, "Loading")));
   updateContent("pages");
   updateContent("owner");
 }
 
-// renderSurveyFailure leaves the rows, which say when they were counted.
-export function renderSurveyFailure(message) {
-  if (counts.size === 0) updateContent("directories");
+// setUnreachableSites follows each change of the sites or links that work, which outdates all counts.
+export function setUnreachableSites(sites) {
+  unreachableSites = sites;
+  outdatedUntil = performance.now();
+  updateRowAges();
+}
+
+export function updateRowAges() {
+  if (shown) renderRows();
+}
+
+// renderSurveyFailure removes the rows if the directory is refused. Otherwise they stay, and say when they were counted.
+export function renderSurveyFailure(message, isRefused) {
+  if (isRefused || counts.size === 0) {
+    clearPlacement();
+    updateContent("directories");
+  }
   updateContent("owner", createNote("bad", message));
 }
 
@@ -54,13 +73,13 @@ export function renderPlacement(page, selection) {
     page.refusal ? createNote("bad", `${page.refusal}. Only the subdirectories that lead to this site's files are listed.`) : "",
     page.owner ? createNote("muted", "This directory is at ", createSiteLabel(page.owner), page.placement) : "");
   updateContent("pages",
-    page.count > page.page_size ? `${offset + 1} to ${end} of ${formatCount(page.count)}` : "",
-    offset > 0 ? createLink(names, "Previous", Math.max(0, offset - page.page_size)) : "",
+    page.count > page.page_size && end > offset ? `${offset + 1} to ${end} of ${formatCount(page.count)}` : "",
+    offset > 0 ? createLink(names, "Previous", Math.max(0, Math.min(offset, page.count) - page.page_size)) : "",
     end < page.count ? createLink(names, "Next", end) : "");
 }
 
-export function renderCount(names, tree) {
-  counts.set(names.join("/"), { ...tree, time: new Date().toLocaleTimeString() });
+export function renderCount(names, tree, requestTime) {
+  counts.set(names.join("/"), { ...tree, requestTime, answerTime: performance.now(), time: new Date().toLocaleTimeString() });
   renderRows();
 }
 
@@ -70,10 +89,12 @@ function renderRows() {
     const name = names.length === shown.selection.names.length ? createElement("strong", {}, "All of this directory") : createLink(names, decodeName(names.at(-1)));
     if (!tree) return createRow(key, createCell("name", name), createWideCell("muted", 5, "Counting"));
     const isPartial = tree.partial ?? true;
-    return createRow(key, createCell("name", name, ...createMoveNotes(names, tree), ...createSealNotes(tree), ...createCountNotes(tree)),
+    const row = createRow(key, createCell("name", name, ...createMoveNotes(names, tree), ...createSealNotes(tree), ...createCountNotes(tree)),
       ...createShareCells("Files and directories", tree.fragments_by_site ?? {}, isPartial, formatCount),
       ...createShareCells("Data", tree.bytes_by_site ?? {}, isPartial, formatBytes),
       createLabelledCell("Counted at", "number muted", tree.time));
+    if (tree.requestTime < outdatedUntil || performance.now() - tree.answerTime > maxRowAgeMs) row.className = "stale";
+    return row;
   }));
 }
 
@@ -100,8 +121,10 @@ function createCountNotes(tree) {
 // createSealNotes describes the sealed tree that has the directory, or else counts those below it.
 function createSealNotes(tree) {
   if (!tree.sealed_trees) return [];
-  const describeCopies = (className, label, countsBySite) => Object.entries(countsBySite).map(([site, count]) =>
-    createNote(className, tree.sealed ? `${label} at ${site}` : `${formatCount(count)} with a ${label} at ${site}`));
+  const describeCopies = (className, label, countsBySite) => Object.entries(countsBySite).map(([site, count]) => {
+    const text = tree.sealed ? `${label} at ${site}` : `${formatCount(count)} with a ${label} at ${site}`;
+    return unreachableSites.includes(site) ? createNote("bad", `${text}, which is not serving`) : createNote(className, text);
+  });
   const summary = tree.sealed ? "sealed" : `${formatCount(tree.sealed_trees)} sealed ${tree.sealed_trees === 1 ? "tree" : "trees"}`;
   return [createNote("muted", summary),
     ...describeCopies("good", "copy", tree.copies_by_site), ...describeCopies("warning", "pending copy", tree.pending_copies_by_site)];

@@ -4,11 +4,11 @@ import { createCell, createElement, createLabelledCell, createRow, createSiteLab
 
 const busyBytesPerSecond = 125_000;
 const maxLabelledLinkCount = 15;
-let previous = { links: [], time: NaN };
+let previous = { links: [], sites: [], time: NaN };
 
 export function renderStatus(status) {
   const links = listLinks(status);
-  previous = { links: status.links, time: performance.now() };
+  previous = { links: status.links, sites: status.sites, time: performance.now() };
   updateContent("cluster", status.cluster);
   updateContent("sites", ...status.sites.map(createSiteRow));
   updateContent("links", ...links.map(createLinkRow));
@@ -16,11 +16,16 @@ export function renderStatus(status) {
   renderMap(status.sites, links);
 }
 
-const isServing = (site) => site.reachable && !site.suspension;
+export const isServing = (site) => site.reachable && !site.suspension && site.leaderless_shards.length === 0;
 const findDirection = (links, from, to) => links.find((link) => link.from === from && link.to === to);
 
-// getRate returns NaN without two samples, and after a node's restart has reset its counter.
-function getRate(direction, counter) {
+// A site's counters are sums over the nodes that have answered.
+const listAnsweringNodes = (sites, name) => sites.find((site) => site.name === name)?.nodes.filter((node) => node.state !== "down").map((node) => node.id).join();
+const hasAllCounters = (site) => site.reachable && site.nodes.every((node) => node.state !== "down");
+
+// getRate returns NaN without two samples of the same nodes, and after a node's restart has reset its counter.
+function getRate(sites, direction, counter) {
+  if (listAnsweringNodes(sites, direction?.from) !== listAnsweringNodes(previous.sites, direction?.from)) return NaN;
   const increase = direction?.[counter] - findDirection(previous.links, direction?.from, direction?.to)?.[counter];
   return increase >= 0 ? (1000 * increase) / (performance.now() - previous.time) : NaN;
 }
@@ -37,9 +42,9 @@ function listLinks(status) {
     return {
       from: first.name, to: second.name, state, isUp: state.text === "up",
       roundTrip: state.text === "up" ? `${known[0].rtt_ms.toFixed(0)} ms` : "–",
-      rates: both.map((direction) => getRate(direction, "sent_bytes")),
-      migrationRate: sumValues(both.map((direction) => getRate(direction, "migration_bytes"))),
-      totalBytes: sumValues(known.map((direction) => direction.sent_bytes)),
+      rates: both.map((direction) => getRate(status.sites, direction, "sent_bytes")),
+      migrationRate: sumValues(both.map((direction) => getRate(status.sites, direction, "migration_bytes"))),
+      totalBytes: sumValues(known.map((direction) => direction.sent_bytes)), isTotalComplete: hasAllCounters(first) && hasAllCounters(second),
     };
   }));
 }
@@ -64,6 +69,7 @@ function createHealthCell(site) {
   if (site.suspension) return createCell("bad", `not serving: ${site.suspension}${faults}`);
   if (site.leaderless_shards.length) return createCell("bad", `${site.leaderless_shards.length} shards without a leader${faults}`);
   if (site.under_replicated_shards.length) return createCell("warning", `${site.under_replicated_shards.length} shards under-replicated${faults}`);
+  if (site.site_map_under_replicated) return createCell("warning", `the site map is under-replicated${faults}`);
   if (site.rebalancing_shards) return createCell("warning", `${site.rebalancing_shards} shards rebalancing${faults}`);
   return faults ? createCell("warning", `all shards replicated${faults}`) : createCell("good", "healthy");
 }
@@ -83,7 +89,7 @@ function createLinkRow(link) {
   const name = `${link.from} → ${link.to}`;
   const numbers = {
     "Round trip": link.roundTrip, Outbound: formatRate(link.rates[0]), Return: formatRate(link.rates[1]),
-    "Used by moves": formatRate(link.migrationRate), Total: formatBytes(link.totalBytes),
+    "Used by moves": formatRate(link.migrationRate), Total: (link.isTotalComplete ? "" : "≥ ") + formatBytes(link.totalBytes),
   };
   return createRow(name, createCell("name", name), createLabelledCell("State", link.state.className, link.state.text),
     ...Object.entries(numbers).map(([label, text]) => createLabelledCell(label, "number", text)));
