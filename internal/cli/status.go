@@ -91,6 +91,8 @@ func formatShardHealth(site admin.SiteStatus) string {
 		if extentsOnlyCount := count - len(site.ShardsLackingVoters); extentsOnlyCount > 0 {
 			health += fmt.Sprintf(" (%d only in file data)", extentsOnlyCount)
 		}
+	} else if site.IsMapUnderReplicated {
+		health = "the site map is under-replicated"
 	}
 	for _, node := range site.Nodes {
 		if node.Degradation != nil {

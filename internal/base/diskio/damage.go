@@ -8,7 +8,8 @@ import (
 )
 
 // ErrDamaged reports stored bytes that are missing or invalid in a way that a crash cannot explain.
-var ErrDamaged = errors.New("a stored file is damaged; move the data directory aside and start the node, which then copies its data from the others of its site")
+var ErrDamaged = errors.New("a stored file is damaged; if `roamfs status` shows a leader for each shard of the site and none copying file data, " +
+	"move the data directory aside and start the node, which then copies its data from the others; otherwise keep the directory")
 
 // MarkDamage turns the error of reading a store into one line with ErrDamaged, unless its cause is outside the files,
 // such as a permission or a lack of space. It returns nil for nil.

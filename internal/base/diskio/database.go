@@ -25,18 +25,41 @@ func OpenDatabase(directory string, options *pebble.Options, name string, logger
 	if err := rewriteManifests(options.FS, directory); err != nil {
 		return nil, err
 	}
-	options.FS = FailureHandler(func(error) { time.Sleep(databaseRetryDelay) }).WrapFileSystem(options.FS)
+	// Peek reads only the names of files, so its error is no sign of damage.
+	description, err := pebble.Peek(directory, options.FS)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	options.Logger = pebbleLogger{logger, name}
 	options.EventListener = cmp.Or(options.EventListener, &pebble.EventListener{})
-	options.EventListener.BackgroundError = func(err error) { logger.Error(name, "error", err) }
-	if options.EventListener.DataCorruption == nil {
-		options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
-			ExitProcess(logger, fmt.Errorf("%s: file %q: %w: %w", name, info.Path, info.Details, ErrDamaged))
+	options.EventListener.BackgroundError = func(err error) {
+		if !pebble.IsCorruptionError(err) {
+			logger.Error(name, "error", err)
+		} else if pebble.ExtractDataCorruptionInfo(err) == nil { // Pebble has reported the others.
+			options.EventListener.DataCorruption(pebble.DataCorruptionInfo{Path: directory, Details: err})
 		}
 	}
+	if options.EventListener.DataCorruption == nil {
+		options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+			ExitProcess(logger, fmt.Errorf("%s: %w", name, DescribeCorruption(info)))
+		}
+	}
+	if err == nil && description.Exists && options.Experimental.ValueSeparationPolicy != nil {
+		if err := verifyBlobFooters(directory, options); err != nil {
+			return nil, err
+		}
+	}
+	options.FS = FailureHandler(func(error) { time.Sleep(databaseRetryDelay) }).WrapFileSystem(&blobCheckingFileSystem{
+		options.FS, func(err error) { ExitProcess(logger, fmt.Errorf("%s: %w", name, err)) },
+	})
 	options.Experimental.CompactionScheduler = compaction.NewScheduler()
 	database, err := pebble.Open(directory, options)
 	return database, MarkDamage(err)
+}
+
+// DescribeCorruption returns an ErrDamaged that names the file of info.
+func DescribeCorruption(info pebble.DataCorruptionInfo) error {
+	return fmt.Errorf("file %q: %w: %w", info.Path, info.Details, ErrDamaged)
 }
 
 // rewriteManifests makes durable what pebble.Open is going to read, because it deletes the tables that

@@ -1,11 +1,12 @@
 package extent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -18,10 +19,12 @@ const (
 	maxCursorCount = 64
 	// catchUpRetryInterval separates the attempts of CatchUp.
 	catchUpRetryInterval = 250 * time.Millisecond
+	// indexCallTimeout ends the wait for the index of a node whose disk stalls.
+	indexCallTimeout = 10 * time.Second
 )
 
-// pollSiblings copies the extents that other members of this node's shards have logged since the
-// last poll. Without new entries it costs one request per sibling and no disk write.
+// pollSiblings starts to copy the extents that other members of this node's shards have logged since the last poll.
+// No sibling waits for another. Without new entries it costs one request per sibling and no disk write.
 func (service *Service) pollSiblings(ctx context.Context) error {
 	shardsByNode := map[uint32][]uint32{}
 	for shard := range service.config.ShardCount {
@@ -32,13 +35,33 @@ func (service *Service) pollSiblings(ctx context.Context) error {
 		}
 	}
 	delete(shardsByNode, service.config.Node)
-	var failures []error
-	for _, node := range slices.Sorted(maps.Keys(shardsByNode)) {
-		for shards := range slices.Chunk(shardsByNode[node], maxCursorCount) {
-			failures = append(failures, service.copyLogs(ctx, node, shards, false, func(*pb.ExtentLogPage) error { return nil }))
+	for node, shards := range shardsByNode {
+		if service.polls[node] == nil {
+			service.polls[node] = new(siblingPoll)
+		}
+		if poll := service.polls[node]; !poll.isRunning.Swap(true) {
+			service.workers.Go(func() {
+				defer poll.isRunning.Store(false)
+				poll.wasFailing = service.logTaskError("anti-entropy", service.pollSibling(ctx, node, shards), poll.wasFailing)
+			})
 		}
 	}
-	return errors.Join(failures...)
+	return nil
+}
+
+// siblingPoll is the state of the polls of one node. wasFailing belongs to the one that runs.
+type siblingPoll struct {
+	isRunning  atomic.Bool
+	wasFailing bool
+}
+
+// pollSibling includes the recent entries after a gap, in which their puts may have missed this node.
+func (service *Service) pollSibling(ctx context.Context, node uint32, shards []uint32) (err error) {
+	for shards := range slices.Chunk(shards, maxCursorCount) {
+		hasGap := slices.ContainsFunc(shards, func(shard uint32) bool { return !service.isLogCurrent(siblingLog{shard, node}) })
+		err = errors.Join(err, service.copyLogs(ctx, node, shards, hasGap, func(*pb.ExtentLogPage) error { return nil }))
+	}
+	return err
 }
 
 // CatchUp returns nil once this node, a learner or a voter that lost its disk, has every extent that
@@ -107,13 +130,15 @@ func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 
 // copyLogs copies the logs of shards at node to their ends.
 func (service *Service) copyLogs(ctx context.Context, node uint32, shards []uint32, includeRecent bool, checkPage func(*pb.ExtentLogPage) error) (err error) {
-	for len(shards) > 0 && err == nil {
-		shards, err = service.copyLogPages(ctx, node, shards, includeRecent, checkPage)
+	for len(shards) > 0 {
+		var pageErr error
+		shards, pageErr = service.copyLogPages(ctx, node, shards, includeRecent, checkPage)
+		err = cmp.Or(err, pageErr)
 	}
 	return err
 }
 
-// copyLogPages copies one page of each log, and returns the shards that have more.
+// copyLogPages copies one page of each log, and returns the shards that have more and have not failed.
 func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []uint32, includeRecent bool, checkPage func(*pb.ExtentLogPage) error) (remaining []uint32, err error) {
 	service.cursorMutex.RLock()
 	defer service.cursorMutex.RUnlock()
@@ -123,9 +148,13 @@ func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []
 			return nil, err
 		}
 	}
-	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_ListLogs{ListLogs: list}}
-	received, err := service.client.CallNode(ctx, node, extentrpc.LaneWrite, request, extentrpc.EncodeMessage(request, nil))
+	listedUntil := clock.Now()
+	if !includeRecent {
+		listedUntil = listedUntil.Add(-service.config.Intervals.AntiEntropy)
+	}
+	received, err := service.callIndex(ctx, node, &pb.ExtentRequest{Kind: &pb.ExtentRequest_ListLogs{ListLogs: list}})
 	if err != nil {
+		service.lag.recordFailure(node, shards...)
 		return nil, err
 	}
 	var failures []error
@@ -134,12 +163,24 @@ func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []
 		if err == nil {
 			err = service.copyLogPage(ctx, node, list.Cursors[index], page)
 		}
-		if err == nil && page.HasMore {
+		switch {
+		case err != nil:
+			service.lag.recordFailure(node, shards[index])
+		case page.HasMore:
 			remaining = append(remaining, shards[index])
+		default:
+			service.lag.recordCopy(siblingLog{shards[index], node}, listedUntil)
 		}
 		failures = append(failures, err)
 	}
 	return remaining, errors.Join(failures...)
+}
+
+// callIndex sends a request that node answers from its index. The caller holds cursorMutex, so the wait is limited.
+func (service *Service) callIndex(ctx context.Context, node uint32, request *pb.ExtentRequest) (extentrpc.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, indexCallTimeout)
+	defer cancel()
+	return service.client.CallNode(ctx, node, extentrpc.LaneWrite, request, extentrpc.EncodeMessage(request, nil))
 }
 
 func (service *Service) copyLogPage(ctx context.Context, node uint32, previous *pb.ExtentLogCursor, page *pb.ExtentLogPage) error {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/server/extent/store"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
@@ -18,7 +19,14 @@ const (
 	auditBatchLength = 512
 	// sweepClaimsPerSecond audits 10 million replicas in 22 hours.
 	sweepClaimsPerSecond = 128
+	// spaceSweepClaimsPerSecond replaces it while less than lowSpaceBytes, or a quarter of the capacity, is available.
+	spaceSweepClaimsPerSecond = 4096
+	lowSpaceBytes             = 1 << 30
+	// spaceSweepPauseFactor times the duration of such a sweep, or Intervals.AuditDelay if that is more, precedes the next.
+	spaceSweepPauseFactor = 4
 )
+
+var errAwaitingSweep = errors.New("the node is short of space, and first frees its deleted extents")
 
 // getVerdicts returns one verdict per claim, which is UNKNOWN if the Auditor fails.
 func (service *Service) getVerdicts(ctx context.Context, claims []*pb.ExtentClaim) []pb.ExtentVerdict {
@@ -56,8 +64,33 @@ func (service *Service) finishAudit(audit *store.Audit, verdicts []pb.ExtentVerd
 // sweepReplicas audits every replica once. It finds lost hints, extents that were never committed,
 // and extents of shards that the node has left.
 func (service *Service) sweepReplicas(ctx context.Context) error {
-	limiter := rate.NewLimiter(sweepClaimsPerSecond, auditBatchLength)
-	return service.scanReplicas(store.ScanSweep, auditBatchLength, func(claims []*pb.ExtentClaim) error {
+	return service.runSweep(ctx, store.ScanSweep, sweepClaimsPerSecond)
+}
+
+// isSpaceSweepDue reports whether deleted extents, whose hints this node has missed, may be about to fill it.
+func (service *Service) isSpaceSweepDue() bool {
+	if clock.Now() < clock.Instant(service.nextSpaceSweep.Load()) {
+		return false
+	}
+	unusedBytes, err := service.space.getUnusedBytes()
+	return err == nil && unusedBytes+service.space.getEvictableBytes() < min(lowSpaceBytes, service.space.capacityBytes/4)
+}
+
+// sweepForSpace is a fast sweep, if one is due. Anti-entropy copies nothing until it has ended.
+func (service *Service) sweepForSpace(ctx context.Context) error {
+	if !service.isSpaceSweepDue() {
+		return nil
+	}
+	startTime := clock.Now()
+	err := errors.Join(service.runSweep(ctx, store.ScanSpace, spaceSweepClaimsPerSecond), service.space.enforceLimits())
+	pause := spaceSweepPauseFactor * max(clock.Now().Sub(startTime), service.config.Intervals.AuditDelay)
+	service.nextSpaceSweep.Store(int64(clock.Now().Add(pause)))
+	return err
+}
+
+func (service *Service) runSweep(ctx context.Context, scan store.Scan, claimsPerSecond rate.Limit) error {
+	limiter := rate.NewLimiter(claimsPerSecond, auditBatchLength)
+	return service.scanReplicas(scan, auditBatchLength, func(claims []*pb.ExtentClaim) error {
 		if err := limiter.WaitN(ctx, len(claims)); err != nil {
 			return err
 		}
@@ -89,7 +122,7 @@ func (service *Service) dropSurplusReplicas(ctx context.Context, shard uint32, s
 	verdicts := slices.Repeat([]pb.ExtentVerdict{pb.ExtentVerdict_EXTENT_VERDICT_FREE}, len(audit.Claims))
 	request := &pb.ExtentRequest{Kind: &pb.ExtentRequest_Inspect{Inspect: &pb.ExtentBatch{Claims: audit.Claims}}, ReplicaSet: set}
 	for _, node := range set.Voters {
-		received, err := service.client.CallNode(ctx, node, extentrpc.LaneWrite, request, extentrpc.EncodeMessage(request, nil))
+		received, err := service.callIndex(ctx, node, request)
 		for index := range verdicts {
 			if err != nil || !received.IsDurable[index] {
 				verdicts[index] = pb.ExtentVerdict_EXTENT_VERDICT_KEEP

@@ -50,11 +50,24 @@ func (service *Service) restoreMissingReplicas(ctx context.Context, claims []*pb
 	}
 	return visitClaimsWithBudget(ctx, service.repairBytes, selectClaims(needed, isTouched, false), func(ctx context.Context, claim *pb.ExtentClaim) error {
 		err := service.restoreReplica(claim, func(run block.Run) error { return service.readFromSiblings(ctx, claim.Extent, run) })
-		if errors.Is(err, extentrpc.ErrNotFound) || errors.Is(err, extentrpc.ErrCorrupt) || errors.Is(err, extentrpc.ErrInvalid) {
+		if isWithoutGoodCopy(err) || hasCorruptCause(err) {
+			defer service.lag.recordRepair(service.getShard(claim.Extent))
 			return errors.Join(service.store.QueueRepair(claim), service.store.SyncIndex())
 		}
 		return err
 	})
+}
+
+// isWithoutGoodCopy reports whether err is the answer of the voters that none of them can serve an extent.
+func isWithoutGoodCopy(err error) bool {
+	return errors.Is(err, extentrpc.ErrNotFound) || errors.Is(err, extentrpc.ErrCorrupt) || errors.Is(err, extentrpc.ErrInvalid)
+}
+
+// hasCorruptCause reports whether one voter has a damaged replica while others, such as this node during
+// its catch-up or the node that it replaces, cannot say what they have.
+func hasCorruptCause(err error) bool {
+	unavailable, isFound := errors.AsType[*extentrpc.UnavailableError](err)
+	return isFound && errors.Is(unavailable.Cause, extentrpc.ErrCorrupt)
 }
 
 // selectClaims returns the claims whose element of values equals selected.
@@ -76,6 +89,9 @@ func (service *Service) restoreReplica(claim *pb.ExtentClaim, fill func(block.Ru
 		}
 		if !service.HasFreeSpace() {
 			return nil, extentrpc.ErrNoSpace
+		}
+		if service.isSpaceSweepDue() {
+			return nil, errAwaitingSweep
 		}
 		run := newWholeRun(claim.Extent)
 		if err := fill(run); err != nil {
@@ -104,10 +120,14 @@ func (service *Service) readFromSiblings(ctx context.Context, extent *pb.Extent,
 }
 
 // repairQueuedReplicas works through the repair queue until a batch has a failure.
-func (service *Service) repairQueuedReplicas(ctx context.Context) error {
+func (service *Service) repairQueuedReplicas(ctx context.Context) (err error) {
+	defer func() { err = errors.Join(err, service.publishRepairs()) }()
 	for {
 		claims, err := service.store.ScanClaims(store.ScanRepair, repairBatchLength)
 		if err != nil || len(claims) == 0 {
+			return err
+		}
+		if err := service.publishRepairs(); err != nil {
 			return err
 		}
 		if _, err := service.auditReplicas(ctx, claims); err != nil {
@@ -131,7 +151,7 @@ func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim
 		err := service.restoreReplica(claim, func(run block.Run) error {
 			return service.readEachBlock(ctx, extent, run, pb.Class_CLASS_MIGRATION, new(atomic.Int64))
 		})
-		if err != nil {
+		if service.lag.lostExtents[id] = isWithoutGoodCopy(err); err != nil {
 			return fmt.Errorf("repair extent %v: %w", id, err)
 		}
 	}

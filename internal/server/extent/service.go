@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -92,7 +93,12 @@ type Service struct {
 	client   *extentclient.Client
 	fetcher  *fetcher
 	hints    hintQueues
+	lag      lagTracker
 	counters counters
+	// polls is used only by pollSiblings.
+	polls map[uint32]*siblingPoll
+	// nextSpaceSweep is the clock.Instant from which a lack of space starts another sweep.
+	nextSpaceSweep atomic.Int64
 	// recordBudgets has a *recordBudget per node, so that a slow node does not cost the others their records.
 	recordBudgets sync.Map
 
@@ -118,12 +124,17 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	config.Intervals = config.Intervals.fillDefaults()
 	service := &Service{
 		config:      config,
+		lag:         lagTracker{copiedUntil: map[siblingLog]clock.Instant{}},
+		polls:       map[uint32]*siblingPoll{},
 		saveBytes:   semaphore.NewWeighted(maxStageBytes),
 		moveBytes:   semaphore.NewWeighted(maxStageBytes),
 		repairBytes: semaphore.NewWeighted(maxRepairBytes),
 	}
 	if err := service.openStorage(); err != nil {
 		return nil, err
+	}
+	if err := service.publishRepairs(); err != nil {
+		return nil, errors.Join(err, service.cache.Close(), service.store.Close())
 	}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.client = extentclient.NewClient(extentclient.ClientConfig{Site: config.Site, ShardCount: config.ShardCount, Shards: config.Shards, LAN: loopbackLAN{service}})
@@ -135,7 +146,10 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	service.startTask("anti-entropy", config.Intervals.AntiEntropy, service.pollSiblings)
 	service.startTask("repair", config.Intervals.AntiEntropy, service.repairQueuedReplicas)
 	service.startTask("sweep", config.Intervals.Sweep, service.sweepReplicas)
+	service.startTask("sweep for space", config.Intervals.Maintenance, service.sweepForSpace)
 	service.startTask("scrub", config.Intervals.Scrub, service.scrubReplicas)
+	service.startTask("scrub of the extent index", config.Intervals.Scrub, service.store.ScrubIndex)
+	service.startTask("scrub of the cache index", config.Intervals.Scrub, service.cache.ScrubIndex)
 	return service, nil
 }
 
@@ -186,13 +200,16 @@ func (service *Service) runUnlessClosed(ctx context.Context, operation func(cont
 func (service *Service) startTask(name string, pause time.Duration, task func(context.Context) error) {
 	service.workers.Go(func() {
 		for wasFailing := false; clock.SleepFor(service.ctx, clock.AlignDelay(pause)) == nil; {
-			err := task(service.ctx)
-			if err != nil && !wasFailing && service.ctx.Err() == nil {
-				service.config.Logger.Warn("extent task failed and will be retried", "task", name, "error", err)
-			}
-			wasFailing = err != nil
+			wasFailing = service.logTaskError(name, task(service.ctx), wasFailing)
 		}
 	})
+}
+
+func (service *Service) logTaskError(name string, err error, wasFailing bool) (isFailing bool) {
+	if err != nil && !wasFailing && service.ctx.Err() == nil {
+		service.config.Logger.Warn("extent task failed and will be retried", "task", name, "error", err)
+	}
+	return err != nil
 }
 
 func (service *Service) maintainStorage(context.Context) error {

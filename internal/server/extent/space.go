@@ -219,3 +219,9 @@ func (service *Service) GetSpareBytes() int64 {
 func (service *Service) HasFreeSpace() bool {
 	return service.space.availableBytes.Load() >= MinFreeBytes
 }
+
+// HasSpaceForSnapshot reports whether half of the reserve is free. The other half is for the Raft log and the flushes.
+func (service *Service) HasSpaceForSnapshot() bool {
+	_, freeBytes, err := getFileSystemBytes(service.space.directory)
+	return err == nil && freeBytes >= service.space.reserveBytes/2
+}

@@ -22,6 +22,8 @@ type testSite struct {
 	nodes     []uint32
 	groups    []InitialGroup
 	running   []atomic.Pointer[testNode] // by node number
+	// stalledNode answers no snapshot offer, and fullNode has no space for one.
+	stalledNode, fullNode atomic.Uint32
 }
 
 type testNode struct {
@@ -67,7 +69,7 @@ func (site *testSite) startNodes(numbers ...uint32) {
 		var err error
 		node.host, err = Open(Config{
 			Node: number, Directory: site.getDirectory(number), Peers: site.nodes, InitialGroups: site.groups,
-			Network: node, NewApplication: node.startApplication,
+			Network: node, NewApplication: node.startApplication, HasSpace: func() bool { return site.fullNode.Load() != number },
 			Logger: slog.New(slog.NewTextHandler(site.test.Output(), nil)).With("node", number),
 		})
 		if err != nil {
@@ -118,6 +120,10 @@ func (node *testNode) Call(ctx context.Context, number uint32, request []byte) (
 	target := node.site.running[number].Load()
 	if target == nil {
 		return nil, errors.New("the node is stopped")
+	}
+	if node.site.stalledNode.Load() == number {
+		<-ctx.Done()
+		return nil, ctx.Err()
 	}
 	return target.host.ServeSnapshot(ctx, node.number, request)
 }

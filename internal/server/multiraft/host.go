@@ -78,21 +78,28 @@ type Config struct {
 	GetConditions  func() health.Conditions
 	OnHealthChange func(*pb.Degradation)
 	OnWriteFailure diskio.FailureHandler
-	Logger         *slog.Logger
+	// HasSpace, unless it is nil, reports whether the disk may take more of a snapshot.
+	HasSpace func() bool
+	// ScrubPause precedes each verification of the state database. 0 means none.
+	ScrubPause time.Duration
+	Logger     *slog.Logger
 }
 
 // Host runs all Raft groups of a node. It is safe for concurrent use.
 type Host struct {
-	node    *core.Node
-	network Network
-	store   *pebblestore.Store
-	log     *wal.Log
+	node     *core.Node
+	network  Network
+	hasSpace func() bool
+	store    *pebblestore.Store
+	log      *wal.Log
 
 	lifetime context.Context // ends when Close starts
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup // everything that uses store, except applications
 
 	receiveSlots *semaphore.Weighted
+	// spaceRetryTimes has, by group, the clock.Instant until which its snapshots are refused.
+	spaceRetryTimes sync.Map
 
 	mutex        sync.Mutex // is never held during a call to node
 	applications []Application
@@ -103,7 +110,7 @@ type Host struct {
 func Open(config Config) (*Host, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	host := &Host{
-		network: config.Network, receiveSlots: semaphore.NewWeighted(maxReceivedSnapshotCount),
+		network: config.Network, hasSpace: config.HasSpace, receiveSlots: semaphore.NewWeighted(maxReceivedSnapshotCount),
 		transfers: make(map[uint64]*snapshotTransfer),
 	}
 	var err error
@@ -115,6 +122,10 @@ func Open(config Config) (*Host, error) {
 	}
 	host.lifetime, host.cancel = context.WithCancel(context.Background())
 	host.tasks.Go(host.runTimers)
+	host.tasks.Go(func() { host.exitAfterDamage(config.Logger) })
+	if config.ScrubPause > 0 {
+		host.tasks.Go(func() { host.scrubStore(config.ScrubPause, config.Logger) })
+	}
 	return host, nil
 }
 
@@ -129,7 +140,7 @@ func (host *Host) recoverNode(config Config) error {
 	}
 	host.node, err = core.NewNode(core.Config{
 		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
-		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: config.GetConditions, OnHealthChange: config.OnHealthChange,
+		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: host.addDamage(config.GetConditions), OnHealthChange: config.OnHealthChange,
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {

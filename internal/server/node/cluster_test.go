@@ -102,7 +102,7 @@ func TestEachNodeIsRebuiltAfterLosingItsDisk(t *testing.T) {
 		if err := os.RemoveAll(c.GetDataDirectory(node)); err != nil {
 			t.Fatal(err)
 		}
-		c.WaitUntil("status reports the missing replicas", func() bool { return c.Admin.GetStatus(t.Context()).UnderReplicatedShards == 4 })
+		c.WaitUntil("status reports the missing replicas", func() bool { return c.Admin.GetStatus(t.Context()).UnderReplicatedShards == 5 })
 		c.StartNode(node)
 		c.WaitUntilHealthy()
 	}

@@ -108,7 +108,9 @@ func (replica *mapReplica) collectReports(siteMap *pb.SiteMap) map[uint32]sitema
 	reports := make(map[uint32]sitemap.NodeReport, len(siteMap.Nodes))
 	for _, member := range siteMap.Nodes {
 		if peer, hasReported := peers[member.Number]; hasReported {
-			reports[member.Number] = sitemap.NodeReport{SilentFor: now.Sub(peer.heardAt), ReadyLearners: peer.update.ReadyLearners}
+			reports[member.Number] = sitemap.NodeReport{
+				SilentFor: now.Sub(peer.heardAt), ReadyLearners: peer.update.ReadyLearners, IsFull: isCapacityUsedUp(peer.update.Capacity),
+			}
 		} else {
 			reports[member.Number] = sitemap.NodeReport{SilentFor: now.Sub(replica.node.startedAt), IsUnknown: true}
 		}

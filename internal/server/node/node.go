@@ -233,6 +233,7 @@ func (node *Node) openHost(config *Config) (err error) {
 		Peers: node.listSiteNodes(), InitialGroups: initialGroups, Network: node.lan, GetLogLimit: node.getLogLimit,
 		NewApplication: node.startApplication, IsReadyToVote: node.learners.isReadyToVote, MayRebalance: node.mayRebalance, Logger: node.logger,
 		GetConditions: node.health.getConditions, OnHealthChange: node.announceHealth, OnWriteFailure: node.health.handleWriteFailure,
+		HasSpace: node.extents.HasSpaceForSnapshot, ScrubPause: config.Cluster.GetScrubPause(),
 	})
 	if err == nil {
 		node.closers = append(node.closers, node.host.Close)

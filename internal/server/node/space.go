@@ -50,7 +50,10 @@ func (monitor *spaceMonitor) getCapacity(node uint32) *pb.Capacity {
 }
 
 func (monitor *spaceMonitor) isFull(node uint32) bool {
-	capacity := monitor.getCapacity(node)
+	return isCapacityUsedUp(monitor.getCapacity(node))
+}
+
+func isCapacityUsedUp(capacity *pb.Capacity) bool {
 	return capacity != nil && capacity.AvailableBytes < extent.MinFreeBytes
 }
 

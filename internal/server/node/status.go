@@ -78,17 +78,18 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
 		Degradation: host.Degradation, CompleteExtentSets: node.learners.listCaughtUpShards(), Mobility: sumMobilityCounters(shards),
 	}
+	status.LaggingExtentSets = node.extents.ListLaggingShards()
 	status.Suspension, status.IsOutdated = node.admission.describeSuspension(), node.admission.isOutdated()
 	ledGroups := node.announcer.listLedGroups()
 	for _, group := range host.Groups {
 		status.Replicas = append(status.Replicas, &pb.ReplicaStatus{
-			Group: group.Group, Voters: listMembers(group, func(member multiraft.Member) bool { return !member.IsLearner }),
+			Group: group.Group, Voters: group.ListDurableVoters(), VoterReplicaIds: group.DurableVoterIDs,
 		})
 		if !group.IsLeader || !slices.Contains(ledGroups, group.Group) {
 			continue
 		}
 		leader := &pb.LeaderStatus{
-			Group: group.Group, Term: group.Term, HealthyVoters: listHealthyVoters(group),
+			Group: group.Group, Term: group.Term, HealthyVoters: listHealthyVoters(group), VoterReplicaIds: group.VoterIDs,
 			Members: listMembers(group, func(multiraft.Member) bool { return true }),
 		}
 		if group.Group != sitemap.MapGroup {

@@ -11,7 +11,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
-// Status is the state of a cluster. Its totals cover the reachable sites.
+// Status is the state of a cluster. Its totals cover the reachable sites, and count a site map as a shard.
 type Status struct {
 	Cluster               string       `json:"cluster"`
 	Sites                 []SiteStatus `json:"sites"`
@@ -37,6 +37,8 @@ type SiteStatus struct {
 	Mobility       Mobility `json:"mobility"`
 	// UnderReplicatedShards have a replica of their metadata or of their extents that is silent or behind.
 	UnderReplicatedShards []uint32 `json:"under_replicated_shards"`
+	// IsMapUnderReplicated means the same for the site map.
+	IsMapUnderReplicated bool `json:"site_map_under_replicated"`
 	// ShardsLackingVoters are those of them whose metadata has such a replica. They include LeaderlessShards.
 	ShardsLackingVoters []uint32 `json:"shards_lacking_voters"`
 	// ShardsCopyingExtents have a node that is still receiving their extents.
@@ -102,6 +104,9 @@ func (client *Client) GetStatus(ctx context.Context) *Status {
 		status.Links = append(status.Links, site.links...)
 		status.MovesInFlight += site.MovesInFlight
 		status.UnderReplicatedShards += len(site.UnderReplicatedShards)
+		if site.IsMapUnderReplicated {
+			status.UnderReplicatedShards++
+		}
 	}
 	return status
 }
@@ -124,9 +129,10 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	status.IsOutdated = slices.ContainsFunc(response.Nodes, (*pb.NodeStatus).GetIsOutdated)
 	leaders := findLeaders(response.Nodes)
 	status.summarizeShards(leaders, response.Nodes)
+	status.IsMapUnderReplicated = lacksVoter(leaders[sitemap.MapGroup], response.Map.GetMapGroup(), response.Nodes)
 	for _, node := range response.Nodes {
 		status.Mobility.addCounters(node.Mobility)
-		status.Nodes = append(status.Nodes, client.summarizeNode(node, response.Map, leaders))
+		status.Nodes = append(status.Nodes, client.summarizeNode(node, response, leaders))
 	}
 	status.links = client.summarizeLinks(status.Name, response.Nodes)
 	return status
@@ -179,11 +185,11 @@ func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus, n
 		}
 		extentSet := sitemap.GetExtentSet(status.Map, shard)
 		completeCount, incompleteCount := countExtentVoters(shard, extentSet, nodes)
-		lacksVoter := countHealthyVoters(leader, nodes) < len(set.Voters)
-		if lacksVoter {
+		isLackingVoter := lacksVoter(leader, set, nodes)
+		if isLackingVoter {
 			status.ShardsLackingVoters = append(status.ShardsLackingVoters, shard)
 		}
-		if lacksVoter || completeCount < len(extentSet.Voters) {
+		if isLackingVoter || completeCount < len(sitemap.ListTargetVoters(extentSet)) {
 			status.UnderReplicatedShards = append(status.UnderReplicatedShards, shard)
 		}
 		if extentSet.Learner != 0 || incompleteCount > 0 {
@@ -195,37 +201,52 @@ func (status *SiteStatus) summarizeShards(leaders map[uint32]*pb.LeaderStatus, n
 	}
 }
 
-// countExtentVoters counts the running voters of set that have all extents of shard, and those that have not.
+// countExtentVoters counts the running voters of set that have all extents of shard, and those that are being rebuilt.
 func countExtentVoters(shard uint32, set *pb.ReplicaSet, nodes []*pb.NodeStatus) (completeCount, incompleteCount int) {
 	for _, node := range nodes {
 		if !node.IsVerified || !slices.Contains(set.Voters, node.Node) {
 			continue
 		}
-		if slices.Contains(node.CompleteExtentSets, shard) {
-			completeCount++
-		} else {
+		if !slices.Contains(node.CompleteExtentSets, shard) {
 			incompleteCount++
+		} else if !slices.Contains(node.LaggingExtentSets, shard) {
+			completeCount++
 		}
 	}
 	return completeCount, incompleteCount
 }
 
-// countHealthyVoters counts a voter only if it has itself applied a membership with all healthy
-// voters: until then, it cannot elect a leader together with them.
-func countHealthyVoters(leader *pb.LeaderStatus, nodes []*pb.NodeStatus) (voterCount int) {
+// lacksVoter reports whether the group of leader might not survive a power loss with the loss of one more disk. It does
+// if all its voters are healthy, are as many as set is to have, and would count just each other after a restart.
+func lacksVoter(leader *pb.LeaderStatus, set *pb.ReplicaSet, nodes []*pb.NodeStatus) bool {
 	isCurrent := func(replica *pb.ReplicaStatus) bool {
-		return replica.Group == leader.Group &&
-			!slices.ContainsFunc(leader.HealthyVoters, func(voter uint32) bool { return !slices.Contains(replica.Voters, voter) })
+		return replica.Group == leader.Group && slices.Equal(replica.VoterReplicaIds, leader.VoterReplicaIds)
 	}
+	voterCount := 0
 	for _, node := range nodes {
 		if slices.Contains(leader.GetHealthyVoters(), node.Node) && slices.ContainsFunc(node.Replicas, isCurrent) {
 			voterCount++
 		}
 	}
-	return voterCount
+	return voterCount < max(len(sitemap.ListTargetVoters(set)), len(leader.GetVoterReplicaIds()))
 }
 
-func (client *Client) summarizeNode(node *pb.NodeStatus, siteMap *pb.SiteMap, leaders map[uint32]*pb.LeaderStatus) NodeStatus {
+// includesNode reports whether the group of leader has node as a member, or would count it as a voter after a power loss.
+func includesNode(leader *pb.LeaderStatus, node uint32, nodes []*pb.NodeStatus) bool {
+	countsNode := func(replica *pb.ReplicaStatus) bool {
+		return replica.Group == leader.Group && slices.Contains(replica.Voters, node)
+	}
+	memberCount := 0
+	for _, member := range nodes {
+		if slices.Contains(leader.GetMembers(), member.Node) && slices.ContainsFunc(member.Replicas, countsNode) {
+			memberCount++
+		}
+	}
+	return slices.Contains(leader.GetMembers(), node) || memberCount > 0 && 2*memberCount >= len(leader.VoterReplicaIds)
+}
+
+func (client *Client) summarizeNode(node *pb.NodeStatus, site *pb.AdminResponse, leaders map[uint32]*pb.LeaderStatus) NodeStatus {
+	siteMap := site.Map
 	membership := sitemap.FindNode(siteMap, node.Node).GetState().String()
 	status := NodeStatus{
 		Name: client.GetNodeName(node.Node), Number: node.Node, State: "up", Error: node.Error,
@@ -245,7 +266,7 @@ func (client *Client) summarizeNode(node *pb.NodeStatus, siteMap *pb.SiteMap, le
 		status.State = "degraded"
 	}
 	for _, group := range sitemap.ListGroups(siteMap) {
-		if sitemap.StoresGroup(siteMap, group, node.Node) || slices.Contains(leaders[group].GetMembers(), node.Node) {
+		if sitemap.StoresGroup(siteMap, group, node.Node) || includesNode(leaders[group], node.Node, site.Nodes) {
 			status.ReplicaCount++
 		}
 	}

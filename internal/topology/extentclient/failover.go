@@ -21,6 +21,10 @@ const (
 	cacheNodePingTimeout = 600 * time.Millisecond
 	// maxSlowDiskHedgeCount limits the second requests after healthTable.getHedgeDelay, which add load when all nodes are slow.
 	maxSlowDiskHedgeCount = 8
+	// stallCheckInterval is how often a read of any class checks whether its node has become degraded.
+	stallCheckInterval = 250 * time.Millisecond
+	// stallTimeout is the wait after which a read of stored bytes asks the next node whatever its class and the load.
+	stallTimeout = 3 * time.Second
 )
 
 // failoverCall is a request that any one voter can answer.
@@ -92,20 +96,22 @@ func (client *Client) CallHolder(ctx context.Context, request *pb.ExtentRequest,
 }
 
 // callAnyVoter asks the voters in order until one succeeds. It asks the next one when the previous
-// one fails and, for a demand read, also when that one is suspect or slow.
+// one fails or stalls and, for a demand read, also when that one is suspect or slow.
 func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (extentrpc.Response, error) {
 	id, pingTimeout := block.GetID(call.read.Extent), call.getPingTimeout()
 	set := client.config.Shards.GetReplicas(id.GetShard(client.config.ShardCount))
 	nodes := client.moveSuspectsLast(extentrpc.MoveLast(extentrpc.OrderVoters(set, id), client.config.Shards.IsDegraded), pingTimeout)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ticker := time.NewTicker(probeInterval)
-	defer ticker.Stop()
-	if extentrpc.IsBackground(call.read.Class) {
-		ticker.Stop()
+	isBackground, tickInterval := extentrpc.IsBackground(call.read.Class), probeInterval
+	if isBackground {
+		tickInterval = stallCheckInterval
 	}
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
 	results, failures := make(chan nodeResult, len(nodes)), map[uint32]error{}
 	tickCount, startTime := 0, time.Now()
+	var latestWait time.Duration
 	for startedCount, shouldStart := 0, true; len(failures) < len(nodes); {
 		if shouldStart && startedCount < len(nodes) {
 			request := call.getRequest(len(failures) < startedCount)
@@ -113,11 +119,11 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 				received, err := client.CallNode(ctx, node, call.lane, request, extentrpc.EncodeMessage(request, nil))
 				results <- nodeResult{node, received, err}
 			}(nodes[startedCount])
-			startedCount++
+			startedCount, latestWait = startedCount+1, 0
 		}
 		select {
 		case result := <-results:
-			if result.err == nil && !call.mayCrossWAN && !extentrpc.IsBackground(call.read.Class) {
+			if result.err == nil && !call.mayCrossWAN && !isBackground {
 				client.health.recordRead(time.Since(startTime))
 			}
 			isLatest := result.node == nodes[startedCount-1]
@@ -126,8 +132,12 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 			}
 			failures[result.node], shouldStart = result.err, isLatest
 		case <-ticker.C:
+			latestWait += tickInterval
+			if shouldStart = client.isStalled(call, nodes[startedCount-1:], latestWait); isBackground {
+				continue
+			}
 			client.probeNode(nodes[startedCount-1])
-			shouldStart = client.health.isSuspect(nodes[startedCount-1], pingTimeout)
+			shouldStart = shouldStart || client.health.isSuspect(nodes[startedCount-1], pingTimeout)
 			tickCount++
 			isSlow := time.Duration(tickCount)*probeInterval >= client.health.getHedgeDelay()
 			if isSlow && startedCount == 1 && len(nodes) > 1 && !call.mayCrossWAN && client.slowDiskHedges.TryAcquire(1) {
@@ -144,6 +154,13 @@ func (client *Client) callAnyVoter(ctx context.Context, call failoverCall) (exte
 		client.config.Shards.RequestRefresh()
 	}
 	return extentrpc.Response{}, err
+}
+
+// isStalled reports whether call, which has waited for nodes[0], should also ask nodes[1]. A node whose disk stalls
+// still answers pings. One that may be waiting for the WAN gets no timeout, because a slow link is no fault.
+func (client *Client) isStalled(call failoverCall, nodes []uint32, wait time.Duration) bool {
+	isDegraded := client.config.Shards.IsDegraded
+	return len(nodes) > 1 && (wait >= stallCheckInterval && isDegraded(nodes[0]) && !isDegraded(nodes[1]) || !call.mayCrossWAN && wait >= stallTimeout)
 }
 
 // isConfirmedRefusal reports whether err is an ErrUnreachable that the other voters would repeat. A node

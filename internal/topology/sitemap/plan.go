@@ -23,6 +23,8 @@ type NodeReport struct {
 	// SilentFor is the time since the node's last update, or since the leader's process started.
 	SilentFor     time.Duration
 	ReadyLearners []*pb.ReadyLearner
+	// IsFull means that the node has no space for another replica.
+	IsFull bool
 }
 
 // Plan returns the next version of current, or nil if nothing needs to change. reports has an
@@ -91,7 +93,8 @@ func (plan *planner) planSets() {
 	plan.balanceReplicas()
 }
 
-// finishLearner promotes the learner of set if it is ready, and cancels it if its node is inactive.
+// finishLearner promotes the learner of set if it is ready, and cancels it if its node is inactive, blocks puts,
+// or is full while another has space.
 func (plan *planner) finishLearner(group uint32, set *pb.ReplicaSet) {
 	if set.Learner == 0 {
 		return
@@ -102,12 +105,20 @@ func (plan *planner) finishLearner(group uint32, set *pb.ReplicaSet) {
 		if plan.isForExtents && set.ReplacedVoter != 0 && failedVoter != 0 && plan.isLive(set.ReplacedVoter) && !plan.isLive(failedVoter) {
 			set.ReplacedVoter = failedVoter
 		}
-		if !plan.isLearnerReady(group, set) {
+		hasAlternative := slices.ContainsFunc(plan.next.Nodes, func(node *pb.SiteNode) bool { return plan.mayJoin(set, node.Number) && !plan.isFull(node.Number) })
+		if plan.isLearnerReady(group, set) {
+			set.Voters = ListTargetVoters(set)
+		} else if !plan.blocksPuts(set, set.Learner) && (!plan.isFull(set.Learner) || !hasAlternative) {
 			return
 		}
-		set.Voters = ListTargetVoters(set)
 	}
 	set.Learner, set.ReplacedVoter, set.LearnerVersion = 0, 0, 0
+}
+
+// blocksPuts reports whether learner would fail the puts to set. With a silent voter they need all other members.
+func (plan *planner) blocksPuts(set *pb.ReplicaSet, learner uint32) bool {
+	isSilent := func(node uint32) bool { return plan.reports[node].SilentFor >= LivenessTimeout }
+	return plan.isForExtents && (isSilent(learner) || plan.isFull(learner)) && slices.ContainsFunc(set.Voters, isSilent)
 }
 
 func (plan *planner) isLearnerReady(group uint32, set *pb.ReplicaSet) bool {
@@ -156,19 +167,31 @@ func (plan *planner) chooseInactiveVoter(set *pb.ReplicaSet) (chosen uint32) {
 	return chosen
 }
 
-// chooseLearner returns the eligible node outside set with the fewest replicas, or 0.
+// chooseLearner returns the eligible node outside set with the fewest replicas, or 0. A full node is the last choice.
 func (plan *planner) chooseLearner(set *pb.ReplicaSet) (chosen uint32) {
+	fullNode, hasSpace := uint32(0), false
 	for _, node := range plan.next.Nodes {
 		number := node.Number
-		if !plan.isEligible(number) || HasReplica(set, number) || plan.learnerCounts[number] >= MaxLearnersPerNode {
+		if !plan.mayJoin(set, number) {
 			continue
 		}
-		if chosen == 0 || plan.replicaCounts[number] < plan.replicaCounts[chosen] {
+		if hasSpace = hasSpace || !plan.isFull(number); plan.isFull(number) {
+			fullNode = number
+		} else if plan.learnerCounts[number] < MaxLearnersPerNode && (chosen == 0 || plan.replicaCounts[number] < plan.replicaCounts[chosen]) {
 			chosen = number
 		}
 	}
+	if !hasSpace && plan.learnerCounts[fullNode] < MaxLearnersPerNode {
+		return fullNode
+	}
 	return chosen
 }
+
+func (plan *planner) mayJoin(set *pb.ReplicaSet, node uint32) bool {
+	return plan.isEligible(node) && !HasReplica(set, node) && !plan.blocksPuts(set, node)
+}
+
+func (plan *planner) isFull(node uint32) bool { return plan.reports[node].IsFull }
 
 func (plan *planner) assignLearner(set *pb.ReplicaSet, learner, replacedVoter uint32) {
 	set.Learner, set.ReplacedVoter, set.LearnerVersion = learner, replacedVoter, plan.next.Version
@@ -185,7 +208,7 @@ func (plan *planner) balanceReplicas() {
 		fullest := slices.MaxFunc(set.Voters, func(left, right uint32) int {
 			return plan.replicaCounts[left] - plan.replicaCounts[right]
 		})
-		if learner := plan.chooseLearner(set); learner != 0 && plan.replicaCounts[fullest]-plan.replicaCounts[learner] >= 2 {
+		if learner := plan.chooseLearner(set); learner != 0 && !plan.isFull(learner) && plan.replicaCounts[fullest]-plan.replicaCounts[learner] >= 2 {
 			plan.assignLearner(set, learner, fullest)
 		}
 	}

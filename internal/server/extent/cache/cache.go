@@ -71,6 +71,7 @@ type Cache struct {
 	// directory is the subdirectory formatName.
 	directory string
 	index     *pebble.DB
+	isOpen    atomic.Bool
 	// A time in the index is startTimeNs plus the monotonic time since startedAt.
 	startTimeNs uint64
 	startedAt   clock.Instant
@@ -119,26 +120,37 @@ func openIndex(config Config) (cache *Cache, err error) {
 	if err := os.MkdirAll(cache.getSegmentDirectory(), 0o700); err != nil {
 		return nil, err
 	}
-	markerPath := filepath.Join(cache.directory, damageMarkerName)
-	if cause, err := os.ReadFile(markerPath); err == nil {
+	if cause, err := os.ReadFile(filepath.Join(cache.directory, damageMarkerName)); err == nil {
 		return nil, fmt.Errorf("the index was corrupt: %s", cause)
 	}
-	var isOpen atomic.Bool
 	options := &pebble.Options{FS: config.IndexFileSystem, CacheSize: indexCacheBytes, FormatMajorVersion: pebble.FormatValueSeparation}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-		if err := errors.Join(info.Details, os.WriteFile(markerPath, []byte(info.Details.Error()), 0o600)); isOpen.Load() {
-			config.OnFatalError(fmt.Errorf("the index of the site cache is corrupt, and the next start discards it: %w", err))
-		}
-	}}
+	options.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { cache.reportDamage(info.Details) }}
 	if cache.index, err = diskio.OpenDatabase(filepath.Join(cache.directory, "index"), options, "site cache index", config.Logger); err != nil {
 		return nil, err
 	}
 	if err := cache.recoverState(); err != nil {
 		return nil, errors.Join(err, cache.index.Close())
 	}
-	isOpen.Store(true)
+	cache.isOpen.Store(true)
 	return cache, nil
+}
+
+func (cache *Cache) reportDamage(cause error) {
+	if err := errors.Join(cause, os.WriteFile(filepath.Join(cache.directory, damageMarkerName), []byte(cause.Error()), 0o600)); cache.isOpen.Load() {
+		cache.config.OnFatalError(fmt.Errorf("the index of the site cache is corrupt, and the next start discards it: %w", err))
+	}
+}
+
+// ScrubIndex verifies the files of the index once, and calls OnFatalError if one is damaged.
+func (cache *Cache) ScrubIndex(ctx context.Context) error {
+	directory := filepath.Join(cache.directory, "index")
+	err := diskio.ScrubDatabase(ctx, cache.index, cache.config.IndexFileSystem, directory)
+	if !errors.Is(err, diskio.ErrDamaged) {
+		return err
+	}
+	cache.reportDamage(fmt.Errorf("a file in %q fails its verification", directory)) // The remedy in err does not apply.
+	return nil
 }
 
 func (cache *Cache) recoverState() error {

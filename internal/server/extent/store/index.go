@@ -87,14 +87,14 @@ func (update *indexUpdate) insertReplica(replica *pb.ExtentReplica) {
 	replica.Sequence = update.state.LastSequence
 	update.SetRow(makeExtentKey(prefixReplica, block.GetID(replica.Claim.Extent)), replica)
 	update.SetRow(update.makeEntryKey(replica), &pb.ExtentLogEntry{Claim: replica.Claim, TimeNs: clock.GetWallTime().UnixNano()})
-	update.countReplica(replica, +1)
+	countReplica(update.state, replica, +1)
 }
 
 // removeReplica reverses insertReplica. The record stays allocated.
 func (update *indexUpdate) removeReplica(replica *pb.ExtentReplica) {
 	update.DeleteRow(makeExtentKey(prefixReplica, block.GetID(replica.Claim.Extent)))
 	update.DeleteRow(update.makeEntryKey(replica))
-	update.countReplica(replica, -1)
+	countReplica(update.state, replica, -1)
 }
 
 // freeReplica removes the row and queues the record for Reclaim.
@@ -112,16 +112,18 @@ func (update *indexUpdate) makeEntryKey(replica *pb.ExtentReplica) []byte {
 	return rows.MakeKey(prefixLog, uint64(shard), replica.Sequence)
 }
 
-func (update *indexUpdate) countReplica(replica *pb.ExtentReplica, sign int64) {
+// countReplica adds replica to the counters of state, or subtracts it.
+func countReplica(state *pb.ExtentStoreState, replica *pb.ExtentReplica, sign int64) {
+	state.SequenceSum = new(state.GetSequenceSum() + uint64(sign)*replica.Sequence)
 	if replica.IsDemoted {
-		update.state.DemotedBytes += sign * getRecordLength(replica)
+		state.DemotedBytes += sign * getRecordLength(replica)
 		if replica.IsReused {
-			update.state.ReusedBytes += sign * getRecordLength(replica)
+			state.ReusedBytes += sign * getRecordLength(replica)
 		}
 		return
 	}
-	update.state.ReplicaCount += sign
-	update.state.ReplicaBytes += sign * getRecordLength(replica)
+	state.ReplicaCount += sign
+	state.ReplicaBytes += sign * getRecordLength(replica)
 }
 
 func (update *indexUpdate) addLiveCount(segment uint64, delta int) {

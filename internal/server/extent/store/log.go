@@ -97,6 +97,15 @@ func (store *Store) QueueRepair(claim *pb.ExtentClaim) error {
 	})
 }
 
+// ListRepairs returns the first maxCount extents of the repair queue.
+func (store *Store) ListRepairs(maxCount int) (ids []block.ID, err error) {
+	err = rows.Visit(store.index, rows.MakeKey(prefixRepair), rows.MakeKey(prefixRepair+1), func(_ []byte, claim *pb.ExtentClaim) bool {
+		ids = append(ids, block.GetID(claim.Extent))
+		return len(ids) < maxCount
+	})
+	return ids, err
+}
+
 // FinishRepair removes id from the repair queue, unless its replica is damaged.
 func (store *Store) FinishRepair(id block.ID) error {
 	return store.updateIndex(func(update *indexUpdate) {
@@ -116,6 +125,8 @@ const (
 	ScanScrub Scan = 2
 	// ScanRepair visits the repair queue.
 	ScanRepair Scan = 3
+	// ScanSpace visits every replica.
+	ScanSpace Scan = 4
 )
 
 // ScanClaims returns the next maxCount claims of scan. It returns fewer at the end of a cycle.

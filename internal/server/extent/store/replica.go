@@ -140,7 +140,7 @@ func (store *Store) readReplica(replica *pb.ExtentReplica, run block.Run) error 
 		defer file.Close()
 		err = readBlocks(file, replica, run)
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN) {
 		err = fmt.Errorf("%w: %w", block.ErrCorrupt, err)
 	}
 	return err

@@ -1,7 +1,7 @@
 // Package store keeps the extent replicas of one node on disk.
 //
 // Extents are appended as self-describing records to segment files, and a Pebble index maps each ID
-// to its record. Memory use is bounded, and Open reads only the records since the last checkpoint.
+// to its record. Memory use is bounded, and Open reads only the index and the records since the last checkpoint.
 //
 // Invariants:
 //   - A record is fsynced before the index names it. A put therefore needs one fsync, which it
@@ -15,6 +15,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -54,7 +55,7 @@ type Config struct {
 	// SegmentBytes is the length at which a segment is sealed. 0 means 1 GiB.
 	SegmentBytes int64
 	Logger       *slog.Logger
-	// OnFatalError is called when an fsync fails. The lane refuses every later put.
+	// OnFatalError is called when an fsync fails, after which the lane refuses every put, and when ScrubIndex finds damage.
 	OnFatalError func(error)
 }
 
@@ -99,7 +100,7 @@ func Open(config Config) (*Store, error) {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	var err error
-	if store.index, err = diskio.OpenDatabase(config.FileSystem.PathJoin(config.Directory, "index"), options, "extent index", config.Logger); err != nil {
+	if store.index, err = diskio.OpenDatabase(store.getIndexDirectory(), options, "extent index", config.Logger); err != nil {
 		return nil, fmt.Errorf("open index of extent store %q: %w", config.Directory, err)
 	}
 	if err := store.recoverState(); err != nil {
@@ -139,6 +140,9 @@ func (store *Store) recoverState() error {
 	if _, err := rows.Get(store.index, []byte{prefixState}, state); err != nil {
 		return err
 	}
+	if err := store.verifyCounters(state); err != nil {
+		return err
+	}
 	store.state.Store(state)
 	store.hasGarbage.Store(true)
 	if err := store.startIncarnation(); err != nil {
@@ -148,6 +152,37 @@ func (store *Store) recoverState() error {
 		return err
 	}
 	return store.SyncIndex()
+}
+
+// verifyCounters compares the rows of the index with state, and sets its SequenceSum if it has none. Pebble takes a damaged
+// record of its MANIFEST for the end of that file, drops the table that it names, and replays later updates on the rest.
+func (store *Store) verifyCounters(state *pb.ExtentStoreState) error {
+	counted := &pb.ExtentStoreState{SequenceSum: new(uint64)}
+	err := rows.Visit(store.index, rows.MakeKey(prefixReplica), rows.MakeKey(prefixReplica+1), func(_ []byte, replica *pb.ExtentReplica) bool {
+		countReplica(counted, replica, +1)
+		return true
+	})
+	if state.SequenceSum == nil {
+		state.SequenceSum = counted.SequenceSum
+	}
+	if err == nil && (counted.ReplicaCount != state.ReplicaCount || counted.DemotedBytes != state.DemotedBytes || *counted.SequenceSum != *state.SequenceSum) {
+		return fmt.Errorf("the MANIFEST in %q has lost updates: the index has %d replicas with sequence sum %d, expected %d with %d: %w",
+			store.getIndexDirectory(), counted.ReplicaCount, *counted.SequenceSum, state.ReplicaCount, *state.SequenceSum, diskio.ErrDamaged)
+	}
+	return err
+}
+
+func (store *Store) getIndexDirectory() string {
+	return store.config.FileSystem.PathJoin(store.config.Directory, "index")
+}
+
+// ScrubIndex verifies the files of the index once, and calls OnFatalError if one is damaged.
+func (store *Store) ScrubIndex(ctx context.Context) error {
+	err := diskio.ScrubDatabase(ctx, store.index, store.config.FileSystem, store.getIndexDirectory())
+	if errors.Is(err, diskio.ErrDamaged) {
+		store.config.OnFatalError(fmt.Errorf("extent index: %w", err))
+	}
+	return err
 }
 
 // startIncarnation records where the previous incarnation's logs end. Later sequence numbers may

@@ -76,8 +76,12 @@ func (local *replica) finishApply(message *raftpb.Message, state *pb.RaftReplica
 			local.leader.proposals.windowSize -= len(entry.GetData())
 		}
 	}
-	if local.leader != nil && slices.ContainsFunc(message.GetEntries(), isMembershipChange) {
-		local.leader.updateFollowers()
+	if slices.ContainsFunc(message.GetEntries(), isMembershipChange) {
+		// The library syncs no commit index by itself, and a replica that restarts without it counts the former voters.
+		local.queueEntries(nil)
+		if local.leader != nil {
+			local.leader.updateFollowers()
+		}
 	}
 	for _, response := range message.GetResponses() {
 		local.stepMessage(response)

@@ -62,6 +62,8 @@ const (
 	maxBatchSize = 16 << 20
 	// maxSnapshotCount limits the snapshots that a node sends at once.
 	maxSnapshotCount = 4
+	// maxPeerSnapshotCount limits those to one node, so that a stalled disk does not take all.
+	maxPeerSnapshotCount = 2
 	// SegmentSize is the usual size of a log segment.
 	SegmentSize = 16 << 20
 	// trimSegmentCount is the number of log segments that a node writes between flushes of the Store.

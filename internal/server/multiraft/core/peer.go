@@ -12,6 +12,8 @@ import (
 // peer is another node of the site. It is kept after the node has left, because a record of its
 // disk must outlive its membership.
 type peer struct {
+	snapshotCount int // the snapshots that are being sent to it
+
 	node     uint32
 	isListed bool // is one of the configured peers
 

@@ -45,6 +45,8 @@ type replica struct {
 
 	// postedState is the state after the entries that are posted to the application.
 	postedState *pb.RaftReplicaState
+	// durableMembership is the membership that the replica would reach by itself after a crash.
+	durableMembership *pb.RaftMembership
 	// postTimes has the time of each posted batch of entries that is not applied, oldest first.
 	postTimes []clock.Instant
 
@@ -58,7 +60,7 @@ func newReplica(group *Group, recovered *recoveredReplica) *replica {
 	}
 	local := &replica{
 		node: group.node, group: group, id: state.ReplicaId, log: recovered.log,
-		term: recovered.term, vote: recovered.vote, postedState: state,
+		term: recovered.term, vote: recovered.vote, postedState: state, durableMembership: state.Membership,
 		commitIndex: max(recovered.commitIndex, state.AppliedIndex), lastIndex: recovered.log.getLastIndex(),
 	}
 	if local.term < state.AppliedTerm {

@@ -14,16 +14,19 @@ import (
 
 func (current *leader) sendSnapshot(remote *follower) {
 	node, group := current.node, current.replica.group.number
-	if remote.isSendingSnapshot || node.snapshotCount >= maxSnapshotCount || node.now < remote.retryTime {
+	replicaID := remote.member.ReplicaId
+	receiver := node.getPeer(getNode(replicaID))
+	if remote.isSendingSnapshot || node.snapshotCount >= maxSnapshotCount || receiver.snapshotCount >= maxPeerSnapshotCount || node.now < remote.retryTime {
 		return
 	}
 	remote.isSendingSnapshot = true
 	node.snapshotCount++
-	replicaID := remote.member.ReplicaId
+	receiver.snapshotCount++
 	node.environment.Network.SendSnapshot(getNode(replicaID), group, replicaID, func(index uint64, err error) {
 		node.runStep(func() {
 			remote.isSendingSnapshot = false
 			node.snapshotCount--
+			receiver.snapshotCount--
 			if err != nil {
 				node.config.Logger.Info("snapshot failed", "group", group, "peer", getNode(replicaID), "error", err)
 				remote.retryTime = node.now.Add(snapshotRetryDelay)

@@ -28,6 +28,17 @@ type GroupStatus struct {
 	CommitIndex  uint64
 	AppliedIndex uint64
 	Members      []Member
+	// VoterIDs are the replica IDs of the voters of Members, and DurableVoterIDs those that the replica
+	// would count after a power loss.
+	VoterIDs, DurableVoterIDs []uint64
+}
+
+// ListDurableVoters returns the nodes of DurableVoterIDs.
+func (status GroupStatus) ListDurableVoters() (nodes []uint32) {
+	for _, replicaID := range status.DurableVoterIDs {
+		nodes = append(nodes, getNode(replicaID))
+	}
+	return nodes
 }
 
 // Member is one replica of a group.
@@ -67,6 +78,7 @@ func (local *replica) getStatus() GroupStatus {
 	status := GroupStatus{
 		Group: local.group.number, HasReplica: true, IsLearner: local.isLearner(), IsLeader: local.leader != nil,
 		Term: local.term, CommitIndex: local.commitIndex, AppliedIndex: local.group.state.AppliedIndex,
+		VoterIDs: buildConfState(local.group.state.Membership).Voters, DurableVoterIDs: buildConfState(local.durableMembership).Voters,
 	}
 	for _, stored := range local.group.state.Membership.Members {
 		member := Member{Node: getNode(stored.ReplicaId), IsLearner: stored.IsLearner}

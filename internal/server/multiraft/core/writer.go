@@ -32,6 +32,8 @@ type recordWrite struct {
 	replica *replica
 	record  *pb.RaftLogRecord
 	entries []*raftpb.Entry
+	// membership is applied, so the commit index of record covers it.
+	membership *pb.RaftMembership
 }
 
 // queueEntries queues a record with entries and the current hard state.
@@ -124,7 +126,7 @@ func (local *replica) takeRecord() recordWrite {
 	if len(entries) > 0 {
 		record.FirstIndex = entries[0].GetIndex()
 	}
-	return recordWrite{local, record, entries}
+	return recordWrite{local, record, entries, local.group.state.Membership}
 }
 
 func (node *Node) finishWrite(record *pb.RaftNodeRecord, writes []recordWrite, placement Placement) {
@@ -145,7 +147,7 @@ func (local *replica) finishRecord(write recordWrite, location Location) {
 	local.log.replaceEntries(firstIndex, write.entries[firstIndex-write.record.FirstIndex:], location)
 	responses := local.write.inFlightResponses
 	local.write.isInFlight, local.write.inFlightResponses = false, nil
-	local.write.durableGeneration = local.node.identity.generation
+	local.write.durableGeneration, local.durableMembership = local.node.identity.generation, write.membership
 	for _, response := range responses {
 		local.routeMessage(response)
 	}

@@ -3,6 +3,7 @@ package pebblestore
 import (
 	"bytes"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 
@@ -14,10 +15,16 @@ import (
 // rowReader implements kv.Reader for one group.
 type rowReader struct {
 	group  uint32
-	source pebble.Reader
+	source rowSource
 }
 
-func getValue(source pebble.Reader, key []byte) ([]byte, bool) {
+// rowSource is the part of pebble.Reader that a rowReader needs.
+type rowSource interface {
+	Get(key []byte) ([]byte, io.Closer, error)
+	NewIter(options *pebble.IterOptions) (*pebble.Iterator, error)
+}
+
+func getValue(source rowSource, key []byte) ([]byte, bool) {
 	value, closer, err := source.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false
@@ -50,25 +57,30 @@ func (reader *rowReader) GetMany(keys [][]byte, visit func(index int, value []by
 }
 
 func (reader *rowReader) Scan(prefix, start []byte, visit func(key, value []byte) bool) {
+	stopOnError(reader.scanRows(prefix, start, visit))
+}
+
+func (reader *rowReader) scanRows(prefix, start []byte, visit func(key, value []byte) bool) (err error) {
 	if bytes.Compare(start, prefix) < 0 {
 		start = prefix
 	}
 	if !bytes.HasPrefix(start, prefix) {
-		return
+		return nil
 	}
 	iterator, err := reader.source.NewIter(&pebble.IterOptions{
 		LowerBound: buildKey(reader.group, kindRow, start),
 		UpperBound: convertToPrefixEnd(buildKey(reader.group, kindRow, prefix)),
 	})
-	stopOnError(err)
-	defer func() { stopOnError(iterator.Close()) }()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		stopOnError(err)
-		if !visit(iterator.Key()[keyPrefixLength:], value) {
-			return
+		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key()[keyPrefixLength:], value) {
+			return err
 		}
 	}
+	return nil
 }
 
 // findHighestKey returns the last key that starts with firstByte, or "" if there is none.

@@ -10,6 +10,7 @@
 package pebblestore
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -55,6 +56,12 @@ const (
 type Store struct {
 	database *pebble.DB
 	options  *pebble.Options
+	// files is the file system of options without the checks of diskio.OpenDatabase.
+	files     vfs.FS
+	directory string
+	// intact ends with the first damage as its cause.
+	intact      context.Context
+	markDamaged context.CancelCauseFunc
 	// incomingDirectory holds the tables of snapshots that are not ingested yet.
 	incomingDirectory string
 	ingestionCount    atomic.Uint64
@@ -71,7 +78,11 @@ func Open(directory string, logger *slog.Logger, onFailure diskio.FailureHandler
 }
 
 func openDatabase(directory string, options *pebble.Options, logger *slog.Logger) (*Store, error) {
-	store := &Store{options: options, incomingDirectory: filepath.Join(directory, "incoming")}
+	store := &Store{options: options, files: options.FS, directory: directory, incomingDirectory: filepath.Join(directory, "incoming")}
+	store.intact, store.markDamaged = context.WithCancelCause(context.Background())
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) { store.recordDamage(diskio.DescribeCorruption(info)) },
+	}
 	var err error
 	if store.database, err = diskio.OpenDatabase(directory, store.options, "state database", logger); err != nil {
 		return nil, fmt.Errorf("open state database %q: %w", directory, err)
@@ -108,14 +119,21 @@ func buildOptions(files vfs.FS) *pebble.Options {
 	options.TargetFileSizes[0] = 16 << 20
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.EnsureDefaults()
-	options.EventListener = nil // The default one would bypass the logger.
 	return options
 }
 
 func stopOnError(err error) {
 	if err != nil {
-		diskio.ExitProcess(slog.Default(), fmt.Errorf("state database: %w", diskio.MarkDamage(err)))
+		diskio.ExitProcess(slog.Default(), fmt.Errorf("state database: %w", markDamage(err)))
 	}
+}
+
+// markDamage is diskio.MarkDamage with the name of the file, if Pebble knows it.
+func markDamage(err error) error {
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		return diskio.DescribeCorruption(*info)
+	}
+	return diskio.MarkDamage(err)
 }
 
 // Close flushes and closes the database. No view or GroupStore may be in use.
@@ -130,7 +148,7 @@ func (store *Store) LoadStates() (states []*pb.RaftReplicaState, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = diskio.MarkDamage(errors.Join(err, iterator.Close())) }()
+	defer func() { err = markDamage(errors.Join(err, iterator.Close())) }()
 	for isValid := iterator.First(); isValid; {
 		state := &pb.RaftReplicaState{}
 		if err := state.UnmarshalVT(iterator.Value()); err != nil || string(iterator.Key()) != string(buildKey(state.Group, kindState, nil)) {
@@ -177,15 +195,30 @@ func (store *Store) OpenGroup(group uint32) core.GroupStore {
 
 // ViewGroup calls view with a consistent snapshot of a group. state is nil if none is stored.
 func (store *Store) ViewGroup(group uint32, view func(state *pb.RaftReplicaState, rows kv.Reader)) {
-	snapshot := store.database.NewSnapshot()
-	defer func() { stopOnError(snapshot.Close()) }()
-	var state *pb.RaftReplicaState
-	if encoded, found := getValue(snapshot, buildKey(group, kindState, nil)); found {
-		state = &pb.RaftReplicaState{}
-		stopOnError(state.UnmarshalVT(encoded))
-	}
-	view(state, &rowReader{group, snapshot})
+	rows, state, err := store.OpenView(group)
+	stopOnError(err)
+	defer rows.Close()
+	view(state, rows)
 }
+
+// Scrub verifies all files of the database once. Damage is also reported by GetDamage.
+func (store *Store) Scrub(ctx context.Context) error {
+	err := diskio.ScrubDatabase(ctx, store.database, store.files, store.directory)
+	if errors.Is(err, diskio.ErrDamaged) {
+		store.recordDamage(err)
+	}
+	return err
+}
+
+func (store *Store) recordDamage(err error) {
+	store.markDamaged(fmt.Errorf("state database: %w", err))
+}
+
+// GetDamage returns the first damage that Scrub, a View or a compaction has met, or nil. The caller must end the process.
+func (store *Store) GetDamage() error { return context.Cause(store.intact) }
+
+// GetDamageSignal returns a channel that is closed once GetDamage is not nil.
+func (store *Store) GetDamageSignal() <-chan struct{} { return store.intact.Done() }
 
 func encodeState(state *pb.RaftReplicaState) (key, value []byte) {
 	value, err := state.MarshalVT()
