@@ -15,6 +15,9 @@
 
 That READ used `/proc/TID/stack` to learn whether the lookup had passed the last page, and took an unknown frame for "yes". It no longer reads the stack, and waits for the whole lookup.
 
+The first version also raised the kernel's size by a notification, as an asynchronous write must. Four mounts with mapped stores then stalled for 60 s: the notification waited for a READ of the last page, and that for
+a lower size, which the kernel ignores during `fallocate`. Recent kernels wait for that READ themselves after the reply. So a contended file gets the marker before the reply, as after a truncation (`TestExtensionOfAContendedFileLeavesTheMarker`).
+
 **Cost.** `fallocate` waits for those lookups. If a lookup outlasts its lease, a page fault beyond its size fails after 250 ms instead of succeeding, on files that are open for reading and writing. Neither was measured.
 
 **Tests.** `TestAppendFlagAfterFallocateFollowsARemoteAppend`, `TestOlderAttributesDoNotUndoAnExtension`, `TestPageThatALookupWillDiscardIsNotFilledForStores`. `TestParseLookupStep` went with its function.

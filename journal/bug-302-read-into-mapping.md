@@ -15,6 +15,6 @@ A first version looked only while the mount had recorded pages. That is wrong: t
 that another file system or mount serves, such as `O_DIRECT` from ext4. No reply can prevent the drop: `fuse_file_mmap` calls `invalidate_inode_pages2` unconditionally, sends no request
 for a clean page and ignores the result, and `fuse_release_user_pages` reports nothing. Without `FOPEN_DIRECT_IO` that drop would go, but not the one of a recall. The reviewer measured 220 wrong pages with ext4 as the source.
 
-**Cost.** While any file of the mount that is open for reading and writing has had a page, each direct read reads `/proc`. COST302
+**Cost.** While any file of the mount that is open for reading and writing has had a page, each direct read reads `/proc`. A `pread` of 4 KiB then took 96 to 123 µs instead of 45 to 49 (three alternating runs on a loaded machine).
 
 **Test.** `TestReadIntoAMappingSurvivesADropOfItsPages`.

@@ -7,6 +7,6 @@
 **Fix.** Each filled page has its copy, and the checksums are gone. At 16,384 pages the kernel writes back and drops those of the largest file, and READ requests wait meanwhile. They also wait while the queue is above its limit, and a write-back is never given up for that.
 One READ waits at most 1 s, because write-backs can be queued behind it. The reviewer's 65,536 pages were not taken, since a recall writes back one page per request and must end within the lease.
 
-**Cost.** Mappings of files that are open for reading and writing keep 64 MiB in the page cache, in all. Larger ones are read again, from the mount's block cache if it has them. COST308
+**Cost.** Mappings of files that are open for reading and writing keep 64 MiB in the page cache, in all. Larger ones are read again, from the mount's block cache if it has them. Overwriting 256 MiB through a mapping took 5.5 to 6.5 s, against 2.3 to 6.5 s before (three alternating runs on a loaded machine).
 
 **Tests.** `TestStoreIntoAPageAboveTheLimitSurvivesAnotherMountsWrite` and `TestStoresAboveTheQueueLimitDelayReadsAndSurviveACut` replace the two cases that expected these losses.

@@ -106,8 +106,14 @@ func (cache *Cache) FinishTruncation(file uint64) {
 // meanwhile, so that after a recall no READ could replace the marker.
 func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bool) {
 	cache.updateNode(file, func(node *node) {
+		node.pages.size.ownChangeCount, node.pages.size.ownEnd = cache.invalidationCount.Add(1), 0
+	})
+	return cache.markIfContended(file)
+}
+
+func (cache *Cache) markIfContended(file uint64) (marker uint64, isMarked bool) {
+	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
-		pages.size.ownChangeCount, pages.size.ownEnd = cache.invalidationCount.Add(1), 0
 		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
 		isMarked = pages.userCount > 0 && (pages.expiry == 0 || isInUse && getNow() < node.contendedUntil)
 	})

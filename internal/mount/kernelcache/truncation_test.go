@@ -43,3 +43,17 @@ func TestOlderAttributesDoNotUndoATruncation(t *testing.T) {
 		t.Errorf("the file has size %d, the kernel's was raised to %d and the error is %v, expected 10, no raise and nil", file.size.Load(), file.raisedSize, err)
 	}
 }
+
+// During fallocate(2) the kernel ignores each lower size, so neither it nor the mount may wait for a READ of the last page.
+func TestExtensionOfAContendedFileLeavesTheMarker(t *testing.T) {
+	file := &truncatedFile{leasedFile: openLeasedFile(100)}
+	file.truncation.Do(func() {})
+	file.fillFirstPage(t, func() {})
+	file.cache.kernel = file
+	file.cache.updateNode(file.id, func(node *node) {
+		node.contendedUntil, node.pages.size.decreasedAt = getNow().addDuration(contentionDuration), getNow()
+	})
+	if file.cache.BeginExtension(file.id, 0).FinishExtension(200); file.raisedSize != SizeMarker {
+		t.Errorf("the kernel's size was raised to %d, expected the marker", file.raisedSize)
+	}
+}

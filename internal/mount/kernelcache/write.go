@@ -143,17 +143,23 @@ func (write *Write) Finish(offset uint64, length int) {
 	} else if mustDrop {
 		cache.dropRange(file, byteRange{offset, offset + uint64(length)})
 	}
-	write.recordEnd(write.kernelOffset+uint64(length), length > 0, isMisplaced)
+	if mustRaise, loweringCount := write.recordEnd(write.kernelOffset+uint64(length), length > 0, isMisplaced); mustRaise {
+		cache.sendLargerSize(file, offset+uint64(length), loweringCount)
+	}
 }
 
-// FinishExtension records that the kernel raises its size to size after the reply, which is 0 after a failure.
-func (write *Write) FinishExtension(size uint64) { write.recordEnd(size, size > 0, false) }
+// FinishExtension records that the kernel raises its size to size after the reply, which is 0 after a failure. Recent kernels
+// then wait for each READ in the new range and ignore all sizes meanwhile, as they do after a truncation.
+func (write *Write) FinishExtension(size uint64) {
+	if write.recordEnd(size, size > 0, false); size > 0 {
+		write.cache.markIfContended(write.file)
+		write.cache.updateNode(write.file, func(node *node) { node.pages.size.truncatedAt = getNow() })
+	}
+}
 
-// recordEnd ends the write. With hasEffect, the kernel raises its size to kernelEnd after the reply.
-func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) {
+// recordEnd ends the write. With hasEffect, the kernel raises its size to kernelEnd after the reply, except perhaps with mustRaise.
+func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mustRaise bool, loweringCount uint64) {
 	cache, file := write.cache, write.file
-	var mustRaise bool
-	var loweringCount uint64
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		if pages.writeCount--; write.isPrepared {
@@ -171,9 +177,7 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) {
 			cache.scheduleRestoration(file, pages)
 		}
 	})
-	if mustRaise {
-		cache.sendLargerSize(file, kernelEnd, loweringCount)
-	}
+	return mustRaise, loweringCount
 }
 
 // waitForWrites returns when no write of this mount is about to raise the kernel's size of file, or after a timeout.
