@@ -389,11 +389,13 @@ func (*ExtentRequest_SuggestAudit) isExtentRequest_Kind() {}
 type ExtentReplicaSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// version is the version of the site map.
-	Version       uint64   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Voters        []uint32 `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []uint32 `protobuf:"varint,3,rep,packed,name=learners,proto3" json:"learners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version  uint64   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Voters   []uint32 `protobuf:"varint,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners []uint32 `protobuf:"varint,3,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// learner_version is the version of the site map that has added learners, or 0.
+	LearnerVersion uint64 `protobuf:"varint,4,opt,name=learner_version,json=learnerVersion,proto3" json:"learner_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExtentReplicaSet) Reset() {
@@ -445,6 +447,13 @@ func (x *ExtentReplicaSet) GetLearners() []uint32 {
 		return x.Learners
 	}
 	return nil
+}
+
+func (x *ExtentReplicaSet) GetLearnerVersion() uint64 {
+	if x != nil {
+		return x.LearnerVersion
+	}
+	return 0
 }
 
 type ExtentPut struct {
@@ -771,10 +780,13 @@ type ExtentLogPage struct {
 	Cursor  *ExtentLogCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	HasMore bool             `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// map_version and is_caught_up describe the node before it read the log.
-	MapVersion    uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	IsCaughtUp    bool   `protobuf:"varint,5,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MapVersion uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	IsCaughtUp bool   `protobuf:"varint,5,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
+	// copied_versions has, by other voter, the latest map_version of a last page with is_caught_up
+	// and include_recent that the node had copied from that voter before it read its own log.
+	CopiedVersions map[uint32]uint64 `protobuf:"bytes,6,rep,name=copied_versions,json=copiedVersions,proto3" json:"copied_versions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExtentLogPage) Reset() {
@@ -840,6 +852,13 @@ func (x *ExtentLogPage) GetIsCaughtUp() bool {
 		return x.IsCaughtUp
 	}
 	return false
+}
+
+func (x *ExtentLogPage) GetCopiedVersions() map[uint32]uint64 {
+	if x != nil {
+		return x.CopiedVersions
+	}
+	return nil
 }
 
 type ExtentResponse struct {
@@ -1715,11 +1734,12 @@ const file_extent_proto_rawDesc = "" +
 	"\vreplica_set\x18\x0e \x01(\v2\x18.roamfs.ExtentReplicaSetR\n" +
 	"replicaSet\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04dataB\x06\n" +
-	"\x04kind\"`\n" +
+	"\x04kind\"\x89\x01\n" +
 	"\x10ExtentReplicaSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\rR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\rR\blearners\"\xa4\x01\n" +
+	"\blearners\x18\x03 \x03(\rR\blearners\x12'\n" +
+	"\x0flearner_version\x18\x04 \x01(\x04R\x0elearnerVersion\"\xa4\x01\n" +
 	"\tExtentPut\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.roamfs.ExtentClaimR\x05claim\x12\x1c\n" +
 	"\tchecksums\x18\x02 \x03(\aR\tchecksums\x12#\n" +
@@ -1743,7 +1763,7 @@ const file_extent_proto_rawDesc = "" +
 	"\x0fExtentLogCursor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xcb\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xe2\x02\n" +
 	"\rExtentLogPage\x12+\n" +
 	"\x06claims\x18\x01 \x03(\v2\x13.roamfs.ExtentClaimR\x06claims\x12/\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x17.roamfs.ExtentLogCursorR\x06cursor\x12\x19\n" +
@@ -1751,7 +1771,11 @@ const file_extent_proto_rawDesc = "" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
 	"mapVersion\x12 \n" +
 	"\fis_caught_up\x18\x05 \x01(\bR\n" +
-	"isCaughtUp\"\xad\x03\n" +
+	"isCaughtUp\x12R\n" +
+	"\x0fcopied_versions\x18\x06 \x03(\v2).roamfs.ExtentLogPage.CopiedVersionsEntryR\x0ecopiedVersions\x1aA\n" +
+	"\x13CopiedVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xad\x03\n" +
 	"\x0eExtentResponse\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.roamfs.ExtentCodeR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x129\n" +
@@ -1863,7 +1887,7 @@ func file_extent_proto_rawDescGZIP() []byte {
 }
 
 var file_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_extent_proto_goTypes = []any{
 	(ExtentCode)(0),             // 0: roamfs.ExtentCode
 	(CacheQueue)(0),             // 1: roamfs.CacheQueue
@@ -1886,9 +1910,10 @@ var file_extent_proto_goTypes = []any{
 	(*CacheState)(nil),          // 18: roamfs.CacheState
 	(*CacheRecord)(nil),         // 19: roamfs.CacheRecord
 	(*CacheRecords)(nil),        // 20: roamfs.CacheRecords
-	(*ExtentClaim)(nil),         // 21: roamfs.ExtentClaim
-	(Class)(0),                  // 22: roamfs.Class
-	(*Extent)(nil),              // 23: roamfs.Extent
+	nil,                         // 21: roamfs.ExtentLogPage.CopiedVersionsEntry
+	(*ExtentClaim)(nil),         // 22: roamfs.ExtentClaim
+	(Class)(0),                  // 23: roamfs.Class
+	(*Extent)(nil),              // 24: roamfs.Extent
 }
 var file_extent_proto_depIdxs = []int32{
 	4,  // 0: roamfs.ExtentRequest.put:type_name -> roamfs.ExtentPut
@@ -1902,28 +1927,29 @@ var file_extent_proto_depIdxs = []int32{
 	5,  // 8: roamfs.ExtentRequest.locate:type_name -> roamfs.ExtentRead
 	6,  // 9: roamfs.ExtentRequest.suggest_audit:type_name -> roamfs.ExtentBatch
 	3,  // 10: roamfs.ExtentRequest.replica_set:type_name -> roamfs.ExtentReplicaSet
-	21, // 11: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
-	22, // 12: roamfs.ExtentPut.class:type_name -> roamfs.Class
-	23, // 13: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
-	22, // 14: roamfs.ExtentRead.class:type_name -> roamfs.Class
-	21, // 15: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
+	22, // 11: roamfs.ExtentPut.claim:type_name -> roamfs.ExtentClaim
+	23, // 12: roamfs.ExtentPut.class:type_name -> roamfs.Class
+	24, // 13: roamfs.ExtentRead.extent:type_name -> roamfs.Extent
+	23, // 14: roamfs.ExtentRead.class:type_name -> roamfs.Class
+	22, // 15: roamfs.ExtentBatch.claims:type_name -> roamfs.ExtentClaim
 	8,  // 16: roamfs.ExtentListLogs.cursors:type_name -> roamfs.ExtentLogCursor
-	21, // 17: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
+	22, // 17: roamfs.ExtentLogPage.claims:type_name -> roamfs.ExtentClaim
 	8,  // 18: roamfs.ExtentLogPage.cursor:type_name -> roamfs.ExtentLogCursor
-	0,  // 19: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
-	3,  // 20: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
-	9,  // 21: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
-	21, // 22: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
-	21, // 23: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
-	21, // 24: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
-	8,  // 25: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
-	1,  // 26: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
-	19, // 27: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 19: roamfs.ExtentLogPage.copied_versions:type_name -> roamfs.ExtentLogPage.CopiedVersionsEntry
+	0,  // 20: roamfs.ExtentResponse.code:type_name -> roamfs.ExtentCode
+	3,  // 21: roamfs.ExtentResponse.replica_set:type_name -> roamfs.ExtentReplicaSet
+	9,  // 22: roamfs.ExtentResponse.pages:type_name -> roamfs.ExtentLogPage
+	22, // 23: roamfs.ExtentRecordHeader.claim:type_name -> roamfs.ExtentClaim
+	22, // 24: roamfs.ExtentReplica.claim:type_name -> roamfs.ExtentClaim
+	22, // 25: roamfs.ExtentLogEntry.claim:type_name -> roamfs.ExtentClaim
+	8,  // 26: roamfs.ExtentStoreIdentity.ancestors:type_name -> roamfs.ExtentLogCursor
+	1,  // 27: roamfs.CacheChunk.queue:type_name -> roamfs.CacheQueue
+	19, // 28: roamfs.CacheRecords.records:type_name -> roamfs.CacheRecord
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_extent_proto_init() }
@@ -1952,7 +1978,7 @@ func file_extent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_extent_proto_rawDesc), len(file_extent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,11 +55,15 @@ type siblingPoll struct {
 	wasFailing bool
 }
 
-// pollSibling includes the recent entries after a gap, in which their puts may have missed this node.
+// pollSibling includes the recent entries after a gap, in which their puts may have missed this node, and once
+// after a learner has been added, so that copyShard can do without the sibling.
 func (service *Service) pollSibling(ctx context.Context, node uint32, shards []uint32) (err error) {
 	for shards := range slices.Chunk(shards, maxCursorCount) {
-		hasGap := slices.ContainsFunc(shards, func(shard uint32) bool { return !service.isLogCurrent(siblingLog{shard, node}) })
-		err = errors.Join(err, service.copyLogs(ctx, node, shards, hasGap, func(*pb.ExtentLogPage) error { return nil }))
+		includeRecent := slices.ContainsFunc(shards, func(shard uint32) bool {
+			log, set := siblingLog{shard, node}, service.config.Shards.GetReplicas(shard)
+			return !service.isLogCurrent(log) || slices.Contains(set.Voters, node) && service.lag.getCopiedVersion(log) < set.LearnerVersion
+		})
+		err = errors.Join(err, service.copyLogs(ctx, node, shards, includeRecent, func(*pb.ExtentLogPage) error { return nil }))
 	}
 	return err
 }
@@ -93,36 +97,44 @@ func (service *Service) StoreCatchUps(catchUps *pb.ExtentCatchUps) error {
 
 // copyShard copies the logs of the other voters. A majority that has caught up intersects every write
 // quorum. If fewer have, the logs of all voters together still have each extent that any voter has.
+//
+// A learner also counts a voter whose log another has copied since the first knew of the learner. The earlier
+// extents of the first are then in the other's log. A later put needs three of the four members, so it has
+// reached this learner or that other voter.
 func (service *Service) copyShard(ctx context.Context, shard uint32) error {
 	set := service.config.Shards.GetReplicas(shard)
 	if !extentrpc.IsMember(set, service.config.Node) {
 		return fmt.Errorf("node %d is no replica in site map version %d", service.config.Node, set.Version)
 	}
 	var failures []error
-	caughtUpCount, newestVersion := 0, set.Version
+	isCovered, newestVersion := map[uint32]bool{}, set.Version
 	for _, node := range set.Voters {
 		if node == service.config.Node {
 			continue
 		}
-		isCaughtUp := true
+		isCaughtUp, copiedVersions := true, map[uint32]uint64(nil)
 		err := service.copyLogs(ctx, node, []uint32{shard}, true, func(page *pb.ExtentLogPage) error {
 			if page.MapVersion < set.Version {
 				return fmt.Errorf("node %d has site map version %d, not yet %d", node, page.MapVersion, set.Version)
 			}
 			isCaughtUp, newestVersion = isCaughtUp && page.IsCaughtUp, max(newestVersion, page.MapVersion)
+			copiedVersions = page.CopiedVersions
 			return nil
 		})
 		if err != nil {
 			failures = append(failures, err)
 		} else if isCaughtUp {
-			caughtUpCount++
+			isCovered[node] = true
+			for voter, version := range copiedVersions {
+				isCovered[voter] = isCovered[voter] || slices.Contains(set.Learners, service.config.Node) && set.LearnerVersion != 0 && version >= set.LearnerVersion
+			}
 		}
 	}
 	// A node with an empty or outdated disk may have read the logs of former voters.
 	if current := service.config.Shards.GetReplicas(shard); current.Version < newestVersion || !extentrpc.HasSameRoles(current, set) {
 		return fmt.Errorf("the extent set of site map version %d may be outdated in version %d", set.Version, max(newestVersion, current.Version))
 	}
-	if caughtUpCount > len(set.Voters)/2 {
+	if extentrpc.IsMajority(set.Voters, func(node uint32) bool { return isCovered[node] }) {
 		return nil
 	}
 	return errors.Join(failures...)
@@ -169,7 +181,7 @@ func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []
 		case page.HasMore:
 			remaining = append(remaining, shards[index])
 		default:
-			service.lag.recordCopy(siblingLog{shards[index], node}, listedUntil)
+			service.lag.recordCopy(siblingLog{shards[index], node}, page, listedUntil)
 		}
 		failures = append(failures, err)
 	}
@@ -210,13 +222,18 @@ func (service *Service) handleListLogs(list *pb.ExtentListLogs) (extentrpc.Respo
 		if cursor.Shard >= service.config.ShardCount {
 			return extentrpc.Response{}, fmt.Errorf("%w: shard %d is not below the shard count %d", extentrpc.ErrInvalid, cursor.Shard, service.config.ShardCount)
 		}
-		mapVersion := service.config.Shards.GetReplicas(cursor.Shard).Version
+		set, copiedVersions := service.config.Shards.GetReplicas(cursor.Shard), map[uint32]uint64{}
+		for _, voter := range set.Voters {
+			if version := service.lag.getCopiedVersion(siblingLog{cursor.Shard, voter}); version > 0 && len(set.Learners) > 0 {
+				copiedVersions[voter] = version
+			}
+		}
 		isCaughtUp := list.IncludeRecent && service.isCaughtUpVoter(cursor.Shard)
 		page, err := service.store.ListLog(cursor, minAge)
 		if err != nil {
 			return extentrpc.Response{}, err
 		}
-		page.MapVersion, page.IsCaughtUp = mapVersion, isCaughtUp
+		page.MapVersion, page.IsCaughtUp, page.CopiedVersions = set.Version, isCaughtUp, copiedVersions
 		result.Pages = append(result.Pages, page)
 	}
 	return extentrpc.Response{ExtentResponse: result}, nil

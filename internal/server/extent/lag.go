@@ -7,6 +7,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 const (
@@ -25,16 +26,28 @@ type lagTracker struct {
 	mutex sync.Mutex
 	// copiedUntil has the time before which all entries of a log have been copied, unless the last attempt failed.
 	copiedUntil map[siblingLog]clock.Instant
+	// copiedVersions has ExtentLogPage.copied_versions of all shards.
+	copiedVersions map[siblingLog]uint64
 	// repairShards has the shards with a queued repair that may still succeed.
 	repairShards map[uint32]bool
 	// lostExtents has the queued extents of which no voter had a good copy. Only the repair task uses it.
 	lostExtents map[block.ID]bool
 }
 
-func (lag *lagTracker) recordCopy(log siblingLog, until clock.Instant) {
+// recordCopy follows the copy of page, which is the last of log. It has is_caught_up only if it includes the recent entries.
+func (lag *lagTracker) recordCopy(log siblingLog, page *pb.ExtentLogPage, until clock.Instant) {
 	lag.mutex.Lock()
 	defer lag.mutex.Unlock()
 	lag.copiedUntil[log] = max(lag.copiedUntil[log], until)
+	if page.IsCaughtUp {
+		lag.copiedVersions[log] = max(lag.copiedVersions[log], page.MapVersion)
+	}
+}
+
+func (lag *lagTracker) getCopiedVersion(log siblingLog) uint64 {
+	lag.mutex.Lock()
+	defer lag.mutex.Unlock()
+	return lag.copiedVersions[log]
 }
 
 func (lag *lagTracker) recordFailure(node uint32, shards ...uint32) {

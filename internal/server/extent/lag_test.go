@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -118,4 +119,28 @@ func TestBackgroundReadLeavesStalledNode(t *testing.T) {
 			requireError(t, site.readAt(ctx, extent.claim, make([]byte, 100), 0, prefetch), nil)
 		})
 	}
+}
+
+func TestLearnerCatchesUpFromOneVoterThatHasCopiedAnother(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, nil).sites[1]
+	site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{1, 2, 3}})
+	requireError(t, site.nodes[3].pollNodes(2), nil)
+	extent := site.newExtent(100)
+	for _, node := range []uint32{1, 2} {
+		put := &pb.ExtentPut{Claim: extent.claim}
+		requireError(t, site.getService(node).storeReplica(put, block.NewRun(block.GetID(extent.claim.Extent), extent.data)), nil)
+	}
+	site.nodes[1].stopService()
+	site.setReplicas(&pb.ExtentReplicaSet{Version: 2, LearnerVersion: 2, Voters: []uint32{1, 2, 3}, Learners: []uint32{4}})
+	learner := site.getService(4)
+	shard := learner.getShard(extent.claim.Extent)
+
+	site.nodes[2].stopService()
+	requireEqual(t, "catches up by a copy from before its assignment", learner.copyShard(t.Context(), shard) == nil, false)
+	site.nodes[2].startService()
+	requireError(t, site.nodes[3].pollNodes(2), nil)
+	site.nodes[2].stopService()
+	requireError(t, learner.copyShard(t.Context(), shard), nil)
+	requireEqual(t, "the learner has the extent", site.nodes[4].hasReplicas(extent), true)
 }

@@ -124,7 +124,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	config.Intervals = config.Intervals.fillDefaults()
 	service := &Service{
 		config:      config,
-		lag:         lagTracker{copiedUntil: map[siblingLog]clock.Instant{}},
+		lag:         lagTracker{copiedUntil: map[siblingLog]clock.Instant{}, copiedVersions: map[siblingLog]uint64{}},
 		polls:       map[uint32]*siblingPoll{},
 		saveBytes:   semaphore.NewWeighted(maxStageBytes),
 		moveBytes:   semaphore.NewWeighted(maxStageBytes),

@@ -30,7 +30,7 @@ func (shards watchedShardMap) GetReplicas(shard uint32) *pb.ExtentReplicaSet {
 	stored := sitemap.GetExtentSet(siteMap, shard)
 	set := &pb.ExtentReplicaSet{Version: siteMap.Version, Voters: stored.GetVoters()}
 	if learner := stored.GetLearner(); learner != 0 {
-		set.Learners = []uint32{learner}
+		set.Learners, set.LearnerVersion = []uint32{learner}, stored.LearnerVersion
 	}
 	return set
 }
