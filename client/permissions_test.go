@@ -51,3 +51,13 @@ func TestClientMakesTheChecksOfAKernel(t *testing.T) {
 		}
 	}
 }
+
+func TestUserSealsOwnTreeInStickyDirectory(t *testing.T) {
+	cluster, ctx := testcluster.Start(t, testcluster.Options{}), t.Context()
+	user := dialWithOptions(t, cluster, 1, client.Options{User: &client.User{UID: 1000, GID: 1000}})
+	requireSuccess(t, user.Mkdir(ctx, "shot", 0o755))
+	requireSuccess(t, user.Seal(ctx, "shot", client.SealOptions{}))
+	requireSuccess(t, user.Unseal(ctx, "shot", nil))
+	requireSuccess(t, user.Seal(ctx, "shot", client.SealOptions{}))
+	requireSuccess(t, user.RemoveSealed(ctx, "shot"))
+}

@@ -1,11 +1,13 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -112,4 +114,60 @@ func TestCommandsKeepToTheirMount(t *testing.T) {
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: firstUID, Gid: firstUID}}
 	expectOutput(t, command, false, "permission denied")
 	runScript(first, 0, "ls | xargs", true, "current kept latest sealed shot")
+}
+
+func TestNewOwnerHasItsRights(t *testing.T) {
+	first, second := startTwoMounts(t)
+	for _, name := range []string{"open", "named"} {
+		harness.RequireNoError(t, os.WriteFile(first.getPath(name), nil, 0o644))
+	}
+	file := openTestFile(t, second.getPath("open"), os.O_RDONLY)
+	_, err := os.Stat(second.getPath("named"))
+	harness.RequireNoError(t, errors.Join(err, os.Chown(first.getPath("open"), firstUID, -1), os.Chown(first.getPath("named"), firstUID, -1)))
+	harness.RequireNoError(t, runAsUser(firstUID, func() error { return os.Chmod(second.getPath("named"), 0o600) }))
+	// The kernel sends no request for this call until the mount has refreshed the owner.
+	harness.WaitUntil(t, "the new owner's fchmod succeeds", func() error { return runAsUser(firstUID, func() error { return file.Chmod(0o600) }) })
+}
+
+func TestOpenFollowsTheModeDuringAppends(t *testing.T) {
+	first, second := startTwoMounts(t)
+	harness.RequireNoError(t, os.WriteFile(first.getPath("log"), nil, 0o644))
+	capabilities := append([]byte{1, 0, 0, 2, 0x80}, make([]byte, 15)...)
+	harness.RequireNoError(t, errors.Join(os.WriteFile(first.getPath("program"), nil, 0o755), unix.Setxattr(first.getPath("program"), "security.capability", capabilities, 0)))
+	openTestFile(t, second.getPath("program"), os.O_RDONLY)
+	var appenders sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	for range 2 {
+		file := openTestFile(t, second.getPath("log"), os.O_WRONLY|os.O_APPEND)
+		appenders.Go(func() {
+			for err := error(nil); ctx.Err() == nil && err == nil; {
+				_, err = file.WriteString("line\n")
+			}
+		})
+	}
+	for index := range 20 {
+		mode := []os.FileMode{0o600, 0o644}[index%2]
+		for name, setIDBits := range map[string]os.FileMode{"log": 0, "program": os.ModeSetuid} {
+			harness.RequireNoError(t, os.Chmod(first.getPath(name), mode|setIDBits))
+			if err := runAsUser(firstUID, func() error { return unix.Access(second.getPath(name), unix.R_OK) }); (err == nil) != (mode == 0o644) {
+				t.Errorf("access of %q after chmod %o returned %v", name, mode, err)
+			}
+		}
+	}
+	stop()
+	appenders.Wait()
+	// The mount's own chown has removed no privilege.
+	_, err := unix.Getxattr(first.getPath("program"), "security.capability", nil)
+	harness.RequireNoError(t, err)
+	expectOutput(t, first.newShellCommand(0, nil, "stat -c mode=%a program"), true, "mode=4644")
+}
+
+func TestLinkFindsFileWhoseOtherLinkWasRemoved(t *testing.T) {
+	first, second := startTwoMounts(t)
+	harness.RequireNoError(t, os.WriteFile(first.getPath("file"), []byte("content"), 0o644))
+	openTestFile(t, first.getPath("file"), os.O_RDONLY)
+	for range 3 {
+		harness.RequireNoError(t, errors.Join(os.Link(second.getPath("file"), second.getPath("other")), os.Remove(first.getPath("other"))))
+	}
+	harness.RequireNoError(t, os.Link(first.getPath("file"), first.getPath("third")))
 }

@@ -25,11 +25,11 @@ type AccessCheck func(ctx context.Context, caller *pb.Credentials, id uint64, ac
 func (fs *fileSystem) checkRequestAccess(request request) error {
 	access, isChecked := getRequiredAccess(request)
 	switch {
-	case !isChecked:
+	case !isChecked, fs.refresher.isOwnRequest(request):
 		return nil
 	case request.hasRootSquash:
 		return fs.checkSquashedAccess(uninterruptible, request.getCaller(), request.id, access)
-	case fragment.IsSealed(request.id):
+	case fragment.IsSealed(request.id), request.Opcode == fusedev.OpOpen: // openFile has the attributes without another read.
 		return nil
 	}
 	attributes, err := fs.backend.GetPermissions(uninterruptible, request.id)

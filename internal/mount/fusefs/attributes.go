@@ -57,12 +57,18 @@ func (fs *fileSystem) getAttributes(request request) error {
 	}
 	fs.cache.YieldToExpiration(request.NodeId)
 	var attributes volume.Attributes
-	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
+	fetch := func() (_ volume.Attributes, err error) {
 		attributes, err = fs.backend.GetPermissions(request.getReadContext(), request.id)
 		if attributes.IsPathOnly && !request.isPermissionCheck() {
 			attributes, err = fs.backend.GetAttributes(uninterruptible, request.id)
 		}
 		return attributes, err
+	}
+	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (volume.Attributes, error) {
+		if use == kernelcache.SizeFromKernel {
+			return fetch()
+		}
+		return fs.fetchRefreshed(request, fetch)
 	}, use, request.getRequester())
 	if err != nil {
 		return err
@@ -98,7 +104,7 @@ func (fs *fileSystem) setAttributes(request request) error {
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}
-	attributes, err := fs.backend.SetAttributes(uninterruptible, fs.getChangingCaller(request, change), request.id, change)
+	attributes, err := fs.applyChange(request, change)
 	if err != nil {
 		return err
 	}
@@ -113,20 +119,24 @@ func (fs *fileSystem) setAttributes(request request) error {
 	} else {
 		attributes.Size = fs.cache.KeepKernelSize(request.id, request.Pid, attributes.Size)
 	}
-	if request.replyAttributes(new(fs.cache.BeginGrant()), &attributes); fragment.IsDirectory(request.id) {
+	request.replyAttributes(new(fs.cache.BeginGrant()), &attributes)
+	if fs.cache.ConfirmPermissions(request.NodeId, &attributes); fragment.IsDirectory(request.id) {
 		fs.cache.RecordOwnChange(request.NodeId, &attributes, request.getThread())
 	}
 	return nil
 }
 
-// getChangingCaller is getCaller for change. The kernel leaves the set-group-ID bit in a chmod only for a member of the
-// group that it has cached, which therefore stands in for groups that are unknown.
-func (fs *fileSystem) getChangingCaller(request request, change *pb.SetAttributes) *pb.Credentials {
+func (fs *fileSystem) applyChange(request request, change *pb.SetAttributes) (volume.Attributes, error) {
+	if fs.refresher.isOwnRequest(request) {
+		return fs.backend.GetAttributes(uninterruptible, request.id)
+	}
+	// The kernel leaves the set-group-ID bit in a chmod only for a member of the group that it has cached, which
+	// therefore stands in for groups that are unknown.
 	caller := request.getCaller()
 	if caller.HasUnknownGroups && !request.hasRootSquash && change.GetMode()&syscall.S_ISGID != 0 {
 		caller.Groups = fs.cache.ListKernelGroups(request.NodeId)
 	}
-	return caller
+	return fs.backend.SetAttributes(uninterruptible, caller, request.id, change)
 }
 
 func convertChange(input *fuse.SetAttrIn) *pb.SetAttributes {

@@ -16,6 +16,8 @@ type Backend interface {
 	Lookup(ctx context.Context, directory uint64, name string) (volume.Entry, error)
 	LookUpForWalk(ctx context.Context, directory uint64, name string) (volume.Entry, error)
 	GetPermissions(ctx context.Context, id uint64) (volume.Attributes, error)
+	InspectAttributes(ctx context.Context, id uint64) (volume.Attributes, error)
+	GetLinks(ctx context.Context, id uint64) (map[volume.Name]bool, error)
 	GetCachedAttributes(id uint64) (volume.Attributes, bool)
 	SetAttributes(ctx context.Context, caller *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error)
 	Create(ctx context.Context, caller *pb.Credentials, directory uint64, name string, mode uint32, flags int) (volume.Entry, Handle, error)

@@ -8,17 +8,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-const (
-	// retryDuration is longer than a system call that the kernel repeats after ESTALE.
-	retryDuration = 30 * time.Second
-	// maxRetryCount limits the threads in a retryTracker.
-	maxRetryCount = 4096
-)
+// maxRetryCount limits the threads in a retryTracker.
+const maxRetryCount = 4096
 
 func (request request) isRoot() bool { return request.Uid == 0 && !request.hasRootSquash }
 
@@ -26,9 +23,6 @@ func (request request) isRoot() bool { return request.Uid == 0 && !request.hasRo
 func (request request) getCaller() *pb.Credentials {
 	return procfs.Thread(request.Pid).ReadCredentials(request.Uid, request.Gid)
 }
-
-// getCallerWithGroups is getCaller.
-func (request request) getCallerWithGroups() *pb.Credentials { return request.getCaller() }
 
 // GetProcess is the value of volume.Config.GetProcess.
 func GetProcess(thread uint32) (process, parent uint32) {
@@ -67,7 +61,7 @@ func (tracker *retryTracker) recordRetry(thread uint32, name string) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	if len(tracker.retries) >= maxRetryCount {
-		maps.DeleteFunc(tracker.retries, func(_ uint32, old retry) bool { return time.Since(old.staleTime) > retryDuration })
+		maps.DeleteFunc(tracker.retries, func(_ uint32, old retry) bool { return time.Since(old.staleTime) > kernelcache.RetryDuration })
 	}
 	if len(tracker.retries) >= maxRetryCount {
 		clear(tracker.retries)
@@ -83,6 +77,6 @@ func (tracker *retryTracker) takeRetry(thread uint32, name string) bool {
 	defer tracker.mutex.Unlock()
 	previous := tracker.retries[thread]
 	delete(tracker.retries, thread)
-	isNewCall := time.Since(previous.staleTime) > retryDuration || previous.name != "" && previous.name != name
-	return thread != 0 && isNewCall && time.Since(tracker.overflowTime) > retryDuration
+	isNewCall := time.Since(previous.staleTime) > kernelcache.RetryDuration || previous.name != "" && previous.name != name
+	return thread != 0 && isNewCall && time.Since(tracker.overflowTime) > kernelcache.RetryDuration
 }

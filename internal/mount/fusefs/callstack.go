@@ -32,6 +32,12 @@ func (request request) isStat() bool {
 	return isStatCall(call)
 }
 
+// isOpenOrStat reports whether the thread is known to be in one of those calls. It must be called before the reply.
+func (request request) isOpenOrStat() bool {
+	call, _ := procfs.Thread(request.Pid).ReadWhenAsleep("syscall", sleepTimeout) // An empty line has no number.
+	return isStatCall(call) || strings.HasPrefix(call, strconv.Itoa(unix.SYS_OPENAT)+" ")
+}
+
 // isStatCall takes the content of /proc/TID/syscall.
 func isStatCall(call string) bool {
 	field, _, _ := strings.Cut(call, " ")

@@ -78,6 +78,8 @@ type ReplyDelay struct {
 	Duration time.Duration
 	// IsBeforeHandler delays the request instead.
 	IsBeforeHandler bool
+	// SkipCount is the number of such requests that pass first.
+	SkipCount int
 }
 
 // Counts are the numbers of requests by opcode, of Handle.Sync calls, and of waits for a withheld lease.
@@ -125,6 +127,11 @@ func runDaemon(mountPoint string) error {
 
 func (daemon *Daemon) applyDelay(opcode uint32, isBeforeHandler bool) {
 	if delay := daemon.nextDelay.Load(); delay != nil && delay.Opcode == opcode && delay.IsBeforeHandler == isBeforeHandler && daemon.nextDelay.CompareAndSwap(delay, nil) {
+		if delay.SkipCount > 0 {
+			delay.SkipCount--
+			daemon.nextDelay.Store(delay)
+			return
+		}
 		daemon.isDelayed <- struct{}{}
 		time.Sleep(delay.Duration)
 	}

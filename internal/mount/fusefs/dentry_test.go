@@ -2,6 +2,7 @@ package fusefs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,9 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -78,4 +82,73 @@ func (backend *memoryBackend) MakeNode(_ context.Context, _ *pb.Credentials, dir
 	attributes := backend.getAttributesLocked(backend.createLocked(name).id)
 	attributes.Mode = mode
 	return volume.Entry{Attributes: attributes}, nil
+}
+
+// RenameName is another mount's rename of names[0] to names[1]. It keeps what the target had under the source's name.
+func (daemon *Daemon) RenameName(names [2]string, _ *bool) error {
+	backend := daemon.backend
+	backend.changeRemotely(fragment.RootID, false, func() {
+		backend.names[names[0]], backend.names[names[1]] = backend.names[names[1]], backend.names[names[0]]
+	})
+	return nil
+}
+
+// The other mount's rename falls between the kernel's lookups of the source and of the target.
+func TestRenameIsNotTakenForOneOfHardLinks(t *testing.T) {
+	for name, test := range map[string]struct {
+		// lookupCount is the number of LOOKUP requests before that of the target.
+		lookupCount         int
+		isCached, hasTarget bool
+	}{
+		"source with a timeout":     {lookupCount: 0, isCached: true},
+		"source just looked up":     {lookupCount: 1},
+		"repeated call":             {lookupCount: 3},
+		"exchange":                  {lookupCount: 1, hasTarget: true},
+		"exchange in repeated call": {lookupCount: 1, isCached: true, hasTarget: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mount := startMount(t)
+			source, target, flags := mount.addFile("source", "job"), mount.getPath("target"), uint(0)
+			if test.hasTarget {
+				mount.addFile("target", "other job")
+				flags = unix.RENAME_EXCHANGE
+			}
+			if test.isCached {
+				_, _ = os.Stat(target)
+				mount.getSize("source")
+			}
+			mount.takeCounts()
+			var err error
+			delay := ReplyDelay{Opcode: fusedev.OpLookup, Duration: 100 * time.Millisecond, IsBeforeHandler: true, SkipCount: test.lookupCount}
+			mount.runDuringDelayedReply(delay, func() { err = unix.Renameat2(unix.AT_FDCWD, source, unix.AT_FDCWD, target, flags) }, func() {
+				mount.callDaemon("RenameName", [2]string{"source", "target"})
+			})
+			if !test.hasTarget {
+				if !errors.Is(err, syscall.ENOENT) {
+					t.Errorf("the second rename of the file returned %v, expected ENOENT", err)
+				}
+				mount.expectContent("target", "job")
+				return
+			}
+			checkError(t, err)
+			mount.expectContent("source", "job")
+			mount.expectContent("target", "other job")
+		})
+	}
+}
+
+// Another mount makes overtakenName a symbolic link to "target" just before this mount's creation of it.
+const overtakenName = "overtaken"
+
+func (*memoryBackend) ReadSymlink(context.Context, uint64) ([]byte, error) {
+	return []byte("target"), nil
+}
+
+func TestCreateFollowsSymlinkThatAnotherMountCreated(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t)
+	mount.addFile("target", "")
+	mount.expectSize(overtakenName, -1)
+	checkError(t, os.WriteFile(mount.getPath(overtakenName), []byte("line"), 0o666))
+	mount.expectContent("target", "line")
 }

@@ -27,7 +27,7 @@ type openDirectory struct {
 }
 
 func (fs *fileSystem) openDirectory(request request) error {
-	handle, directory := fs.directories.addHandle(request.Unique)
+	handle, directory := fs.directories.addHandle(request.Unique, request.NodeId)
 	output := fusedev.NewOutput[fuse.OpenOut](request.Request)
 	output.Fh, directory.openedAt = handle, clock.Now()
 	if fragment.IsSealed(request.id) && !fragment.IsSealedRoot(request.id) { // A rename changes the ".." of a root.

@@ -29,6 +29,7 @@ type fileSystem struct {
 	files         handleTable[openFile]
 	directories   handleTable[openDirectory]
 	locks         lockTracker
+	refresher     permissionRefresher
 	retries       retryTracker
 	removals      removalRun
 	mappings      *writeback.Tracker

@@ -7,14 +7,16 @@ const handleStripeCount = 64
 // handleTable maps FUSE file handles to their state. It reuses the states of released handles, so
 // its size is the peak number of open handles. The zero value is empty.
 type handleTable[State any] [handleStripeCount]struct {
-	mutex       sync.Mutex
-	states      []*State
+	mutex  sync.Mutex
+	states []*State
+	// nodeIDs has the inode of each element of states, or 0 if that is free.
+	nodeIDs     []uint64
 	freeIndexes []int
-	_           [72]byte // Each stripe has its own cache lines.
+	_           [48]byte // Each stripe has its own cache lines.
 }
 
-// addHandle returns a new handle with its zeroed state. unique is that of the request, which is even.
-func (table *handleTable[State]) addHandle(unique uint64) (uint64, *State) {
+// addHandle returns a new handle of nodeID with its zeroed state. unique is that of the request, which is even.
+func (table *handleTable[State]) addHandle(unique, nodeID uint64) (uint64, *State) {
 	stripeIndex := unique / 2 % handleStripeCount
 	stripe := &table[stripeIndex]
 	stripe.mutex.Lock()
@@ -23,8 +25,9 @@ func (table *handleTable[State]) addHandle(unique uint64) (uint64, *State) {
 	if last := len(stripe.freeIndexes) - 1; last >= 0 {
 		index, stripe.freeIndexes = stripe.freeIndexes[last], stripe.freeIndexes[:last]
 	} else {
-		stripe.states = append(stripe.states, new(State))
+		stripe.states, stripe.nodeIDs = append(stripe.states, new(State)), append(stripe.nodeIDs, 0)
 	}
+	stripe.nodeIDs[index] = nodeID
 	return uint64(index)*handleStripeCount + stripeIndex, stripe.states[index]
 }
 
@@ -40,6 +43,20 @@ func (table *handleTable[State]) removeHandle(handle uint64) {
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	var zero State
-	*stripe.states[index] = zero
+	*stripe.states[index], stripe.nodeIDs[index] = zero, 0
 	stripe.freeIndexes = append(stripe.freeIndexes, index)
+}
+
+// addNodeIDs adds the inodes of all handles to isOpen.
+func (table *handleTable[State]) addNodeIDs(isOpen map[uint64]bool) {
+	for index := range table {
+		stripe := &table[index]
+		stripe.mutex.Lock()
+		for _, nodeID := range stripe.nodeIDs {
+			if nodeID != 0 {
+				isOpen[nodeID] = true
+			}
+		}
+		stripe.mutex.Unlock()
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
@@ -209,6 +211,9 @@ func (backend *memoryBackend) Create(_ context.Context, _ *pb.Credentials, direc
 	backend.invalidator.PrepareMutation([]uint64{directory}, []volume.Name{{Directory: directory, Name: name}})
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
+	if name == overtakenName && backend.names[name] == 0 {
+		backend.createLocked(name).mode = syscall.S_IFLNK | 0o777
+	}
 	if backend.names[name] != 0 {
 		return volume.Entry{}, nil, syscall.EEXIST
 	}
@@ -216,12 +221,17 @@ func (backend *memoryBackend) Create(_ context.Context, _ *pb.Credentials, direc
 	return volume.Entry{Attributes: backend.getAttributesLocked(file.id)}, file, nil
 }
 
-func (backend *memoryBackend) Rename(_ context.Context, _ *pb.Credentials, source, target volume.Name, _ uint32) error {
+func (backend *memoryBackend) Rename(_ context.Context, _ *pb.Credentials, source, target volume.Name, flags uint32) error {
 	backend.invalidator.PrepareMutation([]uint64{source.Directory}, []volume.Name{source, target})
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
-	backend.names[target.Name] = backend.names[source.Name]
-	delete(backend.names, source.Name)
+	if backend.names[source.Name] == 0 {
+		return syscall.ENOENT
+	}
+	backend.names[source.Name], backend.names[target.Name] = backend.names[target.Name], backend.names[source.Name]
+	if flags&unix.RENAME_EXCHANGE == 0 {
+		delete(backend.names, source.Name)
+	}
 	return nil
 }
 

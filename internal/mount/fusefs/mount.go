@@ -2,10 +2,11 @@
 // every decision about what the kernel may cache to package kernelcache.
 //
 // Invariants:
-//   - The kernel checks permissions; root squash adds checks. The kernel caches no writes, except in shared memory mappings.
+//   - The kernel checks permissions first. The mount checks reads again, and the owners changes. The kernel caches no writes, except in shared memory mappings.
 //   - Handles bypass the page cache. Those of sealed files do not, nor read-only ones with Mount.HasCachedReads.
 //   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
-//   - The process uses its own mount only through internalNames, for the names that package lookahead predicts, and in copyVerified.
+//   - The process uses its own mount only through internalNames, for the names that package lookahead predicts, in copyVerified,
+//     and in refreshPermissions.
 package fusefs
 
 import (
@@ -116,6 +117,7 @@ func (mount *Mount) Serve(ctx context.Context, backend Backend) error {
 		defer stopServing()
 		return mount.cache.WatchSuspend(serving)
 	})
+	go fs.watchOwners(serving)
 	probeFailure := make(chan error, 1)
 	go func() {
 		if err := fs.checkKernel(serving); err != nil {

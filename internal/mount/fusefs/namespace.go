@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"errors"
 	"syscall"
 	"time"
 
@@ -18,29 +19,6 @@ func parseName[Input any](request request) (*Input, volume.Name, []byte) {
 	input, payload := fusedev.ParseInput[Input](request.Request)
 	name, rest := fusedev.CutName(payload)
 	return input, volume.Name{Directory: request.id, Name: name}, rest
-}
-
-func (fs *fileSystem) lookUpName(request request) error {
-	_, name, _ := parseName[fuse.InHeader](request)
-	var entry volume.Entry
-	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
-		entry, err = fs.backend.LookUpForWalk(request.getReadContext(), name.Directory, name.Name)
-		return entry.Attributes, err
-	}, kernelcache.SizeUnused, request.getRequester())
-	if err != nil {
-		return err
-	}
-	output := fusedev.NewOutput[fuse.EntryOut](request.Request)
-	if entry.Attributes.ID != 0 {
-		fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory)
-		fs.fillInode(request.getKernelName(name.Name), output, &grant, &entry.Attributes)
-	}
-	timeout := grant.AddLookup(request.getKernelName(name.Name), entry.Attributes.ID, entry.Expiry, request.getThread())
-	if output.SetEntryTimeout(timeout); entry.Attributes.ID == 0 {
-		fs.lookahead.RecordMissingName(request.Pid, request.NodeId, name.Name, timeout > 0)
-	}
-	request.finishGrant(&grant)
-	return nil
 }
 
 // getKernelName returns name in the directory of the request.
@@ -71,7 +49,8 @@ func (fs *fileSystem) fillCreatedInode(name kernelcache.Name, output *fuse.Entry
 // beginMutation returns ESTALE if the kernel should first look up names again. The new lookups get
 // no timeouts, so no thread can see the old state of a name after another mount has seen the new.
 func (fs *fileSystem) beginMutation(request request, names ...volume.Name) error {
-	mayRetry := fs.retries.takeRetry(request.Pid, names[0].Name)
+	fs.cache.EndLookups(request.Pid, kernelcache.Name{})
+	mayRetry := fs.retries.takeRetry(request.Pid, names[0].Name) && !request.mayNeedRetry()
 	if !fs.cache.BeginMutation(names...) {
 		return nil
 	}
@@ -80,7 +59,18 @@ func (fs *fileSystem) beginMutation(request request, names ...volume.Name) error
 		return nil
 	}
 	fs.retries.recordRetry(request.Pid, names[0].Name)
+	fs.cache.RecordRetry(request.Pid, kernelcache.Name{}, request.getKernelName(names[0].Name))
 	return errLookUpAgain
+}
+
+// mayNeedRetry reports whether the kernel's one repetition must be kept for a race with another mount: an open
+// can find a symbolic link, and the removal of a directory another one than the kernel has resolved.
+func (request request) mayNeedRetry() bool {
+	if request.Opcode == fusedev.OpCreate {
+		input, _ := fusedev.ParseInput[fuse.CreateIn](request.Request)
+		return input.Flags&syscall.O_EXCL == 0
+	}
+	return request.Opcode == fusedev.OpRmdir
 }
 
 // createName replies with the entry that create adds as name.
@@ -136,14 +126,22 @@ func (fs *fileSystem) readSymlink(request request) error {
 // removeName serves UNLINK and RMDIR.
 func (fs *fileSystem) removeName(request request) error {
 	_, name, _ := parseName[fuse.InHeader](request)
+	kernelName := request.getKernelName(name.Name)
+	child := fs.cache.EndLookups(request.Pid, kernelName)
 	if err := fs.beginMutation(request, name); err != nil {
 		return err
 	}
 	defer func(start time.Time) { fs.removals.recordRemoval(request.Pid, start, time.Now()) }(time.Now())
+	remove := fs.backend.Unlink
 	if request.Opcode == fusedev.OpRmdir {
-		return fs.backend.RemoveDirectory(uninterruptible, request.getCaller(), name.Directory, name.Name)
+		remove = fs.backend.RemoveDirectory
 	}
-	return fs.backend.Unlink(uninterruptible, request.getCaller(), name.Directory, name.Name)
+	err := remove(volume.WithRemovedChild(uninterruptible, child), request.getCaller(), name.Directory, name.Name)
+	if err == nil {
+		fs.cache.RecordDentry(kernelName, 0)
+		fs.cache.RecordUnlink(child)
+	}
+	return err
 }
 
 func (fs *fileSystem) renameWithoutFlags(request request) error {
@@ -162,15 +160,25 @@ func (fs *fileSystem) renameWithFlags(request request) error {
 	return fs.renameEntry(request, source, input.Newdir, rest, input.Flags)
 }
 
-func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNodeID uint64, targetName []byte, flags uint32) error {
+func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNodeID uint64, targetName []byte, flags uint32) (err error) {
 	target := volume.Name{Directory: fs.cache.GetFragmentID(targetNodeID)}
 	target.Name, _ = fusedev.CutName(targetName)
 	fs.cache.AddLocker(target.Directory, 1)
 	defer fs.cache.AddLocker(target.Directory, -1)
+	from, to := request.getKernelName(source.Name), kernelcache.Name{DirectoryNodeID: targetNodeID, Name: target.Name}
+	defer func() {
+		if errors.Is(err, syscall.ESTALE) {
+			fs.cache.RecordRetry(request.Pid, from, to)
+		}
+	}()
+	ctx, replaced := uninterruptible, fs.cache.EndLookups(request.Pid, to)
+	if flags == 0 && fragment.IsDirectory(replaced) {
+		ctx = volume.WithRemovedChild(ctx, replaced)
+		fs.retries.recordRetry(request.Pid, "") // As in mayNeedRetry.
+	}
 	if err := fs.beginMutation(request, source, target); err != nil {
 		return err
 	}
-	from, to := request.getKernelName(source.Name), kernelcache.Name{DirectoryNodeID: targetNodeID, Name: target.Name}
 	moves := []dentryMove{{from: from, to: to}}
 	if flags&unix.RENAME_EXCHANGE != 0 {
 		moves = append(moves, dentryMove{from: to, to: from})
@@ -180,10 +188,12 @@ func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNod
 			return err
 		}
 	}
-	if err := fs.backend.Rename(uninterruptible, request.getCaller(), source, target, flags); err != nil {
+	if err := fs.backend.Rename(ctx, request.getCaller(), source, target, flags); err != nil {
 		return err
 	}
-	fs.cache.MoveDentry(from, to, flags&unix.RENAME_EXCHANGE != 0)
+	if fs.cache.MoveDentry(from, to, flags&unix.RENAME_EXCHANGE != 0); flags == 0 {
+		fs.cache.RecordUnlink(replaced)
+	}
 	for _, move := range moves {
 		if fragment.IsDirectory(move.child) {
 			fs.cache.MoveDirectory(move.child, move.from.DirectoryNodeID, move.to.DirectoryNodeID)

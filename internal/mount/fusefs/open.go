@@ -13,7 +13,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -50,10 +49,14 @@ func (fs *fileSystem) openFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.OpenIn](request.Request)
 	grant := fs.cache.BeginGrant()
 	handle, attributes, err := fs.openInode(request, request.id, input.Flags)
-	if err == nil {
-		*fusedev.NewOutput[fuse.OpenOut](request.Request) = fs.registerHandle(request, &grant, handle, &attributes, input.Flags)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := request.checkAccess(&attributes, getOpenAccess(input.Flags)); err != nil { // As in checkRequestAccess.
+		return errors.Join(err, handle.Release(uninterruptible))
+	}
+	*fusedev.NewOutput[fuse.OpenOut](request.Request) = fs.registerHandle(request, &grant, handle, &attributes, input.Flags)
+	return nil
 }
 
 func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Handle, volume.Attributes, error) {
@@ -72,7 +75,7 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 // registerHandle chooses how the kernel caches a new handle. A cached read-only handle costs two
 // requests, OPEN and RELEASE.
 func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
-	number, file := fs.files.addHandle(request.Unique)
+	number, file := fs.files.addHandle(request.Unique, attributes.ID)
 	*file = openFile{handle: handle, isSynchronous: flags&syscall.O_DSYNC != 0, kind: kernelcache.HandleKind{
 		NeedsNoLease: attributes.IsSealed || flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND,
 		IsAppending:  flags&syscall.O_APPEND != 0 && !isReadOnly(flags),
@@ -127,11 +130,7 @@ func (fs *fileSystem) createOrOpen(request request, name volume.Name, input *fus
 		if entry.Attributes.ID == 0 {
 			continue
 		}
-		caller := request.getCallerWithGroups()
-		if request.hasRootSquash {
-			caller = permission.SquashRoot(caller)
-		}
-		if err := checkOpenAccess(caller, &entry.Attributes, input.Flags); err != nil {
+		if err := request.checkOpenAccess(&entry.Attributes, input.Flags); err != nil {
 			return nil, entry.Attributes, err
 		}
 		if handle, attributes, err := fs.openInode(request, entry.Attributes.ID, input.Flags); !errors.Is(err, syscall.ESTALE) {
@@ -142,14 +141,11 @@ func (fs *fileSystem) createOrOpen(request request, name volume.Name, input *fus
 }
 
 // checkOpenAccess makes the checks that the kernel skips for a file that it believes to be new.
-func checkOpenAccess(caller *pb.Credentials, attributes *volume.Attributes, flags uint32) error {
+func (request request) checkOpenAccess(attributes *volume.Attributes, flags uint32) error {
 	if attributes.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return syscall.ESTALE // The kernel looks the name up again and handles its type.
 	}
-	if !permission.IsGranted(caller, getOpenAccess(flags), attributes.Mode, attributes.UID, attributes.GID) {
-		return syscall.EACCES
-	}
-	return nil
+	return request.checkAccess(attributes, getOpenAccess(flags))
 }
 
 func (fs *fileSystem) flushFile(request request) error {

@@ -7,19 +7,16 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// checkXattrName refuses the system namespace, which holds access control lists. The kernel would
-// neither enforce them nor check who sets them.
 func checkXattrName(name string) error {
-	for _, namespace := range []string{"user.", "trusted.", "security."} {
-		if strings.HasPrefix(name, namespace) {
-			return nil
-		}
+	if !fragment.HasXattrNamespace(name) {
+		return syscall.EOPNOTSUPP
 	}
-	return syscall.EOPNOTSUPP
+	return nil
 }
 
 // replySized sends value, or its length if the caller's bufferSize is 0.
@@ -39,6 +36,9 @@ func (fs *fileSystem) getXattr(request request) error {
 	input, name, _ := parseName[fuse.GetXAttrIn](request)
 	if err := checkXattrName(name.Name); err != nil {
 		return err
+	}
+	if fs.refresher.isOwnRequest(request) {
+		return syscall.ENODATA // The kernel would remove the file's capabilities before a chown.
 	}
 	value, err := fs.backend.GetXattr(request.getReadContext(), request.id, name.Name)
 	if name.Name == state.CapabilityXattr && input.Size == 0 {

@@ -11,8 +11,12 @@ import (
 type sentAttributes struct {
 	permissions permissions
 	content     contentSerial
+	// linkCount is that of a file. The kernel lowers its own count at an unlink, and refuses to link a file whose count is 0.
+	linkCount uint32
 	// skipped, unless it is zero, was in a later reply that the kernel ignored, or stored because it had just evicted the inode.
 	skipped permissions
+	// isUnconfirmed states that permissions has changed, and the kernel may have ignored each reply with it.
+	isUnconfirmed bool
 	// The kernel may still be applying a change of those until these times.
 	permissionsSettleAt, contentSettlesAt instant
 	ownChange                             ownChange
@@ -51,10 +55,10 @@ func (sent *sentAttributes) recordReply(attributes *volume.Attributes) {
 	}
 	if sent.differsFrom(attributes) {
 		if sent.contentSettlesAt = getNow().addDuration(ReplyMargin); sent.permissions != getPermissions(attributes) {
-			sent.permissionsSettleAt = sent.contentSettlesAt
+			sent.permissionsSettleAt, sent.isUnconfirmed = sent.contentSettlesAt, true
 		}
 	}
-	sent.permissions, sent.content = getPermissions(attributes), getContentSerial(attributes)
+	sent.permissions, sent.content, sent.linkCount = getPermissions(attributes), getContentSerial(attributes), attributes.LinkCount
 }
 
 // GetChangeDelay returns how long a reply with attributes must be withheld. The kernel marks an inode's
@@ -71,7 +75,13 @@ func (cache *Cache) GetChangeDelay(attributes *volume.Attributes) (delay time.Du
 	return delay
 }
 
-// hasPermissions reports whether the kernel's inode has the permissions of attributes.
+// hasPermissions reports whether the kernel's inode has the permissions of attributes, and a link count that is not too low.
 func (sent *sentAttributes) hasPermissions(attributes *volume.Attributes) bool {
-	return sent.permissions == getPermissions(attributes) && sent.skipped == permissions{} && getNow() >= sent.permissionsSettleAt
+	return sent.permissions == getPermissions(attributes) && sent.skipped == permissions{} && getNow() >= sent.permissionsSettleAt &&
+		(sent.linkCount >= attributes.LinkCount || fragment.IsDirectory(attributes.ID))
+}
+
+// RecordUnlink records that the kernel lowers its link count of id, which may be 0.
+func (cache *Cache) RecordUnlink(id uint64) {
+	cache.updateNode(id, func(node *node) { node.sent.linkCount -= min(node.sent.linkCount, 1) })
 }

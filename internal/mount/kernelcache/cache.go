@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -44,8 +45,12 @@ type Cache struct {
 	expirationCount atomic.Int32
 	// lastCallers has the latest Caller of each thread, indexed by the thread's low bits.
 	lastCallers [threadSlotCount]atomic.Uint64
-	dentries    dentryTable
-	stripes     [1 << stripeBits]stripe
+	// lookupStates is indexed by thread.
+	lookupStates *lru.Cache[uint32, lookupState]
+	// lastTick is the instant of the latest recordTick, and pausedAt that of the one before if this process was paused in between.
+	lastTick, pausedAt atomic.Int64
+	dentries           dentryTable
+	stripes            [1 << stripeBits]stripe
 }
 
 type stripe struct {
@@ -70,10 +75,14 @@ type node struct {
 	attributes  validity
 	// contendedUntil is contentionDuration after the latest recall or own mutation of a name.
 	contendedUntil instant
+	// mutatedUntil is contentionDuration after the latest own mutation of a name in the directory.
+	mutatedUntil instant
 
 	// parentNodeID is the directory under which the kernel knows a directory.
 	parentNodeID uint64
 	directoryState
+	// lapsedExpiry is the latest expiry of the names that have left directoryState without a notification.
+	lapsedExpiry instant
 	// missingNames has the negative dentries of a sealed or detached directory.
 	missingNames map[string]struct{}
 	// detachedRoot, if not 0, is the node ID of a nameless directory above this node. That one lists its tree in detachedNodeIDs.
@@ -103,6 +112,7 @@ func (moment instant) getRemainingTime() time.Duration { return time.Duration(mo
 // New returns the record of a new mount, whose kernel has only the root.
 func New(kernel Notifier, logger *slog.Logger) *Cache {
 	cache := &Cache{kernel: kernel, logger: logger}
+	cache.lookupStates, _ = lru.New[uint32, lookupState](maxLookupStateCount) // It fails only for a size below 1.
 	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
 	return cache
 }

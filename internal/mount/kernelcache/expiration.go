@@ -177,6 +177,7 @@ func (cache *Cache) runExpiration(nodeID uint64, running *expiration) {
 			if directory.expiration != running {
 				return // The kernel has forgotten the directory since.
 			}
+			directory.pruneNames()
 			maps.DeleteFunc(directory.names, func(name string, record nameRecord) bool { return record.validity == expired[name].validity })
 			if len(directory.names) == 0 {
 				directory.directoryState = directoryState{}

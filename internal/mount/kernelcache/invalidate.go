@@ -42,6 +42,9 @@ func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 		node.pages.outdateUnsavedPages()
 		node.pages.recallCount, hasUsers = cache.invalidationCount.Add(1), node.pages.userCount > 0
 	})
+	if names := cache.listCachedNames(nodeID); len(names) > 0 {
+		waits.Go(func() error { cache.expireOwnNames(names); return nil })
+	}
 	if hasUsers {
 		waits.Go(func() error { cache.revokeFile(nodeID); return nil })
 		return

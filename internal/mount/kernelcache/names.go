@@ -107,7 +107,12 @@ func (directory *node) reserveName() bool {
 
 func (directory *node) pruneNames() {
 	now := getNow()
-	maps.DeleteFunc(directory.names, func(_ string, record nameRecord) bool { return record.expiry <= now })
+	maps.DeleteFunc(directory.names, func(_ string, record nameRecord) bool {
+		if record.expiry <= now {
+			directory.lapsedExpiry = max(directory.lapsedExpiry, record.expiry)
+		}
+		return record.expiry <= now
+	})
 }
 
 // restoreName records a timeout that the kernel has without a Grant's knowledge.
@@ -137,6 +142,7 @@ func (cache *Cache) markMutated(names []volume.Name) (nodeIDs []uint64) {
 		for _, nodeID := range cache.listNodeIDs(name.Directory) {
 			cache.updateNode(nodeID, func(directory *node) {
 				directory.contendedUntil = getNow().addDuration(contentionDuration)
+				directory.mutatedUntil = directory.contendedUntil
 				if record := directory.names[name.Name]; record.isSuperseded {
 					record.isReplaced = true
 					directory.names[name.Name] = record

@@ -1,6 +1,9 @@
 package kernelcache
 
 import (
+	"context"
+	"slices"
+
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 )
 
@@ -61,4 +64,57 @@ func (cache *Cache) ListKernelGroups(nodeID uint64) (groups []uint32) {
 		}
 	})
 	return groups
+}
+
+// MayIgnorePermissions reports whether the kernel may lack the permissions of attributes, may store them by now, and is
+// so busy with nodeID that it may ignore a reply.
+func (cache *Cache) MayIgnorePermissions(nodeID uint64, attributes *volume.Attributes) (mayIgnore bool) {
+	cache.updateNode(nodeID, func(node *node) {
+		sent := &node.sent
+		isNew := sent.isUnconfirmed || sent.permissions != permissions{} && sent.permissions != getPermissions(attributes)
+		mayIgnore = isNew && (node.openCount > 0 || getNow() < node.mutatedUntil)
+	})
+	return mayIgnore && cache.GetChangeDelay(attributes) <= 0
+}
+
+// ConfirmPermissions records that the kernel has stored the permissions of attributes in nodeID, or cannot be made to.
+func (cache *Cache) ConfirmPermissions(nodeID uint64, attributes *volume.Attributes) {
+	cache.updateNode(nodeID, func(node *node) {
+		node.sent.isUnconfirmed = node.sent.isUnconfirmed && node.sent.permissions != getPermissions(attributes)
+	})
+}
+
+// HasOtherOwners reports whether the kernel was last sent another user or group for nodeID than those of attributes.
+func (cache *Cache) HasOtherOwners(nodeID uint64, attributes *volume.Attributes) (isDifferent bool) {
+	cache.updateNode(nodeID, func(node *node) {
+		sent := node.sent.permissions
+		isDifferent = sent != permissions{} && (sent.uid != attributes.UID || sent.gid != attributes.GID)
+	})
+	return isDifferent
+}
+
+// expireOwnNames makes the next use of a path through names send a LOOKUP, whose reply has the owners that the kernel checks
+// a chmod against. It gives up after expirationTimeout, which can only cause a false refusal.
+func (cache *Cache) expireOwnNames(names []Name) {
+	ctx, finish := context.WithTimeout(context.Background(), expirationTimeout)
+	go func() {
+		defer finish()
+		for _, name := range names {
+			if cache.waitForUnlock(ctx, name.DirectoryNodeID, func() {}) {
+				cache.checkNotification(cache.kernel.InvalidateName(name.DirectoryNodeID, name.Name, true))
+			}
+		}
+	}()
+	<-ctx.Done()
+}
+
+// listCachedNames returns the names of nodeID that have a timeout which the kernel can expire.
+func (cache *Cache) listCachedNames(nodeID uint64) []Name {
+	return slices.DeleteFunc(cache.dentries.listNames(nodeID), func(name Name) bool {
+		isCached := false
+		cache.updateNode(name.DirectoryNodeID, func(directory *node) {
+			isCached = directory.expiration == nil && directory.names[name.Name].expiry > getNow()
+		})
+		return !isCached || !cache.kernel.CanExpireNames()
+	})
 }

@@ -26,7 +26,7 @@ type dentryTable struct {
 	names   map[uint64][]Name
 }
 
-// RecordDentry records that a reply resolves name to nodeID, a result of AddInode.
+// RecordDentry records that a reply resolves name to nodeID, a result of AddInode, or to nothing if that is 0.
 func (cache *Cache) RecordDentry(name Name, nodeID uint64) {
 	table := &cache.dentries
 	previous := table.getNodeID(name)

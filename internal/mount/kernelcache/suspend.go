@@ -35,6 +35,7 @@ func (cache *Cache) WatchSuspend(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+		cache.recordTick()
 		current := clock.GetSuspendedTime()
 		if current-previous > ReplyMargin/2 {
 			cache.invalidateAll()

@@ -89,6 +89,15 @@ func (volume *Volume) GetCachedAttributes(id uint64) (attributes Attributes, isC
 	return buildAttributes(view, &emptyBuffer), true
 }
 
+// InspectAttributes returns the committed attributes of id. It takes no lease, and makes no writer commit.
+func (volume *Volume) InspectAttributes(ctx context.Context, id uint64) (Attributes, error) {
+	grant, err := volume.inspectFragment(ctx, id)
+	if err != nil {
+		return Attributes{}, err
+	}
+	return buildAttributes(session.View{Inode: grant.Inode}, &emptyBuffer), nil
+}
+
 // getResultAttributes returns the attributes of id after the mutation that reply answers.
 func (volume *Volume) getResultAttributes(ctx context.Context, reply *pb.Reply, id uint64) (Attributes, error) {
 	if attributes, isCached := volume.GetCachedAttributes(id); isCached {

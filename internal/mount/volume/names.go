@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/permission"
@@ -87,7 +89,14 @@ func CheckNameChange(caller *pb.Credentials, directory, child Attributes) error 
 func (volume *Volume) claimOwnership(ctx context.Context, caller *pb.Credentials, names ...nameState) (*pb.Credentials, error) {
 	claimant := volume.getEffectiveCaller(caller).CloneVT()
 	for _, name := range names {
-		if name.entry.Child == 0 || !permission.NeedsOwnedChild(claimant, name.directory.GetMode(), name.directory.GetUid()) {
+		if name.entry.Child == 0 || permission.HasCapability(claimant, unix.CAP_FOWNER) {
+			continue
+		}
+		directory, err := volume.GetPermissions(ctx, name.directory)
+		if err != nil {
+			return nil, err
+		}
+		if !permission.NeedsOwnedChild(claimant, directory.Mode, directory.UID) {
 			continue
 		}
 		child, err := volume.GetAttributes(ctx, name.entry.Child)

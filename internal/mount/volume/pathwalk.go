@@ -29,6 +29,20 @@ func (volume *Volume) LookUpForWalk(ctx context.Context, directory uint64, name 
 	return volume.lookUpEntry(ctx, directory, name, true)
 }
 
+// GetLinks returns the set of the names that id has at one instant.
+func (volume *Volume) GetLinks(ctx context.Context, id uint64) (map[Name]bool, error) {
+	view, _, err := volume.readAttributes(ctx, id, session.Query{})
+	if err != nil {
+		return nil, err
+	}
+	links, err := volume.getLinks(ctx, view)
+	names := make(map[Name]bool, len(links))
+	for _, link := range links {
+		names[Name{link.Directory, string(link.Name)}] = true
+	}
+	return names, err
+}
+
 // hasLink reports whether child proves the entry name. Every change of an entry changes the links of its child.
 func (volume *Volume) hasLink(ctx context.Context, child session.View, name Name) bool {
 	links, err := volume.getLinks(ctx, child)

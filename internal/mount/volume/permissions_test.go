@@ -106,3 +106,17 @@ func TestCreateInRemovedDirectoryFails(t *testing.T) {
 		requireErrno(t, err, syscall.ENOENT)
 	}
 }
+
+func TestRemovalKeepsToTheDirectoryThatTheKernelResolved(t *testing.T) {
+	_, near, far := startTwoSites(t)
+	resolved := near.makeDirectory("output")
+	requireErrno(t, near.Rename(t.Context(), nil, Name{fragment.RootID, "output"}, Name{fragment.RootID, "previous"}, 0), 0)
+	near.makeDirectory("output")
+	near.makeDirectory("next")
+	ctx := WithRemovedChild(t.Context(), resolved)
+	requireErrno(t, far.RemoveDirectory(ctx, nil, fragment.RootID, "output"), syscall.ESTALE)
+	requireErrno(t, far.Rename(ctx, nil, Name{fragment.RootID, "next"}, Name{fragment.RootID, "output"}, 0), syscall.ESTALE)
+	// The kernel is right to treat a directory as deleted that has no name.
+	requireErrno(t, near.RemoveDirectory(t.Context(), nil, fragment.RootID, "previous"), 0)
+	requireErrno(t, far.RemoveDirectory(ctx, nil, fragment.RootID, "output"), 0)
+}

@@ -14,9 +14,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// nameState is a name with its directory, as of one read. The child of entry is 0 for a missing name.
+// nameState is an entry of directory. Its child is 0 for a missing name.
 type nameState struct {
-	directory *pb.Inode
+	directory uint64
 	entry     *pb.Entry
 }
 
@@ -52,7 +52,7 @@ func (volume *Volume) readCommittedEntry(ctx context.Context, name Name, isUncac
 		return nameState{}, err
 	}
 	view, err := volume.session.Read(ctx, name.Directory, session.Query{Name: name.Name, Uncached: isUncached})
-	return nameState{view.Inode, cmp.Or(view.Entry, &pb.Entry{Name: []byte(name.Name)})}, err
+	return nameState{name.Directory, cmp.Or(view.Entry, &pb.Entry{Name: []byte(name.Name)})}, err
 }
 
 // mutateRemoving sends a mutation that removes a link of child, which may be 0. A directory is kept
@@ -96,6 +96,9 @@ func (volume *Volume) removeName(ctx context.Context, caller *pb.Credentials, na
 		case !isDirectory && fragment.IsDirectory(child):
 			return syscall.EISDIR
 		}
+		if err := volume.checkRemovedChild(ctx, child); err != nil {
+			return err
+		}
 		claimant, err := volume.claimOwnership(ctx, caller, current...)
 		if err != nil {
 			return err
@@ -119,8 +122,11 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		switch {
 		case moved == 0, replaced == 0 && rename.Exchange:
 			return syscall.ENOENT
-		case moved == replaced && source != target && !isRetry:
-			return session.ErrConflict // The two reads may straddle another mount's rename of this file.
+		case moved == replaced && source != target:
+			if err := volume.checkHardLinks(ctx, moved, source, target); err != nil || flags != unix.RENAME_NOREPLACE {
+				return err
+			}
+			return syscall.EEXIST
 		case replaced != 0 && flags == unix.RENAME_NOREPLACE:
 			return syscall.EEXIST
 		case moved == replaced:
@@ -137,6 +143,8 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		}
 		if rename.Exchange {
 			replaced = 0
+		} else if err := volume.checkRemovedChild(ctx, replaced); err != nil {
+			return err
 		}
 		claimant, err := volume.claimOwnership(ctx, caller, current...)
 		if err != nil {
@@ -144,6 +152,39 @@ func (volume *Volume) Rename(ctx context.Context, caller *pb.Credentials, source
 		}
 		return volume.mutateRemoving(ctx, &pb.Mutation{Credentials: claimant, Kind: &pb.Mutation_Rename{Rename: rename}}, replaced)
 	})
+}
+
+// checkHardLinks returns session.ErrConflict unless file has both names at once. The reads of two entries
+// can straddle another mount's rename.
+func (volume *Volume) checkHardLinks(ctx context.Context, file uint64, source, target Name) error {
+	links, err := volume.GetLinks(ctx, file)
+	if errors.Is(err, syscall.ESTALE) || err == nil && (!links[source] || !links[target]) {
+		return session.ErrConflict
+	}
+	return err
+}
+
+type removedChildKey struct{}
+
+// WithRemovedChild returns a context for the removal or replacement of a name that the kernel has resolved to child.
+// A success makes the kernel treat a directory as deleted, so the call fails with ESTALE if that has another name by now.
+func WithRemovedChild(ctx context.Context, child uint64) context.Context {
+	return context.WithValue(ctx, removedChildKey{}, child)
+}
+
+// checkRemovedChild takes the current child of the name, which the mutation requires.
+func (volume *Volume) checkRemovedChild(ctx context.Context, child uint64) error {
+	resolved, _ := ctx.Value(removedChildKey{}).(uint64)
+	if resolved == child || !fragment.IsDirectory(resolved) {
+		return nil
+	}
+	switch links, err := volume.GetLinks(ctx, resolved); {
+	case len(links) > 0:
+		return syscall.ESTALE
+	case !errors.Is(err, syscall.ESTALE):
+		return err
+	}
+	return nil
 }
 
 // listAncestors sets the ancestor lists of rename, from which the owner detects a cycle. It extends

@@ -1,0 +1,154 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+)
+
+// The kernel refuses some calls by itself, from the mode and the owners in its inode. It ignores the attributes in a reply
+// during an append and after any change since the request, and checks a chmod with no request at all. Only the reply to a SETATTR
+// is always stored. So this process makes a chown that changes nothing. That only prevents false refusals: no check relies on it.
+
+const (
+	// refreshTimeout bounds the wait of a GETATTR, whose own thread may hold the lock that the chown needs.
+	refreshTimeout = time.Second
+	// The owners of an open inode that has no lease are polled at intervals from minPollInterval to maxPollInterval.
+	minPollInterval = time.Second
+	maxPollInterval = time.Minute
+)
+
+// permissionRefresher makes the kernel store the permissions of inodes.
+type permissionRefresher struct {
+	runs singleflight.Group
+	// threads has the IDs of those that make the calls.
+	threads sync.Map
+}
+
+func (refresher *permissionRefresher) isOwnRequest(request request) bool {
+	_, isOwn := refresher.threads.Load(request.Pid)
+	return isOwn
+}
+
+// fetchRefreshed is fetch for a GETATTR that may be a permission check. It first makes the kernel store new permissions.
+func (fs *fileSystem) fetchRefreshed(request request, fetch func() (volume.Attributes, error)) (volume.Attributes, error) {
+	attributes, err := fetch()
+	if err != nil || !fs.cache.MayIgnorePermissions(request.NodeId, &attributes) || fs.refresher.isOwnRequest(request) || request.isStat() {
+		return attributes, err
+	}
+	fs.refreshPermissions(request.NodeId, attributes)
+	return fetch()
+}
+
+// refreshPermissions returns when the kernel's inode nodeID has the permissions of attributes or later ones, or after refreshTimeout.
+func (fs *fileSystem) refreshPermissions(nodeID uint64, attributes volume.Attributes) {
+	done := fs.refresher.runs.DoChan(fmt.Sprint(nodeID, attributes.Mode, attributes.UID, attributes.GID), func() (any, error) {
+		err := fs.device.UseOwnMount(func(mountPoint string) error {
+			thread := uint32(unix.Gettid())
+			fs.refresher.threads.Store(thread, nil)
+			defer fs.refresher.threads.Delete(thread)
+			return fs.storePermissions(mountPoint, nodeID, &attributes)
+		})
+		if err != nil {
+			fs.logger.Debug("cannot refresh the kernel's permissions", "inode", fragment.Format(attributes.ID), "error", err)
+		}
+		fs.cache.ConfirmPermissions(nodeID, &attributes)
+		return nil, nil //nolint:nilnil // The run has no result.
+	})
+	select {
+	case <-done:
+	case <-time.After(refreshTimeout):
+	}
+}
+
+func (fs *fileSystem) storePermissions(mountPoint string, nodeID uint64, attributes *volume.Attributes) error {
+	descriptor, status, err := fs.openKernelPath(mountPoint, nodeID)
+	if err != nil {
+		return err
+	}
+	if uint32(status.Mode) != attributes.Mode || status.Uid != attributes.UID || status.Gid != attributes.GID {
+		err = os.NewSyscallError("fchownat", unix.Fchownat(descriptor, "", -1, -1, unix.AT_EMPTY_PATH))
+	}
+	return errors.Join(err, unix.Close(descriptor))
+}
+
+// openKernelPath returns an O_PATH descriptor of nodeID, and the attributes that the kernel has for it. It must run in UseOwnMount.
+func (fs *fileSystem) openKernelPath(mountPoint string, nodeID uint64) (descriptor int, status unix.Statx_t, err error) {
+	path, isKnown := fs.cache.GetKernelPath(nodeID)
+	if !isKnown {
+		return 0, status, syscall.ENOENT
+	}
+	if descriptor, err = openBelow(mountPoint, path); err != nil {
+		return 0, status, err
+	}
+	err = os.NewSyscallError("statx", unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &status))
+	// The path may be outdated, and the mount point may show another file system by now.
+	major, minor := fs.device.GetNumber()
+	if isSame := status.Ino == fs.cache.GetFragmentID(nodeID) && int(status.Dev_major) == major && int(status.Dev_minor) == minor; err != nil || !isSame {
+		return 0, status, errors.Join(err, syscall.ESTALE, unix.Close(descriptor))
+	}
+	return descriptor, status, nil
+}
+
+// openBelow opens path, a result of GetKernelPath, with O_PATH. It follows no symbolic link.
+func openBelow(mountPoint, path string) (int, error) {
+	descriptor, err := unix.Openat2(unix.AT_FDCWD, filepath.Join(mountPoint, path), &unix.OpenHow{
+		Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS,
+	})
+	return descriptor, os.NewSyscallError("openat2", err)
+}
+
+// ownerPoll is the schedule of one open inode that has no lease.
+type ownerPoll struct {
+	interval time.Duration
+	dueAt    clock.Instant
+}
+
+// watchOwners refreshes the open inodes that another mount has given to another user or group, until ctx ends. It takes no
+// lease, which would make a writer commit, or fence one that is paused.
+func (fs *fileSystem) watchOwners(ctx context.Context) {
+	for polls := map[uint64]ownerPoll{}; clock.SleepFor(ctx, clock.GetTickDelay(minPollInterval)) == nil; {
+		remaining, isOpen := map[uint64]ownerPoll{}, map[uint64]bool{}
+		fs.files.addNodeIDs(isOpen)
+		fs.directories.addNodeIDs(isOpen)
+		for nodeID := range isOpen {
+			id := fs.cache.GetFragmentID(nodeID)
+			if id == 0 || fragment.IsSealed(id) {
+				continue
+			}
+			current, isKnown := fs.backend.GetCachedAttributes(id)
+			if !isKnown && fs.backend.GetLeaseExpiry(id) == 0 {
+				poll := polls[nodeID]
+				if clock.Now() >= poll.dueAt {
+					if poll.interval != 0 { // Most descriptors are closed or leased again by the second round.
+						current, isKnown = fs.inspectAttributes(ctx, id)
+					}
+					poll.interval = min(max(2*poll.interval, minPollInterval), maxPollInterval)
+					poll.dueAt = clock.Now().Add(poll.interval - minPollInterval/2)
+				}
+				remaining[nodeID] = poll
+			}
+			if isKnown && fs.cache.HasOtherOwners(nodeID, &current) {
+				fs.refreshPermissions(nodeID, current)
+			}
+		}
+		polls = remaining
+	}
+}
+
+func (fs *fileSystem) inspectAttributes(ctx context.Context, id uint64) (volume.Attributes, bool) {
+	attributes, err := fs.backend.InspectAttributes(ctx, id)
+	return attributes, err == nil
+}
