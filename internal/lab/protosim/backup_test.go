@@ -3,6 +3,7 @@ package protosim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,7 +26,8 @@ type backupFixture struct {
 	extents       []*pb.Extent
 }
 
-func newBackupFixture(sim *simulation) *backupFixture {
+// newSplitSource returns a backupFixture whose tree is not sealed yet.
+func newSplitSource(sim *simulation) *backupFixture {
 	started := &backupFixture{fixture: newFixture(sim)}
 	owner, librarian := started.mounts[0], started.mounts[2]
 	librarian.runTask(func() {
@@ -35,10 +37,19 @@ func newBackupFixture(sim *simulation) *backupFixture {
 	owner.runTask(func() {
 		owner.renameEntry(subject{started.target, "a"}, subject{started.source, "b"}, false)
 		owner.renameEntry(subject{fragment.RootID, "source"}, started.name, false)
+	})
+	sim.extents.runSweeps()
+	sim.waitForSettlement()
+	return started
+}
+
+func newBackupFixture(sim *simulation) *backupFixture {
+	started := newSplitSource(sim)
+	owner := started.mounts[0]
+	owner.runTask(func() {
 		started.root = owner.sealTree(started.source, started.name, 1<<2)
 		owner.waitForCopies(started.root)
 	})
-	sim.extents.runSweeps()
 	sim.waitUntil("the source is deleted", 5*time.Minute, func() bool { return sim.findOwner(started.sourceFile)+sim.findOwner(started.targetFile) == 0 })
 	sim.waitForSettlement()
 	if started.extents = sim.model.sealed[started.root].extents; len(started.extents) != 2 || started.extents[0].Site == started.extents[1].Site {
@@ -370,7 +381,7 @@ func TestCopyCommandStartsNothingIfASiteIsCutOff(t *testing.T) {
 			root := owner.sealTree(started.source, subject{fragment.RootID, "snapshot"}, 0)
 			cutSite(sim.getSite(3))
 			err := sealedtree.AddCopies(treeCluster{owner, root}, nil, root, 1<<2|1<<3)
-			if references := sim.getSite(2).groups[0].view.ListHeldReferences(root, 1); err == nil || len(references) > 0 {
+			if references := sim.getSite(2).groups[0].view.ListHeldReferences(root, nil, 1); err == nil || len(references) > 0 {
 				sim.reportViolation("the command ended with %v and site 2 has %v, expected an error and no reference", err, references)
 			}
 		})
@@ -401,4 +412,92 @@ func TestFileWithLinksOnlyInReplacedTreesIsReadOnly(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The copy at site 3 starts before site 2, which alone has one of the two extents, is lost.
+func TestCopyOfAnIncompleteTreeTakesTheRestAndFails(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		owner, copySite := started.mounts[0], sim.getSite(3)
+		var root uint64
+		copySite.stageError = syscall.ETIMEDOUT
+		owner.runTask(func() {
+			owner.renameEntry(subject{started.target, "a"}, subject{started.source, "b"}, false)
+			root = owner.sealTree(started.source, subject{fragment.RootID, "snapshot"}, 1<<3)
+		})
+		sim.recoverFromLoss(2)
+		copySite.stageError = nil
+		sim.runFor(10 * time.Minute)
+		if pending := copySite.groups[0].view.ListPendingReferences(root, nil, 2); len(pending) != 1 || pending[0].Extent.Site != 2 {
+			sim.reportViolation("site 3 lacks %v, expected only the lost extent", pending)
+		}
+		user := sim.startMount(1, largeCacheBytes)
+		user.runTask(func() {
+			advance := &pb.TreeRequest{Kind: &pb.TreeRequest_AdvanceCopies{AdvanceCopies: true}}
+			_, waitErr := user.session.Call(t.Context(), &pb.Message{Fragment: root, Body: &pb.Message_TreeRequest{TreeRequest: advance}})
+			if addErr := sealedtree.AddCopies(treeCluster{user, root}, nil, root, 1<<1); !errors.Is(waitErr, syscall.EIO) || !errors.Is(addErr, syscall.EIO) {
+				sim.reportViolation("waiting gives %v and adding a copy %v, expected EIO", waitErr, addErr)
+			}
+		})
+	})
+}
+
+// The nodes refuse each extent after its transfer, although the site reports free space.
+func TestCopyWithoutSpaceBacksOffUntilItsCommandIsRepeated(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		owner, copySite := started.mounts[0], sim.getSite(3)
+		var root uint64
+		copySite.stageError = syscall.ENOSPC
+		owner.runTask(func() { root = owner.sealTree(started.source, subject{fragment.RootID, "snapshot"}, 1<<3) })
+		if sim.runFor(10 * time.Minute); sim.counts["failed staging"] > 12 {
+			sim.reportViolation("the extent was transferred %d times in 10 minutes, expected at most 12", sim.counts["failed staging"])
+		}
+		copySite.stageError = nil
+		if duration := owner.measureTask(func() {
+			sim.requireSuccess(sealedtree.AddCopies(treeCluster{owner, root}, nil, root, 1<<3))
+			owner.waitForCopies(root)
+		}); duration > 5*time.Second {
+			sim.reportViolation("the repeated command took %v", duration)
+		}
+	})
+}
+
+// Site 3 owns only the directory that has the source.
+func TestLossOfCoordinatorAtEachStepOfSealKeepsTheContent(t *testing.T) {
+	runInParallel(t, 60, func(stepCount uint64) error {
+		_, err := runSimulation(*firstSeed, nil, func(sim *simulation) {
+			started := newSplitSource(sim)
+			started.mounts[1].startTask(func() { started.mounts[1].sealTree(started.source, started.name, 1<<2) })
+			sim.runUntilStep(int(stepCount)+1, time.Second)
+			sim.recoverFromLoss(3)
+			if root := sim.findStored("library/oak"); root.GetSeal() != nil {
+				tree, err := sealedtree.LoadInline(root)
+				sim.requireSuccess(err)
+				started.extents, err = tree.ListExtents()
+				sim.requireSuccess(err)
+			}
+			started.requireContent("library/oak")
+		})
+		return err
+	})
+}
+
+// Site 2 has borrowed the file, and site 3 has the only other replica of its extent.
+func TestRecoveryFailsWhileAnOwnerLacksSpaceForSurvivingExtents(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		sim.lendFragments(started.sourceFile)
+		extent := sim.getSite(2).groups[0].view.GetInode(started.sourceFile).Slices[0].Extent
+		sim.destroySite(sim.getSite(1))
+		sim.extents.storeReplica(3, &pb.ExtentClaim{Extent: extent, File: started.sourceFile})
+		sim.isRecovering, sim.lostSites[0].isRemoved, sim.getSite(2).isFull = true, true, true
+		if err := sim.newRecovery(1 << 30).DetachSites(context.Background()); err == nil {
+			sim.reportViolation("the recovery has succeeded without the extent")
+		}
+		sim.getSite(2).isFull = false
+		if report := sim.repairWithHook(func(time.Duration) {}); len(report.Incomplete) > 0 {
+			sim.reportViolation("%q is incomplete", report.Incomplete)
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -82,7 +83,7 @@ func (model *extentModel) stageExtents(site *site, claims []*pb.ExtentClaim, don
 				if slices.ContainsFunc(model.listKeys(), func(key replicaKey) bool { return key.id == fragment.GetExtentID(claim.Extent) }) {
 					model.storeReplica(site.number, claim)
 				} else {
-					err = errors.New("extent lost")
+					err = block.ErrNotFound
 				}
 			case sim.network.getSilence(site.number, source) >= fragment.RefusalTimeout:
 				err = errors.New("site unreachable") // The gateway's silence predates the call.

@@ -117,11 +117,11 @@ func TestReclaimedFileIsIncompleteOnlyIfItsExtentWasFreed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runPlacementScenario(t, func(fixture *placementFixture) {
 				file := fixture.files[0]
-				extent := fixture.getSite(1).getGroup(file).view.GetInode(file).Slices[0].Extent
 				fixture.network.isDropped = func(message *pb.Message) bool {
 					return message.To.Site == 1 && (message.GetReply().GetReleaseWindow() != 0 || len(message.GetReply().GetMoves()) > 0)
 				}
 				fixture.lendFragments(file)
+				extent := fixture.getSite(2).getGroup(file).view.GetInode(file).Slices[0].Extent
 				far := fixture.startMount(2, largeCacheBytes)
 				far.runTask(func() { far.setLock(file, pb.LockType_LOCK_TYPE_SHARED) }) // The lock keeps the file from returning.
 				var expected []string

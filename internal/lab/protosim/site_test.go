@@ -233,6 +233,11 @@ func (env *environment) StageExtents(claims []*pb.ExtentClaim, _ pb.Class, done 
 	})
 }
 
+// CountUnderReplicated finds nothing, because the model has one replica per site.
+func (env *environment) CountUnderReplicated(_ []*pb.ExtentClaim, done func(uint64, error)) {
+	env.replica.Post(func() { env.runCallback(func() { done(0, nil) }) })
+}
+
 func (env *environment) GetMoveCapacity() uint64 {
 	if env.getSite().isFull {
 		return 0

@@ -23,6 +23,9 @@ const Size = 64 << 10
 // ErrCorrupt means that bytes do not match their checksum.
 var ErrCorrupt = errors.New("extent is corrupt")
 
+// ErrNotFound reports that no site which was asked has an extent.
+var ErrNotFound = errors.New("extent not found")
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // ID identifies an extent.

@@ -1,12 +1,12 @@
 package shard
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"syscall"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/task"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -17,6 +17,12 @@ const (
 	// copyRetryInterval is the pause after a failed step of a copy, and between the checks of an incomplete one.
 	copyRetryInterval = 2 * time.Second
 )
+
+type copyFailure struct {
+	reply *pb.Reply
+	// last ends the batch that has failed. The next one follows it, so a lost extent holds back no other.
+	last *pb.Reference
+}
 
 // copyManager stores the references of sealed trees to extents, and completes their copies.
 type copyManager struct {
@@ -30,7 +36,8 @@ type copyManager struct {
 	auditor  *extentAuditor
 
 	// copyFailures has the last failure of each holder that has pending references.
-	copyFailures map[uint64]*pb.Reply
+	copyFailures map[uint64]copyFailure
+	backoff      *moveBackoff
 	copyLock     task.Mutex
 }
 
@@ -40,124 +47,100 @@ func newCopyManager(
 ) *copyManager {
 	return &copyManager{
 		termContext: term, peers: peers, rpc: rpc, resolver: resolver, pins: pins, executor: executor, stager: stager, auditor: auditor,
+		copyFailures: map[uint64]copyFailure{}, backoff: newMoveBackoff(term),
 	}
 }
 
 // copyPendingExtents makes the extents of the pending references durable at this site. The holders take turns.
 func (copies *copyManager) copyPendingExtents() {
-	defer func() { copies.copyFailures = nil }()
+	defer clear(copies.copyFailures)
 	for holders := copies.view.ListPendingHolders(0, math.MaxInt); len(holders) > 0; holders = copies.view.ListPendingHolders(0, math.MaxInt) {
-		failures := map[uint64]*pb.Reply{}
+		maps.DeleteFunc(copies.copyFailures, func(holder uint64, _ copyFailure) bool { return !slices.Contains(holders, holder) })
+		hasCopied := false
 		for _, holder := range holders {
-			if failure := copies.copyNextExtents(holder); failure != nil {
-				failures[holder] = failure
-			}
+			hasCopied = !copies.backoff.isBackingOff(holder) && copies.copyNextExtents(holder) || hasCopied
 		}
-		if copies.copyFailures = failures; len(failures) == len(holders) {
+		if !hasCopied {
 			copies.scheduler.Sleep(copyRetryInterval)
 		}
 	}
 }
 
-func (copies *copyManager) copyNextExtents(holder uint64) (failure *pb.Reply) {
-	references, byteCount := copies.view.ListPendingReferences(holder, nil, maxTreeBatchLength), 0
+func (copies *copyManager) listNextReferences(holder uint64) []*pb.Reference {
+	references, byteCount := copies.view.ListPendingReferences(holder, copies.copyFailures[holder].last, maxTreeBatchLength), 0
+	if len(references) == 0 {
+		references = copies.view.ListPendingReferences(holder, nil, maxTreeBatchLength)
+	}
 	if end := slices.IndexFunc(references, func(reference *pb.Reference) bool {
 		byteCount += int(reference.Extent.Length)
 		return byteCount > maxCopyBytes
 	}); end > 0 {
-		references = references[:end]
+		return references[:end]
 	}
+	return references
+}
+
+// copyNextExtents reports whether it has copied any extent.
+func (copies *copyManager) copyNextExtents(holder uint64) (hasCopied bool) {
+	references := copies.listNextReferences(holder)
 	if len(references) == 0 {
-		return nil
+		return true
+	}
+	copied, failure := copies.stageReferences(holder, references)
+	if len(copied) > 0 {
+		copies.stager.changeReferences(&pb.ChangeReferences{Settled: copied})
+		copies.backoff.clearMoveFailure(holder)
+	}
+	if delete(copies.copyFailures, holder); failure != nil {
+		copies.copyFailures[holder] = copyFailure{failure, references[len(references)-1]}
+		// No audit of a replica would remove a reference of a deleted holder that has none.
+		copies.auditor.auditReferences(copies.view.ListHeldReferences(holder, nil, maxTreeBatchLength))
+	}
+	return len(copied) > 0
+}
+
+// stageReferences returns those of references that it has made durable. It delays the next attempt after a
+// failure that lasts: a repetition would transfer the same bytes, or search all sites for a lost extent.
+func (copies *copyManager) stageReferences(holder uint64, references []*pb.Reference) (copied []*pb.Reference, failure *pb.Reply) {
+	if isNoSpace(copies.copyFailures[holder].reply) {
+		if failure := copies.peers.checkSpace(copies.config.Site, countReferencedBytes(references)); failure != nil {
+			copies.backoff.recordLackOfSpace(holder, failure)
+			return nil, failure
+		}
 	}
 	if failure = copies.stager.stageClaims(makeReferenceClaims(references), pb.Class_CLASS_MIGRATION); failure == nil {
-		copies.stager.changeReferences(&pb.ChangeReferences{Settled: references})
-	} else {
-		// No audit of a replica would remove a reference of a deleted holder that has none.
-		copies.auditor.auditReferences(copies.view.ListHeldReferences(holder, maxTreeBatchLength))
+		return references, nil
 	}
-	return failure
+	if isExtentLost(failure) {
+		copied, _, _ = copies.stageSeparately(references, pb.Class_CLASS_MIGRATION)
+	}
+	if isExtentLost(failure) || isNoSpace(failure) {
+		copies.backoff.recordMoveFailure(holder, failure)
+	}
+	return copied, failure
 }
 
-func (copies *copyManager) serveCountPending(holder uint64) *pb.Reply {
-	count := new(pb.TreeReply)
-	for last := (*pb.Reference)(nil); ; copies.scheduler.Yield() {
-		references := copies.view.ListPendingReferences(holder, last, maxTreeBatchLength)
-		for _, last = range references {
-			count.PendingBytes += uint64(last.Extent.Length)
-		}
-		if len(references) < maxTreeBatchLength {
-			break
-		}
-	}
-	if failure := copies.copyFailures[holder]; count.PendingBytes > 0 && failure.GetErrno() == uint32(syscall.ENOSPC) {
-		return failure.CloneVT()
-	}
-	return &pb.Reply{Tree: count}
-}
-
-func (copies *copyManager) serveEnsureCopy(root uint64) *pb.Reply {
-	if !copies.isValidID(root) {
-		return makeErrno(syscall.EINVAL)
-	}
-	failure, sum := copies.pins.ensureCopyPinned(root), new(pb.TreeReply)
-	count := makeTreeMessage(0, &pb.TreeRequest{Kind: &pb.TreeRequest_CountPending{CountPending: root}})
-	copies.scheduler.RunAll(int(copies.config.ShardCount), func(shard int) {
-		reply := copies.rpc.callShard(&pb.Address{Site: copies.config.Site, Shard: uint32(shard)}, count)
-		if sum.PendingBytes += reply.Tree.GetPendingBytes(); reply.Code != pb.Code_CODE_OK {
+// stageSeparately returns those of references whose extents it has made durable, and for each whether it is among
+// them. A lost extent is no failure.
+func (copies *copyManager) stageSeparately(references []*pb.Reference, class pb.Class) (staged []*pb.Reference, areStaged []bool, failure *pb.Reply) {
+	areStaged = make([]bool, len(references))
+	copies.scheduler.RunAll(len(references), func(index int) {
+		if reply := copies.stager.stageClaims(makeReferenceClaims(references[index:index+1]), class); reply == nil {
+			staged, areStaged[index] = append(staged, references[index]), true
+		} else if !isExtentLost(reply) {
 			failure = reply
 		}
 	})
-	if failure != nil {
-		return failure
-	}
-	return &pb.Reply{Tree: sum}
+	return staged, areStaged, failure
 }
 
-// advanceCopies records which copies of the owned sealed root are complete, and returns what the others lack.
-func (copies *copyManager) advanceCopies(root uint64) *pb.Reply {
-	for _, intent := range copies.view.GetIntents(root) {
-		if failure := copies.resolver.waitForIntent(root, intent); failure != nil {
-			return failure
-		}
-	}
-	seal := copies.view.GetInode(root).GetSeal()
-	if seal == nil {
-		return makeErrno(syscall.EINVAL)
-	}
-	var failure *pb.Reply
-	sites, sum, change := fragment.ListSites(seal.CopySites&^seal.CompleteSites), new(pb.TreeReply), new(pb.SetCopies)
-	copies.scheduler.RunAll(len(sites), func(index int) {
-		reply := copies.rpc.callShard(copies.getPeerAddress(sites[index]), makeTreeMessage(0, &pb.TreeRequest{Kind: &pb.TreeRequest_EnsureCopy{EnsureCopy: root}}))
-		if sum.PendingBytes += reply.Tree.GetPendingBytes(); reply.Code != pb.Code_CODE_OK {
-			failure = reply
-		} else if reply.Tree.GetPendingBytes() == 0 {
-			change.CompleteSites |= 1 << sites[index]
-		}
-	})
-	if change.CompleteSites != 0 {
-		// The owner's pins are the second record of the path, since a site with a copy may own the ancestors.
-		if failure := copies.pins.ensurePathPinned(root); failure != nil {
-			return failure
-		}
-		if _, failure := copies.executor.executeOwn(&pb.Operation{Fragment: root, Kind: &pb.Operation_SetCopies{SetCopies: change}}); failure != nil {
-			return failure
-		}
-	}
-	if failure != nil {
-		return failure
-	}
-	return &pb.Reply{Tree: sum}
-}
+func isNoSpace(failure *pb.Reply) bool { return failure.GetErrno() == uint32(syscall.ENOSPC) }
 
-// completeCopies finishes the copies that no command waits for.
-func (copies *copyManager) completeCopies() {
-	scanBatches(copies.view.ListIncompleteCopies, func(roots []uint64) {
-		for _, root := range roots {
-			copies.advanceCopies(root)
-		}
-		copies.scheduler.Sleep(copyRetryInterval)
-	})
+func countReferencedBytes(references []*pb.Reference) (byteCount uint64) {
+	for _, reference := range references {
+		byteCount += uint64(reference.Extent.Length)
+	}
+	return byteCount
 }
 
 func (copies *copyManager) startPendingCopies() {

@@ -186,10 +186,13 @@ func (leader *Leader) serveTreeRequest(request *pb.Message, tree *pb.TreeRequest
 	case *pb.TreeRequest_DropReferences:
 		return leader.copies.serveDropReferences(kind.DropReferences)
 	case *pb.TreeRequest_AdvanceCopies:
-		return leader.locator.serveRouted(request, func(*pb.Message) *pb.Reply { return leader.copies.advanceCopies(request.Fragment) }, leader.locator.relayToOwner)
+		return leader.locator.serveRouted(request, func(*pb.Message) *pb.Reply { return leader.copies.serveAdvanceCopies(request.Fragment) }, leader.locator.relayToOwner)
 	case *pb.TreeRequest_EnsureCopy:
-		return leader.copies.serveEnsureCopy(kind.EnsureCopy)
+		return leader.copies.serveEnsureCopy(kind.EnsureCopy, tree.CountsReplicas)
 	case *pb.TreeRequest_CountPending:
+		if tree.CountsReplicas {
+			return leader.copies.serveCountUnderReplicated(kind.CountPending)
+		}
 		return leader.copies.serveCountPending(kind.CountPending)
 	}
 	return makeErrno(syscall.ENOSYS)

@@ -88,7 +88,8 @@ func (gatherer *extentGatherer) keepLoans(owned []*pb.ReleaseCandidate) (failure
 	return failure
 }
 
-// salvageExtents adopts each extent of file at a removed site that a remaining site still stores or caches.
+// salvageExtents adopts each extent of file at a removed site that a remaining site still stores or caches. It fails
+// if it cannot tell, or lacks the space.
 func (gatherer *extentGatherer) salvageExtents(file uint64) (failure *pb.Reply) {
 	defer gatherer.fileLocks.Lock(gatherer.scheduler, file)()
 	inode := gatherer.view.GetInode(file)
@@ -97,8 +98,10 @@ func (gatherer *extentGatherer) salvageExtents(file uint64) (failure *pb.Reply) 
 	for extents := range slices.Chunk(missing, maxGatherExtents) {
 		adopt := &pb.AdoptExtents{Epoch: inode.Epoch}
 		gatherer.scheduler.RunAll(len(extents), func(index int) {
-			if gatherer.stager.stageExtents(makeClaims(file, 0, extents[index:index+1]), pb.Class_CLASS_DEMAND) == nil {
+			if reply := gatherer.stager.stageExtents(makeClaims(file, 0, extents[index:index+1]), pb.Class_CLASS_DEMAND); reply == nil {
 				adopt.Extents = append(adopt.Extents, extents[index])
+			} else if !isExtentLost(reply) {
+				failure = reply
 			}
 		})
 		if len(adopt.Extents) == 0 {
@@ -108,5 +111,5 @@ func (gatherer *extentGatherer) salvageExtents(file uint64) (failure *pb.Reply) 
 			return failure
 		}
 	}
-	return nil
+	return failure
 }

@@ -41,6 +41,10 @@ func (copies *copyManager) serveAddReferences(request *pb.Message, add *pb.AddRe
 		return makeErrno(syscall.EINVAL)
 	}
 	if copies.stager.changeReferences(&pb.ChangeReferences{Added: references, IsPending: add.IsDeferred}); add.IsDeferred {
+		for _, reference := range references { // A repeated command does not wait for the delay after a failure.
+			delete(copies.copyFailures, reference.Holder)
+			copies.backoff.clearMoveFailure(reference.Holder)
+		}
 		copies.startPendingCopies()
 		return new(pb.Reply)
 	}
@@ -65,7 +69,7 @@ func (copies *copyManager) announceDeletion(holder uint64) {
 
 func (copies *copyManager) serveDropReferences(holder uint64) *pb.Reply {
 	for {
-		references := copies.view.ListHeldReferences(holder, maxTreeBatchLength)
+		references := copies.view.ListHeldReferences(holder, nil, maxTreeBatchLength)
 		if len(references) == 0 {
 			return new(pb.Reply)
 		}

@@ -37,13 +37,16 @@ type Environment interface {
 	// Propose appends command to the log in this term. done gets the result of state.Apply, or an
 	// error if the term has ended.
 	Propose(command []byte, done func(result any, err error))
-	// StageExtents makes extents durable at this site. The error wraps syscall.ENOSPC if they do not fit.
+	// StageExtents makes extents durable at this site. The error wraps syscall.ENOSPC if they do not fit, and
+	// block.ErrNotFound if no site that answers has one of them.
 	StageExtents(claims []*pb.ExtentClaim, class pb.Class, done func(error))
 	// CopySlices makes the concatenated bytes of sources durable at this site as the extent of claim,
 	// unless that leaves a node less than headroomPercent of its capacity.
 	CopySlices(sources []*pb.Slice, claim *pb.ExtentClaim, headroomPercent uint32, done func(error))
 	// StoreExtent makes data, which nobody modifies, durable at this site as the extent of claim. Its error is that of StageExtents.
 	StoreExtent(claim *pb.ExtentClaim, data []byte, done func(error))
+	// CountUnderReplicated gives done the bytes of those extents that one of their nodes at this site lacks. It fails if such a node is silent.
+	CountUnderReplicated(claims []*pb.ExtentClaim, done func(byteCount uint64, err error))
 	// SuggestAudit hints that site probably no longer needs its replicas of extents.
 	SuggestAudit(site uint32, claims []*pb.ExtentClaim)
 	// SaveGrants copies grants, which nobody modifies, to the disk caches of the shard's nodes. It may lose any of them.

@@ -187,7 +187,10 @@ func (recovery *siteRecovery) detachFragment(id uint64) (failure *pb.Reply) {
 	}
 	_, failure = recovery.executor.executeRepair(&pb.Operation{Fragment: id, Kind: &pb.Operation_DetachSites{DetachSites: recovery.peers.removedSites}})
 	if failure == nil && recovery.view.GetInode(id).GetSeal() != nil {
-		return getFailure(recovery.copies.advanceCopies(id)) // A pin may be older than the completion of a copy.
+		// A pin may be older than the completion of a copy. One that lacks space stays incomplete.
+		if reply := recovery.copies.advanceCopies(id); !isNoSpace(reply) {
+			return getFailure(reply)
+		}
 	}
 	return failure
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -11,17 +10,9 @@ import (
 // these are. It searches first, because a stored reference states that this site has the extent.
 func (copies *copyManager) salvageReferences(references []*pb.Reference) (areFound []bool, failure *pb.Reply) {
 	if !copies.areValidReferences(references) {
-		return nil, makeErrno(syscall.EINVAL)
+		return make([]bool, len(references)), nil // Any mount can have written the manifest, and must not stop the recovery.
 	}
-	areFound, claims := make([]bool, len(references)), makeReferenceClaims(references)
-	var found []*pb.Reference
-	copies.scheduler.RunAll(len(claims), func(index int) {
-		if reply := copies.stager.stageClaims(claims[index:index+1], pb.Class_CLASS_DEMAND); reply == nil {
-			areFound[index], found = true, append(found, references[index])
-		} else if reply.Errno == uint32(syscall.ENOSPC) {
-			failure = reply
-		}
-	})
+	found, areFound, failure := copies.stageSeparately(references, pb.Class_CLASS_DEMAND)
 	if len(found) == 0 {
 		return areFound, failure
 	}

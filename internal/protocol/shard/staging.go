@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -47,6 +48,9 @@ func (stager *extentStager) stageClaims(claims []*pb.ExtentClaim, class pb.Class
 				failure = stager.peers.makeNoSpace(stager.config.Site, "its nodes have refused an extent")
 			} else if err != nil {
 				failure = makeRefusal("copy extents to %s: %v", stager.formatSites(stager.config.Site), err)
+				if (errors.Is(err, block.ErrNotFound) || errors.Is(err, block.ErrCorrupt)) && !stager.peers.hasPeer(stager.peers.isSuspect) {
+					failure.Errno = uint32(syscall.ENODATA)
+				}
 			}
 			finish()
 		})
@@ -56,6 +60,9 @@ func (stager *extentStager) stageClaims(claims []*pb.ExtentClaim, class pb.Class
 	}
 	return failure
 }
+
+// isExtentLost reports whether staging has failed because no site has an intact replica of an extent.
+func isExtentLost(failure *pb.Reply) bool { return failure.GetErrno() == uint32(syscall.ENODATA) }
 
 func (stager *extentStager) serveStage(stage *pb.Stage) *pb.Reply {
 	if failure := stager.peers.checkSpace(stager.config.Site, 0); failure != nil {

@@ -54,19 +54,22 @@ func (view View) ListExtentReferences(extent *pb.Extent) (references []*pb.Refer
 	return references
 }
 
-// ListHeldReferences returns up to limit references of holder.
-func (view View) ListHeldReferences(holder uint64, limit int) []*pb.Reference {
-	return listMessages[pb.Reference](view, makeKey(tableReference, holder), nil, limit)
+// ListHeldReferences returns up to limit references of holder after the one in after, which may be nil.
+func (view View) ListHeldReferences(holder uint64, after *pb.Reference, limit int) []*pb.Reference {
+	return view.listReferencesOf(tableReference, holder, after, limit)
 }
 
-// ListPendingReferences returns up to limit references of holder whose extents this site has yet to copy,
-// after the one in after, which may be nil.
+// ListPendingReferences is ListHeldReferences for the extents that this site has yet to copy.
 func (view View) ListPendingReferences(holder uint64, after *pb.Reference, limit int) []*pb.Reference {
+	return view.listReferencesOf(tablePendingReference, holder, after, limit)
+}
+
+func (view View) listReferencesOf(table byte, holder uint64, after *pb.Reference, limit int) []*pb.Reference {
 	var start []byte
 	if after != nil {
-		start = append(makeReferenceKey(tablePendingReference, after), 0)
+		start = append(makeReferenceKey(table, after), 0)
 	}
-	return listMessages[pb.Reference](view, makeKey(tablePendingReference, holder), start, limit)
+	return listMessages[pb.Reference](view, makeKey(table, holder), start, limit)
 }
 
 // ListPendingHolders returns up to limit holders above after that have a pending reference.

@@ -2564,9 +2564,11 @@ type TreeRequest struct {
 	//	*TreeRequest_DropReferences
 	//	*TreeRequest_EnsureCopy
 	//	*TreeRequest_CountPending
-	Kind          isTreeRequest_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isTreeRequest_Kind `protobuf_oneof:"kind"`
+	// counts_replicas makes ensure_copy and count_pending count instead the extents that lack any of their replicas.
+	CountsReplicas bool `protobuf:"varint,30,opt,name=counts_replicas,json=countsReplicas,proto3" json:"counts_replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TreeRequest) Reset() {
@@ -2710,6 +2712,13 @@ func (x *TreeRequest) GetCountPending() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *TreeRequest) GetCountsReplicas() bool {
+	if x != nil {
+		return x.CountsReplicas
+	}
+	return false
 }
 
 type isTreeRequest_Kind interface {
@@ -5005,7 +5014,7 @@ const file_message_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1a\n" +
 	"\breplaced\x18\x03 \x01(\x06R\breplaced\x12\x14\n" +
 	"\x05draft\x18\x04 \x01(\x06R\x05draft\x12 \n" +
-	"\x04seal\x18\x05 \x01(\v2\f.roamfs.SealR\x04seal\"\x9c\x04\n" +
+	"\x04seal\x18\x05 \x01(\v2\f.roamfs.SealR\x04seal\"\xc5\x04\n" +
 	"\vTreeRequest\x125\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x13.roamfs.CredentialsR\vcredentials\x122\n" +
 	"\fcreate_draft\x18\x02 \x01(\v2\r.roamfs.InodeH\x00R\vcreateDraft\x12,\n" +
@@ -5020,7 +5029,8 @@ const file_message_proto_rawDesc = "" +
 	"\x0fdrop_references\x18\x12 \x01(\x06H\x00R\x0edropReferences\x12!\n" +
 	"\vensure_copy\x18\x13 \x01(\x06H\x00R\n" +
 	"ensureCopy\x12%\n" +
-	"\rcount_pending\x18\x14 \x01(\x06H\x00R\fcountPendingB\x06\n" +
+	"\rcount_pending\x18\x14 \x01(\x06H\x00R\fcountPending\x12'\n" +
+	"\x0fcounts_replicas\x18\x1e \x01(\bR\x0ecountsReplicasB\x06\n" +
 	"\x04kind\"I\n" +
 	"\x04Link\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x06R\tdirectory\x12#\n" +

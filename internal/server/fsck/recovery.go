@@ -57,6 +57,9 @@ func Repair(ctx context.Context, client *admin.Client, owner *pb.Credentials, ou
 		if !site.IsReachable {
 			return nil, fmt.Errorf("a repair needs site %q; if that is lost for good, run \"roamfs site remove %[1]s\" first: %s", site.Name, site.Error)
 		}
+		if site.Suspension != "" {
+			return nil, fmt.Errorf("a repair needs site %q, which is suspended: %s", site.Name, site.Suspension)
+		}
 	}
 	recovery := NewRecovery(client, output)
 	if recovery.removedSites == 0 {

@@ -61,7 +61,8 @@ func (recovery *Recovery) readManifest(ctx context.Context, target siteShard, ex
 func (recovery *Recovery) salvageExtents(ctx context.Context, site uint32, root uint64, extents []*pb.Extent) (isComplete bool, err error) {
 	byShard := map[uint32][]*pb.Reference{}
 	for _, extent := range extents {
-		if shard := fragment.GetShard(extent.ClaimFile); recovery.removedSites&(1<<extent.Site) != 0 {
+		// The shard rejects the reference of an invalid manifest.
+		if shard := fragment.GetShard(extent.ClaimFile) % recovery.client.GetConfig().ShardCount; recovery.removedSites&(1<<extent.Site) != 0 {
 			byShard[shard] = append(byShard[shard], &pb.Reference{Extent: extent, Holder: root})
 		}
 	}

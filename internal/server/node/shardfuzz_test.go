@@ -129,6 +129,10 @@ func (env *fuzzShard) StageExtents(_ []*pb.ExtentClaim, _ pb.Class, done func(er
 	env.events = append(env.events, func() { done(nil) })
 }
 
+func (env *fuzzShard) CountUnderReplicated(_ []*pb.ExtentClaim, done func(uint64, error)) {
+	env.events = append(env.events, func() { done(0, nil) })
+}
+
 // Send delivers a copy of message, as the network does.
 func (world *fuzzWorld) Send(message *pb.Message) {
 	received, err := decodeMessage(state.Encode(message))

@@ -26,7 +26,7 @@ func (node *Node) readShard(read *pb.FsckRead) *pb.AdminResponse {
 
 func (node *Node) readManifestExtent(ctx context.Context, manifestExtent *pb.Extent) (*pb.AdminResponse, error) {
 	data, err := node.extents.ReadExtent(ctx, manifestExtent)
-	if errors.Is(err, extentrpc.ErrNotFound) {
+	if errors.Is(err, extentrpc.ErrNotFound) || errors.Is(err, extentrpc.ErrCorrupt) || errors.Is(err, extentrpc.ErrInvalid) {
 		data, err = nil, nil
 	}
 	return &pb.AdminResponse{Page: &pb.FsckPage{Data: data}}, err

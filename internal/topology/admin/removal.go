@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -38,11 +39,26 @@ func (client *Client) checkRemoval(ctx context.Context, siteMask uint32) error {
 				return fmt.Errorf("site %q must take part and does not answer: repair it, or name it too if it is lost: %s", site.Name, site.Error)
 			}
 		}
-		err := findLiveLink(sites, siteMask)
+		err := cmp.Or(findUnavailableSite(sites, siteMask), findLiveLink(sites, siteMask))
 		if err == nil || time.Now().After(deadline) || clock.SleepFor(ctx, pollInterval) != nil {
 			return err
 		}
 	}
+}
+
+// findUnavailableSite returns an error if a site outside the bit set siteMask cannot serve the steps of a recovery.
+// One that is suspended without being outdated may only be waiting for the lost sites.
+func findUnavailableSite(sites []SiteStatus, siteMask uint32) error {
+	for _, site := range sites {
+		switch {
+		case siteMask&(1<<site.Number) != 0:
+		case site.IsOutdated && site.Suspension != "":
+			return fmt.Errorf("site %q must take part and is suspended: repair it, or stop it and name it too if it is lost: %s", site.Name, site.Suspension)
+		case site.Suspension == "" && len(site.LeaderlessShards) > 0:
+			return fmt.Errorf("site %q must take part, and %d of its shards have no leader: start its nodes", site.Name, len(site.LeaderlessShards))
+		}
+	}
+	return nil
 }
 
 func findLiveLink(sites []SiteStatus, siteMask uint32) error {

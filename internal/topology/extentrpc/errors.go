@@ -17,7 +17,7 @@ import (
 var (
 	// ErrNotFound means that Extent.site lacks the extent and no other site offered it. The caller's
 	// inode is outdated.
-	ErrNotFound = errors.New("extent not found")
+	ErrNotFound = block.ErrNotFound
 	// ErrUnreachable means that a needed node or site completed no round trip for fragment.RefusalTimeout.
 	ErrUnreachable = errors.New("extent replicas are unreachable")
 	// ErrNoSpace means that too few replicas have space for the extent.
