@@ -10,7 +10,7 @@ The barrier also reads the kernel's size back, and sets the marker again if a la
 
 A write at such a size goes through only if that is the true size, or if `/proc` proves which kind it is. Otherwise it fails before it writes, and its repetition finds the marker. An unknown system call is no proof.
 
-Reading the code showed one more: the parts of an asynchronous `RWF_APPEND` above 1 MiB could overtake each other, since only those with `O_APPEND` were ordered. All are now.
+Reading the code showed one more: the parts of an asynchronous `RWF_APPEND` above 1 MiB could overtake each other, and then overwrite another mount's append, since only those with `O_APPEND` were ordered. All are now.
 
 | Rejected | |
 |---|---|

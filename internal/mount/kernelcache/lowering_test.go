@@ -2,7 +2,9 @@ package kernelcache
 
 import (
 	"context"
+	"errors"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
@@ -18,8 +20,8 @@ func TestPageThatALookupWillDiscardIsNotFilledForStores(t *testing.T) {
 		_, err := file.cache.FillPages(t.Context(), file.id, 0, func(_ context.Context, buffer []byte, _ uint64) (int, volume.Attributes, error) {
 			return len(buffer), attributes, nil
 		}, func() {}, make([]byte, pageSize), pageSize)
-		if (err != nil) != mayStore {
-			t.Errorf("with MayStore %t the READ returned %v, expected an error only with it", mayStore, err)
+		if errors.Is(err, syscall.EINTR) != mayStore || err != nil && !mayStore {
+			t.Errorf("with MayStore %t the READ returned %v, expected EINTR only with it", mayStore, err)
 		}
 	}
 }

@@ -24,6 +24,8 @@ const (
 	releaseDelay = 25 * time.Millisecond
 	// maxStreamGap separates the writes of a stream, for which the owner keeps the lease from other sites for a moment.
 	maxStreamGap = 25 * time.Millisecond
+	// discardInvalidationTimeout is how long the failure of a commit waits for the kernel to drop the discarded bytes.
+	discardInvalidationTimeout = 2 * time.Second
 	// maxBufferedSlices bounds the cost of one write to a buffer, and the size of one commit.
 	maxBufferedSlices = 16 << 10
 )
@@ -256,6 +258,9 @@ func (writer *fileWriter) discardBuffer(cause error) {
 			writer.volume.unreportedLosses.Store(handle, fmt.Errorf("writes to %q were discarded: %w", writer.formatPath(), cause))
 		}
 		handle.failure.Store(&cause)
+		if cause != nil && handle.hasRefusedClose.Load() {
+			writer.volume.lostWrites.recordLoss(writer.state.id)
+		}
 	}
 	if writer.lastMappableHandle != 0 && cause != nil {
 		writer.state.recordStoreLoss(cause, writer.lastMappableHandle)
@@ -263,7 +268,23 @@ func (writer *fileWriter) discardBuffer(cause error) {
 	if len(writer.unsavedHandles) > 0 {
 		writer.volume.logger.Error("discarded unsaved writes", "path", writer.formatPath(), "error", cause)
 	}
-	writer.resetBuffer()
+	hadBytes := writer.buffer.IsDirty()
+	if writer.resetBuffer(); hadBytes {
+		writer.invalidateDiscardedBytes()
+	}
+}
+
+// invalidateDiscardedBytes removes them from the kernel. A truncation that waits for the caller can delay that until its reply.
+func (writer *fileWriter) invalidateDiscardedBytes() {
+	invalidated := make(chan struct{})
+	go func() {
+		defer close(invalidated)
+		writer.volume.config.Invalidator.InvalidateFragments([]uint64{writer.state.id})
+	}()
+	select {
+	case <-invalidated:
+	case <-time.After(discardInvalidationTimeout):
+	}
 }
 
 func (writer *fileWriter) formatPath() string {

@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"syscall"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
+
+var errLostAfterClose = fmt.Errorf("the writes that a refused close had left unsaved were discarded: %w", syscall.EIO)
 
 // Handle is an open file. It is safe for concurrent use, and must not be used after Release.
 type Handle struct {
@@ -26,6 +29,9 @@ type Handle struct {
 	// failure is set for good once bytes that were written through this handle are lost.
 	failure    atomic.Pointer[error]
 	isReleased atomic.Bool
+	// hasRefusedClose states that the latest close has left unsaved writes in the buffer, so a later Sync must tell their outcome.
+	hasRefusedClose atomic.Bool
+	openedAt        clock.Instant
 	// number is the file's handleCount after the open.
 	number uint64
 	// lockLoss is set for good once a lock that the handle relies on is lost. lockLossCount is the
@@ -41,7 +47,7 @@ func (volume *Volume) newHandle(caller *pb.Credentials, file uint64, flags int) 
 	if isWritable(flags) {
 		state.writableCount.Add(1)
 	}
-	return &Handle{volume: volume, state: state, caller: caller, flags: flags, number: state.handleCount.Add(1)}
+	return &Handle{volume: volume, state: state, caller: caller, flags: flags, number: state.handleCount.Add(1), openedAt: clock.Now()}
 }
 
 func (handle *Handle) closeState() {
@@ -125,6 +131,9 @@ func (handle *Handle) Sync(context.Context) error {
 	if writer := handle.state.fileWriter.Load(); writer != nil {
 		err = writer.runCommit(commitAndKeep)
 	}
+	if !session.IsOutcomeUnknown(err) && handle.volume.lostWrites.reportLoss(handle.state.id, handle.openedAt) {
+		err = cmp.Or(err, errLostAfterClose)
+	}
 	return cmp.Or(handle.reportFailure(), err)
 }
 
@@ -139,6 +148,7 @@ func (handle *Handle) saveWrites() error {
 	var err error
 	if writer.hasUnsavedState() {
 		err = writer.commitOrDiscard(commitAndRelease)
+		handle.hasRefusedClose.Store(session.IsOutcomeUnknown(err))
 	} else if writer.Fence != 0 {
 		writer.setTimer(releaseDelay)
 	}

@@ -81,6 +81,8 @@ type Volume struct {
 	traffic     trafficCounter
 	creates     createHistory
 	lostCreates lostCreates
+	// lostWrites has the files whose writes were discarded after a refused close.
+	lostWrites lostCreates
 	// missingNames is used by failed lookups.
 	missingNames missingNames
 	// releases has the key of each write lease that is being released on request.
