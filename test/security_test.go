@@ -116,8 +116,8 @@ func TestCertificatesAreRenewedAndRevoked(t *testing.T) {
 	revokeSerials(t, privatePath, credentials.GetSerial())
 	reloadProcesses()
 	harness.WaitUntil(t, "the revoked mount is refused", func() error {
-		if _, err := os.Stat(running.GetPath("tokyo-1", "shot/0")); !errors.Is(err, syscall.EHOSTUNREACH) {
-			return errors.Join(errors.New("stat did not fail with EHOSTUNREACH"), err)
+		if _, err := os.ReadFile(running.GetPath("tokyo-1", "shot/0")); !errors.Is(err, syscall.EHOSTUNREACH) {
+			return errors.Join(errors.New("the read did not fail with EHOSTUNREACH"), err)
 		}
 		return nil
 	})

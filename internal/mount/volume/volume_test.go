@@ -80,32 +80,24 @@ func TestRenameBetweenShardsKeepsOwnLeasesRegistered(t *testing.T) {
 	t.Parallel()
 	cluster, recorder := testcluster.Start(t, testcluster.Options{}), new(recordingInvalidator)
 	own, other := startVolume(t, cluster, 1, Config{Invalidator: recorder}), startVolume(t, cluster, 1, Config{})
-	var directories []uint64
-	directoryCount := 0
-	makeDirectory := func() uint64 {
-		directoryCount++
-		return other.makeDirectory(strconv.Itoa(directoryCount))
+	directories := []uint64{other.makeDirectory("source"), other.makeDirectory("target")}
+	for index := 0; fragment.GetShard(directories[0]) == fragment.GetShard(directories[1]); index++ {
+		directories[1] = other.makeDirectory(strconv.Itoa(index))
 	}
-	// A recall is always permitted, and a slow machine has occasionally caused one here.
-	cluster.WaitUntil("the mount's own rename recalls none of its leases", func() bool {
-		directories = []uint64{makeDirectory(), makeDirectory()}
-		for fragment.GetShard(directories[0]) == fragment.GetShard(directories[1]) {
-			directories[1] = makeDirectory()
-		}
-		// An opened file would have a write lease, whose late release recalls it too.
-		_, err := other.MakeNode(t.Context(), nil, directories[0], "name", syscall.S_IFREG|0o644, 0)
-		requireErrno(t, err, 0)
-		for _, directory := range directories {
-			cluster.WaitUntil("the directory is leased", func() bool {
-				entry, err := own.Lookup(t.Context(), directory, "name")
-				return err == nil && entry.Expiry != 0
-			})
-		}
-		recorder.takeCalls()
-		requireErrno(t, own.Rename(t.Context(), nil, Name{directories[0], "name"}, Name{directories[1], "name"}, 0), 0)
-		recalled, _ := recorder.takeCalls()
-		return len(recalled) == 0
-	})
+	// An opened file would have a write lease, whose late release recalls it too.
+	_, err := other.MakeNode(t.Context(), nil, directories[0], "name", syscall.S_IFREG|0o644, 0)
+	requireErrno(t, err, 0)
+	for _, directory := range directories {
+		cluster.WaitUntil("the directory is leased", func() bool {
+			entry, err := own.Lookup(t.Context(), directory, "name")
+			return err == nil && entry.Expiry != 0
+		})
+	}
+	recorder.takeCalls()
+	requireErrno(t, own.Rename(t.Context(), nil, Name{directories[0], "name"}, Name{directories[1], "name"}, 0), 0)
+	if recalled, _ := recorder.takeCalls(); len(recalled) > 0 {
+		t.Errorf("the mount's own rename recalled %v", recalled)
+	}
 	for _, directory := range directories {
 		requireErrno(t, other.createFile(directory, "later", nil).Release(t.Context()), 0)
 		if recalled, _ := recorder.takeCalls(); !slices.Contains(recalled, directory) {
