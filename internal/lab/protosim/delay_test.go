@@ -190,18 +190,19 @@ func TestIntentOfReachableSiteDelaysNoRefusalForPin(t *testing.T) {
 	})
 }
 
-func TestWaitingMkdirIsRefusedIfItsDirectoryIsHeldAtCutOffSite(t *testing.T) {
+func TestMkdirDoesNotNeedTheCutOffSiteOfItsHold(t *testing.T) {
 	runScenario(t, func(sim *simulation) {
 		started := newFixture(sim)
-		creator, renamer, holdSite := started.mounts[0], started.mounts[1], started.mounts[2].site.number
+		creator, holdSite := started.mounts[0], started.mounts[2].site.number
 		creator.runTask(func() {
 			creator.applyMutation(makeUpdate(&pb.Operation{Fragment: started.source, Kind: &pb.Operation_SetHold{SetHold: &pb.SetHold{Site: holdSite}}}))
 		})
-		sim.network.isDropped = isTransactionDecision
-		renamer.runTask(func() { renamer.renameEntry(subject{started.source, "a"}, subject{started.target, "a"}, false) })
 		heal := sim.network.cutSite(holdSite)
-		creator.checkDuration("the refusal", refusalLimit, func() { creator.createFragment(subject{started.source, "a"}, syscall.S_IFDIR) })
-		sim.network.isDropped = nil
+		creator.checkDuration("the mkdir", refusalLimit, func() {
+			if creator.createFragment(subject{started.source, "new"}, syscall.S_IFDIR) == 0 {
+				sim.reportViolation("the mkdir failed")
+			}
+		})
 		heal()
 		sim.waitForSettlement()
 	})

@@ -40,6 +40,10 @@ func TestMountThatReturnsFromSilenceKeepsLaterOrphan(t *testing.T) {
 				user.isOpen[file], user.isIsolated = true, true
 				sim.runFor(fragment.MountTimeout + 15*time.Second + idleDuration)
 				user.isIsolated = false
+				sim.runFor(15 * time.Second)
+				if !user.site.getGroup(file).view.IsRegistered(user.id) { // The checks of the removal would use the shard.
+					sim.reportViolation("the mount is not registered 15 s after its return")
+				}
 				owner.runTask(func() { owner.removeEntry(subject{started.source, "a"}) })
 				if sim.runFor(2 * fragment.MountTimeout); sim.findOwner(file) == 0 {
 					sim.reportViolation("the open file was deleted, although its mount has answered since the removal")

@@ -73,16 +73,16 @@ func (coordinator *coordinator) partitionOperations(run *execution) (local []*pb
 }
 
 // chooseHome places a file in its directory's shard, and a directory in a pseudo-random shard of
-// the site that creates it.
+// the site that creates it or, below a held directory, of that directory's owner.
 func (coordinator *coordinator) chooseHome(template *pb.Inode, origin *pb.Origin) *pb.Address {
 	if template.Mode&syscall.S_IFMT != syscall.S_IFDIR || origin == nil {
 		return coordinator.getOwnAddress()
 	}
 	const goldenRatio = 0x9e3779b97f4a7c15
 	hash := (origin.Mount + origin.Sequence) * goldenRatio >> 32
-	site := template.HoldSite
-	if site == 0 || coordinator.peers.isRemoved(site) {
-		site = origin.Site
+	site := origin.Site
+	if template.HoldSite != 0 {
+		site = coordinator.config.Site // A move command may have taken the parent from the site of its hold.
 	}
 	return &pb.Address{Site: site, Shard: uint32(hash * uint64(coordinator.config.ShardCount) >> 32)}
 }

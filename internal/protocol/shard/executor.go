@@ -3,11 +3,9 @@ package shard
 import (
 	"cmp"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
-	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -195,8 +193,7 @@ func (executor *executor) makePrepareReply(request *pb.Message, result *state.Re
 	}
 }
 
-// checkConflictSites fails if operation on the owned fragment id needs the decision or the pin of an unreachable
-// site, or creates a directory there.
+// checkConflictSites fails if operation on the owned fragment id needs the decision or the pin of an unreachable site.
 func (executor *executor) checkConflictSites(id uint64, operation *pb.Operation) (failure *pb.Reply) {
 	for _, intent := range executor.view.GetIntents(id) {
 		if state.FindConflictingIntent([]*pb.Intent{intent}, operation) == nil {
@@ -204,11 +201,6 @@ func (executor *executor) checkConflictSites(id uint64, operation *pb.Operation)
 		}
 		if failure := executor.resolver.checkCoordinator(id, intent); failure != nil {
 			return failure
-		}
-	}
-	if set := operation.GetSetEntry(); set.GetNamesCreated() && set.Entry.GetFileType() == syscall.S_IFDIR {
-		if site := executor.view.GetHeader(id).GetHoldSite(); site != 0 && executor.peers.isUnreachable(site) {
-			return makeRefusal("%s is held at %s: %s", fragment.Format(id), executor.formatSites(site), executor.peers.describeSilence(site))
 		}
 	}
 	if state.RevokesPins(operation) {

@@ -31,6 +31,8 @@ type move struct {
 	isDone    bool
 	// isStaged states that only the release and the delivery remain.
 	isStaged bool
+	// isReleasing states that a release with the fragment has been proposed. isCancelled keeps it out of later ones.
+	isReleasing, isCancelled bool
 	// isPull states that a writer at the destination is waiting for the fragment.
 	isPull bool
 	// hasRecalled states that the attempt has ended one write lease of its directory.
@@ -100,6 +102,9 @@ func (handoffs *handoffManager) startMoves(peer *peer, candidates []*pb.ReleaseC
 			handoffs.moves[candidate.Fragment] = attempt
 			started = append(started, attempt)
 		}
+		if attempt != nil && attempt.channel == channel && candidate.Reason == commandReason {
+			attempt.candidate.Reason, attempt.isCancelled = commandReason, false
+		}
 		if attempt != nil {
 			all = append(all, attempt)
 		}
@@ -110,8 +115,47 @@ func (handoffs *handoffManager) startMoves(peer *peer, candidates []*pb.ReleaseC
 	return all
 }
 
+// cancelMoves stops the attempts that take fragments to another site than destination. An attempt that is not
+// in a queue ends at its next step, or completes if it is being released.
+func (handoffs *handoffManager) cancelMoves(fragments []uint64, destination uint32) {
+	var channels []*channel
+	for _, id := range fragments {
+		if attempt := handoffs.moves[id]; attempt != nil && attempt.channel.site != destination && !attempt.isCancelled {
+			if attempt.isCancelled = true; !slices.Contains(channels, attempt.channel) {
+				channels = append(channels, attempt.channel)
+			}
+		}
+	}
+	for _, channel := range channels {
+		var removed []*move
+		removeCancelled := func(queue []*move) []*move {
+			return slices.DeleteFunc(queue, func(attempt *move) bool {
+				if attempt.isCancelled {
+					removed = append(removed, attempt)
+				}
+				return attempt.isCancelled
+			})
+		}
+		channel.unstaged = removeCancelled(channel.unstaged)
+		handoffs.status.MovesStaging -= len(removed)
+		channel.staged = removeCancelled(channel.staged)
+		for _, attempt := range removed {
+			handoffs.finishMove(attempt, nil)
+		}
+	}
+}
+
+// isContradicted reports whether a command has cancelled attempt, or a hold forbids it. Only a command moves a held fragment.
+func (handoffs *handoffManager) isContradicted(attempt *move) bool {
+	holdSite := handoffs.view.GetHeader(attempt.candidate.Fragment).GetHoldSite()
+	return attempt.isCancelled || holdSite != 0 && holdSite != attempt.channel.site && attempt.candidate.Reason != commandReason
+}
+
 func (handoffs *handoffManager) queueStaging(channel *channel, attempts ...*move) {
 	channel.unstaged = append(channel.unstaged, attempts...)
+	if len(attempts) == 1 && attempts[0].endDraining != nil {
+		handoffs.prioritizeMove(attempts[0]) // Transactions on its directory wait until its release.
+	}
 	for ; channel.stagerCount < min(maxConcurrentStages, len(channel.unstaged)); channel.stagerCount++ {
 		handoffs.scheduler.Go(func() {
 			for len(channel.unstaged) > 0 {
@@ -210,7 +254,7 @@ func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 			handoffs.recallBeforeStaging(attempt, inode)
 			continue
 		}
-		if inode == nil || !handoffs.prepareMove(inode, channel.site) {
+		if inode == nil || handoffs.isContradicted(attempt) || !handoffs.prepareMove(inode, channel.site) {
 			handoffs.status.MovesStaging--
 			handoffs.finishMove(attempt, nil)
 			continue

@@ -52,11 +52,11 @@ func (handoffs *handoffManager) retryRelease(attempt *move, failure *pb.Reply) b
 		attempt.endDraining()
 	}
 	directory := handoffs.view.GetHeader(attempt.candidate.Fragment)
-	if attempt.releaseCount++; failure != nil || attempt.releaseCount == maxReleaseAttempts || !attempt.entryCopy.watch.isCurrent(directory) {
+	if attempt.releaseCount++; failure != nil || handoffs.isContradicted(attempt) || attempt.releaseCount == maxReleaseAttempts || !attempt.entryCopy.watch.isCurrent(directory) {
 		handoffs.copier.endCopy(attempt.entryCopy)
 		return false
 	}
-	attempt.endDraining, attempt.isCopied = nil, false
+	attempt.endDraining, attempt.isCopied, attempt.isReleasing = nil, false, false
 	handoffs.status.MovesStaging++
 	handoffs.copyBeforeStaging(attempt, directory)
 	return true
@@ -68,14 +68,16 @@ func (handoffs *handoffManager) proposeRelease(site uint32, batch []*move) *stat
 	command := &pb.Release{DestinationSite: site, TimeNs: handoffs.env.GetWallTime()}
 	buildCommand := func() *pb.Command {
 		for _, attempt := range batch {
-			if handoffs.fencer.isWriterSilent(attempt.candidate.Fragment) {
-				continue // A new owner would begin the wait for the fence again.
+			// A new owner would begin the wait for the fence of a silent writer again.
+			if handoffs.isContradicted(attempt) || handoffs.fencer.isWriterSilent(attempt.candidate.Fragment) {
+				continue
 			}
 			if attempt.entryCopy != nil {
 				if attempt.candidate.EntryDelta = handoffs.copier.getDelta(attempt.entryCopy); attempt.candidate.EntryDelta == nil {
 					continue
 				}
 			}
+			attempt.isReleasing = true
 			command.Candidates = append(command.Candidates, attempt.candidate)
 		}
 		return &pb.Command{Kind: &pb.Command_Release{Release: command}}

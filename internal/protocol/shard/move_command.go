@@ -8,6 +8,8 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+const commandReason = "requested by a move command"
+
 func (placer *placer) serveMove(request *pb.Message) *pb.Reply {
 	command := request.GetMove()
 	peer := placer.peers.getPeer(command.DestinationSite)
@@ -17,6 +19,8 @@ func (placer *placer) serveMove(request *pb.Message) *pb.Reply {
 	if failure := placer.resolver.waitUntilCreated(request.Fragment); failure != nil {
 		return failure
 	}
+	placer.handoffs.cancelMoves(command.Fragments, command.DestinationSite)
+	placer.waitForCancelledReleases(command.Fragments)
 	reply := &pb.Reply{Space: placer.peers.getSpace(command.DestinationSite)}
 	var candidates []*pb.ReleaseCandidate
 	var parents []uint64
@@ -29,7 +33,7 @@ func (placer *placer) serveMove(request *pb.Message) *pb.Reply {
 		if inode == nil {
 			continue
 		}
-		candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, Reason: "requested by a move command"})
+		candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, Reason: commandReason})
 		if placer.moves[id] == nil {
 			byteCount += countMovedBytes(inode, command.DestinationSite)
 		}
@@ -52,6 +56,15 @@ func (placer *placer) serveMove(request *pb.Message) *pb.Reply {
 		return failure
 	}
 	return reply
+}
+
+// waitForCancelledReleases returns once it is known which of fragments have left although their moves were cancelled.
+func (placer *placer) waitForCancelledReleases(fragments []uint64) {
+	for _, id := range fragments {
+		for attempt := placer.moves[id]; attempt != nil && attempt.isCancelled && attempt.isReleasing && !attempt.isDone && placer.view.IsOwned(id); {
+			placer.waitForChange(id, livenessPollInterval)
+		}
+	}
 }
 
 // waitForInstalledFragments completes a move at its destination: it ends the loans and, with wait, returns when all

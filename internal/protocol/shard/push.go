@@ -14,6 +14,8 @@ const (
 	fileDivisor  = 16
 	pushDivisor  = 4
 	maxPushBytes = 16 << 20
+	// maxNeighborBytes bounds the files that a lookup waits for without having asked for them. The estimate of the link may be outdated.
+	maxNeighborBytes = 192 << 10
 	// A pushed directory brings up to pushedFileBytes of its files, with the content of those up to maxPushedContent.
 	pushedFileBytes  = 96 << 10
 	maxPushedContent = 1 << 10
@@ -33,7 +35,7 @@ func (server *prefetchServer) addNeighbors(reply *pb.Reply, read *pb.Read, sessi
 	case !missed.HasAllEntries:
 		server.addListedFiles(reply, session, entries, fragment.MaxInlineLength, fragment.MaxInlineLength)
 	case read.BringsNeighbors && !server.sharing.isShared(missed.Inode.Id):
-		server.addListedFiles(reply, session, entries, fragment.MaxInlineLength, min(max(stallBytes/fileDivisor, pushedFileBytes), maxGrantedBytes))
+		server.addListedFiles(reply, session, entries, fragment.MaxInlineLength, min(max(stallBytes/fileDivisor, pushedFileBytes), maxNeighborBytes))
 	case read.BringsAttributes:
 		server.addListedFiles(reply, session, entries, 0, max(stallBytes/fileDivisor, pushedFileBytes))
 	}

@@ -24,7 +24,7 @@ const (
 )
 
 const (
-	envelopeLength = 33
+	envelopeLength = 41
 	// MaxPayloadLength limits every message, request and response.
 	MaxPayloadLength = transport.MaxPayloadLength - envelopeLength
 	classCount       = int(pb.Class_CLASS_SPECULATIVE) + 1
@@ -54,6 +54,8 @@ type envelope struct {
 	via uint32
 	// id names a call on all its hops, or a message within one session.
 	id uint64
+	// repetitionKey, if not 0, is the same for all copies of a message. A queue holds at most one of them.
+	repetitionKey uint64
 	// offset and totalLength locate the frame's bytes in the payload.
 	offset, totalLength uint32
 }
@@ -70,6 +72,7 @@ func (e envelope) encodeBytes() []byte {
 	for _, field := range [...]uint32{e.source, e.destination, e.via, e.offset, e.totalLength} {
 		encoded = binary.LittleEndian.AppendUint32(encoded, field)
 	}
+	encoded = binary.LittleEndian.AppendUint64(encoded, e.repetitionKey)
 	var compression byte
 	if e.isCompressed {
 		compression = 1
@@ -90,9 +93,9 @@ func parseEnvelope(frame []byte) (envelope, []byte, error) {
 	}
 	data, trailer := frame[:len(frame)-envelopeLength], frame[len(frame)-envelopeLength:]
 	e := envelope{
-		id:    binary.LittleEndian.Uint64(trailer),
-		class: pb.Class(trailer[28]), service: transport.Service(trailer[29]), outcome: outcome(trailer[30]),
-		isCompressed: trailer[31] != 0, kind: frameKind(trailer[32]),
+		id: binary.LittleEndian.Uint64(trailer), repetitionKey: binary.LittleEndian.Uint64(trailer[28:]),
+		class: pb.Class(trailer[36]), service: transport.Service(trailer[37]), outcome: outcome(trailer[38]),
+		isCompressed: trailer[39] != 0, kind: frameKind(trailer[40]),
 	}
 	for index, field := range [...]*uint32{&e.source, &e.destination, &e.via, &e.offset, &e.totalLength} {
 		*field = binary.LittleEndian.Uint32(trailer[8+4*index:])

@@ -158,7 +158,13 @@ func (g *Gateway) HandleCalls(service transport.Service, handler CallHandler) {
 // transport.Conn.SendDeferred on the way to the egress. The caller must not modify payload afterwards.
 // It returns false if this node already knows that the message is lost.
 func (g *Gateway) SendDeferred(site uint32, class pb.Class, service transport.Service, payload []byte, maxDelay time.Duration) bool {
-	head := envelope{kind: kindMessage, class: clampClass(class), service: service, source: g.site, destination: site}
+	return g.SendRepeated(site, class, service, payload, maxDelay, 0)
+}
+
+// SendRepeated is SendDeferred for a message whose copies all have repetitionKey. It drops this copy at a link that
+// has not yet sent an earlier one, since the repetitions would otherwise lengthen the queue that causes them.
+func (g *Gateway) SendRepeated(site uint32, class pb.Class, service transport.Service, payload []byte, maxDelay time.Duration, repetitionKey uint64) bool {
+	head := envelope{kind: kindMessage, class: clampClass(class), service: service, source: g.site, destination: site, repetitionKey: repetitionKey}
 	if len(payload) > MaxPayloadLength {
 		g.logger.Error("dropped message", "site", site, "error", newLengthError(len(payload)))
 		return false

@@ -17,6 +17,8 @@ const (
 	transferOverhead = 256
 	// Every starvationPeriod-th chunk goes to the waiting queues in turn, whatever their priority.
 	starvationPeriod = 32
+	// After maxOvertakeCount short transfers have overtaken the long ones of their class, those get every second chunk.
+	maxOvertakeCount = 16
 )
 
 // transfer is a payload that is queued or partly sent. head.offset is the length already sent.
@@ -67,7 +69,11 @@ func (t *transfer) takeChunk(maxLength int) [][]byte {
 type scheduler struct {
 	queues     [2 * classCount]list.List
 	classBytes [classCount]int
-	chunkCount int
+	// overtakeCounts has, by rank, the short transfers that have left since the queue of the long ones was last empty.
+	overtakeCounts [classCount]int
+	// repetitionKeys has those of the queued transfers.
+	repetitionKeys map[uint64]struct{}
+	chunkCount     int
 	// lastStarvedIndex is the queue that last had a turn regardless of priority.
 	lastStarvedIndex int
 }
@@ -90,14 +96,31 @@ func (s *scheduler) hasRoom(t *transfer) bool {
 	return getQueuedCost(t) == 0 || s.classBytes[t.head.class] < maxClassBytes
 }
 
+func (s *scheduler) hasCopy(t *transfer) bool {
+	_, isQueued := s.repetitionKeys[t.head.repetitionKey]
+	return isQueued
+}
+
 func (s *scheduler) addTransfer(t *transfer) {
+	if key := t.head.repetitionKey; key != 0 {
+		if s.repetitionKeys == nil {
+			s.repetitionKeys = map[uint64]struct{}{}
+		}
+		s.repetitionKeys[key] = struct{}{}
+	}
 	t.element = s.getQueue(t).PushBack(t)
 	s.classBytes[t.head.class] += getQueuedCost(t)
 }
 
 func (s *scheduler) removeTransfer(t *transfer) {
+	delete(s.repetitionKeys, t.head.repetitionKey)
 	s.getQueue(t).Remove(t.element)
 	s.classBytes[t.head.class] -= getQueuedCost(t)
+	if rank := classRanks[t.head.class]; s.queues[2*rank+1].Len() == 0 {
+		s.overtakeCounts[rank] = 0
+	} else if t.head.totalLength <= maxShortLength {
+		s.overtakeCounts[rank]++
+	}
 	t.element = nil
 }
 
@@ -131,7 +154,11 @@ func (s *scheduler) isEmpty() bool { return s.getFirst() == nil }
 // selectNext returns the transfer whose chunk is sent next. The scheduler must not be empty.
 func (s *scheduler) selectNext() (t *transfer) {
 	if s.chunkCount++; s.chunkCount%starvationPeriod != 0 {
-		return s.getFirst()
+		first, index := s.findFirst(0)
+		if s.chunkCount%2 == 1 && s.overtakeCounts[index/2] >= maxOvertakeCount {
+			return s.queues[index|1].Front().Value.(*transfer)
+		}
+		return first
 	}
 	t, s.lastStarvedIndex = s.findFirst(s.lastStarvedIndex + 1)
 	return t

@@ -23,7 +23,7 @@ func (s *session) sendMessage(head envelope, payload []byte) bool {
 func (s *session) submitTransfer(t *transfer) bool {
 	isQueued := false
 	s.mutex.Lock()
-	isAccepted := s.ctx.Err() == nil && s.scheduler.hasRoom(t)
+	isAccepted := s.ctx.Err() == nil && s.scheduler.hasRoom(t) && !s.scheduler.hasCopy(t)
 	if now := s.gateway.getTime(); isAccepted && s.tryBypass(t, now) {
 		s.sendChunk(t, s.getSmallLane(t), maxSmallLength, now)
 	} else if isAccepted {

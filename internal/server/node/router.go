@@ -88,7 +88,7 @@ func (router *router) sendMessage(message *pb.Message) {
 	}
 	encoded := newEnvelope(message, 0)
 	if encoded.to.site != router.node.site {
-		router.node.gateway.SendDeferred(encoded.to.site, message.Class, transport.ServiceShard, encoded.payload, encoded.getMaxDelay())
+		router.node.gateway.SendRepeated(encoded.to.site, message.Class, transport.ServiceShard, encoded.payload, encoded.getMaxDelay(), getRepetitionKey(message))
 		return
 	}
 	router.routeEnvelope(encoded)
