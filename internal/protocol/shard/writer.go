@@ -16,6 +16,7 @@ const (
 	// maxCloseProbeCount bounds the wait of a lock request for a silent holder.
 	maxCloseProbeCount = 6
 	// idleFenceTimeout is the silence after which a mount is fenced although no caller waits for it.
+	// It counts only while the mount's site answers.
 	idleFenceTimeout = 10 * time.Minute
 )
 
@@ -39,6 +40,7 @@ type fencer struct {
 	executeOwn executeFunc
 	peers      *peerSet
 	rpc        *rpcClient
+	silences   *silenceTracker
 
 	// watches has the mounts that are being probed.
 	watches map[watchKey]bool
@@ -47,7 +49,10 @@ type fencer struct {
 }
 
 func newFencer(term *termContext, executeOwn executeFunc, peers *peerSet, rpc *rpcClient) *fencer {
-	return &fencer{termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc, watches: map[watchKey]bool{}, silentWriters: map[uint64]bool{}}
+	return &fencer{
+		termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc, silences: newSilenceTracker(term, peers, rpc),
+		watches: map[watchKey]bool{}, silentWriters: map[uint64]bool{},
+	}
 }
 
 // recallWriter returns when the write lease writer on id has ended, by release or by a fence.
@@ -110,10 +115,17 @@ func (fencer *fencer) probeMount(key watchKey) bool {
 	defer fencer.rpc.closeCall(call)
 	// Counting probes, not time, keeps a pause of this process from fencing a live mount.
 	interval := max(probeInterval, key.timeout/20)
+	isAwaited := key.timeout < fragment.RefusalTimeout
 	for unansweredCount := 0; fencer.isWatchNeeded(key); {
 		// The silence of the mount's site counts, so that one request does not wait for each of its mounts in turn.
-		isCutOff := key.timeout < fragment.RefusalTimeout && unansweredCount >= minProbeCount && fencer.peers.isUnreachable(key.holder.Site)
-		if isCutOff || time.Duration(unansweredCount)*interval >= key.timeout {
+		isCutOff := isAwaited && unansweredCount >= minProbeCount && fencer.peers.isUnreachable(key.holder.Site)
+		if isCutOff || isAwaited && unansweredCount == announcementProbeCount {
+			fencer.silences.announceSilence(key.holder)
+		}
+		if !isAwaited && fencer.peers.isSuspect(key.holder.Site) && !fencer.peers.isRemoved(key.holder.Site) {
+			unansweredCount = 0 // A cut says nothing about the mount.
+		}
+		if isCutOff || time.Duration(unansweredCount)*interval >= key.timeout || isAwaited && fencer.silences.checkSilence(key.holder) {
 			return false
 		}
 		fencer.sendOneWay(fencer.rpc.getProbeAddress(key.holder), fencer.rpc.makeCopy(call))

@@ -1,0 +1,100 @@
+package protosim
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+)
+
+// startLeasedFiles returns files of reader's site 1, in several shards, whose write leases a mount at writerSite holds.
+func (sim *simulation) startLeasedFiles(writerSite uint32) (reader, writer *mount, files []uint64) {
+	sim.startCluster(topology{siteCount: 2, shardCount: 4, oneWayDelay: 20 * time.Millisecond})
+	reader, writer = sim.startMount(1, largeCacheBytes), sim.startMount(writerSite, largeCacheBytes)
+	for index := range 10 {
+		_, file := reader.createPopulated(fmt.Sprint("directory", index))
+		files = append(files, file)
+		writer.runTask(func() { writer.acquireWriteLease(file, false) })
+	}
+	return reader, writer, files
+}
+
+func TestSilentMountDelaysReadsOfAllItsFilesOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		writerSite uint32
+		isCut      bool
+	}{"local crash": {1, false}, "remote crash": {2, false}, "cut": {2, true}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(sim *simulation) {
+				reader, writer, files := sim.startLeasedFiles(test.writerSite)
+				if test.isCut {
+					sim.network.cutSite(test.writerSite)
+				} else {
+					writer.crashProcess()
+				}
+				duration := reader.measureTask(func() {
+					for _, file := range files {
+						if _, failure := reader.readFragment(file, query{}); failure != nil {
+							sim.reportViolation("the read of %s failed: %v", fragment.Format(file), failure)
+						}
+					}
+				})
+				if limit := 5 * time.Second; duration > limit {
+					sim.reportViolation("the reads of %d files took %v, expected at most %v", len(files), duration, limit)
+				}
+			})
+		})
+	}
+}
+
+func TestEarlierSilenceDoesNotFenceMountThatAnswers(t *testing.T) {
+	for _, writerSite := range []uint32{1, 2} {
+		runScenario(t, func(sim *simulation) {
+			reader, writer, files := sim.startLeasedFiles(writerSite)
+			writer.isPaused = true
+			reader.runTask(func() { reader.readFragment(files[0], query{}) })
+			sim.runFor(2 * lease.Duration)
+			writer.resumeProcess()
+			sim.runFor(500 * time.Millisecond)
+			writer.isPaused = true
+			for _, file := range files[1:] {
+				reader.startTask(func() { reader.readFragment(file, query{}) })
+			}
+			sim.runFor(2 * time.Second)
+			writer.resumeProcess()
+			sim.runFor(2 * lease.Duration)
+			for _, file := range files[1:] {
+				sim.requireWriter(file, writer)
+			}
+		})
+	}
+}
+
+func (sim *simulation) requireWriter(file uint64, expected *mount) {
+	if actual := sim.listStored()[file].Writer.GetMount(); actual != expected.id {
+		sim.reportViolation("the writer of %s is mount %d, expected %d", fragment.Format(file), actual, expected.id)
+	}
+}
+
+func TestIdleWriterIsFencedOnlyWhileItsSiteAnswers(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: 20 * time.Millisecond})
+		owner, writer := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		var file uint64
+		owner.runTask(func() { file = owner.createFragment(subject{fragment.RootID, "a"}, syscall.S_IFREG) })
+		writer.runTask(func() { writer.acquireWriteLease(file, false) })
+		heal := sim.network.cutSite(2)
+		owner.runTask(func() { owner.requestMove([]uint64{file}, 3, false) })
+		sim.runFor(12 * time.Minute)
+		sim.requireWriter(file, writer)
+		writer.crashProcess()
+		heal()
+		sim.runFor(11 * time.Minute)
+		if remaining := sim.listStored()[file].Writer; remaining != nil {
+			sim.reportViolation("the dead mount %d still has its write lease", remaining.Mount)
+		}
+	})
+}
