@@ -1,13 +1,16 @@
 package extent
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
@@ -16,6 +19,8 @@ const (
 	maxLagIntervals = 3
 	// maxListedRepairCount bounds the part of the repair queue that ListLaggingShards reflects.
 	maxListedRepairCount = 4096
+	// pauseCheckInterval separates the calls of checkForPause.
+	pauseCheckInterval = 500 * time.Millisecond
 )
 
 // siblingLog is one node's log of one shard.
@@ -26,6 +31,8 @@ type lagTracker struct {
 	mutex sync.Mutex
 	// copiedUntil has the time before which all entries of a log have been copied, unless the last attempt failed.
 	copiedUntil map[siblingLog]clock.Instant
+	// checkTime is the last checkForPause, and resumeTime the end of the last pause.
+	checkTime, resumeTime clock.Instant
 	// copiedVersions has ExtentLogPage.copied_versions of all shards.
 	copiedVersions map[siblingLog]uint64
 	// repairShards has the shards with a queued repair that may still succeed.
@@ -58,12 +65,29 @@ func (lag *lagTracker) recordFailure(node uint32, shards ...uint32) {
 	}
 }
 
+// checkForPause notices a stop of this process that was long enough for its peers to give up their puts.
+func (lag *lagTracker) checkForPause(context.Context) error {
+	lag.mutex.Lock()
+	defer lag.mutex.Unlock()
+	lag.checkForPauseLocked()
+	return nil
+}
+
+func (lag *lagTracker) checkForPauseLocked() {
+	now := clock.Now()
+	if now.Sub(lag.checkTime) > extentrpc.MaxDetectionDelay {
+		lag.resumeTime = now
+	}
+	lag.checkTime = now
+}
+
 // isLogCurrent reports whether this node has the entries of log, except for those of the last seconds.
 func (service *Service) isLogCurrent(log siblingLog) bool {
 	service.lag.mutex.Lock()
 	defer service.lag.mutex.Unlock()
+	service.lag.checkForPauseLocked()
 	until, isKnown := service.lag.copiedUntil[log]
-	return isKnown && clock.Now().Sub(until) <= maxLagIntervals*service.config.Intervals.AntiEntropy
+	return isKnown && until >= service.lag.resumeTime && clock.Now().Sub(until) <= maxLagIntervals*service.config.Intervals.AntiEntropy
 }
 
 // recordRepair counts shard as lagging until the next publishRepairs.
@@ -94,7 +118,7 @@ func (service *Service) publishRepairs() error {
 }
 
 // ListLaggingShards returns the shards for which this node is a voter that may lack a good replica which another voter
-// has. Puts of the last maxLagIntervals do not count, unless they preceded this process or a failed poll. It does no I/O.
+// has. Puts of the last maxLagIntervals do not count, unless they preceded this process, a pause of it or a failed poll. It does no I/O.
 func (service *Service) ListLaggingShards() (shards []uint32) {
 	service.lag.mutex.Lock()
 	repairShards := maps.Clone(service.lag.repairShards)

@@ -37,6 +37,13 @@ func TestReturningNodeLagsUntilItHasPolledEachSibling(t *testing.T) {
 	requireEqual(t, "lags before it has polled node 2", node.isLagging(extent), true)
 	requireError(t, node.pollNodes(2), nil)
 	requireEqual(t, "lags after both polls", node.isLagging(extent), false)
+	lag := &node.service.Load().lag
+	lag.mutex.Lock()
+	lag.checkTime = lag.checkTime.Add(-2 * time.Second)
+	lag.mutex.Unlock()
+	requireEqual(t, "lags after a pause", node.isLagging(extent), true)
+	requireError(t, node.pollNodes(1, 2), nil)
+	requireEqual(t, "lags after the next polls", node.isLagging(extent), false)
 	site.nodes[2].stopService()
 	requireEqual(t, "the poll fails", node.pollNodes(2) != nil, true)
 	requireEqual(t, "lags after a failed poll", node.isLagging(extent), true)

@@ -124,7 +124,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	config.Intervals = config.Intervals.fillDefaults()
 	service := &Service{
 		config:      config,
-		lag:         lagTracker{copiedUntil: map[siblingLog]clock.Instant{}, copiedVersions: map[siblingLog]uint64{}},
+		lag:         lagTracker{checkTime: clock.Now(), copiedUntil: map[siblingLog]clock.Instant{}, copiedVersions: map[siblingLog]uint64{}},
 		polls:       map[uint32]*siblingPoll{},
 		saveBytes:   semaphore.NewWeighted(maxStageBytes),
 		moveBytes:   semaphore.NewWeighted(maxStageBytes),
@@ -144,6 +144,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	service.startTask("hint delivery", config.Intervals.Maintenance, service.deliverHints)
 	service.startTask("hinted audit", config.Intervals.Maintenance, service.auditHints)
 	service.startTask("anti-entropy", config.Intervals.AntiEntropy, service.pollSiblings)
+	service.startTask("pause check", pauseCheckInterval, service.lag.checkForPause)
 	service.startTask("repair", config.Intervals.AntiEntropy, service.repairQueuedReplicas)
 	service.startTask("sweep", config.Intervals.Sweep, service.sweepReplicas)
 	service.startTask("sweep for space", config.Intervals.Maintenance, service.sweepForSpace)
