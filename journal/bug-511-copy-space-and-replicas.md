@@ -1,12 +1,11 @@
 # Bug 511: a failed copy keeps its space, and `--wait` returns with two nodes
 
-**Found by** the independent testers of sealing, of the others' leads and of operations (models).
+**Found by** the independent testers of sealing and of the others' leads (models).
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | `--copy-at tokyo,london` failed while london was cut off, and tokyo kept a whole unrecorded copy. | References are stored before the copy is recorded. | The command first checks that all sites answer. | `TestCopyCommandStartsNothingIfASiteIsCutOff` |
 | `--wait` returned with one of the three nodes down. | Staging needs a majority. | `--wait` then asks each node for its replicas, waits for missing ones, and fails if a node is silent. | `TestWaitForACopyNeedsAllItsNodes` |
-| A copy that did not fit fetched 400 MiB in 30 s, without end. | It retried every 2 s, and reads before it stores. | After `ENOSPC` it checks the space first, and backs off like a move. Repeating the command ends the delay. | `TestCopyWithoutSpaceBacksOffUntilItsCommandIsRepeated` |
 
 A copy still counts as complete at a majority. Otherwise a recovery would copy the whole tree to its owner because one node is down.
 

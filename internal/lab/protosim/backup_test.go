@@ -288,29 +288,31 @@ func TestSecondRecoveryKeepsACopyThatWasAddedAfterTheFirst(t *testing.T) {
 	})
 }
 
-// Each recovery but the last is interrupted one step later than the one before, with that step in flight.
+// The first recovery is interrupted at each step in turn, with that step in flight.
 func TestInterruptedRecoveriesReportEveryChange(t *testing.T) {
-	runScenario(t, func(sim *simulation) {
-		started := newFixture(sim)
-		started.mounts[0].runTask(func() { started.mounts[0].moveFragments(3, started.sourceFile, started.target) })
-		sim.waitForSettlement()
-		sim.destroySite(sim.getSite(3))
-		sim.stopMounts()
-		sim.isRecovering, sim.lostSites[0].isRemoved = true, true
-		var output bytes.Buffer
-		for stepCount, err := 1, errInterrupted; err != nil; stepCount++ {
-			recovery := sim.newRecovery(stepCount)
-			recovery.Output = &output
-			if err = recovery.DetachSites(context.Background()); err == nil {
-				err = recovery.RepairNames(context.Background(), new(pb.Credentials))
+	runInParallel(t, 10, func(index uint64) error {
+		_, err := runSimulation(*firstSeed, nil, func(sim *simulation) {
+			started := newFixture(sim)
+			started.mounts[0].runTask(func() { started.mounts[0].moveFragments(3, started.sourceFile, started.target) })
+			sim.waitForSettlement()
+			sim.destroySite(sim.getSite(3))
+			sim.stopMounts()
+			sim.isRecovering, sim.lostSites[0].isRemoved = true, true
+			var output bytes.Buffer
+			for _, stepCount := range []int{int(index) + 1, 1 << 30} {
+				recovery := sim.newRecovery(stepCount)
+				if recovery.Output = &output; recovery.DetachSites(context.Background()) == nil {
+					_ = recovery.RepairNames(context.Background(), new(pb.Credentials))
+				}
+				sim.runFor(2 * time.Second)
 			}
-			sim.runFor(2 * time.Second)
-		}
-		for _, line := range []string{`lost: "/source/a"`, `rebuilt without its lost entries: "/target"`} {
-			if !strings.Contains(output.String(), line) {
-				sim.reportViolation("the output %q lacks %s", output.String(), line)
+			for _, line := range []string{`lost: "/source/a"`, `rebuilt without its lost entries: "/target"`} {
+				if !strings.Contains(output.String(), line) {
+					sim.reportViolation("the output %q lacks %s", output.String(), line)
+				}
 			}
-		}
+		})
+		return err
 	})
 }
 
@@ -353,7 +355,7 @@ func TestSnapshotOfARestoredTreeCopiesNothing(t *testing.T) {
 	})
 }
 
-// The copy starts after each step of the parent's seal in turn. The model rejects the absorption of a tree with a copy.
+// The copy starts before the parent's seal, and after each of its steps in turn. The model rejects the absorption of a tree with a copy.
 func TestSealAbsorbsNoTreeThatGetsACopy(t *testing.T) {
 	runInParallel(t, 30, func(stepCount uint64) error {
 		_, err := runSimulation(1, nil, func(sim *simulation) {
@@ -361,10 +363,16 @@ func TestSealAbsorbsNoTreeThatGetsACopy(t *testing.T) {
 			owner, sealer := started.mounts[0], started.mounts[2]
 			var inner uint64
 			owner.runTask(func() { inner = owner.sealTree(started.source, subject{started.source, "inner"}, 0) })
-			sealer.startTask(func() { sealer.sealTree(started.source, subject{fragment.RootID, "source"}, 0) })
-			sim.runUntilStep(int(stepCount)+1, time.Second)
 			var err error
-			owner.runTask(func() { err = sealedtree.AddCopies(treeCluster{owner, inner}, nil, inner, 1<<1|1<<2) })
+			addCopies := func() { err = sealedtree.AddCopies(treeCluster{owner, inner}, nil, inner, 1<<1|1<<2) }
+			if stepCount == 0 {
+				owner.runTask(addCopies)
+			}
+			sealer.startTask(func() { sealer.sealTree(started.source, subject{fragment.RootID, "source"}, 1<<1|1<<2) })
+			if stepCount > 0 {
+				sim.runUntilStep(int(stepCount), time.Second)
+				owner.runTask(addCopies)
+			}
 			if sim.waitForIdleMounts(); (err == nil) != sim.model.isReachable(inner) {
 				sim.reportViolation("the copy ended with %v, and isReachable of its tree is %t", err, sim.model.isReachable(inner))
 			}

@@ -14,7 +14,7 @@ const (
 	// if another site has just used the directory. Each of that site's recent writes adds the idleMoveCost that it would have paid.
 	idleMoveCost = 2
 	usedMoveCost = 8
-	// MinIdleTime is how long no other site must have changed a directory before it is pulled or lent.
+	// MinIdleTime is how long no other site must have changed a directory before it is pulled.
 	MinIdleTime = time.Second
 	// bytesPerSecond converts the time that a site has lost into the bytes that may move to it: 100 Mbit/s.
 	bytesPerSecond = 12_500_000
@@ -125,13 +125,6 @@ func (record *writeRecord) decidePull(isReadByOthers bool, now clock.Instant) (p
 		record.scannedCount = record.paidCount
 	}
 	return pull, true
-}
-
-// IsWrittenByOthers reports whether a site other than site, which may be 0, has changed directory or a
-// file in it after since.
-func (tracker *WriteTracker) IsWrittenByOthers(directory uint64, site uint32, since clock.Instant) bool {
-	record, found := tracker.directories.Peek(directory)
-	return found && record.isWrittenByOthers(site, since)
 }
 
 func (record *writeRecord) isWrittenByOthers(site uint32, since clock.Instant) bool {

@@ -23,7 +23,7 @@ const (
 )
 
 // countWriteRoundTrips returns what a remote mutation costs towards a pull. A write lease includes its
-// commit. Removals, attributes and subdirectories count nothing: they need no file data, so loans serve them.
+// commit. Removals, attributes and subdirectories count nothing: they need no file data.
 func countWriteRoundTrips(mutation *pb.Mutation) int {
 	switch create, update := mutation.GetCreate(), mutation.GetUpdate(); {
 	case create.GetAcquireWrite(), update.GetAcquireWrite() != nil:

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/placement"
@@ -56,7 +54,7 @@ func (buffer usageBuffer) takeReport(site uint32) []*pb.Usage {
 	return report
 }
 
-// placer decides which fragments move: by their use, on loan, or by a command.
+// placer decides which fragments move: by their use, at the end of a loan, or by a command.
 type placer struct {
 	*termContext
 	demand   *placement.Tracker
@@ -73,8 +71,6 @@ type placer struct {
 	usage usageBuffer
 	// checkedParents has the directories that followDescendants has examined within demandRecheckInterval.
 	checkedParents map[uint64]bool
-	// endedLoans has the loan IDs of the runs that have ended.
-	endedLoans *simplelru.LRU[uint64, struct{}]
 	// demandLocks has the directories that followDemand is examining.
 	demandLocks task.MutexMap[uint64]
 }
@@ -87,7 +83,7 @@ func newPlacer(
 	return &placer{
 		termContext: term, demand: demand, writes: writes, moves: moves, peers: peers, resolver: resolver, children: children, pins: pins,
 		backoff: backoff, gatherer: gatherer, handoffs: handoffs,
-		usage: usageBuffer{}, checkedParents: map[uint64]bool{}, endedLoans: newLRU[uint64, struct{}](maxRecentCount),
+		usage: usageBuffer{}, checkedParents: map[uint64]bool{},
 	}
 }
 
