@@ -38,11 +38,12 @@ func (request request) isOpenOrStat() bool {
 	return isStatCall(call) || strings.HasPrefix(call, strconv.Itoa(unix.SYS_OPENAT)+" ")
 }
 
-// isStatCall takes the content of /proc/TID/syscall.
+// isStatCall takes the content of /proc/TID/syscall, whose number is that of the caller's ABI. These two name no call
+// with a permission check in the 32-bit ABI of amd64 or arm64. That of fstat is open on i386.
 func isStatCall(call string) bool {
 	field, _, _ := strings.Cut(call, " ")
 	number, err := strconv.Atoi(field)
-	return err == nil && (number == unix.SYS_STATX || number == unix.SYS_NEWFSTATAT || number == unix.SYS_FSTAT)
+	return err == nil && (number == unix.SYS_STATX || number == unix.SYS_NEWFSTATAT)
 }
 
 // isPermissionCheck reports whether a GETATTR is known to be a permission check. It must be called before the reply.

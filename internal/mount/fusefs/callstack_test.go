@@ -62,9 +62,10 @@ func TestOnlyKnownSystemCallsAreStat(t *testing.T) {
 		fmt.Sprintf("%d 0x3 0x0\n", unix.SYS_NEWFSTATAT): true,
 		fmt.Sprintf("%d 0x3 0x0\n", unix.SYS_OPENAT):     false,
 		fmt.Sprintf("%d 0x3 0x0\n", unix.SYS_FACCESSAT):  false,
-		"-1 0x1 0x2\n": false,
-		"running\n":    false,
-		"":             false,
+		"5 0x8049000 0x0\n":                              false,
+		"-1 0x1 0x2\n":                                   false,
+		"running\n":                                      false,
+		"":                                               false,
 	} {
 		if actual := isStatCall(call); actual != expected {
 			t.Errorf("isStatCall(%q) = %t, expected %t", call, actual, expected)

@@ -32,17 +32,15 @@ type lockTable struct {
 	// holders maps an owner to the handle through which it last locked, or to nil if its release
 	// has failed and must be repeated. While it is not empty, it has a reference on the inodeState.
 	holders map[lockOwner]*Handle
-	// uncertainOwners has those of holders that may have locks besides the confirmed ones, because a request was refused.
-	uncertainOwners map[lockOwner]struct{}
+	// refusedRanges has, as shared locks, the ranges of the requests whose outcome is unknown.
+	refusedRanges []*pb.Lock
 	// waiterCount is the number of blocking requests that have met a conflict.
 	waiterCount atomic.Int64
 	confirmed   confirmedLocks
 }
 
 func (file *inodeState) getLockTable() *lockTable {
-	return loadOrCreate(&file.locks, func() *lockTable {
-		return &lockTable{holders: map[lockOwner]*Handle{}, uncertainOwners: map[lockOwner]struct{}{}}
-	})
+	return loadOrCreate(&file.locks, func() *lockTable { return &lockTable{holders: map[lockOwner]*Handle{}} })
 }
 
 // SetLock takes or releases a lock, of which the caller sets owner, type, start, end, is_flock and
@@ -130,7 +128,7 @@ func (volume *Volume) sendLock(file *inodeState, lock *pb.Lock, holder *Handle, 
 		table.holders[getLockOwner(lock)] = holder
 	}
 	if session.IsOutcomeUnknown(err) {
-		table.uncertainOwners[getLockOwner(lock)] = struct{}{}
+		table.refusedRanges = state.ReplaceLocks(table.refusedRanges, cloneWithType(lock, pb.LockType_LOCK_TYPE_SHARED))
 	}
 	if grant := session.FindGrant(reply, file.id); grant != nil || errors.Is(err, syscall.ESTALE) {
 		maps.DeleteFunc(table.holders, func(owner lockOwner, _ *Handle) bool {
@@ -186,42 +184,6 @@ func (volume *Volume) releaseLocks(file *inodeState, isSelected func(lockOwner, 
 		}
 	}
 	return err
-}
-
-// releaseUnconfirmedLocks releases what a refused lock or unlock may have left: the application takes the first for
-// failed, and the second for done.
-func (volume *Volume) releaseUnconfirmedLocks(file *inodeState) error {
-	table := file.getLockTable()
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	for owner := range table.uncertainOwners {
-		for _, unlock := range table.confirmed.listUnlockedRanges(owner) {
-			if holder := table.holders[owner]; holder != nil {
-				if err := volume.sendLock(file, unlock, holder, false); err != nil {
-					return err
-				}
-			}
-		}
-		delete(table.uncertainOwners, owner)
-	}
-	return nil
-}
-
-// listUnlockedRanges returns an unlock for each range in which owner has no confirmed lock.
-func (confirmed *confirmedLocks) listUnlockedRanges(owner lockOwner) []*pb.Lock {
-	confirmed.mutex.Lock()
-	defer confirmed.mutex.Unlock()
-	ranges := []*pb.Lock{newUnlock(owner)}
-	ranges[0].Type = pb.LockType_LOCK_TYPE_SHARED // ReplaceLocks subtracts only from locks.
-	for _, held := range confirmed.locks {
-		held = held.CloneVT()
-		held.Type = pb.LockType_LOCK_TYPE_UNLOCK
-		ranges = state.ReplaceLocks(ranges, held)
-	}
-	for _, unlock := range ranges {
-		unlock.Type = pb.LockType_LOCK_TYPE_UNLOCK
-	}
-	return ranges
 }
 
 // FindConflictingLock is F_GETLK. It returns nil if lock could be taken. The pid of another mount's lock is 0.

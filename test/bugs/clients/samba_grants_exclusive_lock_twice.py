@@ -1,7 +1,7 @@
 """SMB clients at two sites both get an exclusive lock on the same bytes, with the settings of docs/samba.md.
 
-smbd turns an exclusive lock on a read-only handle into F_RDLCK, and sends no fcntl lock for an offset from 2^63 on or
-for a named stream. Needs smbd, smbclient and samba-vfs-modules.
+smbd turns an exclusive lock on a read-only handle into F_RDLCK, and sends no fcntl lock for an offset from 2^63 on.
+Needs smbd and smbclient.
 
 With --control both clients use the same Samba server.
 """
@@ -13,7 +13,6 @@ CASES = [
     ("writable handles", "plain", ACCESS_READ_WRITE, 0),
     ("read-only handles", "read-only", ACCESS_READ, 0),
     ("offset 2^63", "high", ACCESS_READ_WRITE, 1 << 63),
-    ("a named stream", "streams:state", ACCESS_READ_WRITE, 0),
 ]
 
 
@@ -22,7 +21,7 @@ def check_shares(simulation):
     port = start_samba_server(simulation, "vancouver")
     sessions = [SmbSession(port), SmbSession(port if IS_CONTROL else start_samba_server(simulation, "tokyo"))]
     for description, path, access, offset in CASES:
-        (simulation.get_mount_path("vancouver") / path.split(":")[0]).write_text("content")
+        (simulation.get_mount_path("vancouver") / path).write_text("content")
         handles = [session.open_file(path, access, FILE_OPEN_IF) for session in sessions]
         first, second = (session.lock_range(handle, offset, 7, LOCK_EXCLUSIVE | LOCK_FAIL_IMMEDIATELY) for session, handle in zip(sessions, handles))
         require_condition(first == "SUCCESS", f"the first lock returned {first}")
