@@ -171,3 +171,40 @@ func TestLinkFindsFileWhoseOtherLinkWasRemoved(t *testing.T) {
 	}
 	harness.RequireNoError(t, os.Link(first.getPath("file"), first.getPath("third")))
 }
+
+func TestDirectoryInUseFollowsARemoteMove(t *testing.T) {
+	first, second := startTwoMounts(t)
+	expectOutput(t, first.newShellCommand(0, nil, "mkdir -p old/shot new outer/inner locked; echo new >new/file"), true, "")
+	script := `cd old/shot; mv "$1/old/shot" "$1/new/shot"; cat ../file; touch ../output; /bin/pwd; test -e "$1/new/output"
+		mv "$1/new" "$1/outer/renamed"; for i in $(seq 100); do readlink /proc/$$/cwd | grep -q renamed && exit; sleep 0.1; done; false`
+	command := second.newShellCommand(0, nil, script)
+	command.Args = append(command.Args, first.mountPoint)
+	expectOutput(t, command, true, "new\n"+second.getPath("new/shot"))
+
+	inner := openTestFile(t, second.getPath("outer/inner"), os.O_RDONLY)
+	harness.RequireNoError(t, os.Rename(first.getPath("outer/inner"), first.getPath("inner")))
+	harness.RequireNoError(t, unix.Renameat(unix.AT_FDCWD, second.getPath("outer"), int(inner.Fd()), "outer"))
+
+	lockDirectory := func(name string) error {
+		return unix.Flock(int(openTestFile(t, second.getPath(name), os.O_RDONLY).Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	}
+	harness.RequireNoError(t, errors.Join(lockDirectory("locked"), os.Rename(first.getPath("locked"), first.getPath("old/locked"))))
+	expectErrno(t, "a second flock of the moved directory", lockDirectory("old/locked"), syscall.EWOULDBLOCK)
+}
+
+func TestCloseOfReadOnlyDescriptorEndsRecordLocks(t *testing.T) {
+	first, second := startTwoMounts(t)
+	harness.RequireNoError(t, os.WriteFile(first.getPath("file"), nil, 0o644))
+	reader := openTestFile(t, first.getPath("file"), os.O_RDONLY)
+	duplicate, err := unix.Dup(int(reader.Fd())) // Like a child's copy, the original delays RELEASE.
+	harness.RequireNoError(t, errors.Join(err, unix.FcntlFlock(uintptr(duplicate), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}), unix.Close(duplicate)))
+	harness.RequireNoError(t, unix.FcntlFlock(openTestFile(t, second.getPath("file"), os.O_RDWR).Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+}
+
+func TestCommandsRevealAndRemoveNothingOfOtherUsers(t *testing.T) {
+	first, _ := startTwoMounts(t)
+	expectOutput(t, first.newShellCommand(0, nil, `mkdir -m 777 show; mkdir -m 1777 show/drop; touch show/drop/file; chmod 666 show/drop/file
+		mkdir -m 700 private; mkdir public; touch private/title; chmod 600 private/title; ln private/title public/file`), true, "")
+	expectOutput(t, first.newShellCommand(firstUID, nil, "$0 seal show/drop"), false, "permission denied")
+	expectOutput(t, first.newShellCommand(firstUID, nil, "$0 prefetch public --wait"), false, `"/public/file": permission denied`)
+}

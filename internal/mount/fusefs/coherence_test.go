@@ -196,13 +196,14 @@ func TestCachesSurviveUnrelatedChanges(t *testing.T) {
 	}
 }
 
-func TestReadOnlyHandleSendsNoFlush(t *testing.T) {
+// FLUSH is the only request that names the process whose fcntl(2) locks a close ends.
+func TestReadOnlyHandleSendsFlush(t *testing.T) {
 	t.Parallel()
 	mount := startMount(t)
 	mount.addFile("file", "content")
 	mount.expectContent("file", "content")
-	if count := mount.takeCounts().Requests[fusedev.OpFlush]; count != 0 {
-		t.Errorf("received %d FLUSH requests, expected 0", count)
+	if count := mount.takeCounts().Requests[fusedev.OpFlush]; count != 1 {
+		t.Errorf("received %d FLUSH requests, expected 1", count)
 	}
 }
 

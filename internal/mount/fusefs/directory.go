@@ -93,7 +93,7 @@ func getListedEntry(directory uint64, listing *volume.Listing, offset uint64) fu
 func (fs *fileSystem) fillListedInode(request request, output *fuse.EntryOut, grant *kernelcache.Grant, entry fuse.DirEntry, expiry clock.Instant) {
 	name, child := request.getKernelName(entry.Name), entry.Ino
 	attributes, isCached := fs.backend.GetCachedAttributes(child)
-	if !isCached || fs.cache.IsOpen(child) || fs.cache.IsBlocked(child) || fs.cache.GetChangeDelay(&attributes) > 0 {
+	if !isCached || fs.cache.IsOpen(child) || fs.cache.IsBlocked(child) || fs.cache.FindMovedNode(child, request.NodeId) != 0 || fs.cache.GetChangeDelay(&attributes) > 0 {
 		return
 	}
 	if timeout := grant.AddListedName(name, child, expiry); timeout > 0 {

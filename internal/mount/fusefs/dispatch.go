@@ -28,7 +28,7 @@ type fileSystem struct {
 	readPolicy    cachePolicy
 	files         handleTable[openFile]
 	directories   handleTable[openDirectory]
-	locks         lockTracker
+	journals      *journalChecks
 	refresher     permissionRefresher
 	retries       retryTracker
 	removals      removalRun
@@ -98,7 +98,7 @@ func newFileSystem(mount *Mount, backend Backend) *fileSystem {
 		backend: backend, device: mount.device, cache: mount.cache, logger: mount.logger, refusalLogs: rate.Sometimes{Interval: time.Second},
 		retries:    retryTracker{retries: map[uint32]retry{}},
 		mappings:   writeback.New(pageCache{mount.cache, mount.device}, writeback.DefaultLimits),
-		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(),
+		readPolicy: mount.chooseReadPolicy(), checkSquashedAccess: mount.CheckSquashedAccess, internalNames: newInternalNames(), journals: newJournalChecks(),
 	}
 	fs.lookahead = lookahead.NewWorkers(lookahead.Mount{UseOwnMount: fs.device.UseOwnMount, GetPath: fs.cache.GetKernelPath})
 	fs.cache.SetBackend(cacheBackend{backend, fs})
@@ -129,6 +129,9 @@ func (fs *fileSystem) serveRequest(message *fusedev.Request) syscall.Errno {
 		err = operation.serve(fs, request)
 	}
 	errno := volume.GetErrno(err)
+	if errno == syscall.EHOSTUNREACH && (message.Opcode == fusedev.OpLookup || message.Opcode == fusedev.OpGetattr) {
+		fs.journals.recordRefusal(request)
+	}
 	if errno == syscall.ESTALE && !errors.Is(err, errLookUpAgain) {
 		fs.retries.recordRetry(message.Pid, "")
 	}

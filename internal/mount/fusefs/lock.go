@@ -1,8 +1,8 @@
 package fusefs
 
 import (
+	"cmp"
 	"context"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -11,17 +11,6 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
-
-// lockSlotCount is prime, because the low bits of the IDs in one directory are equal.
-const lockSlotCount = 1021
-
-// lockTracker remembers the latest file of each slot on which a lock was requested.
-type lockTracker [lockSlotCount]atomic.Uint64
-
-// wasLocked reports whether closing file should send FLUSH, which releases fcntl(2) locks at once.
-func (tracker *lockTracker) wasLocked(file uint64) bool {
-	return tracker[file%lockSlotCount].Load() == file
-}
 
 var lockTypes = map[uint32]pb.LockType{
 	syscall.F_RDLCK: pb.LockType_LOCK_TYPE_SHARED,
@@ -33,11 +22,13 @@ var lockTypes = map[uint32]pb.LockType{
 // released their locks. The kernel queues RELEASE during close(2), but does not wait for the reply.
 func (fs *fileSystem) beginLockRequest(request request) (Handle, *pb.Lock, error) {
 	input, _ := fusedev.ParseInput[fuse.LkIn](request.Request)
-	fs.locks[request.id%lockSlotCount].Store(request.id)
 	fs.device.WaitForReleases(request.NodeId)
 	lock := &pb.Lock{
 		Owner: input.Owner, Type: lockTypes[input.Lk.Typ], Start: input.Lk.Start, End: input.Lk.End,
 		IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Pid: input.Lk.Pid,
+	}
+	if request.Opcode != fusedev.OpGetlk {
+		fs.journals.recordLock(request, lock)
 	}
 	return fs.getHandle(input.Fh), lock, fs.translateLockRange(request.id, lock)
 }
@@ -81,7 +72,7 @@ func (fs *fileSystem) checkLockOwner(request request) error {
 	switch request.Opcode {
 	case fusedev.OpRead:
 		if input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
-			return fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner)
+			return cmp.Or(fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner), fs.journals.checkRead(request, input.LockOwner))
 		}
 	case fusedev.OpWrite:
 		if input, _ := fusedev.ParseInput[fuse.WriteIn](request.Request); input.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {

@@ -15,11 +15,16 @@ import (
 
 func (fs *fileSystem) lookUpName(request request) error {
 	_, name, _ := parseName[fuse.InHeader](request)
+	if fs.serveRelocation(request, name.Name) {
+		return nil
+	}
 	kernelName := request.getKernelName(name.Name)
 	lookup := fs.cache.BeginLookup(kernelName, request.Pid)
 	var entry volume.Entry
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
-		entry, err = fs.resolveName(request, &lookup, name)
+		if entry, err = fs.resolveName(request, &lookup, name); err == nil && fragment.IsDirectory(entry.Attributes.ID) {
+			fs.relocateDirectory(request, &entry.Attributes)
+		}
 		return entry.Attributes, err
 	}, kernelcache.SizeUnused, request.getRequester())
 	if err != nil {

@@ -141,7 +141,13 @@ func (backend *memoryBackend) changeRemotely(id uint64, isExpired bool, change f
 	change()
 }
 
+// The lookup of refusedName fails as in a cut.
+const refusedName = "refused"
+
 func (backend *memoryBackend) Lookup(_ context.Context, directory uint64, name string) (volume.Entry, error) {
+	if name == refusedName {
+		return volume.Entry{}, syscall.EHOSTUNREACH
+	}
 	backend.mutex.Lock()
 	defer backend.mutex.Unlock()
 	entry := volume.Entry{Expiry: backend.getExpiryLocked(directory)}

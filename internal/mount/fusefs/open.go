@@ -72,8 +72,8 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 	return fs.backend.Open(request.getReadContext(), caller, file, int(flags))
 }
 
-// registerHandle chooses how the kernel caches a new handle. A cached read-only handle costs two
-// requests, OPEN and RELEASE.
+// registerHandle chooses how the kernel caches a new handle. A cached read-only handle costs three
+// requests: OPEN, RELEASE, and the FLUSH that ends the fcntl(2) locks of the closing process.
 func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
 	number, file := fs.files.addHandle(request.Unique, attributes.ID)
 	*file = openFile{handle: handle, isSynchronous: flags&syscall.O_DSYNC != 0, kind: kernelcache.HandleKind{
@@ -92,9 +92,6 @@ func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, 
 	output := fuse.OpenOut{Fh: number, OpenFlags: fuse.FOPEN_KEEP_CACHE}
 	if isCached := fs.readPolicy == cacheAlways || fs.readPolicy == cacheUnlessContended && !isContended; !isCached || !isReadOnly(flags) {
 		output.OpenFlags |= fuse.FOPEN_DIRECT_IO
-	}
-	if isReadOnly(flags) && request.Opcode == fusedev.OpOpen && !fs.locks.wasLocked(attributes.ID) {
-		output.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 	return output
 }

@@ -23,18 +23,20 @@ import (
 // is always stored. So this process makes a chown that changes nothing. That only prevents false refusals: no check relies on it.
 
 const (
-	// refreshTimeout bounds the wait of a GETATTR, whose own thread may hold the lock that the chown needs.
+	// refreshTimeout bounds the wait of a request for a call of this process, which may need a lock that the requester holds.
 	refreshTimeout = time.Second
 	// The owners of an open inode that has no lease are polled at intervals from minPollInterval to maxPollInterval.
 	minPollInterval = time.Second
 	maxPollInterval = time.Minute
 )
 
-// permissionRefresher makes the kernel store the permissions of inodes.
+// permissionRefresher has the state of the calls with which this process corrects the kernel's inodes and dentries.
 type permissionRefresher struct {
 	runs singleflight.Group
 	// threads has the IDs of those that make the calls.
 	threads sync.Map
+	// relocations maps each temporary name to its relocation.
+	relocations sync.Map
 }
 
 func (refresher *permissionRefresher) isOwnRequest(request request) bool {
@@ -42,35 +44,47 @@ func (refresher *permissionRefresher) isOwnRequest(request request) bool {
 	return isOwn
 }
 
-// fetchRefreshed is fetch for a GETATTR that may be a permission check. It first makes the kernel store new permissions.
+// fetchRefreshed is fetch for a GETATTR that may be a permission check, which also precedes each step to "..". It first
+// makes the kernel store new permissions, and move a directory that has a new name.
 func (fs *fileSystem) fetchRefreshed(request request, fetch func() (volume.Attributes, error)) (volume.Attributes, error) {
 	attributes, err := fetch()
-	if err != nil || !fs.cache.MayIgnorePermissions(request.NodeId, &attributes) || fs.refresher.isOwnRequest(request) || request.isStat() {
+	if err != nil || fs.refresher.isOwnRequest(request) {
 		return attributes, err
 	}
-	fs.refreshPermissions(request.NodeId, attributes)
+	hasWaited := fs.followDirectory(request.NodeId, &attributes)
+	if fs.cache.MayIgnorePermissions(request.NodeId, &attributes) && !request.isStat() {
+		fs.refreshPermissions(request.NodeId, attributes)
+	} else if !hasWaited {
+		return attributes, nil
+	}
 	return fetch()
 }
 
-// refreshPermissions returns when the kernel's inode nodeID has the permissions of attributes or later ones, or after refreshTimeout.
-func (fs *fileSystem) refreshPermissions(nodeID uint64, attributes volume.Attributes) {
-	done := fs.refresher.runs.DoChan(fmt.Sprint(nodeID, attributes.Mode, attributes.UID, attributes.GID), func() (any, error) {
-		err := fs.device.UseOwnMount(func(mountPoint string) error {
+// runOwnCalls runs makeCalls, or joins the run with the same key. It waits for at most refreshTimeout.
+func (fs *fileSystem) runOwnCalls(key string, makeCalls func(mountPoint string) error) {
+	done := fs.refresher.runs.DoChan(key, func() (any, error) {
+		return nil, fs.device.UseOwnMount(func(mountPoint string) error {
 			thread := uint32(unix.Gettid())
 			fs.refresher.threads.Store(thread, nil)
 			defer fs.refresher.threads.Delete(thread)
-			return fs.storePermissions(mountPoint, nodeID, &attributes)
+			return makeCalls(mountPoint)
 		})
-		if err != nil {
-			fs.logger.Debug("cannot refresh the kernel's permissions", "inode", fragment.Format(attributes.ID), "error", err)
-		}
-		fs.cache.ConfirmPermissions(nodeID, &attributes)
-		return nil, nil //nolint:nilnil // The run has no result.
 	})
 	select {
-	case <-done:
+	case result := <-done:
+		if result.Err != nil {
+			fs.logger.Debug("cannot correct the kernel's copy of an inode", "error", result.Err)
+		}
 	case <-time.After(refreshTimeout):
 	}
+}
+
+// refreshPermissions makes the kernel's inode nodeID have the permissions of attributes, or later ones.
+func (fs *fileSystem) refreshPermissions(nodeID uint64, attributes volume.Attributes) {
+	fs.runOwnCalls(fmt.Sprint(nodeID, attributes.Mode, attributes.UID, attributes.GID), func(mountPoint string) error {
+		defer fs.cache.ConfirmPermissions(nodeID, &attributes)
+		return fs.storePermissions(mountPoint, nodeID, &attributes)
+	})
 }
 
 func (fs *fileSystem) storePermissions(mountPoint string, nodeID uint64, attributes *volume.Attributes) error {
@@ -116,13 +130,18 @@ type ownerPoll struct {
 	dueAt    clock.Instant
 }
 
-// watchOwners refreshes the open inodes that another mount has given to another user or group, until ctx ends. It takes no
-// lease, which would make a writer commit, or fence one that is paused.
+// watchOwners corrects the inodes in use that another mount has given to another user or group, or has moved, until ctx ends.
+// It takes no lease, which would make a writer commit, or fence one that is paused.
 func (fs *fileSystem) watchOwners(ctx context.Context) {
+	var workingDirectories []uint64
 	for polls := map[uint64]ownerPoll{}; clock.SleepFor(ctx, clock.GetTickDelay(minPollInterval)) == nil; {
 		remaining, isOpen := map[uint64]ownerPoll{}, map[uint64]bool{}
 		fs.files.addNodeIDs(isOpen)
 		fs.directories.addNodeIDs(isOpen)
+		if fs.cache.TakeDirectoryRecall() {
+			workingDirectories = fs.listWorkingDirectories()
+		}
+		fs.cache.AddAncestors(workingDirectories, isOpen)
 		for nodeID := range isOpen {
 			id := fs.cache.GetFragmentID(nodeID)
 			if id == 0 || fragment.IsSealed(id) {
@@ -142,6 +161,9 @@ func (fs *fileSystem) watchOwners(ctx context.Context) {
 			}
 			if isKnown && fs.cache.HasOtherOwners(nodeID, &current) {
 				fs.refreshPermissions(nodeID, current)
+			}
+			if isKnown {
+				fs.followDirectory(nodeID, &current)
 			}
 		}
 		polls = remaining

@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/mount/watchdog"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
@@ -36,8 +37,9 @@ type Cache struct {
 	// watchdog is nil if no process watches this one.
 	watchdog *watchdog.Table
 	// invalidationCount orders invalidations against the start of each Grant.
-	invalidationCount atomic.Uint64
-	isDisabled        atomic.Bool
+	invalidationCount  atomic.Uint64
+	hasDirectoryRecall atomic.Bool
+	isDisabled         atomic.Bool
 	// aliasTargets maps each alias in stripes to its fragment ID. aliasCount numbers new aliases.
 	aliasTargets sync.Map
 	aliasCount   atomic.Uint64
@@ -80,6 +82,9 @@ type node struct {
 
 	// parentNodeID is the directory under which the kernel knows a directory.
 	parentNodeID uint64
+	// followedName is that of the latest RecordFollowed, at followedAt.
+	followedName volume.Name
+	followedAt   instant
 	directoryState
 	// lapsedExpiry is the latest expiry of the names that have left directoryState without a notification.
 	lapsedExpiry instant

@@ -39,6 +39,9 @@ func (cache *Cache) invalidateNode(nodeID uint64, waits *errgroup.Group) {
 	cache.updateNode(nodeID, func(node *node) {
 		node.contendedUntil, hasNames = getNow().addDuration(contentionDuration), len(node.names) > 0
 		node.sent.recalledExpiry = node.sent.expiry
+		if fragment.IsDirectory(cache.GetFragmentID(nodeID)) {
+			cache.hasDirectoryRecall.Store(true)
+		}
 		node.pages.outdateUnsavedPages()
 		node.pages.recallCount, hasUsers = cache.invalidationCount.Add(1), node.pages.userCount > 0
 	})

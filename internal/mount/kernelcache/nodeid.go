@@ -3,7 +3,11 @@ package kernelcache
 import (
 	"slices"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // A node ID is the kernel's name for an inode. That of a file is its fragment ID.
@@ -11,7 +15,7 @@ import (
 // A directory has one node ID for each parent under which the kernel knows it: its fragment ID, and
 // aliases, which are IDs with home site 0. The kernel keeps one dentry per directory inode, and a
 // lookup under a new parent fails with ESTALE or ELOOP unless it can take the rename locks at once
-// and move that dentry. The root is known only by the alias FUSE_ROOT_ID.
+// and move that dentry. So an alias is used where package fusefs has failed to move it. The root is known only by the alias FUSE_ROOT_ID.
 
 func isAlias(nodeID uint64) bool { return fragment.GetHome(nodeID) == 0 }
 
@@ -41,6 +45,94 @@ func (cache *Cache) MoveDirectory(directory, sourceNodeID, targetNodeID uint64) 
 	}
 	if moved := stripe.nodes[stripe.findNodeID(directory, sourceNodeID)]; moved != nil {
 		moved.parentNodeID = targetNodeID
+	}
+}
+
+// getOnlyNode returns the node of the directory id, if the kernel has exactly one.
+func (stripe *stripe) getOnlyNode(id uint64) (nodeID uint64, only *node) {
+	switch aliases := stripe.aliases[id]; {
+	case len(aliases) == 0:
+		return id, stripe.nodes[id]
+	case len(aliases) == 1 && stripe.nodes[id] == nil:
+		return aliases[0], stripe.nodes[aliases[0]]
+	}
+	return 0, nil
+}
+
+// FindMovedNode returns the node ID of id if that is a directory which the kernel has only under another parent, and otherwise 0.
+func (cache *Cache) FindMovedNode(id, parentNodeID uint64) uint64 {
+	if !fragment.IsDirectory(id) {
+		return 0
+	}
+	stripe := cache.getStripe(id)
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	if nodeID, only := stripe.getOnlyNode(id); only != nil && only.parentNodeID != parentNodeID {
+		return nodeID
+	}
+	return 0
+}
+
+// AddIgnoredReference prepares a reply that moves the directory nodeID under a new parent, and whose attributes the kernel
+// ignores. It reports false if no move is needed any more.
+func (cache *Cache) AddIgnoredReference(nodeID, parentNodeID uint64) (isAdded bool) {
+	cache.updateNode(nodeID, func(node *node) {
+		if isAdded = node.parentNodeID != parentNodeID; isAdded {
+			node.lookupCount++
+		}
+	})
+	cache.checkNotification(cache.kernel.InvalidateAttributes(nodeID))
+	return isAdded
+}
+
+// RecordRelocation records that the kernel has moved the dentry of the directory nodeID to a temporary name under a new parent.
+func (cache *Cache) RecordRelocation(nodeID, parentNodeID uint64) {
+	cache.updateNode(nodeID, func(node *node) { node.parentNodeID = parentNodeID })
+	cache.dentries.deleteNode(nodeID)
+}
+
+// IsMisplaced reports whether the kernel has the directory nodeID under another name than that of attributes, and a
+// lookup of that name would move it. After RecordFollowed, it is false for that name for contentionDuration.
+func (cache *Cache) IsMisplaced(nodeID uint64, attributes *volume.Attributes) bool {
+	link := attributes.Link
+	if link == nil {
+		return false
+	}
+	current := volume.Name{Directory: link.Directory, Name: string(link.Name)}
+	if names := cache.dentries.listNames(nodeID); len(names) > 0 {
+		if latest := names[len(names)-1]; current == (volume.Name{Directory: cache.GetFragmentID(latest.DirectoryNodeID), Name: latest.Name}) {
+			return false
+		}
+	}
+	stripe := cache.getStripe(nodeID)
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	_, only := stripe.getOnlyNode(attributes.ID)
+	return only != nil && (only.followedName != current || getNow() > only.followedAt.addDuration(contentionDuration))
+}
+
+// RecordFollowed records an attempt to move the directory nodeID to the name link.
+func (cache *Cache) RecordFollowed(nodeID uint64, link *pb.ParentLink) {
+	cache.updateNode(nodeID, func(node *node) {
+		node.followedName, node.followedAt = volume.Name{Directory: link.Directory, Name: string(link.Name)}, getNow()
+	})
+}
+
+// TakeDirectoryRecall reports whether a directory that the kernel has was recalled since the previous call.
+func (cache *Cache) TakeDirectoryRecall() bool { return cache.hasDirectoryRecall.Swap(false) }
+
+// AddAncestors adds to isListed the node IDs of directories, and those that the kernel has above them.
+func (cache *Cache) AddAncestors(directories []uint64, isListed map[uint64]bool) {
+	isVisited := map[uint64]bool{0: true, fuse.FUSE_ROOT_ID: true}
+	for _, id := range directories {
+		for _, nodeID := range cache.listNodeIDs(id) {
+			for !isVisited[nodeID] {
+				var parentNodeID uint64
+				isVisited[nodeID] = true
+				cache.updateNode(nodeID, func(node *node) { isListed[nodeID], parentNodeID = true, node.parentNodeID })
+				nodeID = parentNodeID
+			}
+		}
 	}
 }
 

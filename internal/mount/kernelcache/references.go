@@ -30,7 +30,8 @@ type dentryTable struct {
 func (cache *Cache) RecordDentry(name Name, nodeID uint64) {
 	table := &cache.dentries
 	previous := table.getNodeID(name)
-	if previous == nodeID {
+	// The last of a directory's names is that of its only dentry.
+	if previous == nodeID && (!fragment.IsDirectory(cache.GetFragmentID(nodeID)) || len(table.listNames(nodeID)) <= 1) {
 		return
 	}
 	table.mutex.Lock()

@@ -32,6 +32,9 @@ func buildAttributes(view session.View, buffer *filebuffer.Buffer) Attributes {
 		if len(inode.Links) > 0 || inode.Id == fragment.RootID {
 			attributes.LinkCount = 2 + inode.SubdirectoryCount
 		}
+		if len(inode.Links) > 0 && !attributes.IsSealed {
+			attributes.Link = inode.Links[0]
+		}
 	case buffer.IsDirty():
 		attributes.MtimeNs = buffer.GetModificationTime()
 		attributes.CtimeNs = max(attributes.CtimeNs, attributes.MtimeNs)

@@ -15,7 +15,7 @@ func (volume testVolume) requireHeldAtFirstSite(ids ...uint64) {
 	volume.t.Helper()
 	for _, id := range ids {
 		if inode := volume.inspectInode(id); inode.HoldSite != 1 || inode.Epoch != 1 {
-			volume.t.Errorf("%s has hold site %d and epoch %d, expected 1 and 1", volume.formatInodePath(inode), inode.HoldSite, inode.Epoch)
+			volume.t.Errorf("%s has hold site %d and epoch %d, expected 1 and 1", (&walk{volume: volume.Volume}).formatInodePath(inode), inode.HoldSite, inode.Epoch)
 		}
 	}
 }

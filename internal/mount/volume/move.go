@@ -132,7 +132,7 @@ func (walk *walk) moveBatch(ctx context.Context, remaining []*pb.Grant, site uin
 		}
 		if stalledCount++; stalledCount >= maxStalledRounds && clock.Now().Sub(lastProgress) > moveStallTimeout {
 			return fmt.Errorf("%q and %d more did not move, which a lock or a writer at another site prevents: %w",
-				walk.volume.formatInodePath(remaining[0].Inode), len(remaining)-1, syscall.EBUSY)
+				walk.formatInodePath(remaining[0].Inode), len(remaining)-1, syscall.EBUSY)
 		}
 		if err := waitBeforeRetry(ctx, stalledCount); err != nil {
 			return err

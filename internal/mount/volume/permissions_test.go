@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -119,4 +120,16 @@ func TestRemovalKeepsToTheDirectoryThatTheKernelResolved(t *testing.T) {
 	// The kernel is right to treat a directory as deleted that has no name.
 	requireErrno(t, near.RemoveDirectory(t.Context(), nil, fragment.RootID, "previous"), 0)
 	requireErrno(t, far.RemoveDirectory(ctx, nil, fragment.RootID, "output"), 0)
+}
+
+func TestInspectOfHardLinksIsBounded(t *testing.T) {
+	const linkCount, xattrLength = 40, 60 << 10
+	_, near, _ := startTwoSites(t)
+	directory := near.makeDirectory("links")
+	file := near.makeOwnedNode(directory, "file", 0o644)
+	requireErrno(t, near.SetXattr(t.Context(), nil, file, &pb.SetXattr{Name: []byte("user.large"), Value: make([]byte, xattrLength)}), 0)
+	reply, err := near.inspectBatch(t.Context(), &pb.Inspect{Fragments: slices.Repeat([]uint64{file}, linkCount)})
+	if requireErrno(t, err, 0); len(reply.Grants) == 0 || reply.SizeVT() > linkCount*xattrLength/2 {
+		t.Errorf("the reply has %d grants and %d bytes, expected at least one, and about 1 MiB at most", len(reply.Grants), reply.SizeVT())
+	}
 }

@@ -15,6 +15,8 @@ type Attributes struct {
 	// AllocatedBytes is Size without the holes.
 	AllocatedBytes            uint64
 	AtimeNs, MtimeNs, CtimeNs int64
+	// Link is the name of a directory outside sealed trees. It is nil for the root and for a removed one, and is immutable.
+	Link *pb.ParentLink
 	// DataVersion increases with each committed change of the bytes, the size or the entries.
 	DataVersion uint64
 	// IsBuffered reports that this mount holds the write lease, so the bytes may differ from

@@ -75,6 +75,8 @@ type walk struct {
 	progress Progress
 	// linkedFiles has the visited files with several links.
 	linkedFiles map[uint64]bool
+	// listedDirectories has the IDs of those whose entries the walk has read.
+	listedDirectories sync.Map
 }
 
 func (walk *walk) visitAll(ctx context.Context) error {
@@ -126,7 +128,7 @@ func (walk *walk) startTask(task func() error) error {
 func (walk *walk) checkPermission(inode *pb.Inode) error {
 	if permit := walk.subtree.Permit; permit != nil {
 		if err := permit(inode.Mode, inode.Uid, inode.Gid); err != nil {
-			return fmt.Errorf("%q: %w", walk.volume.formatInodePath(inode), err)
+			return fmt.Errorf("%q: %w", walk.formatInodePath(inode), err)
 		}
 	}
 	return nil
@@ -176,6 +178,7 @@ func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) err
 }
 
 func (walk *walk) processEntries(ctx context.Context, directory uint64, entries []*pb.Entry) error {
+	walk.listedDirectories.Store(directory, nil)
 	if walk.visitListing != nil {
 		walk.visitListing(directory, entries)
 	}
@@ -202,6 +205,7 @@ func (walk *walk) processFragments(ctx context.Context, ids []uint64) error {
 		byShard[shard] = append(byShard[shard], id)
 	}
 	for _, children := range byShard {
+		children = slices.Compact(slices.Sorted(slices.Values(children))) // Hard links repeat a file.
 		for batch := range slices.Chunk(children, maxBatchSize) {
 			if err := walk.startTask(func() error { return walk.processChildren(ctx, batch) }); err != nil {
 				return err
@@ -262,14 +266,17 @@ func (walk *walk) markDone(fragmentCount, byteCount uint64) {
 	}
 }
 
-func (volume *Volume) formatInodePath(inode *pb.Inode) string {
-	if len(inode.Links) == 0 {
-		return volume.session.FormatPath(inode.Id)
+// formatInodePath names a hard link only in a directory that the walk has listed. The user may have no access to the others.
+func (walk *walk) formatInodePath(inode *pb.Inode) string {
+	for _, link := range inode.Links {
+		if _, isListed := walk.listedDirectories.Load(link.Directory); isListed || len(inode.Links) == 1 {
+			return walk.volume.session.FormatChildPath(link.Directory, string(link.Name))
+		}
 	}
-	return volume.session.FormatChildPath(inode.Links[0].Directory, string(inode.Links[0].Name))
+	return fragment.Format(inode.Id)
 }
 
-// inspectBatch returns a grant for each of those fragments that the owner of the first one owns.
+// inspectBatch returns a grant for some of those fragments that the owner of the first one owns, that one included.
 func (volume *Volume) inspectBatch(ctx context.Context, inspect *pb.Inspect) (*pb.Reply, error) {
 	return volume.session.Call(ctx, &pb.Message{
 		Fragment: inspect.Fragments[0], Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Inspect{Inspect: inspect},

@@ -11,8 +11,8 @@ const (
 	MaxFileSize      = 1 << 50
 	MaxLinkCount     = 4096
 	MaxLockCount     = 8192
-	// MaxAncestorCount is the most components that a path of PATH_MAX bytes can have.
-	MaxAncestorCount = 2048
+	// MaxAncestorCount bounds the levels that a directory's rename checks. It is twice the components that a path of PATH_MAX bytes can have.
+	MaxAncestorCount = 4096
 	// MaxSymlinkCount is Linux's limit on the symbolic links in one path.
 	MaxSymlinkCount = 40
 	// MaxSliceCount allows a dense file of 8 TiB.

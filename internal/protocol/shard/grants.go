@@ -67,7 +67,7 @@ func (server *prefetchServer) addListedFiles(reply *pb.Reply, session *lease.Ses
 		}
 		load := &pb.Load{MaxContent: maxContent}
 		for _, entry := range batch {
-			if entry.Child != 0 && !fragment.IsDirectory(entry.Child) && session.GetSerial(entry.Child) == 0 {
+			if entry.Child != 0 && !fragment.IsDirectory(entry.Child) && session.GetSerial(entry.Child) == 0 && !slices.Contains(load.Fragments, entry.Child) {
 				load.Fragments = append(load.Fragments, entry.Child)
 			}
 		}

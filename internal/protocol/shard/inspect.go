@@ -6,6 +6,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+// maxInspectBytes ends a reply, whose sender asks again for the fragments that it lacks.
+const maxInspectBytes = 1 << 20
+
 // inspector answers the queries about owned fragments that involve no lease.
 type inspector struct {
 	*termContext
@@ -42,8 +45,13 @@ func (inspector *inspector) serveInspect(request *pb.Message) *pb.Reply {
 			reply.Placement = inspector.placer.explainPlacement(inode)
 		}
 	}
+	byteCount := 0
 	for _, id := range request.GetInspect().Fragments {
+		if byteCount >= maxInspectBytes {
+			break
+		}
 		if inode := inspector.view.GetInode(id); inode != nil {
+			byteCount += inode.SizeVT()
 			grant := &pb.Grant{Inode: inode, OwnerSite: inspector.config.Site}
 			if attempt := inspector.placer.moves[id]; attempt != nil {
 				grant.DestinationSite = attempt.channel.site

@@ -9,6 +9,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+// maxDetachedLinkCount bounds the operations of one command. Each costs a read of its inode, with all its hard links.
+const maxDetachedLinkCount = 256
+
 // detachChildren makes orphans of the children of directory, an orphan that no mount refers to, and
 // reports whether none is left. It needs no transaction, because nothing reads or changes the entries any more.
 func (collector *orphanCollector) detachChildren(directory *pb.Inode) (isDone bool) {
@@ -65,10 +68,14 @@ func (collector *orphanCollector) serveDetach(request *pb.Message) *pb.Reply {
 	}
 	detach, reply := request.GetTreeRequest().GetDetach(), new(pb.Reply)
 	var operations []*pb.Operation
-	for index, inode := range collector.view.GetInodes(detach.GetChildren()) {
-		id, operationCount := detach.Children[index], len(operations)
+	for _, id := range detach.GetChildren() {
+		var inode *pb.Inode
+		operationCount := len(operations)
+		if operationCount < maxDetachedLinkCount {
+			inode = collector.view.GetHeader(id)
+		}
 		for _, link := range inode.GetLinks() {
-			if link.Directory == detach.Directory {
+			if link.Directory == detach.Directory && len(operations) < maxDetachedLinkCount {
 				change := &pb.ChangeLink{Removed: link, DetachesTree: true}
 				operations = append(operations, &pb.Operation{Fragment: id, Kind: &pb.Operation_ChangeLink{ChangeLink: change}})
 			}

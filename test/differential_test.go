@@ -1,0 +1,204 @@
+package test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/test/harness"
+)
+
+var differentialSeedCount = flag.Uint64("differential-seeds", 40, "the number of seeds of TestCallsMatchALocalDisk")
+
+// userCall is one system call of a user, on paths below a directory.
+type userCall struct {
+	description string
+	uid         uintptr
+	mountIndex  int
+	delay       time.Duration
+	run         func(directory int) error
+}
+
+func (call userCall) String() string {
+	return fmt.Sprintf("%s by user %d at mount %d", call.description, call.uid, call.mountIndex)
+}
+
+func (call userCall) runIn(directory *os.File) error {
+	return runAsUser(call.uid, func() error { return call.run(int(directory.Fd())) })
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func drawName(random *rand.Rand) string {
+	return drawElement(random, "open/x", "open/y", "sticky/x", "sticky/y")
+}
+
+// drawNameCall returns a call that Linux makes atomically, from the lookup of its last names on.
+func drawNameCall(random *rand.Rand) (description string, run func(int) error) {
+	name, other := drawName(random), drawName(random)
+	switch random.IntN(8) {
+	case 0:
+		return "mkdir " + name, func(directory int) error { return unix.Mkdirat(directory, name, 0o755) }
+	case 1, 2:
+		return "create " + name, func(directory int) error {
+			return openAndClose(directory, name, unix.O_CREAT|unix.O_EXCL|unix.O_WRONLY)
+		}
+	case 3:
+		flags := drawElement(random, 0, unix.AT_REMOVEDIR)
+		return fmt.Sprintf("unlinkat %s %#x", name, flags), func(directory int) error { return unix.Unlinkat(directory, name, flags) }
+	}
+	flags := drawElement[uint](random, 0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE)
+	return fmt.Sprintf("renameat2 %s %s %d", name, other, flags), func(directory int) error { return unix.Renameat2(directory, name, directory, other, flags) }
+}
+
+// drawInodeCall returns a call on the inode that has name.
+func drawInodeCall(random *rand.Rand, name string) (description string, run func(int) error) {
+	switch random.IntN(5) {
+	case 0, 1:
+		mode := drawElement[uint32](random, 0o600, 0o644, 0o666, 0o4777, 0o2775)
+		return fmt.Sprintf("chmod %s %o", name, mode), func(directory int) error { return unix.Fchmodat(directory, name, mode, 0) }
+	case 2:
+		uid, gid := drawElement(random, 0, firstUID, secondUID), drawElement(random, -1, firstUID, secondUID)
+		return fmt.Sprintf("chown %s %d:%d", name, uid, gid), func(directory int) error { return unix.Fchownat(directory, name, uid, gid, 0) }
+	case 3:
+		return "touch " + name, func(directory int) error { return unix.UtimesNanoAt(directory, name, nil, 0) }
+	}
+	flags := drawElement(random, unix.O_RDONLY, unix.O_WRONLY)
+	return fmt.Sprintf("open %s %#o", name, flags), func(directory int) error { return openAndClose(directory, name, flags) }
+}
+
+func openAndClose(directory int, name string, flags int) error {
+	descriptor, err := unix.Openat(directory, name, flags|unix.O_CLOEXEC, 0o644)
+	if err != nil {
+		return err
+	}
+	return unix.Close(descriptor)
+}
+
+// drawScenario returns calls that run one after the other, and then two or three that run concurrently.
+func drawScenario(seed uint64) (serial, concurrent []userCall) {
+	const serialCount, mountCount, maxDelay = 12, 2, 10 * time.Millisecond
+	random := rand.New(rand.NewPCG(seed, 0))
+	newCall := func(description string, run func(int) error) userCall {
+		return userCall{description, drawElement[uintptr](random, 0, firstUID, secondUID), random.IntN(mountCount), time.Duration(random.Int64N(int64(maxDelay))), run}
+	}
+	for range serialCount {
+		if random.IntN(3) == 0 {
+			serial = append(serial, newCall(drawInodeCall(random, drawElement(random, "file", drawName(random)))))
+		} else {
+			serial = append(serial, newCall(drawNameCall(random)))
+		}
+	}
+	for range 2 + random.IntN(2) {
+		if seed%4 == 0 {
+			concurrent = append(concurrent, newCall(drawInodeCall(random, "file")))
+		} else {
+			concurrent = append(concurrent, newCall(drawNameCall(random)))
+		}
+	}
+	return serial, concurrent
+}
+
+// createScenarioTree creates the first state of every scenario at path.
+func createScenarioTree(t *testing.T, path string) {
+	harness.RequireNoError(t, errors.Join(
+		os.MkdirAll(path+"/open", 0o755), os.Mkdir(path+"/sticky", 0o755), os.Chmod(path+"/open", 0o777), os.Chmod(path+"/sticky", 0o777|os.ModeSticky),
+		os.WriteFile(path+"/file", nil, 0o644), os.Chown(path+"/file", firstUID, firstUID),
+		os.WriteFile(path+"/open/x", []byte("1"), 0o644), os.Chown(path+"/open/x", firstUID, firstUID),
+		os.WriteFile(path+"/sticky/y", []byte("22"), 0o644), os.Chown(path+"/sticky/y", secondUID, secondUID),
+	))
+}
+
+// describeOutcome returns results, and the names, modes, owners and file sizes below root.
+func describeOutcome(t *testing.T, root string, results []error) string {
+	lines := []string{fmt.Sprint(results)}
+	harness.RequireNoError(t, filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
+		if err == nil {
+			status := *info.Sys().(*syscall.Stat_t)
+			if info.IsDir() {
+				status.Size = 0
+			}
+			lines = append(lines, fmt.Sprintf("%s %o %d:%d %d", strings.TrimPrefix(path, root), status.Mode, status.Uid, status.Gid, status.Size))
+		}
+		return err
+	}))
+	return strings.Join(lines, "; ")
+}
+
+func listPermutations(count int) [][]int {
+	if count == 0 {
+		return [][]int{nil}
+	}
+	var permutations [][]int
+	for _, shorter := range listPermutations(count - 1) {
+		for index := range count {
+			permutations = append(permutations, slices.Insert(slices.Clone(shorter), index, count-1))
+		}
+	}
+	return permutations
+}
+
+// listLocalOutcomes returns the outcome on a local disk for each order of concurrent.
+func listLocalOutcomes(t *testing.T, serial, concurrent []userCall) (outcomes []string) {
+	for _, order := range listPermutations(len(concurrent)) {
+		root, results := t.TempDir()+"/tree", make([]error, len(serial)+len(concurrent))
+		createScenarioTree(t, root)
+		directory := openTestFile(t, root, os.O_RDONLY)
+		for index, call := range serial {
+			results[index] = call.runIn(directory)
+		}
+		for _, index := range order {
+			results[len(serial)+index] = concurrent[index].runIn(directory)
+		}
+		outcomes = append(outcomes, describeOutcome(t, root, results))
+	}
+	return outcomes
+}
+
+func TestCallsMatchALocalDisk(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act as other users")
+	}
+	cluster := startNearbySites(t)
+	for seed := range *differentialSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			cluster.ResetHangTimeout()
+			serial, concurrent := drawScenario(seed)
+			roots := []string{cluster.GetPath("vancouver-1", fmt.Sprint(seed)), cluster.GetPath("tokyo-1", fmt.Sprint(seed))}
+			createScenarioTree(t, roots[0])
+			directories := []*os.File{openTestFile(t, roots[0], os.O_RDONLY), openTestFile(t, roots[1], os.O_RDONLY)}
+			results := make([]error, len(serial)+len(concurrent))
+			for index, call := range serial {
+				results[index] = call.runIn(directories[call.mountIndex])
+			}
+			var callers sync.WaitGroup
+			for index, call := range concurrent {
+				callers.Go(func() {
+					time.Sleep(call.delay)
+					results[len(serial)+index] = call.runIn(directories[call.mountIndex])
+				})
+			}
+			callers.Wait()
+			expected := listLocalOutcomes(t, serial, concurrent)
+			for _, root := range roots {
+				if actual := describeOutcome(t, root, results); !slices.Contains(expected, actual) {
+					t.Fatalf("%q and then, concurrently, %q gave\n%s\nexpected one of\n%s", serial, concurrent, actual, strings.Join(slices.Compact(expected), "\n"))
+				}
+			}
+		})
+	}
+}
