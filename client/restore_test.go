@@ -23,6 +23,7 @@ func TestClientThatOutlivesItsClusterOverwritesNothing(t *testing.T) {
 				cluster.StopNode(1)
 				requireSuccess(t, changeDisk(cluster.GetDataDirectory(1)))
 				cluster.StartNode(1)
+				requireSuccess(t, cluster.Admin.AcceptDisks(ctx, 1))
 				cluster.WaitUntilHealthy()
 			}
 			survivor, err := client.Dial(getConfig(cluster, 1), client.Options{User: rootUser})

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -167,7 +168,20 @@ func verifyStoredCluster(t *testing.T, archivePath string) {
 	var expected map[string]storedFile
 	manifest, err := os.ReadFile(filepath.Join(string(cluster.Directory), manifestName))
 	harness.RequireNoError(t, errors.Join(err, json.Unmarshal(manifest, &expected)))
+	// The archive lacks its certificate authority, so the simulation creates another.
+	identityPaths, err := filepath.Glob(filepath.Join(string(cluster.Directory), "data/*/identity.json"))
+	for _, path := range identityPaths {
+		content, readErr := os.ReadFile(path)
+		err = errors.Join(err, readErr, os.WriteFile(path, regexp.MustCompile(`,"authority":"\w*"`).ReplaceAll(content, nil), 0o600))
+	}
+	harness.RequireNoError(t, err)
 	cluster.RunSimCommand("up", "--detach")
+	// From version 3 on, a site knows that these are copies of killed nodes.
+	status := cluster.ReadStatus()
+	for _, site := range []string{"vancouver", "tokyo"} {
+		cluster.RunCommand("site", "accept-disks", site, "--cluster", status.AdminClusterPath, "--cert", status.AdminCertificatePath)
+	}
+	harness.RequireNoError(t, retryRefusals(func() error { _, err := os.ReadDir(cluster.GetPath("tokyo-1")); return err }))
 
 	// Only pins let tokyo walk to its shot during a partition.
 	cluster.RunSimCommand("partition", "vancouver", "tokyo")

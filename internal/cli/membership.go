@@ -157,7 +157,7 @@ func newSiteCommand() *cobra.Command {
 		Short:   "Add a site to a running cluster",
 		Long:    "Add a site that owns nothing yet. Its nodes are named NAME-1, NAME-2 and so on." + membershipHelp,
 		Example: example,
-	}, addSite), newSiteRemoveCommand())
+	}, addSite), newSiteRemoveCommand(), newSiteAcceptCommand())
 }
 
 func addSite(change *membershipChange, argument string) error {

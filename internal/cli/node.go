@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"runtime"
@@ -39,6 +40,7 @@ On SIGHUP it rereads its certificate, and revoked_serials from the cluster file.
 	flags := command.Flags()
 	flags.StringVar(&options.config.Name, "name", "", "the node's name in the cluster file")
 	flags.StringVar(&options.config.DataDirectory, "data", "", "data `directory`; created if absent")
+	flags.StringVar(&options.config.WitnessPath, "witness", "", "`file` on another disk than --data, by which the node detects an empty or old disk (default: the --cert file with the suffix .witness)")
 	flags.Uint32Var(&options.capacityMiB, "capacity-mib", 0, "limit of file data and cache (default: the size of the file system)")
 	flags.Uint32Var(&options.cacheMiB, "cache-mib", 0, "limit of the cache of other sites' data (default: a tenth of the capacity)")
 	flags.Uint32Var(&options.metadataCacheMiB, "metadata-cache-mib", node.DefaultMetadataCacheBytes>>20, "memory for other sites' directories, attributes and small files")
@@ -51,6 +53,7 @@ func (o *nodeOptions) runNode(command *cobra.Command, _ []string) (err error) {
 	if o.config.Cluster, o.config.Credentials, err = loadCredentials(o.clusterPath, o.certificatePath); err != nil {
 		return err
 	}
+	o.config.WitnessPath = cmp.Or(o.config.WitnessPath, o.certificatePath+".witness")
 	o.config.CapacityBytes, o.config.CacheBytes = int64(o.capacityMiB)<<20, int64(o.cacheMiB)<<20
 	o.config.MetadataCacheBytes = int(o.metadataCacheMiB) << 20
 	o.config.Logger = o.newLogger(command).With("node", o.config.Name)

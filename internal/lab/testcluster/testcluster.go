@@ -224,6 +224,11 @@ func (c *Cluster) GetDataDirectory(number uint32) string {
 	return filepath.Join(c.directory, fmt.Sprint("node", number))
 }
 
+// GetWitnessPath returns the witness file of a node. Removing it while the node is stopped moves the node to a new machine.
+func (c *Cluster) GetWitnessPath(number uint32) string {
+	return c.GetDataDirectory(number) + ".witness"
+}
+
 // GetNode returns a running node, or nil.
 func (c *Cluster) GetNode(number uint32) *node.Node { return c.nodes[number] }
 
@@ -237,7 +242,7 @@ func (c *Cluster) StartNode(number uint32) {
 	credentials := c.Issue(pki.Identity{Role: pki.RoleNode, Site: site.Number, Name: member.Name, Node: number})
 	config := node.Config{
 		Cluster: c.GetConfig(site.Number), Name: member.Name, DataDirectory: c.GetDataDirectory(number), Listener: c.listeners[number],
-		Credentials: credentials, Logger: c.Logger.With("node", member.Name),
+		WitnessPath: c.GetWitnessPath(number), Credentials: credentials, Logger: c.Logger.With("node", member.Name),
 	}
 	if c.configureNode != nil {
 		c.configureNode(site.Number, &config)

@@ -51,7 +51,8 @@ type Connection struct {
 	// nodeReports maps a node number to its nodeReport. reportMutex serialises its updates.
 	nodeReports sync.Map
 	reportMutex sync.Mutex
-	hasLostData atomic.Bool
+	// history is the latest state of the site that a node has announced, or nil.
+	history atomic.Pointer[pb.SiteHistory]
 
 	sessionMutex sync.RWMutex
 	sessions     map[uint64]*Session
@@ -204,8 +205,8 @@ func (connection *Connection) handleLeaderChange(group, node uint32) {
 }
 
 func (connection *Connection) receiveSiteUpdate(conn *transport.Conn, payload []byte) {
-	err := connection.checkSiteUpdate(conn, payload)
-	if err == nil {
+	isUsable, err := connection.checkSiteUpdate(conn, payload)
+	if isUsable {
 		err = connection.watcher.Receive(payload)
 	}
 	if err != nil {

@@ -1,10 +1,10 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,13 +26,13 @@ type nodeReport struct {
 	mismatch error
 	// suspension is pb.SiteUpdate.suspension.
 	suspension string
-	// disk is the last pb.DiskVersion of the node, or nil. processID sent it on diskConn.
-	disk      *pb.DiskVersion
-	processID uint64
-	diskConn  *transport.Conn
+	// hasOtherHistory means that the node serves a state that lacks something that the process has seen.
+	hasOtherHistory bool
+	// checkedConn, if not nil, is the connection on which the node has proved that it serves the site's known history.
+	checkedConn *transport.Conn
 }
 
-// errDataLost is final: the inode numbers that the process has handed out may name other files now.
+// errDataLost lasts until the site's previous disks return: the inode numbers that the process has handed out may name other files.
 var errDataLost = errors.New("the site was emptied or restored from a backup while this mount was running: mount again")
 
 func (connection *Connection) getNodeReport(node uint32) (report nodeReport, hasReported bool) {
@@ -41,55 +41,63 @@ func (connection *Connection) getNodeReport(node uint32) (report nodeReport, has
 	return report, hasReported
 }
 
-// checkSiteUpdate records the report in an encoded pb.SiteUpdate, and returns why its sender cannot be used.
-func (connection *Connection) checkSiteUpdate(conn *transport.Conn, payload []byte) error {
+// checkSiteUpdate records the report in an encoded pb.SiteUpdate, and returns whether its map and leaders may be used.
+func (connection *Connection) checkSiteUpdate(conn *transport.Conn, payload []byte) (isUsable bool, err error) {
 	update, node := &pb.SiteUpdate{}, conn.GetPeerIdentity().Node
 	if err := update.UnmarshalVTUnsafe(payload); err != nil {
-		return fmt.Errorf("decode site update: %w", err)
+		return false, fmt.Errorf("decode site update: %w", err)
 	}
 	connection.reportMutex.Lock()
 	defer connection.reportMutex.Unlock()
 	// A closed connection can deliver an update after its successor.
 	if conn.Err() != nil {
-		return nil
+		return false, nil
 	}
 	report, _ := connection.getNodeReport(node)
 	report.mismatch, report.suspension = nil, update.Suspension
-	if update.ShardCount != connection.shardCount {
+	switch {
+	case update.ShardCount != connection.shardCount:
 		report.mismatch = fmt.Errorf("shard_count is %d in the cluster file and %d at the node", connection.shardCount, update.ShardCount)
-	} else if disk := update.DiskVersion; disk != nil {
-		if report.disk != nil && update.ProcessId != report.processID && compareDiskVersions(disk, report.disk) <= 0 {
-			connection.hasLostData.Store(true)
-		}
-		if report.diskConn != nil && report.diskConn != conn {
+	case len(update.History.GetRuns()) == 0:
+		report.checkedConn = nil
+	case connection.followHistory(update.History):
+		if report.checkedConn != conn {
 			defer connection.scheduleResends(node)
 		}
-		report.disk, report.processID, report.diskConn = disk, update.ProcessId, conn
+		report.hasOtherHistory, report.checkedConn = false, conn
+	case !report.hasOtherHistory:
+		connection.logger.Error("refusing to use a node", "node", conn.GetPeerIdentity().Name, "error", errDataLost)
+		report.hasOtherHistory, report.checkedConn = true, nil
 	}
 	connection.nodeReports.Store(node, report)
-	if connection.hasLostData.Load() {
-		return errDataLost
+	// The map and the terms of another history would hide those of the known one.
+	return update.Suspension == "" && report.mismatch == nil && !report.hasOtherHistory, report.mismatch
+}
+
+// followHistory reports whether history continues the known one, or is an earlier state of it.
+func (connection *Connection) followHistory(history *pb.SiteHistory) bool {
+	known := connection.history.Load()
+	if known == nil || history.Runs[0].FirstTick <= known.Tick && sitemap.ContainsPosition(history, sitemap.GetPosition(known)) {
+		connection.history.Store(history)
+		return true
 	}
-	return report.mismatch
+	// A site begins a run at each start, so a node that announces a known run has not been restored since.
+	return slices.ContainsFunc(known.Runs, func(run *pb.SiteRun) bool { return run.Id == sitemap.GetPosition(history).Run })
 }
 
-func compareDiskVersions(left, right *pb.DiskVersion) int {
-	return cmp.Or(cmp.Compare(left.Incarnation, right.Incarnation), cmp.Compare(left.StartGeneration, right.StartGeneration))
-}
-
-// maySend holds back the requests to a node that may have restarted, until it has reported its disk again.
+// maySend holds back the requests to a node that may have restarted, until it has reported the site's history again.
 func (connection *Connection) maySend(node uint32, message *pb.Message) bool {
 	report, _ := connection.getNodeReport(node)
-	isDiskUnknown := report.diskConn != nil && report.diskConn.Err() != nil
-	return report.mismatch == nil && !connection.hasLostData.Load() && (!isDiskUnknown || message.Fragment == 0)
+	isChecked := connection.history.Load() == nil || report.checkedConn != nil && report.checkedConn.Err() == nil
+	return report.mismatch == nil && !report.hasOtherHistory && (isChecked || message.Fragment == 0)
 }
 
 // findIncompatibility returns why this process cannot use node although it reaches it, or nil.
 func (connection *Connection) findIncompatibility(node uint32) error {
-	if connection.hasLostData.Load() {
+	report, _ := connection.getNodeReport(node)
+	if report.hasOtherHistory {
 		return errDataLost
 	}
-	report, _ := connection.getNodeReport(node)
 	err := report.mismatch
 	if dialError := connection.getPeer(node, transport.LaneControl).GetError(); transport.IsHandshakeRefusal(dialError) {
 		err = fmt.Errorf("the connection was refused because of a version or a certificate: %w", dialError)

@@ -569,8 +569,6 @@ type SiteUpdate struct {
 	ShardCount uint32 `protobuf:"varint,13,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// suspension, if not empty, is why the sender serves no request.
 	Suspension string `protobuf:"bytes,10,opt,name=suspension,proto3" json:"suspension,omitempty"`
-	// disk_version is no longer sent.
-	DiskVersion *DiskVersion `protobuf:"bytes,14,opt,name=disk_version,json=diskVersion,proto3" json:"disk_version,omitempty"`
 	// history has the last runs of the site. The leader of the site map group has committed its end since the
 	// site started. A mount gets it only from a node that serves.
 	History *SiteHistory `protobuf:"bytes,15,opt,name=history,proto3" json:"history,omitempty"`
@@ -580,9 +578,7 @@ type SiteUpdate struct {
 	// degradation is sent to nodes and mounts.
 	Degradation *Degradation   `protobuf:"bytes,9,opt,name=degradation,proto3" json:"degradation,omitempty"`
 	Admission   *SiteAdmission `protobuf:"bytes,11,opt,name=admission,proto3" json:"admission,omitempty"`
-	// has_original_directory means that the sender's data directory has served, and is not a copy.
-	HasOriginalDirectory bool      `protobuf:"varint,12,opt,name=has_original_directory,json=hasOriginalDirectory,proto3" json:"has_original_directory,omitempty"`
-	DiskState            DiskState `protobuf:"varint,16,opt,name=disk_state,json=diskState,proto3,enum=roamfs.DiskState" json:"disk_state,omitempty"`
+	DiskState   DiskState      `protobuf:"varint,16,opt,name=disk_state,json=diskState,proto3,enum=roamfs.DiskState" json:"disk_state,omitempty"`
 	// verified_run_id is the sender's RaftEnvelope.run_id, or 0 while it takes no part in its groups.
 	VerifiedRunId uint64 `protobuf:"fixed64,17,opt,name=verified_run_id,json=verifiedRunId,proto3" json:"verified_run_id,omitempty"`
 	// is_serving is that of RaftVerdict.
@@ -677,13 +673,6 @@ func (x *SiteUpdate) GetSuspension() string {
 	return ""
 }
 
-func (x *SiteUpdate) GetDiskVersion() *DiskVersion {
-	if x != nil {
-		return x.DiskVersion
-	}
-	return nil
-}
-
 func (x *SiteUpdate) GetHistory() *SiteHistory {
 	if x != nil {
 		return x.History
@@ -719,13 +708,6 @@ func (x *SiteUpdate) GetAdmission() *SiteAdmission {
 	return nil
 }
 
-func (x *SiteUpdate) GetHasOriginalDirectory() bool {
-	if x != nil {
-		return x.HasOriginalDirectory
-	}
-	return false
-}
-
 func (x *SiteUpdate) GetDiskState() DiskState {
 	if x != nil {
 		return x.DiskState
@@ -747,59 +729,6 @@ func (x *SiteUpdate) GetIsServing() bool {
 	return false
 }
 
-// DiskVersion rises, in the order of its fields, with each start of a node, unless its site has lost data.
-type DiskVersion struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation     uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	StartGeneration uint64                 `protobuf:"varint,2,opt,name=start_generation,json=startGeneration,proto3" json:"start_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *DiskVersion) Reset() {
-	*x = DiskVersion{}
-	mi := &file_sitemap_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DiskVersion) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DiskVersion) ProtoMessage() {}
-
-func (x *DiskVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DiskVersion.ProtoReflect.Descriptor instead.
-func (*DiskVersion) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *DiskVersion) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *DiskVersion) GetStartGeneration() uint64 {
-	if x != nil {
-		return x.StartGeneration
-	}
-	return 0
-}
-
 // SiteAdmission is what the running nodes of a site know about the age of its disks. It is never
 // stored, so it lasts exactly while some node of the site runs.
 type SiteAdmission struct {
@@ -812,13 +741,15 @@ type SiteAdmission struct {
 	ObjectingSites uint32 `protobuf:"fixed32,3,opt,name=objecting_sites,json=objectingSites,proto3" json:"objecting_sites,omitempty"`
 	// agreeing_sites is confirmed_sites, plus the sites that have made that finding without recording these disks.
 	AgreeingSites uint32 `protobuf:"fixed32,4,opt,name=agreeing_sites,json=agreeingSites,proto3" json:"agreeing_sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// lasting_objections has the bits of objecting_sites that are to be stored in SiteHistory.
+	LastingObjections uint32 `protobuf:"fixed32,5,opt,name=lasting_objections,json=lastingObjections,proto3" json:"lasting_objections,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SiteAdmission) Reset() {
 	*x = SiteAdmission{}
-	mi := &file_sitemap_proto_msgTypes[7]
+	mi := &file_sitemap_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +761,7 @@ func (x *SiteAdmission) String() string {
 func (*SiteAdmission) ProtoMessage() {}
 
 func (x *SiteAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[7]
+	mi := &file_sitemap_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +774,7 @@ func (x *SiteAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteAdmission.ProtoReflect.Descriptor instead.
 func (*SiteAdmission) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{7}
+	return file_sitemap_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SiteAdmission) GetIsAdmitted() bool {
@@ -874,6 +805,13 @@ func (x *SiteAdmission) GetAgreeingSites() uint32 {
 	return 0
 }
 
+func (x *SiteAdmission) GetLastingObjections() uint32 {
+	if x != nil {
+		return x.LastingObjections
+	}
+	return 0
+}
+
 // SiteHistory identifies the state of a site's disks. The leader of the site map group advances it.
 type SiteHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -881,7 +819,7 @@ type SiteHistory struct {
 	Runs []*SiteRun `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// tick counts the advances in all runs.
 	Tick uint64 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
-	// objecting_sites is that of SiteAdmission. Once it is stored, these disks never serve again.
+	// objecting_sites is SiteAdmission.lasting_objections. Once it is stored, these disks never serve again.
 	ObjectingSites uint32 `protobuf:"fixed32,3,opt,name=objecting_sites,json=objectingSites,proto3" json:"objecting_sites,omitempty"`
 	// earlier_sites has bit N set if site N was in the cluster before this site recorded positions.
 	EarlierSites  uint32 `protobuf:"fixed32,4,opt,name=earlier_sites,json=earlierSites,proto3" json:"earlier_sites,omitempty"`
@@ -891,7 +829,7 @@ type SiteHistory struct {
 
 func (x *SiteHistory) Reset() {
 	*x = SiteHistory{}
-	mi := &file_sitemap_proto_msgTypes[8]
+	mi := &file_sitemap_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +841,7 @@ func (x *SiteHistory) String() string {
 func (*SiteHistory) ProtoMessage() {}
 
 func (x *SiteHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[8]
+	mi := &file_sitemap_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +854,7 @@ func (x *SiteHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteHistory.ProtoReflect.Descriptor instead.
 func (*SiteHistory) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{8}
+	return file_sitemap_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteHistory) GetRuns() []*SiteRun {
@@ -958,7 +896,7 @@ type SiteRun struct {
 
 func (x *SiteRun) Reset() {
 	*x = SiteRun{}
-	mi := &file_sitemap_proto_msgTypes[9]
+	mi := &file_sitemap_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +908,7 @@ func (x *SiteRun) String() string {
 func (*SiteRun) ProtoMessage() {}
 
 func (x *SiteRun) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[9]
+	mi := &file_sitemap_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +921,7 @@ func (x *SiteRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRun.ProtoReflect.Descriptor instead.
 func (*SiteRun) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{9}
+	return file_sitemap_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteRun) GetId() uint64 {
@@ -1011,7 +949,7 @@ type SitePosition struct {
 
 func (x *SitePosition) Reset() {
 	*x = SitePosition{}
-	mi := &file_sitemap_proto_msgTypes[10]
+	mi := &file_sitemap_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +961,7 @@ func (x *SitePosition) String() string {
 func (*SitePosition) ProtoMessage() {}
 
 func (x *SitePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[10]
+	mi := &file_sitemap_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +974,7 @@ func (x *SitePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SitePosition.ProtoReflect.Descriptor instead.
 func (*SitePosition) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{10}
+	return file_sitemap_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SitePosition) GetRun() uint64 {
@@ -1069,7 +1007,7 @@ type SiteReport struct {
 
 func (x *SiteReport) Reset() {
 	*x = SiteReport{}
-	mi := &file_sitemap_proto_msgTypes[11]
+	mi := &file_sitemap_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1019,7 @@ func (x *SiteReport) String() string {
 func (*SiteReport) ProtoMessage() {}
 
 func (x *SiteReport) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[11]
+	mi := &file_sitemap_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1032,7 @@ func (x *SiteReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteReport.ProtoReflect.Descriptor instead.
 func (*SiteReport) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{11}
+	return file_sitemap_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SiteReport) GetSite() uint32 {
@@ -1149,7 +1087,7 @@ type HistoryCommand struct {
 
 func (x *HistoryCommand) Reset() {
 	*x = HistoryCommand{}
-	mi := &file_sitemap_proto_msgTypes[12]
+	mi := &file_sitemap_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1099,7 @@ func (x *HistoryCommand) String() string {
 func (*HistoryCommand) ProtoMessage() {}
 
 func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[12]
+	mi := &file_sitemap_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1112,7 @@ func (x *HistoryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCommand.ProtoReflect.Descriptor instead.
 func (*HistoryCommand) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{12}
+	return file_sitemap_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HistoryCommand) GetKind() isHistoryCommand_Kind {
@@ -1254,7 +1192,7 @@ type ReadyLearner struct {
 
 func (x *ReadyLearner) Reset() {
 	*x = ReadyLearner{}
-	mi := &file_sitemap_proto_msgTypes[13]
+	mi := &file_sitemap_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1204,7 @@ func (x *ReadyLearner) String() string {
 func (*ReadyLearner) ProtoMessage() {}
 
 func (x *ReadyLearner) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[13]
+	mi := &file_sitemap_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1217,7 @@ func (x *ReadyLearner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadyLearner.ProtoReflect.Descriptor instead.
 func (*ReadyLearner) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{13}
+	return file_sitemap_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadyLearner) GetGroup() uint32 {
@@ -1313,7 +1251,7 @@ type Capacity struct {
 
 func (x *Capacity) Reset() {
 	*x = Capacity{}
-	mi := &file_sitemap_proto_msgTypes[14]
+	mi := &file_sitemap_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1263,7 @@ func (x *Capacity) String() string {
 func (*Capacity) ProtoMessage() {}
 
 func (x *Capacity) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[14]
+	mi := &file_sitemap_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1276,7 @@ func (x *Capacity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
 func (*Capacity) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{14}
+	return file_sitemap_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Capacity) GetTotalBytes() uint64 {
@@ -1365,7 +1303,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_sitemap_proto_msgTypes[15]
+	mi := &file_sitemap_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1315,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_sitemap_proto_msgTypes[15]
+	mi := &file_sitemap_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1328,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_sitemap_proto_rawDescGZIP(), []int{15}
+	return file_sitemap_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Leadership) GetGroup() uint32 {
@@ -1447,7 +1385,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
 	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\x12#\n" +
-	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\"\x83\x06\n" +
+	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\"\xa1\x05\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
@@ -1463,28 +1401,24 @@ const file_sitemap_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18\n" +
 	" \x01(\tR\n" +
-	"suspension\x126\n" +
-	"\fdisk_version\x18\x0e \x01(\v2\x13.roamfs.DiskVersionR\vdiskVersion\x12-\n" +
+	"suspension\x12-\n" +
 	"\ahistory\x18\x0f \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\x12;\n" +
 	"\x0eready_learners\x18\x05 \x03(\v2\x14.roamfs.ReadyLearnerR\rreadyLearners\x12,\n" +
 	"\bcapacity\x18\x06 \x01(\v2\x10.roamfs.CapacityR\bcapacity\x125\n" +
 	"\vdegradation\x18\t \x01(\v2\x13.roamfs.DegradationR\vdegradation\x123\n" +
-	"\tadmission\x18\v \x01(\v2\x15.roamfs.SiteAdmissionR\tadmission\x124\n" +
-	"\x16has_original_directory\x18\f \x01(\bR\x14hasOriginalDirectory\x120\n" +
+	"\tadmission\x18\v \x01(\v2\x15.roamfs.SiteAdmissionR\tadmission\x120\n" +
 	"\n" +
 	"disk_state\x18\x10 \x01(\x0e2\x11.roamfs.DiskStateR\tdiskState\x12&\n" +
 	"\x0fverified_run_id\x18\x11 \x01(\x06R\rverifiedRunId\x12\x1d\n" +
 	"\n" +
-	"is_serving\x18\x12 \x01(\bR\tisServing\"Z\n" +
-	"\vDiskVersion\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12)\n" +
-	"\x10start_generation\x18\x02 \x01(\x04R\x0fstartGeneration\"\xa9\x01\n" +
+	"is_serving\x18\x12 \x01(\bR\tisServingJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"\xd8\x01\n" +
 	"\rSiteAdmission\x12\x1f\n" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
 	"isAdmitted\x12'\n" +
 	"\x0fconfirmed_sites\x18\x02 \x01(\aR\x0econfirmedSites\x12'\n" +
 	"\x0fobjecting_sites\x18\x03 \x01(\aR\x0eobjectingSites\x12%\n" +
-	"\x0eagreeing_sites\x18\x04 \x01(\aR\ragreeingSites\"\x94\x01\n" +
+	"\x0eagreeing_sites\x18\x04 \x01(\aR\ragreeingSites\x12-\n" +
+	"\x12lasting_objections\x18\x05 \x01(\aR\x11lastingObjections\"\x94\x01\n" +
 	"\vSiteHistory\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.roamfs.SiteRunR\x04runs\x12\x12\n" +
 	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12'\n" +
@@ -1550,7 +1484,7 @@ func file_sitemap_proto_rawDescGZIP() []byte {
 }
 
 var file_sitemap_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_sitemap_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_sitemap_proto_goTypes = []any{
 	(SiteNodeState)(0),       // 0: roamfs.SiteNodeState
 	(DiskState)(0),           // 1: roamfs.DiskState
@@ -1560,17 +1494,16 @@ var file_sitemap_proto_goTypes = []any{
 	(*ReplicaSet)(nil),       // 5: roamfs.ReplicaSet
 	(*MembershipChange)(nil), // 6: roamfs.MembershipChange
 	(*SiteUpdate)(nil),       // 7: roamfs.SiteUpdate
-	(*DiskVersion)(nil),      // 8: roamfs.DiskVersion
-	(*SiteAdmission)(nil),    // 9: roamfs.SiteAdmission
-	(*SiteHistory)(nil),      // 10: roamfs.SiteHistory
-	(*SiteRun)(nil),          // 11: roamfs.SiteRun
-	(*SitePosition)(nil),     // 12: roamfs.SitePosition
-	(*SiteReport)(nil),       // 13: roamfs.SiteReport
-	(*HistoryCommand)(nil),   // 14: roamfs.HistoryCommand
-	(*ReadyLearner)(nil),     // 15: roamfs.ReadyLearner
-	(*Capacity)(nil),         // 16: roamfs.Capacity
-	(*Leadership)(nil),       // 17: roamfs.Leadership
-	(*Degradation)(nil),      // 18: roamfs.Degradation
+	(*SiteAdmission)(nil),    // 8: roamfs.SiteAdmission
+	(*SiteHistory)(nil),      // 9: roamfs.SiteHistory
+	(*SiteRun)(nil),          // 10: roamfs.SiteRun
+	(*SitePosition)(nil),     // 11: roamfs.SitePosition
+	(*SiteReport)(nil),       // 12: roamfs.SiteReport
+	(*HistoryCommand)(nil),   // 13: roamfs.HistoryCommand
+	(*ReadyLearner)(nil),     // 14: roamfs.ReadyLearner
+	(*Capacity)(nil),         // 15: roamfs.Capacity
+	(*Leadership)(nil),       // 16: roamfs.Leadership
+	(*Degradation)(nil),      // 17: roamfs.Degradation
 }
 var file_sitemap_proto_depIdxs = []int32{
 	3,  // 0: roamfs.SiteMap.nodes:type_name -> roamfs.SiteNode
@@ -1581,22 +1514,21 @@ var file_sitemap_proto_depIdxs = []int32{
 	0,  // 5: roamfs.SiteNode.state:type_name -> roamfs.SiteNodeState
 	4,  // 6: roamfs.MembershipChange.added_nodes:type_name -> roamfs.AddedNode
 	2,  // 7: roamfs.SiteUpdate.map:type_name -> roamfs.SiteMap
-	17, // 8: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
-	8,  // 9: roamfs.SiteUpdate.disk_version:type_name -> roamfs.DiskVersion
-	10, // 10: roamfs.SiteUpdate.history:type_name -> roamfs.SiteHistory
-	15, // 11: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
-	16, // 12: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
-	18, // 13: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
-	9,  // 14: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
-	1,  // 15: roamfs.SiteUpdate.disk_state:type_name -> roamfs.DiskState
-	11, // 16: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
-	10, // 17: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
-	13, // 18: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 8: roamfs.SiteUpdate.leaderships:type_name -> roamfs.Leadership
+	9,  // 9: roamfs.SiteUpdate.history:type_name -> roamfs.SiteHistory
+	14, // 10: roamfs.SiteUpdate.ready_learners:type_name -> roamfs.ReadyLearner
+	15, // 11: roamfs.SiteUpdate.capacity:type_name -> roamfs.Capacity
+	17, // 12: roamfs.SiteUpdate.degradation:type_name -> roamfs.Degradation
+	8,  // 13: roamfs.SiteUpdate.admission:type_name -> roamfs.SiteAdmission
+	1,  // 14: roamfs.SiteUpdate.disk_state:type_name -> roamfs.DiskState
+	10, // 15: roamfs.SiteHistory.runs:type_name -> roamfs.SiteRun
+	9,  // 16: roamfs.SiteReport.history:type_name -> roamfs.SiteHistory
+	12, // 17: roamfs.HistoryCommand.record_report:type_name -> roamfs.SiteReport
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_sitemap_proto_init() }
@@ -1605,7 +1537,7 @@ func file_sitemap_proto_init() {
 		return
 	}
 	file_health_proto_init()
-	file_sitemap_proto_msgTypes[12].OneofWrappers = []any{
+	file_sitemap_proto_msgTypes[11].OneofWrappers = []any{
 		(*HistoryCommand_AdvanceRun)(nil),
 		(*HistoryCommand_RecordReport)(nil),
 		(*HistoryCommand_RecordObjections)(nil),
@@ -1616,7 +1548,7 @@ func file_sitemap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sitemap_proto_rawDesc), len(file_sitemap_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/big"
@@ -23,6 +24,8 @@ type Credentials struct {
 	path           string
 	bundle         atomic.Pointer[bundle]
 	revokedSerials atomic.Pointer[map[string]bool]
+	// isSiteRemoved is the argument of AdmitRemovedSites, or nil.
+	isSiteRemoved atomic.Pointer[func(site uint32) bool]
 }
 
 type bundle struct {
@@ -112,6 +115,11 @@ func (credentials *Credentials) GetSerial() string {
 	return FormatSerial(credentials.bundle.Load().keyPair.Leaf)
 }
 
+// GetAuthorityID returns the identifier of the authority's key, in hexadecimal.
+func (credentials *Credentials) GetAuthorityID() string {
+	return hex.EncodeToString(credentials.bundle.Load().keyPair.Leaf.AuthorityKeyId)
+}
+
 // GetExpiryTime returns the end of the certificate's validity.
 func (credentials *Credentials) GetExpiryTime() time.Time {
 	return credentials.bundle.Load().keyPair.Leaf.NotAfter
@@ -135,6 +143,18 @@ func (credentials *Credentials) SetRevokedSerials(serials []string) error {
 // IsRevoked reports whether serial, a result of FormatSerial, is refused.
 func (credentials *Credentials) IsRevoked(serial string) bool {
 	return (*credentials.revokedSerials.Load())[serial]
+}
+
+// AdmitRemovedSites lets the nodes of a removed site connect although their certificates are revoked: a refused handshake
+// looks like a cut to them, in which they would go on serving. The caller must tell them of their removal, and nothing else.
+func (credentials *Credentials) AdmitRemovedSites(isSiteRemoved func(site uint32) bool) {
+	credentials.isSiteRemoved.Store(&isSiteRemoved)
+}
+
+// IsRefused reports whether the certificate of identity with serial may have no connection.
+func (credentials *Credentials) IsRefused(identity Identity, serial string) bool {
+	isSiteRemoved := credentials.isSiteRemoved.Load()
+	return credentials.IsRevoked(serial) && (identity.Role != RoleNode || isSiteRemoved == nil || !(*isSiteRemoved)(identity.Site))
 }
 
 // NewServerConfig returns a TLS configuration that accepts any unrevoked certificate of the cluster.
@@ -162,7 +182,7 @@ func (credentials *Credentials) newConfig(current *bundle) *tls.Config {
 		VerifyConnection: func(state tls.ConnectionState) error {
 			certificate := state.PeerCertificates[0]
 			identity, err := ParseIdentity(certificate)
-			if serial := FormatSerial(certificate); err == nil && credentials.IsRevoked(serial) {
+			if serial := FormatSerial(certificate); err == nil && credentials.IsRefused(identity, serial) {
 				return fmt.Errorf("%s, serial %s: %w", identity, serial, ErrRevoked)
 			}
 			return err

@@ -103,7 +103,7 @@ func (conn *Conn) checkLiveness() {
 		}
 	}
 	switch {
-	case conn.endpoint.credentials.IsRevoked(conn.serial):
+	case conn.endpoint.credentials.IsRefused(conn.identity, conn.serial):
 		conn.closeWithCause(pki.ErrRevoked)
 	case l.unansweredTicks >= timeoutTicks:
 		conn.closeWithCause(ErrPeerSilent)

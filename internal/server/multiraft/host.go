@@ -48,6 +48,14 @@ type (
 	GroupStatus = core.GroupStatus
 	// Member is one replica of a group.
 	Member = core.Member
+	// IdentityStatus describes the relation of a node to its site.
+	IdentityStatus = core.IdentityStatus
+	// DiskHistory is the sequence of states that a disk has been in.
+	DiskHistory = core.DiskHistory
+	// DiskPosition is one state of a disk.
+	DiskPosition = core.DiskPosition
+	// DiskAssessment is what a node knows about its disk without its peers.
+	DiskAssessment = core.DiskAssessment
 )
 
 // The lanes to a peer. They must be separate connections, so that heartbeats never wait for entries.
@@ -83,6 +91,11 @@ type Config struct {
 	// ScrubPause precedes each verification of the state database. 0 means none.
 	ScrubPause time.Duration
 	Logger     *slog.Logger
+
+	AssessDisk                           func(DiskHistory) DiskAssessment
+	OnDurable                            func(DiskPosition)
+	IsSiteAdmitted, HasCurrentPlacements func() bool
+	OnIdentityChange                     func()
 }
 
 // Host runs all Raft groups of a node. It is safe for concurrent use.
@@ -141,6 +154,8 @@ func (host *Host) recoverNode(config Config) error {
 	host.node, err = core.NewNode(core.Config{
 		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
 		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: host.addDamage(config.GetConditions), OnHealthChange: config.OnHealthChange,
+		AssessDisk: config.AssessDisk, OnDurable: config.OnDurable, OnIdentityChange: config.OnIdentityChange,
+		IsSiteAdmitted: config.IsSiteAdmitted, HasCurrentPlacements: config.HasCurrentPlacements,
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {
@@ -216,8 +231,16 @@ func (host *Host) SetPlacement(group uint32, nodes []uint32) { host.node.SetPlac
 // GetStatus returns the state of the node and of its replicas.
 func (host *Host) GetStatus() Status { return host.node.GetStatus() }
 
-// GetDiskVersion returns the result of core.Node.GetDiskVersion.
-func (host *Host) GetDiskVersion() *pb.DiskVersion { return host.node.GetDiskVersion() }
+// GetIdentityStatus returns the relation of the node to its site.
+func (host *Host) GetIdentityStatus() IdentityStatus { return host.node.GetIdentityStatus() }
+
+// AgreesWith returns the result of core.Node.AgreesWith.
+func (host *Host) AgreesWith(node uint32, runID uint64) bool {
+	return host.node.AgreesWith(node, runID)
+}
+
+// AcceptDisk calls core.Node.AcceptDisk.
+func (host *Host) AcceptDisk() { host.node.AcceptDisk() }
 
 // ViewState calls view with a consistent snapshot of the rows of group, on the caller's goroutine.
 // The snapshot may lack the commands that are being applied. A closed host passes no rows.

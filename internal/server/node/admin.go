@@ -28,6 +28,9 @@ func (node *Node) handleAdminCall(ctx context.Context, caller pki.Identity, payl
 	if caller.Role == pki.RoleMount && request.GetChangeMembership() != nil {
 		return transport.Payload{}, errors.New("a membership change needs an admin certificate")
 	}
+	if _, isAcceptance := request.Kind.(*pb.AdminRequest_AcceptDisks); isAcceptance && caller.Role == pki.RoleMount {
+		return transport.Payload{}, errors.New("the acceptance of disks needs an admin certificate")
+	}
 	if caller.Role != pki.RoleNode && request.GetReportHistory() != nil {
 		return transport.Payload{}, errors.New("a history report needs a node certificate")
 	}
@@ -111,6 +114,9 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 		return node.inspectLocally(ctx, kind.InspectExtents)
 	case *pb.AdminRequest_RecoverShard:
 		return node.recoverShard(ctx, kind.RecoverShard)
+	case *pb.AdminRequest_AcceptDisks:
+		node.admission.acceptDisk()
+		return &pb.AdminResponse{}, nil
 	case *pb.AdminRequest_DigestShard:
 		return node.digestShard(kind.DigestShard)
 	default:

@@ -2,14 +2,16 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"strings"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
 const (
@@ -25,24 +27,24 @@ const (
 
 // siteAdmission decides whether the site's disks are current, so that its shards may serve.
 //
-// A site is admitted when all other sites have confirmed its history. If a majority of its nodes have
-// their original directories, it need not wait for a silent site, but exchanges no shard message with
-// that site until it has confirmed. One objection suspends the site until all its nodes have stopped.
+// The less its nodes can prove about their disks, the more other sites must confirm its history; see areSufficient.
+// It exchanges no shard message with a site that has not. One objection suspends the site until all its nodes have stopped.
+// Only nodes whose disks belong to one history share this state.
 type siteAdmission struct {
-	node                 *Node
-	hasOriginalDirectory bool
-	wake                 chan struct{}
-	// state is immutable, and each field only grows.
+	node *Node
+	wake chan struct{}
+	// state is immutable. Each field only grows, until the node takes a new incarnation.
 	state atomic.Pointer[pb.SiteAdmission]
+	// history is pb.SiteUpdate.history, or nil.
+	history atomic.Pointer[pb.SiteHistory]
 	// reportErrors maps a site number to the error of this node's last report to that site, if it failed.
 	reportErrors sync.Map
 }
 
-func newSiteAdmission(node *Node) (*siteAdmission, error) {
-	isOriginal, err := isOriginalDirectory(node.directory)
-	created := &siteAdmission{node: node, hasOriginalDirectory: isOriginal, wake: make(chan struct{}, 1)}
-	created.state.Store(&pb.SiteAdmission{IsAdmitted: len(node.listOtherSites()) == 0})
-	return created, err
+func newSiteAdmission(node *Node) *siteAdmission {
+	created := &siteAdmission{node: node, wake: make(chan struct{}, 1)}
+	created.state.Store(&pb.SiteAdmission{})
+	return created
 }
 
 func isServing(state *pb.SiteAdmission) bool { return state.IsAdmitted && state.ObjectingSites == 0 }
@@ -61,133 +63,148 @@ func (admission *siteAdmission) isConfirmedBy(site uint32) bool {
 	return state.ConfirmedSites&(1<<site) != 0 && state.ObjectingSites == 0
 }
 
-// getDiskVersion is pb.SiteUpdate.disk_version.
-func (node *Node) getDiskVersion() *pb.DiskVersion {
-	if !node.admission.isServing() {
-		return nil
-	}
-	return node.host.GetDiskVersion()
-}
-
 // mergeState adds what this or another node of the site has learnt. It never blocks.
 func (admission *siteAdmission) mergeState(learnt *pb.SiteAdmission) {
 	for {
 		current := admission.state.Load()
 		merged := &pb.SiteAdmission{
 			IsAdmitted:     current.IsAdmitted || learnt.GetIsAdmitted(),
-			ConfirmedSites: current.ConfirmedSites | learnt.GetConfirmedSites(), ObjectingSites: current.ObjectingSites | learnt.GetObjectingSites(),
+			ConfirmedSites: current.ConfirmedSites | learnt.GetConfirmedSites(), AgreeingSites: current.AgreeingSites | learnt.GetAgreeingSites(),
+			ObjectingSites: current.ObjectingSites | learnt.GetObjectingSites(), LastingObjections: current.LastingObjections | learnt.GetLastingObjections(),
 		}
-		if merged.IsAdmitted == current.IsAdmitted && merged.ConfirmedSites == current.ConfirmedSites && merged.ObjectingSites == current.ObjectingSites {
+		if proto.Equal(merged, current) {
 			return
 		}
 		if admission.state.CompareAndSwap(current, merged) {
-			admission.node.updateLeaders()
-			admission.node.announcer.updateAll()
-			sendWakeup(admission.wake)
+			admission.announceChange()
 			return
 		}
 	}
 }
 
-// recordObjection suspends the site, because site has seen a state that its disks lack.
-func (admission *siteAdmission) recordObjection(site uint32) {
-	admission.mergeState(&pb.SiteAdmission{ObjectingSites: 1 << site})
+// resetState forgets what the node has learnt in a history that it leaves.
+func (admission *siteAdmission) resetState() {
+	admission.history.Store(nil)
+	admission.state.Store(&pb.SiteAdmission{})
+	admission.announceChange()
+}
+
+func (admission *siteAdmission) announceChange() {
+	admission.node.updateLeaders()
+	admission.node.announcer.updateAll()
+	sendWakeup(admission.wake)
+}
+
+// mergeHistory keeps the later of two states of one history. learnt may be nil.
+func (admission *siteAdmission) mergeHistory(learnt *pb.SiteHistory) {
+	for current := admission.history.Load(); len(learnt.GetRuns()) > 0 && learnt.Tick > current.GetTick(); current = admission.history.Load() {
+		if admission.history.CompareAndSwap(current, learnt) && (current == nil || sitemap.GetPosition(current).Run != sitemap.GetPosition(learnt).Run) {
+			admission.node.announcer.updateAll()
+		}
+	}
+}
+
+// recordLastingObjection suspends these disks for good, because site might not repeat its objection.
+func (admission *siteAdmission) recordLastingObjection(site uint32) {
+	admission.mergeState(&pb.SiteAdmission{ObjectingSites: 1 << site, LastingObjections: 1 << site})
+}
+
+// acceptDisk is an administrator's statement that the node's disk is to be taken as current.
+func (admission *siteAdmission) acceptDisk() {
+	admission.node.logger.Warn("an administrator has accepted the data directory", "state", admission.node.evidence.getState())
+	admission.node.evidence.setState(pb.DiskState_DISK_STATE_CURRENT)
+	admission.node.host.AcceptDisk()
+	admission.node.announcer.updateAll()
 }
 
 func (admission *siteAdmission) runLoop(ctx context.Context) {
-	admission.waitForDecision(ctx)
-	for ctx.Err() == nil && admission.isServing() {
-		if err := markOriginal(admission.node.directory); err != nil {
-			admission.node.logger.Warn("cannot mark the data directory as original", "error", err)
-		}
-		select {
-		case <-admission.wake:
-		case <-time.After(originRenewalInterval):
-		case <-ctx.Done():
-		}
-	}
-	if admission.isOutdated() {
-		admission.node.logger.Error("the site serves nothing", "cause", admission.describeSuspension())
-		if err := unmarkOriginal(admission.node.directory); err != nil {
-			admission.node.reportFailure(err)
-		}
-	}
-}
-
-// waitForDecision returns when the site is admitted, another site has objected, or ctx ends.
-func (admission *siteAdmission) waitForDecision(ctx context.Context) {
-	for hasWarned := false; ctx.Err() == nil; {
-		if state := admission.state.Load(); state.IsAdmitted || state.ObjectingSites != 0 {
-			return
-		}
-		hasTimedOut := clock.Now().Sub(admission.node.startedAt) >= confirmationTimeout
-		if admission.mayAdmit(hasTimedOut) {
+	node, hasWarned := admission.node, false
+	for ctx.Err() == nil {
+		delay := originRenewalInterval
+		switch state := admission.state.Load(); {
+		case state.ObjectingSites != 0:
+			cause, _ := admission.describeSuspension()
+			node.logger.Error("the site serves nothing", "cause", cause)
+			if err := node.evidence.markOutdated(); err != nil {
+				node.reportFailure(err)
+			}
+		case state.IsAdmitted:
+			if err := node.evidence.markServing(); err != nil {
+				node.logger.Warn("cannot mark the data directory as serving", "error", err)
+			}
+		case admission.areSufficient(state.ConfirmedSites):
 			admission.mergeState(&pb.SiteAdmission{IsAdmitted: true})
-		} else if hasTimedOut && !hasWarned {
-			hasWarned = true
-			admission.node.logger.Warn("the site serves nothing yet", "cause", admission.describeSuspension())
-			admission.node.announcer.updateAll()
+		default:
+			if delay = admissionPollInterval; admission.hasTimedOut() && !hasWarned {
+				hasWarned = true
+				cause, _ := admission.describeSuspension()
+				node.logger.Warn("the node serves nothing yet", "cause", cause)
+				node.announcer.updateAll()
+			}
 		}
 		select {
 		case <-admission.wake:
-		case <-time.After(admissionPollInterval):
+		case <-time.After(delay):
 		case <-ctx.Done():
 		}
 	}
 }
 
-func (admission *siteAdmission) mayAdmit(hasTimedOut bool) bool {
-	unconfirmed := admission.listUnconfirmedSites()
-	for _, site := range unconfirmed {
-		if !hasTimedOut && admission.node.gateway.GetSilence(site) < confirmationSilence {
-			return false
-		}
-	}
-	return len(unconfirmed) == 0 || admission.hasOriginalMajority()
+func (admission *siteAdmission) hasTimedOut() bool {
+	return clock.Now().Sub(admission.node.startedAt) >= confirmationTimeout
 }
 
-func (admission *siteAdmission) listUnconfirmedSites() (sites []uint32) {
-	for _, site := range admission.node.listOtherSites() {
-		if !admission.isConfirmedBy(site) {
-			sites = append(sites, site)
-		}
+// areSufficient reports whether the confirmations of the sites in the bit set siteMask admit the site.
+func (admission *siteAdmission) areSufficient(siteMask uint32) bool {
+	node := admission.node
+	otherCount, missing := len(node.listOtherSites()), admission.listMissingSites(siteMask)
+	areMissingSilent := admission.hasTimedOut() ||
+		!slices.ContainsFunc(missing, func(site uint32) bool { return node.gateway.GetSilence(site) < confirmationSilence })
+	switch admission.getSiteDiskState() {
+	case pb.DiskState_DISK_STATE_CURRENT:
+		return areMissingSilent
+	case pb.DiskState_DISK_STATE_ORIGINAL:
+		return len(missing) == 0 || areMissingSilent && len(missing) < otherCount
+	case pb.DiskState_DISK_STATE_NEW, pb.DiskState_DISK_STATE_UPGRADED:
+		return len(missing) == 0
+	case pb.DiskState_DISK_STATE_COPIED:
+		return len(missing) == 0 && otherCount > 0
+	default:
+		return false
 	}
-	return sites
 }
 
-func (admission *siteAdmission) hasOriginalMajority() bool {
-	members, peers, originalCount := admission.node.listSiteNodes(), admission.node.announcer.getPeers(), 0
-	for _, member := range members {
-		if peers[member].update.GetHasOriginalDirectory() {
-			originalCount++
-		}
-	}
-	return 2*originalCount > len(members)
+func (admission *siteAdmission) listMissingSites(siteMask uint32) []uint32 {
+	return slices.DeleteFunc(admission.node.listOtherSites(), func(site uint32) bool { return siteMask&(1<<site) != 0 })
 }
 
-// describeSuspension returns why the site serves nothing, or "" if it serves.
-func (admission *siteAdmission) describeSuspension() string {
-	node, state := admission.node, admission.state.Load()
-	if isServing(state) {
-		return ""
-	}
-	if state.ObjectingSites&(1<<node.site) != 0 {
-		return fmt.Sprintf("%s was removed from the cluster: it can return only as a new site, with empty disks", node.getSiteName(node.site))
-	}
-	for _, site := range node.listOtherSites() {
-		if state.ObjectingSites&(1<<site) != 0 {
-			return fmt.Sprintf("the disks of %s are outdated: they were emptied or restored from a backup, and %s has seen a later state",
-				node.getSiteName(node.site), node.getSiteName(site))
+// getSiteDiskState counts only the nodes that agree with this one.
+func (admission *siteAdmission) getSiteDiskState() pb.DiskState {
+	peers := admission.node.announcer.getPeers()
+	return admission.findMajorityState(func(number uint32) pb.DiskState {
+		if !peers[number].isAgreed {
+			return pb.DiskState_DISK_STATE_UNPROVEN
 		}
+		return peers[number].update.DiskState
+	})
+}
+
+// findMajorityState returns the best state that a majority has at least: of the nodes that store the site's
+// history, or of all that have a replica.
+func (admission *siteAdmission) findMajorityState(getState func(node uint32) pb.DiskState) (best pb.DiskState) {
+	siteMap := admission.node.watcher.GetMap()
+	var voters []uint32
+	for _, group := range sitemap.ListGroups(siteMap) {
+		voters = append(voters, sitemap.GetReplicaSet(siteMap, group).Voters...)
 	}
-	var names []string
-	for _, site := range admission.listUnconfirmedSites() {
-		name := node.getSiteName(site)
-		if err, hasFailed := admission.reportErrors.Load(site); hasFailed {
-			name += fmt.Sprintf(" (%v)", err)
+	slices.Sort(voters)
+	for _, members := range [][]uint32{siteMap.MapGroup.Voters, slices.Compact(voters)} {
+		states := make([]pb.DiskState, len(members))
+		for index, member := range members {
+			states[index] = getState(member)
 		}
-		names = append(names, name)
+		slices.Sort(states)
+		best = max(best, states[(len(states)-1)/2])
 	}
-	return fmt.Sprintf("%s is waiting for %s to confirm that its disks are current; new, upgraded or copied disks need all sites",
-		node.getSiteName(node.site), strings.Join(names, ", "))
+	return best
 }

@@ -39,6 +39,11 @@ func keepDisk(string) error { return nil }
 
 func copyToBackup(path string) error { return os.CopyFS(path+".backup", os.DirFS(path)) }
 
+// replaceMachine leaves the node with an empty disk and without its witness file.
+func replaceMachine(path string) error {
+	return errors.Join(os.RemoveAll(path), os.Remove(path+".witness"))
+}
+
 func restoreBackup(path string) error {
 	return errors.Join(os.RemoveAll(path), os.Rename(path+".backup", path))
 }
@@ -67,7 +72,7 @@ func requireSuspension(t *testing.T, c *testcluster.Cluster, cause string, durat
 
 func TestRestoredOrEmptySiteServesNothing(t *testing.T) {
 	t.Parallel()
-	for name, loseDisk := range map[string]func(string) error{"restored": restoreBackup, "empty": os.RemoveAll} {
+	for name, loseDisk := range map[string]func(string) error{"restored": restoreBackup, "empty": replaceMachine} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Options{SiteCount: 2})
@@ -92,12 +97,19 @@ func TestRolledBackSiteIsSuspendedAtItsFirstContact(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{SiteCount: 2})
 	files := newTestMount(c, 1).saveFiles(t, 3)
-	restartSite(t, c, createSnapshot)
+	witnesses := map[string][]byte{}
+	restartSite(t, c, func(path string) (err error) {
+		witnesses[path], err = os.ReadFile(path + ".witness")
+		return errors.Join(err, createSnapshot(path))
+	})
 	c.WaitUntilHealthy()
+	restoreMachine := func(path string) error {
+		return errors.Join(restoreBackup(path), os.WriteFile(path+".witness", witnesses[path], 0o600))
+	}
 
-	// The disks cannot be told from current ones, and more restarts must not make them look newer.
+	// Machines that are rolled back with their memory cannot be told from current ones. More restarts must not make them look newer.
 	c.SetSiteDown(1, true)
-	for _, changeDisk := range []func(string) error{restoreBackup, keepDisk} {
+	for _, changeDisk := range []func(string) error{restoreMachine, keepDisk} {
 		restartSite(t, c, changeDisk)
 		newTestMount(c, 1).verifyFiles(t, files)
 	}

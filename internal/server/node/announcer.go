@@ -12,6 +12,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
@@ -24,8 +25,11 @@ const (
 
 // peerRecord is the last update of another node of the site.
 type peerRecord struct {
-	update  *pb.SiteUpdate
+	update *pb.SiteUpdate
+	// heardAt is the time of the last update with which the node took part in its groups, or 0.
 	heardAt clock.Instant
+	// isAgreed means that its disk and this node's belong to one history. Only then has all of update been applied.
+	isAgreed bool
 }
 
 // announcer exchanges pb.SiteUpdate messages. It pushes this node's leaderships and site map to the
@@ -36,12 +40,15 @@ type announcer struct {
 	wake chan struct{}
 	// processID and lastSequence number the updates. Only the sender uses them.
 	processID, lastSequence uint64
-	hasSentDiskVersion      bool
+	// lastRole is that of the last update.
+	lastRole announcedRole
 
 	mutex sync.Mutex
 	// terms has the groups that this node leads.
 	terms map[uint32]uint64
 	peers map[uint32]peerRecord
+	// peerVersions has the map version that each node has announced on its current connection.
+	peerVersions map[uint32]uint64
 	// subscribers has the map version that was last sent on each mount connection.
 	subscribers map[*transport.Conn]uint64
 	// hasChanged means that everybody needs an update; dueNodes and dueSubscribers, that these do.
@@ -50,10 +57,17 @@ type announcer struct {
 	dueSubscribers map[*transport.Conn]bool
 }
 
+// announcedRole is the part of an update that the node's identity decides.
+type announcedRole struct {
+	verifiedRunID        uint64
+	isServing, sharesMap bool
+	diskState            pb.DiskState
+}
+
 func newAnnouncer(node *Node) *announcer {
 	return &announcer{
 		node: node, processID: rand.Uint64(), wake: make(chan struct{}, 1), terms: map[uint32]uint64{}, peers: map[uint32]peerRecord{},
-		subscribers: map[*transport.Conn]uint64{}, dueNodes: map[uint32]bool{}, dueSubscribers: map[*transport.Conn]bool{},
+		subscribers: map[*transport.Conn]uint64{}, peerVersions: map[uint32]uint64{}, dueNodes: map[uint32]bool{}, dueSubscribers: map[*transport.Conn]bool{},
 	}
 }
 
@@ -90,6 +104,30 @@ func (announcer *announcer) updateNode(node uint32) {
 	announcer.modifyState(func() { announcer.dueNodes[node] = true })
 }
 
+// greetNode sends the map too: the node may have lost its disk, and cannot say so if it does not know this node.
+func (announcer *announcer) greetNode(node uint32) {
+	announcer.modifyState(func() { announcer.dueNodes[node], announcer.peerVersions[node] = true, 0 })
+}
+
+func (announcer *announcer) forgetAgreements() {
+	announcer.modifyState(func() {
+		for number, record := range announcer.peers {
+			record.isAgreed = false
+			announcer.peers[number] = record
+		}
+	})
+}
+
+func (announcer *announcer) updateSubscribers() {
+	announcer.modifyState(announcer.markSubscribersLocked)
+}
+
+func (announcer *announcer) markSubscribersLocked() {
+	for conn := range announcer.subscribers {
+		announcer.dueSubscribers[conn] = true
+	}
+}
+
 func (announcer *announcer) addSubscriber(conn *transport.Conn) {
 	announcer.modifyState(func() {
 		if _, isSubscribed := announcer.subscribers[conn]; !isSubscribed {
@@ -105,7 +143,7 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 	sender, siteMap := conn.GetPeerIdentity().Node, announcer.node.watcher.GetMap()
 	if slices.Contains(siteMap.RemovedNodes, sender) {
 		// Nobody dials a removed node, so only this reply tells it to exit.
-		conn.Send(transport.ServiceSiteMap, state.Encode(&pb.SiteUpdate{MapVersion: siteMap.Version, Map: siteMap}))
+		conn.Send(transport.ServiceSiteMap, state.Encode(&pb.SiteUpdate{MapVersion: siteMap.Version, Map: siteMap, IsServing: announcer.node.identity.Load().IsServing}))
 		return nil
 	}
 	update := &pb.SiteUpdate{}
@@ -114,20 +152,50 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 	}
 	update.Node = sender
 	announcer.node.lan.shareConn(conn)
-	if update.Map != nil {
-		announcer.node.offerMap(update.Map)
-		update.Map = nil
-	}
-	announcer.node.admission.mergeState(update.Admission)
-	announcer.node.watcher.SetLeaderships(update)
 	announcer.node.space.recordCapacity(sender, update.Capacity)
 	announcer.mutex.Lock()
-	announcer.peers[sender] = peerRecord{update: update, heardAt: clock.Now()}
+	record := peerRecord{update: update, heardAt: announcer.peers[sender].heardAt}
+	if record.isAgreed = announcer.peers[sender].isAgreed && announcer.peers[sender].update.VerifiedRunId == update.VerifiedRunId; update.VerifiedRunId != 0 {
+		record.heardAt = clock.Now()
+	}
+	announcer.peers[sender], announcer.peerVersions[sender] = record, update.MapVersion
 	announcer.mutex.Unlock()
-	if update.MapVersion < siteMap.Version {
+	announcer.applyUpdate(update)
+	if update.MapVersion < siteMap.Version && sharesMap(announcer.node.identity.Load()) {
 		announcer.updateNode(sender)
 	}
 	return nil
+}
+
+// applyUpdate keeps the site map, the admission and the leaders of one history from reaching the nodes of another.
+// A node that has yet to join follows the nodes that serve.
+func (announcer *announcer) applyUpdate(update *pb.SiteUpdate) {
+	node := announcer.node
+	identity, isAgreed := node.identity.Load(), node.host.AgreesWith(update.Node, update.VerifiedRunId)
+	announcer.mutex.Lock()
+	if record := announcer.peers[update.Node]; record.update == update {
+		record.isAgreed = isAgreed
+		announcer.peers[update.Node] = record
+	}
+	announcer.mutex.Unlock()
+	switch {
+	case isAgreed:
+		node.admission.mergeHistory(update.History)
+		node.admission.mergeState(update.Admission)
+		node.offerMap(update.Map)
+	case update.IsServing && identity.NeedsRenewal:
+		node.offerServingMap(update)
+	case update.IsServing && (identity.VerifiedRunID == 0 || slices.Contains(update.Map.GetRemovedNodes(), node.number)):
+		node.offerMap(update.Map)
+	default:
+		update = &pb.SiteUpdate{Node: update.Node, ProcessId: update.ProcessId, Sequence: update.Sequence, Degradation: update.Degradation}
+	}
+	node.watcher.SetLeaderships(update)
+}
+
+// sharesMap reports whether the node's site map is known to belong to the history of its peers.
+func sharesMap(identity *multiraft.IdentityStatus) bool {
+	return identity.VerifiedRunID != 0 && !identity.NeedsRenewal
 }
 
 // getPeers returns the last update of each node that has sent one, this node included.
@@ -150,6 +218,12 @@ func (announcer *announcer) runSender(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		announcer.node.refreshIdentity()
+		for _, peer := range announcer.getPeers() {
+			if !peer.isAgreed && peer.update.Node != announcer.node.number {
+				announcer.applyUpdate(peer.update)
+			}
+		}
 		announcer.sendUpdates()
 	}
 }
@@ -166,27 +240,35 @@ func (announcer *announcer) markPeriodicUpdates(isBroadcast bool) {
 }
 
 func (announcer *announcer) sendUpdates() {
-	node, siteMap := announcer.node, announcer.node.watcher.GetMap()
+	node, identity := announcer.node, announcer.node.identity.Load()
+	role := announcedRole{identity.VerifiedRunID, identity.IsServing && !identity.NeedsRenewal, sharesMap(identity), node.evidence.getState()}
 	announcer.lastSequence++
-	update := &pb.SiteUpdate{Node: node.number, MapVersion: siteMap.Version, ProcessId: announcer.processID, Sequence: announcer.lastSequence}
-	update.ShardCount, update.Suspension = node.clusterFile.ShardCount, node.admission.describeSuspension()
+	update := &pb.SiteUpdate{Node: node.number, ProcessId: announcer.processID, Sequence: announcer.lastSequence, ShardCount: node.clusterFile.ShardCount}
+	update.Suspension, _ = node.admission.describeSuspension()
 	update.Degradation = node.health.degradation.Load()
-	update.DiskVersion = node.getDiskVersion()
 	nodeUpdate := update.CloneVT()
-	nodeUpdate.Admission, nodeUpdate.HasOriginalDirectory = node.admission.state.Load(), node.admission.hasOriginalDirectory
+	nodeUpdate.Admission, nodeUpdate.History = node.admission.state.Load(), node.admission.history.Load()
+	nodeUpdate.VerifiedRunId, nodeUpdate.IsServing, nodeUpdate.DiskState = role.verifiedRunID, role.isServing, role.diskState
 	nodeUpdate.ReadyLearners, nodeUpdate.Capacity = node.learners.listReady(), node.getCapacity()
+	// Version 0 is never sent, and makes the peers send their maps.
+	nodeMap, mountMap := &pb.SiteMap{}, &pb.SiteMap{}
+	if role.sharesMap {
+		if nodeMap = node.watcher.GetMap(); update.Suspension == "" {
+			mountMap, update.History = nodeMap, nodeUpdate.History
+		}
+	}
+	nodeUpdate.MapVersion, update.MapVersion = nodeMap.Version, mountMap.Version
 	announcer.mutex.Lock()
-	// A mount sends no request to a restarted node before it has its disk version.
-	if hasDiskVersion := update.DiskVersion != nil; hasDiskVersion != announcer.hasSentDiskVersion {
-		announcer.hasSentDiskVersion, announcer.hasChanged = hasDiskVersion, true
+	if role != announcer.lastRole {
+		announcer.lastRole, announcer.hasChanged = role, true
 	}
 	for group, term := range announcer.terms {
 		update.Leaderships = append(update.Leaderships, &pb.Leadership{Group: group, Term: term})
 	}
 	nodeUpdate.Leaderships = update.Leaderships
-	announcer.peers[node.number] = peerRecord{update: nodeUpdate, heardAt: clock.Now()}
-	announcer.sendToNodesLocked(newUpdateEncoder(nodeUpdate, siteMap))
-	announcer.sendToSubscribersLocked(newUpdateEncoder(update, siteMap))
+	announcer.peers[node.number] = peerRecord{update: nodeUpdate, heardAt: clock.Now(), isAgreed: role.verifiedRunID != 0}
+	announcer.sendToNodesLocked(newUpdateEncoder(nodeUpdate, nodeMap))
+	announcer.sendToSubscribersLocked(newUpdateEncoder(update, mountMap))
 	announcer.hasChanged = false
 	announcer.mutex.Unlock()
 	node.watcher.SetLeaderships(update)
@@ -197,7 +279,7 @@ func (announcer *announcer) sendToNodesLocked(encoder *updateEncoder) {
 	node := announcer.node
 	for number := range node.topology.Load().lanAddresses {
 		if number != node.number && (announcer.hasChanged || announcer.dueNodes[number]) {
-			payload := encoder.encodeFor(announcer.peers[number].update.GetMapVersion())
+			payload := encoder.encodeFor(announcer.peerVersions[number])
 			node.lan.sendToNode(number, transport.LaneControl, transport.ServiceSiteMap, payload)
 		}
 	}
@@ -206,9 +288,7 @@ func (announcer *announcer) sendToNodesLocked(encoder *updateEncoder) {
 
 func (announcer *announcer) sendToSubscribersLocked(encoder *updateEncoder) {
 	if announcer.hasChanged {
-		for conn := range announcer.subscribers {
-			announcer.dueSubscribers[conn] = true
-		}
+		announcer.markSubscribersLocked()
 	}
 	for conn := range announcer.dueSubscribers {
 		if sentVersion, isSubscribed := announcer.subscribers[conn]; isSubscribed {

@@ -40,6 +40,8 @@ type diskIdentity struct {
 	ShardCount    uint32 `json:"shard_count"`
 	Site          uint32 `json:"site"`
 	Node          uint32 `json:"node"`
+	// Authority tells apart two clusters of one name. Formats 1 and 2 lack it.
+	Authority string `json:"authority,omitempty"`
 }
 
 func (identity diskIdentity) String() string {
@@ -98,15 +100,20 @@ func checkIdentity(directory *os.File, expected diskIdentity) error {
 	if err := json.Unmarshal(content, &stored); err != nil {
 		return fmt.Errorf("parse %s: %w: %w", identityFileName, err, diskio.ErrDamaged)
 	}
-	storedVersion := stored.FormatVersion
+	if stored == expected {
+		return nil
+	}
+	storedVersion, storedAuthority := stored.FormatVersion, stored.Authority
 	if storedVersion < minFormatVersion || storedVersion > expected.FormatVersion {
 		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d", storedVersion, minFormatVersion, expected.FormatVersion)
 	}
-	if stored.FormatVersion = expected.FormatVersion; stored != expected {
+	if stored.FormatVersion, stored.Authority = expected.FormatVersion, expected.Authority; stored != expected {
 		return fmt.Errorf("it belongs to %v, not to %v", stored, expected)
 	}
-	if storedVersion == expected.FormatVersion {
-		return nil
+	if storedAuthority != "" && storedAuthority != expected.Authority {
+		return fmt.Errorf("it belongs to another cluster named %q, whose certificate authority is %s, not %s. "+
+			"If this cluster has replaced its authority, delete the field \"authority\" from %s",
+			stored.Cluster, storedAuthority, expected.Authority, identityFileName)
 	}
 	// The earlier program must refuse the directory before anything is written that it would misread.
 	return writeIdentity(directory, expected)

@@ -1,4 +1,4 @@
 package node
 
 // RecordObjection acts as a shard that has detected a rollback.
-func (node *Node) RecordObjection(site uint32) { node.admission.recordObjection(site) }
+func (node *Node) RecordObjection(site uint32) { node.admission.recordLastingObjection(site) }

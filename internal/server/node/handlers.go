@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
+	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 // registerHandlers is the table of which certificate may use which service. Nodes of other sites
@@ -33,7 +35,7 @@ func (node *Node) registerHandlers() {
 		return node.announcer.receiveUpdate(conn, payload)
 	})
 	node.endpoint.HandleCalls(transport.ServiceSnapshot, pki.RoleNode, node.serveSnapshot)
-	node.endpoint.HandleCalls(transport.ServiceExtent, pki.RoleNode|pki.RoleMount, node.extents.HandleCall)
+	node.endpoint.HandleCalls(transport.ServiceExtent, pki.RoleNode|pki.RoleMount, node.serveExtentCall)
 	node.endpoint.HandleCalls(transport.ServiceAdmin, pki.AllRoles, func(ctx context.Context, conn *transport.Conn, request []byte) (transport.Payload, error) {
 		if conn.GetPeerIdentity().Role != pki.RoleAdmin {
 			if node.isSiteRemoved(conn.GetPeerIdentity().Site) {
@@ -69,6 +71,14 @@ func (node *Node) handleMessages(service transport.Service, roles pki.Role, hand
 			conn.Close()
 		}
 	})
+}
+
+// serveExtentCall keeps a directory that the current disk may yet replace from counting as a replica.
+func (node *Node) serveExtentCall(ctx context.Context, conn *transport.Conn, request []byte) (transport.Payload, error) {
+	if identity := node.identity.Load(); identity.NeedsRenewal || identity.VerifiedRunID == 0 && node.evidence.getState() < pb.DiskState_DISK_STATE_ORIGINAL {
+		return transport.NewPayload(extentrpc.EncodeMessage(extentrpc.EncodeError(errors.New("the node has not joined its site yet")), nil)...), nil
+	}
+	return node.extents.HandleCall(ctx, conn, request)
 }
 
 func (node *Node) serveSnapshot(ctx context.Context, conn *transport.Conn, request []byte) (transport.Payload, error) {

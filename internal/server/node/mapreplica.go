@@ -107,7 +107,7 @@ func (replica *mapReplica) collectReports(siteMap *pb.SiteMap) map[uint32]sitema
 	peers, now := replica.node.announcer.getPeers(), clock.Now()
 	reports := make(map[uint32]sitemap.NodeReport, len(siteMap.Nodes))
 	for _, member := range siteMap.Nodes {
-		if peer, hasReported := peers[member.Number]; hasReported {
+		if peer, hasReported := peers[member.Number]; hasReported && peer.heardAt != 0 {
 			reports[member.Number] = sitemap.NodeReport{
 				SilentFor: now.Sub(peer.heardAt), ReadyLearners: peer.update.ReadyLearners, IsFull: isCapacityUsedUp(peer.update.Capacity),
 			}

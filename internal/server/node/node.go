@@ -10,6 +10,7 @@
 //   - Whatever a mount certificate sends passes authorizeMessage before a shard sees it.
 //   - A site map is on disk before the node acts on it.
 //   - No shard serves before the site is admitted, or talks to a site that has not confirmed its disks.
+//   - A node that has joined its groups takes a site map, a leader or an admission only from a node of its own history.
 package node
 
 import (
@@ -55,8 +56,10 @@ type Config struct {
 	// Name selects the node in Cluster. Credentials must have been issued for it.
 	Name          string
 	DataDirectory string
-	Credentials   *pki.Credentials
-	Logger        *slog.Logger
+	// WitnessPath names a file outside DataDirectory that stays with the machine. It is created if it is absent.
+	WitnessPath string
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
 	// Listener, if not nil, is used instead of listening on the node's address. The node closes it.
 	Listener net.Listener
 	// CapacityBytes and CacheBytes are those of extent.ServiceConfig.
@@ -86,7 +89,14 @@ type Node struct {
 	watcher  *sitemap.Watcher
 	// offeredMap is the newest committed map that the node has seen, which watcher may lack.
 	offeredMap atomic.Pointer[pb.SiteMap]
-	mapOffered chan struct{}
+	// servingMap is the newest map of the nodes that serve, while this node needs a new incarnation. hasServingMap
+	// means that it has replaced the node's own.
+	servingMap    atomic.Pointer[pb.SiteMap]
+	hasServingMap atomic.Bool
+	mapOffered    chan struct{}
+	// identity is a recent result of host.GetIdentityStatus.
+	identity atomic.Pointer[multiraft.IdentityStatus]
+	evidence *diskEvidence
 
 	endpoint  *transport.Endpoint
 	lan       *lan
@@ -154,13 +164,18 @@ func (node *Node) checkCredentials(config *Config) error {
 }
 
 func (node *Node) openDirectory(config *Config) (err error) {
-	node.directory, err = openDataDirectory(config.DataDirectory, diskIdentity{
+	identity := diskIdentity{
 		FormatVersion: FormatVersion, Cluster: config.Cluster.Name, ShardCount: config.Cluster.ShardCount, Site: node.site, Node: node.number,
-	})
-	if err != nil {
+		Authority: config.Credentials.GetAuthorityID(),
+	}
+	if node.directory, err = openDataDirectory(config.DataDirectory, identity); err != nil {
 		return err
 	}
 	node.closers = append(node.closers, node.directory.Close)
+	if node.evidence, err = openDiskEvidence(node, config.WitnessPath, identity); err != nil {
+		return err
+	}
+	node.closers = append(node.closers, node.evidence.Close)
 	siteMap, err := loadSiteMap(node.directory)
 	if err != nil {
 		return err
@@ -169,9 +184,9 @@ func (node *Node) openDirectory(config *Config) (err error) {
 		siteMap = sitemap.BuildInitial(config.Cluster, node.site)
 	}
 	node.topology.Store(buildTopology(config.Cluster, siteMap))
-	if node.admission, err = newSiteAdmission(node); err != nil {
-		return err
-	}
+	node.admission = newSiteAdmission(node)
+	node.identity.Store(&multiraft.IdentityStatus{})
+	config.Credentials.AdmitRemovedSites(node.isSiteRemoved)
 	node.router = newRouter(node)
 	node.watcher = sitemap.NewWatcher(siteMap, sitemap.Hooks{OnLeader: node.router.releaseHeld})
 	return checkMembership(node.getConfig(), node.number)
@@ -194,7 +209,7 @@ func (node *Node) openNetwork(config *Config) (err error) {
 	node.addCloser(node.endpoint.Close)
 	node.lan = &lan{node: node, pool: node.endpoint.NewPool(func(conn *transport.Conn, lane transport.Lane) {
 		if lane == transport.LaneControl {
-			node.announcer.updateNode(conn.GetPeerIdentity().Node)
+			node.announcer.greetNode(conn.GetPeerIdentity().Node)
 		}
 	})}
 	node.gateway = gateway.New(node.endpoint, node.getConfig(), node.logger)
@@ -233,6 +248,8 @@ func (node *Node) openHost(config *Config) (err error) {
 		Peers: node.listSiteNodes(), InitialGroups: initialGroups, Network: node.lan, GetLogLimit: node.getLogLimit,
 		NewApplication: node.startApplication, IsReadyToVote: node.learners.isReadyToVote, MayRebalance: node.mayRebalance, Logger: node.logger,
 		GetConditions: node.health.getConditions, OnHealthChange: node.announceHealth, OnWriteFailure: node.health.handleWriteFailure,
+		AssessDisk: node.evidence.assessDisk, OnDurable: node.evidence.recordPosition, OnIdentityChange: func() { sendWakeup(node.announcer.wake) },
+		IsSiteAdmitted: node.admission.isServing, HasCurrentPlacements: node.hasServingMap.Load,
 		HasSpace: node.extents.HasSpaceForSnapshot, ScrubPause: config.Cluster.GetScrubPause(),
 	})
 	if err == nil {

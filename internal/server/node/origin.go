@@ -25,20 +25,20 @@ func describeInode(file *os.File) ([]byte, error) {
 	return fmt.Appendf(nil, "inode %d, birth time %d.%09d\n", status.Ino, status.Btime.Sec, status.Btime.Nsec), nil
 }
 
-// isOriginalDirectory reports whether markOriginal was called on directory itself, and not on the source of a copy.
-func isOriginalDirectory(directory *os.File) (bool, error) {
+// checkOrigin reports whether markOriginal was called on directory or the source of a copy, and whether on directory itself.
+func checkOrigin(directory *os.File) (hasOrigin, isOriginal bool, err error) {
 	file, err := os.Open(filepath.Join(directory.Name(), originFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return false, false, nil
 	}
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	defer file.Close()
 	var content bytes.Buffer
 	_, readErr := content.ReadFrom(file)
 	expected, err := describeInode(file)
-	return bytes.Equal(content.Bytes(), expected), errors.Join(readErr, err)
+	return true, bytes.Equal(content.Bytes(), expected), errors.Join(readErr, err)
 }
 
 // markOriginal creates a new inode at each call, so a backup that overwrites the file in place is detected too.

@@ -77,7 +77,7 @@ func (node *Node) askAboutRemoval(ctx context.Context, remote cluster.Node) {
 	defer peer.Close()
 	if encoded, err := peer.Call(ctx, transport.ServiceAdmin, nil); err == nil {
 		if response, _ := admin.DecodeResponse(encoded); response.GetIsCallerRemoved() {
-			node.admission.recordObjection(node.site)
+			node.admission.recordLastingObjection(node.site)
 		}
 	}
 }

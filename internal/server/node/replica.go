@@ -193,7 +193,7 @@ func (replica *shardReplica) restartLeader() {
 			Term: term, Seed: rand.Uint64(), Logger: replica.logger, MovesOnAccess: config.Placement == cluster.PlacementOnAccess,
 			GetSiteName: replica.node.getSiteName, GetSiteSilence: replica.node.gateway.GetSilence, GetSendRate: replica.node.gateway.GetSendRate,
 			GetStarvationAllowance: replica.node.endpoint.GetStarvationAllowance,
-			CacheBudget:            &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordObjection,
+			CacheBudget:            &replica.node.cacheBudget, LeaseEnds: replica.leaseEnds, ReportRollback: replica.node.admission.recordLastingObjection,
 			Paging:      replica.node.paging,
 			RelayPolicy: replica.node.relayPolicy, SelectRelayNode: func(mount uint64) uint32 { return replica.node.selectRelayNode(replica.number, mount) },
 		}, environment)

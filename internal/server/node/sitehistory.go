@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,12 +19,18 @@ const (
 	historyInterval = time.Second
 	// reportRetryInterval applies until a site has confirmed the current run.
 	reportRetryInterval = 100 * time.Millisecond
+	// agreementPollInterval applies between a site's agreement and the report that it records.
+	agreementPollInterval = 10 * time.Millisecond
+	// announcedRunCount is the number of runs that a mount can miss and still recognize its site.
+	announcedRunCount = 64
 )
 
 // historyRun advances the site's history, and reports it to the other sites, for one term of the map group's leader.
 type historyRun struct {
 	replica  *mapReplica
 	term, id uint64
+	// earlierSites is pb.HistoryCommand.earlier_sites.
+	earlierSites uint32
 	// busySites has the numbers of the sites to which a report is in flight.
 	busySites sync.Map
 	// recordingSites has the numbers of the sites that have recorded a position of this run.
@@ -33,23 +40,27 @@ type historyRun struct {
 // runHistory returns when the site is outdated or ctx, which must end with term, has ended.
 func (replica *mapReplica) runHistory(ctx context.Context, term uint64) {
 	run := &historyRun{replica: replica, term: term, id: rand.Uint64()}
+	node := replica.node
+	if node.evidence.hasEarlierFormat {
+		for _, site := range node.listOtherSites() {
+			run.earlierSites |= 1 << site
+		}
+	}
 	var reports sync.WaitGroup
 	defer reports.Wait()
 	for delay := time.Duration(0); clock.SleepFor(ctx, delay) == nil; delay = clock.GetTickDelay(historyInterval) {
-		sites := replica.node.listOtherSites()
-		if len(sites) == 0 {
-			continue
-		}
 		history, err := run.advanceHistory(ctx)
 		if err != nil {
 			return
 		}
-		replica.node.admission.mergeState(&pb.SiteAdmission{ObjectingSites: history.ObjectingSites})
-		if replica.node.admission.isOutdated() {
+		node.admission.mergeState(&pb.SiteAdmission{ObjectingSites: history.ObjectingSites})
+		if node.admission.isOutdated() {
 			run.storeObjections(ctx)
 			return
 		}
-		for _, site := range sites {
+		node.admission.mergeHistory(sitemap.GetLastRuns(history, announcedRunCount))
+		node.announcer.updateSubscribers()
+		for _, site := range node.listOtherSites() {
 			if _, isBusy := run.busySites.LoadOrStore(site, true); !isBusy {
 				reports.Go(func() {
 					defer run.busySites.Delete(site)
@@ -61,60 +72,77 @@ func (replica *mapReplica) runHistory(ctx context.Context, term uint64) {
 }
 
 func (run *historyRun) advanceHistory(ctx context.Context) (*pb.SiteHistory, error) {
-	result, err := run.replica.commitHistoryCommand(ctx, run.term, &pb.HistoryCommand{Kind: &pb.HistoryCommand_AdvanceRun{AdvanceRun: run.id}})
+	result, err := run.replica.commitHistoryCommand(ctx, run.term, &pb.HistoryCommand{Kind: &pb.HistoryCommand_AdvanceRun{AdvanceRun: run.id}, EarlierSites: run.earlierSites})
 	history, _ := result.(*pb.SiteHistory)
 	return history, err
 }
 
-// storeObjections makes the suspension outlast a restart, also if only a shard has detected the rollback.
+// storeObjections makes a suspension that nobody might repeat outlast a restart.
 func (run *historyRun) storeObjections(ctx context.Context) {
-	objections := &pb.HistoryCommand_RecordObjections{RecordObjections: run.replica.node.admission.state.Load().ObjectingSites}
+	objections := &pb.HistoryCommand_RecordObjections{RecordObjections: run.replica.node.admission.state.Load().LastingObjections}
 	_, _ = run.replica.commitHistoryCommand(ctx, run.term, &pb.HistoryCommand{Kind: objections}) // After a failure, the next leader repeats it.
 }
 
+// reportUntilAnswered lets site record history only once the sites that agree suffice for the admission. The
+// record of disks that never serve would make site object to the current ones.
 func (run *historyRun) reportUntilAnswered(ctx context.Context, site uint32, history *pb.SiteHistory) {
 	admission := run.replica.node.admission
 	_, isRecording := run.recordingSites.Load(site)
 	if isRecording {
-		history = sitemap.GetLastRun(history)
+		history = sitemap.GetLastRuns(history, 1)
 	}
-	for {
-		err := run.reportHistory(ctx, site, history)
-		if err == nil {
-			admission.reportErrors.Delete(site)
-			return
+	for delay := time.Duration(0); clock.SleepFor(ctx, delay) == nil && !admission.isOutdated(); {
+		state := admission.state.Load()
+		isQuery := !state.IsAdmitted && !admission.areSufficient(state.AgreeingSites)
+		if isQuery && state.AgreeingSites&(1<<site) != 0 {
+			delay = agreementPollInterval
+			continue
 		}
-		admission.reportErrors.Store(site, err)
-		if isRecording || clock.SleepFor(ctx, reportRetryInterval) != nil {
+		err := run.reportHistory(ctx, site, history, isQuery)
+		if delay = 0; err == nil {
+			admission.reportErrors.Delete(site)
+		} else {
+			admission.reportErrors.Store(site, err)
+			delay = reportRetryInterval
+		}
+		if isRecording || err == nil && !isQuery {
 			return
 		}
 	}
 }
 
-func (run *historyRun) reportHistory(ctx context.Context, site uint32, history *pb.SiteHistory) error {
+func (run *historyRun) reportHistory(ctx context.Context, site uint32, history *pb.SiteHistory, isQuery bool) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*fragment.RefusalTimeout)
 	defer cancel()
 	node := run.replica.node
+	// Disks that cannot be classified yet may be new.
+	isNew := isQuery && !slices.Contains([]pb.DiskState{
+		pb.DiskState_DISK_STATE_COPIED, pb.DiskState_DISK_STATE_UPGRADED, pb.DiskState_DISK_STATE_ORIGINAL, pb.DiskState_DISK_STATE_CURRENT,
+	}, node.admission.getSiteDiskState())
 	response, err := node.routeAdminRequest(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_ReportHistory{
-		ReportHistory: &pb.SiteReport{Site: node.site, ShardCount: node.clusterFile.ShardCount, History: history},
+		ReportHistory: &pb.SiteReport{Site: node.site, ShardCount: node.clusterFile.ShardCount, History: history, IsQuery: isQuery, IsNew: isNew},
 	}})
 	if err != nil {
 		return err
 	}
 	recorded := response.RecordedPosition
 	if recorded.GetRun() == run.id && recorded.Tick <= history.Tick {
-		run.recordingSites.Store(site, true)
-		node.admission.mergeState(&pb.SiteAdmission{ConfirmedSites: 1 << site})
+		learnt := &pb.SiteAdmission{AgreeingSites: 1 << site}
+		if !isQuery {
+			run.recordingSites.Store(site, true)
+			learnt.ConfirmedSites = 1 << site
+		}
+		node.admission.mergeState(learnt)
 		return nil
 	}
 	// A deposed leader would mistake its successor's position for a lost one. It cannot commit.
 	if history, err = run.advanceHistory(ctx); err == nil && !sitemap.ContainsPosition(history, recorded) {
-		node.admission.recordObjection(site)
+		node.admission.mergeState(&pb.SiteAdmission{ObjectingSites: 1 << site})
 	}
 	return err
 }
 
-// serveHistoryReport stores the position of another site before it answers.
+// serveHistoryReport stores the position of another site before it answers, unless report is a query.
 func (node *Node) serveHistoryReport(ctx context.Context, report *pb.SiteReport) (*pb.AdminResponse, error) {
 	switch {
 	case len(report.GetHistory().GetRuns()) == 0:
@@ -126,7 +154,10 @@ func (node *Node) serveHistoryReport(ctx context.Context, report *pb.SiteReport)
 	if replica := node.mapReplica.Load(); replica != nil {
 		command := &pb.HistoryCommand{Kind: &pb.HistoryCommand_RecordReport{RecordReport: report}}
 		if result, err := replica.commitHistoryCommand(ctx, replica.group.GetStatus().Term, command); err == nil {
-			return &pb.AdminResponse{RecordedPosition: result.(*pb.SitePosition)}, nil
+			if position := result.(*pb.SitePosition); position != nil {
+				return &pb.AdminResponse{RecordedPosition: position}, nil
+			}
+			return nil, fmt.Errorf("the disks of %s are new, but it may have served before the upgrade from format version 1", node.getSiteName(report.Site))
 		}
 	}
 	return &pb.AdminResponse{IsNotLeader: true}, ctx.Err()

@@ -79,7 +79,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 		Degradation: host.Degradation, CompleteExtentSets: node.learners.listCaughtUpShards(), Mobility: sumMobilityCounters(shards),
 	}
 	status.LaggingExtentSets = node.extents.ListLaggingShards()
-	status.Suspension, status.IsOutdated = node.admission.describeSuspension(), node.admission.isOutdated()
+	status.Suspension, status.IsOutdated = node.admission.describeSuspension()
 	ledGroups := node.announcer.listLedGroups()
 	for _, group := range host.Groups {
 		status.Replicas = append(status.Replicas, &pb.ReplicaStatus{

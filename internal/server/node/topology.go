@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -41,15 +42,32 @@ func (node *Node) listOtherSites() []uint32 {
 	return slices.DeleteFunc(node.getConfig().GetSiteNumbers(), func(site uint32) bool { return site == node.site })
 }
 
-// offerMap queues a committed site map for runMaintenance. It never blocks.
-func (node *Node) offerMap(siteMap *pb.SiteMap) {
+// offerMap queues a committed site map, or nil, for runMaintenance. It never blocks.
+func (node *Node) offerMap(siteMap *pb.SiteMap) { node.queueMap(&node.offeredMap, siteMap) }
+
+// offerServingMap queues the map of a node that serves, to replace this node's whatever their versions are.
+func (node *Node) offerServingMap(update *pb.SiteUpdate) {
+	if update.MapVersion == 0 {
+		node.queueMap(&node.servingMap, sitemap.BuildInitial(node.clusterFile, node.site))
+	} else {
+		node.queueMap(&node.servingMap, update.Map)
+	}
+}
+
+func (node *Node) queueMap(newest *atomic.Pointer[pb.SiteMap], siteMap *pb.SiteMap) {
+	if siteMap == nil {
+		return
+	}
 	if err := node.watcher.CheckMap(siteMap); err != nil {
 		node.logger.Error("ignored an invalid site map", "error", err)
 		return
 	}
 	for {
-		offered := node.offeredMap.Load()
-		if siteMap.Version <= offered.GetVersion() || node.offeredMap.CompareAndSwap(offered, siteMap) {
+		offered := newest.Load()
+		if offered != nil && siteMap.Version <= offered.Version {
+			return
+		}
+		if newest.CompareAndSwap(offered, siteMap) {
 			sendWakeup(node.mapOffered)
 			return
 		}
@@ -59,10 +77,8 @@ func (node *Node) offerMap(siteMap *pb.SiteMap) {
 // runMaintenance adopts new site maps and supervises the replicas that are joining a group.
 func (node *Node) runMaintenance(ctx context.Context) {
 	for {
-		if offered := node.offeredMap.Load(); offered.GetVersion() > node.watcher.GetMap().Version {
-			if err := node.adoptMap(offered); err != nil {
-				node.logger.Error("cannot adopt the site map", "version", offered.Version, "error", err)
-			}
+		if err := node.adoptOfferedMap(); err != nil {
+			node.logger.Error("cannot adopt the site map", "error", err)
 		}
 		node.learners.updateCatchUps(ctx, node.watcher.GetMap(), node.host.GetStatus())
 		node.router.dropExpired()
@@ -78,15 +94,33 @@ func (node *Node) runMaintenance(ctx context.Context) {
 	}
 }
 
+func (node *Node) adoptOfferedMap() error {
+	if !node.identity.Load().NeedsRenewal {
+		node.servingMap.Store(nil)
+		node.hasServingMap.Store(false)
+	} else if serving := node.servingMap.Load(); serving != nil && (!node.hasServingMap.Load() || serving.Version > node.watcher.GetMap().Version) {
+		node.offeredMap.Store(nil)
+		err := node.adoptMap(serving, true)
+		node.hasServingMap.Store(err == nil)
+		return err
+	}
+	if offered := node.offeredMap.Load(); offered.GetVersion() > node.watcher.GetMap().Version {
+		return node.adoptMap(offered, false)
+	}
+	return nil
+}
+
 // adoptMap stores siteMap before anything acts on it: the extent service refuses puts for an
 // outdated replica set, and must go on refusing them after a restart.
-func (node *Node) adoptMap(siteMap *pb.SiteMap) error {
+func (node *Node) adoptMap(siteMap *pb.SiteMap, isOtherHistory bool) error {
 	if err := storeSiteMap(node.directory, siteMap); err != nil {
 		node.health.handleWriteFailure(err)
 		return err
 	}
 	previous := node.topology.Swap(buildTopology(node.clusterFile, siteMap))
-	if err := node.watcher.SetMap(siteMap); err != nil {
+	if isOtherHistory {
+		node.watcher.ReplaceMap(siteMap)
+	} else if err := node.watcher.SetMap(siteMap); err != nil {
 		return err
 	}
 	node.logger.Info("adopted a site map", "version", siteMap.Version, "replica_count", sitemap.CountReplicas(siteMap, node.number))
@@ -123,12 +157,22 @@ func (node *Node) applyTopology(previous *topology) {
 	}
 }
 
-// applyPlacements ignores version 0, which may be far older than the groups' memberships.
+// applyPlacements sets none for version 0, which may be far older than the groups' memberships.
 func (node *Node) applyPlacements(siteMap *pb.SiteMap) {
-	if siteMap.Version == 0 {
-		return
-	}
 	for _, group := range sitemap.ListGroups(siteMap) {
-		node.host.SetPlacement(group, sitemap.ListTargetVoters(sitemap.GetReplicaSet(siteMap, group)))
+		var placement []uint32
+		if siteMap.Version != 0 {
+			placement = sitemap.ListTargetVoters(sitemap.GetReplicaSet(siteMap, group))
+		}
+		node.host.SetPlacement(group, placement)
+	}
+}
+
+// refreshIdentity runs on the announcer's goroutine, after each change that the Raft host reports.
+func (node *Node) refreshIdentity() {
+	identity := node.host.GetIdentityStatus()
+	if previous := node.identity.Swap(&identity); previous.Incarnation != 0 && previous.Incarnation != identity.Incarnation {
+		node.admission.resetState()
+		node.announcer.forgetAgreements()
 	}
 }

@@ -28,7 +28,7 @@ type SiteStatus struct {
 	Error       string `json:"error,omitempty"`
 	// Suspension, if not empty, is why the site serves nothing although its nodes run.
 	Suspension string `json:"suspension,omitempty"`
-	// IsOutdated means that the site's disks lack a state that another site has seen.
+	// IsOutdated means that the site needs other disks, or an administrator's acceptance of these.
 	IsOutdated bool `json:"outdated"`
 	// CapacityBytes and AvailableBytes count file data, with replication taken into account.
 	CapacityBytes  uint64   `json:"capacity_bytes"`
@@ -126,7 +126,7 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	status.IsReachable, status.Map = true, response.Map
 	status.CapacityBytes, status.AvailableBytes = response.Capacity.GetTotalBytes(), response.Capacity.GetAvailableBytes()
 	status.Suspension = findSuspension(response.Nodes)
-	status.IsOutdated = slices.ContainsFunc(response.Nodes, (*pb.NodeStatus).GetIsOutdated)
+	status.IsOutdated = status.Suspension != "" && slices.ContainsFunc(response.Nodes, (*pb.NodeStatus).GetIsOutdated)
 	leaders := findLeaders(response.Nodes)
 	status.summarizeShards(leaders, response.Nodes)
 	status.IsMapUnderReplicated = lacksVoter(leaders[sitemap.MapGroup], response.Map.GetMapGroup(), response.Nodes)
@@ -150,12 +150,13 @@ func (status SiteStatus) GetNode(number uint32) NodeStatus {
 
 // findSuspension returns "" if any node serves, and otherwise the most detailed cause.
 func findSuspension(nodes []*pb.NodeStatus) (cause string) {
+	isOutdated := false
 	for _, node := range nodes {
 		if node.Error == "" && node.Suspension == "" {
 			return ""
 		}
-		if len(node.Suspension) > len(cause) {
-			cause = node.Suspension
+		if node.IsOutdated && !isOutdated || node.IsOutdated == isOutdated && len(node.Suspension) > len(cause) {
+			cause, isOutdated = node.Suspension, node.IsOutdated
 		}
 	}
 	return cause

@@ -31,11 +31,17 @@ func EncodeHistoryCommand(command *pb.HistoryCommand) []byte {
 func IsHistoryCommand(encoded []byte) bool { return encoded[0] == historyCommandPrefix }
 
 // ApplyHistoryCommand returns the site's *pb.SiteHistory after an advance or an objection, and the stored
-// *pb.SitePosition of the reporting site after a report.
+// *pb.SitePosition of the reporting site after a report. That is nil if the site cannot be the one that this one has known.
 func ApplyHistoryCommand(store kv.Store, encoded []byte) any {
-	switch kind := decodeCommitted(encoded[1:], new(pb.HistoryCommand)).Kind.(type) {
+	command := decodeCommitted(encoded[1:], new(pb.HistoryCommand))
+	switch kind := command.Kind.(type) {
 	case *pb.HistoryCommand_AdvanceRun:
-		return changeHistory(store, func(history *pb.SiteHistory) { advanceHistory(history, kind.AdvanceRun) })
+		return changeHistory(store, func(history *pb.SiteHistory) {
+			if history.Tick == 0 {
+				history.EarlierSites = command.EarlierSites
+			}
+			advanceHistory(history, kind.AdvanceRun)
+		})
 	case *pb.HistoryCommand_RecordObjections:
 		return changeHistory(store, func(history *pb.SiteHistory) { history.ObjectingSites |= kind.RecordObjections })
 	case *pb.HistoryCommand_RecordReport:
@@ -44,9 +50,13 @@ func ApplyHistoryCommand(store kv.Store, encoded []byte) any {
 	panic("a history command of the site map group has an unknown kind: a newer version wrote it")
 }
 
+func loadHistory(reader kv.Reader) *pb.SiteHistory {
+	value, _ := reader.Get(historyKey)
+	return decodeCommitted(value, new(pb.SiteHistory))
+}
+
 func changeHistory(store kv.Store, change func(*pb.SiteHistory)) *pb.SiteHistory {
-	value, _ := store.Get(historyKey)
-	history := decodeCommitted(value, new(pb.SiteHistory))
+	history := loadHistory(store)
 	change(history)
 	store.Set(historyKey, state.Encode(history))
 	return history
@@ -66,9 +76,13 @@ func recordReport(store kv.Store, report *pb.SiteReport) *pb.SitePosition {
 		if recorded := decodeCommitted(value, new(pb.SitePosition)); !ContainsPosition(report.History, recorded) {
 			return recorded
 		}
+	} else if history := loadHistory(store); report.IsNew && (history.Tick == 0 || history.EarlierSites&(1<<report.Site) != 0) {
+		return nil
 	}
 	position := GetPosition(report.History)
-	store.Set(key, state.Encode(position))
+	if !report.IsQuery {
+		store.Set(key, state.Encode(position))
+	}
 	return position
 }
 
@@ -77,9 +91,9 @@ func GetPosition(history *pb.SiteHistory) *pb.SitePosition {
 	return &pb.SitePosition{Run: history.Runs[len(history.Runs)-1].Id, Tick: history.Tick}
 }
 
-// GetLastRun returns history without its earlier runs, for a site that has recorded a position in the last one.
-func GetLastRun(history *pb.SiteHistory) *pb.SiteHistory {
-	return &pb.SiteHistory{Runs: history.Runs[len(history.Runs)-1:], Tick: history.Tick}
+// GetLastRuns returns history with at most runCount runs.
+func GetLastRuns(history *pb.SiteHistory, runCount int) *pb.SiteHistory {
+	return &pb.SiteHistory{Runs: history.Runs[max(0, len(history.Runs)-runCount):], Tick: history.Tick}
 }
 
 // ContainsPosition reports whether history, which must have a run, has passed through position. It

@@ -130,6 +130,15 @@ func (watcher *Watcher) SetMap(siteMap *pb.SiteMap) error {
 	}
 }
 
+// ReplaceMap adopts siteMap, which has passed CheckMap, and forgets the terms, because both may be from another history.
+// It calls no hook.
+func (watcher *Watcher) ReplaceMap(siteMap *pb.SiteMap) {
+	watcher.mutex.Lock()
+	defer watcher.mutex.Unlock()
+	watcher.current.Store(siteMap)
+	clear(watcher.terms)
+}
+
 // recordLeaderships returns the groups whose leader or term changed.
 func (watcher *Watcher) recordLeaderships(update *pb.SiteUpdate) (changedGroups []uint32) {
 	watcher.mutex.Lock()

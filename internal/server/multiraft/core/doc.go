@@ -12,9 +12,10 @@
 //     of voters answered. A replica neither votes nor campaigns for voteDelay after it answered a
 //     heartbeat or started. The only exception is the election that a leader starts after it has
 //     stepped down.
-//   - A replica ID is used by one incarnation of one node. A node takes no part in any group until
-//     its peers have compared its disk generation with the ones they saw. If its disk is empty or
-//     outdated, it takes a new incarnation, and leaders replace its replicas with learners.
+//   - A replica ID is used by one incarnation of one node. Two nodes exchange Raft messages only
+//     while each one's disk descends from the state that the other last saw.
+//   - A node whose disk is empty or outdated takes a new incarnation, and leaders replace its replicas
+//     with learners. It does so only while each of its groups has a leader without it.
 //   - A degraded node (package health) leads a group only while no other voter is fit to.
 //   - Entries that are not applied are in memory. Entries leave the log only after the store has
 //     made their effects durable.

@@ -52,7 +52,35 @@ type Config struct {
 	// apply. Each may be nil.
 	GetConditions  func() health.Conditions
 	OnHealthChange func(*pb.Degradation)
-	Logger         *slog.Logger
+	// AssessDisk is called once, before the node writes. nil means the zero DiskAssessment.
+	AssessDisk func(DiskHistory) DiskAssessment
+	// OnDurable is called for each batch of the log, before its effects and without the node's lock. It may be nil.
+	OnDurable func(DiskPosition)
+	// IsSiteAdmitted reports whether the site's disks were found current, and HasCurrentPlacements whether SetPlacement has
+	// been given the placements of the peers that serve. The rules of IsReadyToVote apply. nil means true.
+	IsSiteAdmitted, HasCurrentPlacements func() bool
+	// OnIdentityChange reports that GetIdentityStatus or AgreesWith has another result. The rules of IsReadyToVote apply. It may be nil.
+	OnIdentityChange func()
+	Logger           *slog.Logger
+}
+
+func (config Config) addDefaults() Config {
+	if config.AssessDisk == nil {
+		config.AssessDisk = func(DiskHistory) DiskAssessment { return DiskAssessment{} }
+	}
+	if config.OnDurable == nil {
+		config.OnDurable = func(DiskPosition) {}
+	}
+	if config.IsSiteAdmitted == nil {
+		config.IsSiteAdmitted = func() bool { return true }
+	}
+	if config.HasCurrentPlacements == nil {
+		config.HasCurrentPlacements = func() bool { return true }
+	}
+	if config.OnIdentityChange == nil {
+		config.OnIdentityChange = func() {}
+	}
+	return config
 }
 
 // Environment is the I/O of a Node. The Node calls it while holding its lock, so no method may block

@@ -63,6 +63,10 @@ func (local *replica) admitVoteRequest(request *raftpb.Message) bool {
 	if request.GetType() == raftpb.MsgVote && request.GetTerm() > local.term {
 		local.electionTime = max(local.electionTime, local.drawElectionTime(voteDelay))
 	}
+	// Two candidates may have split the vote. One of them repeats its pre-vote early, which fails if the other has won.
+	if request.GetType() == raftpb.MsgVote && request.GetTerm() == local.term && local.role == raft.StateCandidate && local.id < request.GetFrom() {
+		local.electionTime = min(local.electionTime, local.node.now.Add(heartbeatInterval))
+	}
 	return true
 }
 
@@ -81,7 +85,7 @@ func (node *Node) receiveHeartbeat(remote *peer, heartbeat *pb.RaftHeartbeat) {
 	case heartbeat.CommitIndex > local.lastIndex:
 		node.config.Logger.Warn("the log is shorter than this node once acknowledged",
 			"group", heartbeat.Group, "last_index", local.lastIndex, "acknowledged_index", heartbeat.CommitIndex)
-		node.renewIdentity(node.identity.incarnation)
+		node.renewIdentity()
 		return
 	default:
 		local.followLeader(heartbeat)

@@ -57,7 +57,7 @@ func (node *Node) receiveHealthReport(remote *peer, report *pb.HealthReport) {
 	if lateness := node.now.Sub(max(node.heartbeatTime, node.healthTime)); lateness > heartbeatInterval {
 		node.runHealthTick(lateness)
 	}
-	node.health.ReceiveReport(node.now, remote.node, remote.runID, report)
+	node.health.ReceiveReport(node.now, remote.node, remote.agreedRunID, report)
 	if report.NeedsEcho {
 		node.getEnvelope(remote, LaneControl)
 	}

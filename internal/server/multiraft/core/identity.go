@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -14,8 +13,7 @@ import (
 type identityPhase int
 
 const (
-	// phaseUnverified: the node waits for verdicts. It writes nothing, so that an outdated disk
-	// cannot reach the generation that the peers remember.
+	// phaseUnverified: the node waits for verdicts, and writes nothing.
 	phaseUnverified identityPhase = iota
 	// phaseRenewing: a new incarnation is being made durable.
 	phaseRenewing
@@ -31,18 +29,28 @@ const (
 	incarnationCounterShift = 32
 )
 
-// identity is what a node tells its peers about its disk. All of it is durable, except runID.
+// identity is what a node knows about its disk.
 type identity struct {
-	phase                      identityPhase
-	incarnation                uint64
-	runID                      uint64
-	startGeneration            uint64
-	generation                 uint64
-	siteFingerprint            uint64
-	nextIncarnation            uint64        // the incarnation of the next batch
-	verificationTime           clock.Instant // from then on, the verdicts of a majority suffice
-	isInconsistent             bool          // the log and the store do not belong together
-	hasSeenDifferentSite       bool          // the site was founded with other groups than Config.InitialGroups
+	phase           identityPhase
+	incarnation     uint64
+	runID           uint64
+	startGeneration uint64
+	generation      uint64
+	siteFingerprint uint64
+	runs            []*pb.RaftRun // ends with runID; is never modified
+	// nextIncarnation and nextRuns are those of the next batch.
+	nextIncarnation uint64
+	nextRuns        []*pb.RaftRun
+	areRunsChanged  bool // the log has an older copy of nextRuns
+
+	disk             DiskAssessment
+	verificationTime clock.Instant // from then on, the node does not wait for silent witnesses
+	isAccepted       bool          // an administrator vouches for the disk
+	hasServed        bool          // isServing has been true in this process
+	// isRejected means that an objection stands. The node then ignores all Raft messages.
+	isRejected                 bool
+	isInconsistent             bool // the log and the store do not belong together
+	hasSeenDifferentSite       bool // the site was founded with other groups than Config.InitialGroups
 	hasReportedMissingVerdicts bool
 }
 
@@ -52,18 +60,12 @@ func (own *identity) addIdentity(envelope *pb.RaftEnvelope) {
 	envelope.StartGeneration = own.startGeneration
 	envelope.Generation = own.generation
 	envelope.SiteFingerprint = own.siteFingerprint
+	if envelope.NeedsVerdict || envelope.Verdict != nil {
+		envelope.Runs = own.runs
+	}
 }
 
-// GetDiskVersion returns nil unless the node has a running replica and has written since it started.
-func (node *Node) GetDiskVersion() (version *pb.DiskVersion) {
-	node.runStep(func() {
-		hasReplica := slices.ContainsFunc(node.groups, func(group *Group) bool { return group.replica != nil })
-		if own := &node.identity; hasReplica && own.generation > own.startGeneration {
-			version = &pb.DiskVersion{Incarnation: own.incarnation, StartGeneration: own.startGeneration}
-		}
-	})
-	return version
-}
+func (own *identity) getNextRunID() uint64 { return own.nextRuns[len(own.nextRuns)-1].Id }
 
 func computeSiteFingerprint(groups []InitialGroup) uint64 {
 	var encoded []byte
@@ -77,102 +79,190 @@ func computeSiteFingerprint(groups []InitialGroup) uint64 {
 	return xxh3.Hash(encoded)
 }
 
-// checkIdentities exchanges verdicts, and reports whether the envelope's contents may be used.
-func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool {
-	isOutdated := envelope.RunId != remote.runID && cmp.Or(
-		cmp.Compare(envelope.Incarnation, remote.incarnation),
-		cmp.Compare(envelope.StartGeneration, remote.generation)) < 0
-	if !isOutdated {
-		node.recordPeer(remote, envelope)
-	}
-	if envelope.NeedsVerdict || isOutdated && envelope.Verdict == nil {
-		node.getEnvelope(remote, LaneControl).Verdict = &pb.RaftVerdict{
-			RunId: envelope.RunId, IsOutdated: isOutdated, Incarnation: remote.incarnation,
-		}
-	}
-	if verdict := envelope.Verdict; verdict != nil && verdict.RunId == node.identity.runID && node.identity.phase != phaseRenewing {
-		// An outdated peer may have forgotten generations, but those that it remembers are real.
-		if verdict.IsOutdated || !isOutdated {
-			node.receiveVerdict(remote, envelope)
-		}
-	}
-	return !isOutdated && node.identity.phase == phaseVerified
+// AcceptDisk lets an emptied disk found the site, and a suspect one start without its silent witnesses. It
+// overrules no objection.
+func (node *Node) AcceptDisk() {
+	node.runStep(func() { node.identity.isAccepted, node.identity.disk.IsEmptied = true, false })
 }
 
-func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
-	if envelope.Incarnation > remote.incarnation {
-		remote.incarnation, remote.generation = envelope.Incarnation, 0
-		node.writer.needsBatch = true
-	}
-	if envelope.RunId != remote.runID || envelope.Generation > remote.generation {
-		remote.runID, remote.generation = envelope.RunId, max(remote.generation, envelope.Generation)
-		remote.isRecordChanged = true
-	}
+func (node *Node) isVerified() bool {
+	return node.identity.phase == phaseVerified && !node.identity.isRejected
 }
 
-func (node *Node) requestVerdicts() {
-	for _, remote := range node.peers {
-		if remote.isListed && !remote.hasConfirmed {
-			node.getEnvelope(remote, LaneControl).NeedsVerdict = true
-		}
-	}
+// isServing is pb.RaftVerdict.is_serving.
+func (node *Node) isServing() bool {
+	return node.isVerified() && node.config.IsSiteAdmitted() &&
+		slices.ContainsFunc(node.groups, func(group *Group) bool { return group.GetLeader() != 0 })
 }
 
-func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope) {
+func (node *Node) runIdentityTimer() {
 	own := &node.identity
-	if own.incarnation == emptyIncarnation && envelope.SiteFingerprint != own.siteFingerprint {
-		if envelope.Incarnation == emptyIncarnation {
-			return // Neither node can know whose initial groups are right.
-		}
-		own.siteFingerprint, own.hasSeenDifferentSite = envelope.SiteFingerprint, true
+	if !own.hasServed && node.isServing() {
+		own.hasServed, own.disk.IsSuspect = true, false
 	}
-	if envelope.Verdict.IsOutdated {
-		node.config.Logger.Warn("a peer has seen a newer state of this node's disk", "peer", remote.node, "generation", own.generation)
-		node.renewIdentity(envelope.Verdict.Incarnation)
+	switch {
+	case own.phase == phaseRenewing:
 		return
+	case node.needsRenewal() || own.disk.IsSuspect && own.phase == phaseUnverified:
+		node.requestVerdicts(func(*peer) bool { return false })
+	case own.phase == phaseUnverified:
+		node.requestVerdicts((*peer).hasConfirmedFromDisk)
 	}
-	remote.hasConfirmed = true
-	if own.phase == phaseUnverified {
-		node.checkVerdicts()
-	}
+	node.checkVerdicts()
 }
 
-// checkVerdicts ends phaseUnverified if enough peers have confirmed the disk.
-//
-// Founding needs every peer: an empty node cannot tell a new site from one whose only witnesses of
-// its earlier votes are down.
+// checkVerdicts founds the site, starts the replicas or renews the identity, as soon as the verdicts allow one of these.
 func (node *Node) checkVerdicts() {
 	own := &node.identity
-	missing, nodeCount := node.listMissingVerdicts()
-	hasTimedOut := node.now >= own.verificationTime
-	isFounder := own.incarnation == emptyIncarnation && !own.hasSeenDifferentSite && !own.isInconsistent &&
-		len(node.buildInitialStates()) > 0
+	if isRejected := slices.ContainsFunc(node.peers, node.obeysObjection); isRejected != own.isRejected {
+		own.isRejected = isRejected
+		node.config.OnIdentityChange()
+	}
 	switch {
-	case len(missing) > 0 && (isFounder || !hasTimedOut || 2*len(missing) >= nodeCount):
-		if hasTimedOut && !own.hasReportedMissingVerdicts {
-			own.hasReportedMissingVerdicts = true
-			node.config.Logger.Warn("waiting for peers to confirm this node's disk; the first start of a site needs all its nodes, with equal cluster files",
-				"missing_peers", missing, "is_disk_empty", own.incarnation == emptyIncarnation)
-		}
-	case isFounder:
+	case node.mayFoundSite():
 		node.bootstrapSite()
-	case own.incarnation == emptyIncarnation || own.isInconsistent:
-		node.renewIdentity(own.incarnation)
-	default:
+	case node.needsRenewal() && node.mayRenew():
+		node.renewIdentity()
+	case own.phase != phaseUnverified:
+	case node.isDiskConfirmed():
+		for _, remote := range node.peers {
+			if own.disk.IsSuspect && !remote.hasConfirmedFromDisk() {
+				remote.hasMissedRestore, remote.isRecordChanged = true, true
+			}
+		}
 		node.startReplicas()
+	case node.now >= own.verificationTime && !own.hasReportedMissingVerdicts:
+		own.hasReportedMissingVerdicts = true
+		node.config.Logger.Warn("waiting for peers to confirm this node's disk; the first start of a site needs all its nodes, with equal cluster files",
+			"missing_peers", node.listMissingVerdicts(), "is_disk_empty", own.incarnation == emptyIncarnation)
 	}
 }
 
-func (node *Node) listMissingVerdicts() (missing []uint32, nodeCount int) {
+// obeysObjection reports whether remote has objected, and may know better than this node.
+func (node *Node) obeysObjection(remote *peer) bool {
+	own := &node.identity
+	// The peer remembers a history that this disk has served in place of.
+	hasMissedRestore := remote.hasMissedRestore && !own.disk.IsSuspect || own.hasServed && remote.record.Incarnation == emptyIncarnation
+	return remote.objectingIncarnation != 0 && !own.disk.IsCurrent && !hasMissedRestore
+}
+
+func (node *Node) listMissingVerdicts() (missing []uint32) {
 	for _, remote := range node.peers {
-		if remote.isListed {
-			nodeCount++
-			if !remote.hasConfirmed {
-				missing = append(missing, remote.node)
+		if remote.isListed && !remote.hasConfirmed() {
+			missing = append(missing, remote.node)
+		}
+	}
+	return missing
+}
+
+// mayFoundSite needs every peer: an empty node cannot tell a new site from one whose only witnesses of
+// its earlier votes are down.
+func (node *Node) mayFoundSite() bool {
+	own := &node.identity
+	if own.phase != phaseUnverified || own.incarnation != emptyIncarnation || own.isRejected || own.hasSeenDifferentSite || own.isInconsistent {
+		return false
+	}
+	hasEmptiedDisk := own.disk.IsEmptied || slices.ContainsFunc(node.peers, func(remote *peer) bool { return remote.verdict.GetIsDiskEmptied() })
+	return !hasEmptiedDisk && len(node.listMissingVerdicts()) == 0 && len(node.buildInitialStates()) > 0
+}
+
+// isDiskConfirmed reports whether the stored replicas may start. Their witnesses are the other voters of their
+// groups. A node without replicas may still store extents, and has all peers as witnesses.
+func (node *Node) isDiskConfirmed() bool {
+	own := &node.identity
+	if own.incarnation == emptyIncarnation || own.isInconsistent || own.isRejected {
+		return false
+	}
+	hasReplica, isWitness := false, map[uint32]bool{}
+	for _, group := range node.groups {
+		if group.state.GetMembership() == nil || group.state.Incarnation != own.incarnation {
+			continue
+		}
+		if own.disk.IsSuspect && !own.isAccepted && !node.maySuspectReplicaStart(group) {
+			return false
+		}
+		hasReplica = true
+		for _, number := range listVoterNodes(group.state.Membership) {
+			isWitness[number] = true
+		}
+	}
+	hasWitness, hasSilentWitness := false, false
+	for _, remote := range node.peers {
+		if isWitness[remote.node] || !hasReplica && remote.isListed {
+			hasWitness, hasSilentWitness = true, hasSilentWitness || remote.verdict == nil
+		}
+	}
+	return !hasWitness || (!hasSilentWitness || node.now >= own.verificationTime) && slices.ContainsFunc(node.peers, (*peer).hasConfirmedFromDisk)
+}
+
+// maySuspectReplicaStart keeps an old disk from forming a majority with a voter that has fallen behind, while the
+// voter that knows better is silent. A majority of suspect disks is a restore, which the site's admission judges.
+func (node *Node) maySuspectReplicaStart(group *Group) bool {
+	voters, confirmedCount, suspectCount := listVoterNodes(group.state.Membership), 0, 0
+	for _, number := range voters {
+		if number == node.config.Node {
+			confirmedCount, suspectCount = confirmedCount+1, suspectCount+1
+		} else if remote := node.getPeer(number); remote.hasConfirmedFromDisk() {
+			if confirmedCount++; remote.verdict.IsDiskSuspect {
+				suspectCount++
 			}
 		}
 	}
-	return missing, nodeCount + 1
+	// A peer that has crashed may have forgotten the last positions.
+	isConfirmedByAll := confirmedCount == len(voters) && !node.identity.disk.IsBehind
+	return isConfirmedByAll || 2*suspectCount > len(voters) || slices.ContainsFunc(node.peers, func(remote *peer) bool {
+		return remote.hasConfirmed() && slices.Contains(remote.verdict.LedGroups, group.number)
+	})
+}
+
+// needsRenewal reports whether the node can join its groups only with new replicas. A peer that has no record of
+// this node proves nothing: it may have founded the site again.
+func (node *Node) needsRenewal() bool {
+	own := &node.identity
+	return own.phase != phaseRenewing && (own.incarnation == emptyIncarnation || own.isInconsistent || own.isRejected ||
+		slices.ContainsFunc(node.peers, func(remote *peer) bool {
+			return remote.hasConflict && remote.verdict.IsServing && remote.verdict.Incarnation != emptyIncarnation
+		}))
+}
+
+// mayRenew reports whether the site serves, and each group that may have a voter on this node has a leader
+// without it. Until then a group may need the disk that a new incarnation would supersede.
+func (node *Node) mayRenew() bool {
+	hasServingPeer, isLed := false, map[uint32]bool{}
+	neededGroups := node.listOwnGroups()
+	for _, remote := range node.peers {
+		verdict := remote.verdict
+		if verdict == nil || node.now.Sub(clock.Instant(verdict.RequestTime)) > verdictLifetime {
+			continue
+		}
+		neededGroups = append(neededGroups, verdict.VoterGroups...)
+		if verdict.IsServing && (remote.hasConflict || !node.isVerified()) {
+			hasServingPeer = true
+			for _, group := range verdict.LedGroups {
+				isLed[group] = true
+			}
+		}
+	}
+	return hasServingPeer && node.config.HasCurrentPlacements() && !slices.ContainsFunc(neededGroups, func(group uint32) bool { return !isLed[group] })
+}
+
+// listOwnGroups returns the groups that are stored or placed on this node.
+func (node *Node) listOwnGroups() (numbers []uint32) {
+	for _, group := range node.groups {
+		if group.state.GetMembership() != nil {
+			numbers = append(numbers, group.number)
+		}
+	}
+	for _, group := range node.config.InitialGroups {
+		placement := node.placements[group.Number]
+		if len(placement) == 0 && !node.identity.hasSeenDifferentSite {
+			placement = group.Nodes
+		}
+		if slices.Contains(placement, node.config.Node) {
+			numbers = append(numbers, group.Number)
+		}
+	}
+	return numbers
 }
 
 // buildInitialStates returns the states of this node's replicas of Config.InitialGroups.
@@ -208,16 +298,25 @@ func (node *Node) bootstrapSite() {
 	})
 }
 
-// renewIdentity gives up all replica IDs. Their rows stay until their groups have removed them.
-func (node *Node) renewIdentity(seenIncarnation uint64) {
+// renewIdentity gives up all replica IDs. Their rows stay until their groups have removed them. It also
+// forgets the peers, because their records may be from an abandoned history.
+func (node *Node) renewIdentity() {
 	node.stopReplicas()
 	for _, group := range node.groups {
 		group.recovered = nil
 	}
 	own := &node.identity
-	counter := max(seenIncarnation, own.incarnation)>>incarnationCounterShift + 1
+	seenIncarnation := own.incarnation
+	for _, remote := range node.peers {
+		seenIncarnation = max(seenIncarnation, remote.verdict.GetIncarnation())
+		remote.record, remote.agreement = DiskPosition{}, agreement{}
+		remote.isRecordChanged, remote.hasMissedRestore = true, false
+	}
+	counter := seenIncarnation>>incarnationCounterShift + 1
 	own.phase, own.nextIncarnation = phaseRenewing, counter<<incarnationCounterShift|uint64(node.random.Uint32())
+	own.nextRuns, own.areRunsChanged = appendRun(nil, node.random.Uint64(), own.generation), true
 	node.config.Logger.Info("joining the site under a new incarnation", "incarnation", own.nextIncarnation)
+	node.config.OnIdentityChange()
 }
 
 // advanceIdentity publishes the record of a batch that has become durable.
@@ -227,9 +326,12 @@ func (node *Node) advanceIdentity(record *pb.RaftNodeRecord) {
 	if record.Incarnation == own.incarnation {
 		return
 	}
-	own.incarnation = record.Incarnation
+	own.incarnation, own.disk, own.isRejected, own.isInconsistent = record.Incarnation, DiskAssessment{}, false, false
 	if record.Incarnation != founderIncarnation {
-		own.runID, own.startGeneration = node.random.Uint64(), record.Generation
+		own.runID, own.runs, own.startGeneration = own.getNextRunID(), own.nextRuns, record.Generation
+		for _, remote := range node.peers {
+			remote.agreement = agreement{}
+		}
 	}
 	node.startReplicas()
 }
@@ -244,4 +346,5 @@ func (node *Node) startReplicas() {
 			node.getEnvelope(remote, LaneControl)
 		}
 	}
+	node.config.OnIdentityChange()
 }

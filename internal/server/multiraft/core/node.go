@@ -46,7 +46,7 @@ type Node struct {
 // NewNode returns a node with the state in recovery. The caller must then call RunTimers.
 func NewNode(config Config, environment Environment, recovery *Recovery) (*Node, error) {
 	node := &Node{
-		config:      config,
+		config:      config.addDefaults(),
 		environment: environment,
 		now:         environment.Now(),
 		random:      rand.New(rand.NewPCG(environment.Seed, uint64(config.Node))),
@@ -144,10 +144,7 @@ func (node *Node) getStarvationAllowance() time.Duration {
 
 func (node *Node) runHeartbeatTimer() {
 	node.isOddRound = !node.isOddRound
-	if node.identity.phase == phaseUnverified {
-		node.requestVerdicts()
-		node.checkVerdicts()
-	}
+	node.runIdentityTimer()
 	for local := range node.iterateReplicas {
 		if local.leader != nil {
 			local.leader.runTimer()

@@ -17,13 +17,14 @@ type peer struct {
 	node     uint32
 	isListed bool // is one of the configured peers
 
-	// The newest disk state that the peer has reported. (incarnation, generation) never decreases.
-	incarnation, runID, generation uint64
-	isRecordChanged                bool // the log has an older copy
+	// record is the newest state of its disk that the peer has reported. Only a descendant replaces it.
+	record           DiskPosition
+	hasMissedRestore bool // is that of pb.RaftPeerRecord
+	isRecordChanged  bool // the log has an older copy
 
-	hasConfirmed bool // found the disk of this node's current run up to date
-	lastSend     clock.Instant
-	needsEcho    bool // applies to the next health report
+	agreement
+	lastSend  clock.Instant
+	needsEcho bool // applies to the next health report
 
 	envelopes    [laneCount]*pb.RaftEnvelope // being filled
 	envelopeSize int                         // entry bytes in envelopes[LaneLog]
@@ -92,6 +93,7 @@ func (node *Node) sendEnvelope(remote *peer, lane Lane) {
 	}
 	remote.lastSend = node.now
 	node.identity.addIdentity(envelope)
+	envelope.AcceptedRunId = remote.acceptedRunID
 	node.environment.Network.Send(remote.node, lane, envelope)
 }
 
@@ -120,9 +122,11 @@ func (node *Node) sendStatus() {
 	queries := node.buildMembershipQueries()
 	for _, remote := range node.peers {
 		// A learner can be added only on a node whose incarnation is known. The verdict carries it.
-		if isUnknown := remote.incarnation == emptyIncarnation; remote.isListed && (isUnknown || len(queries) > 0 || !hasWitness) {
-			envelope := node.getEnvelope(remote, LaneControl)
-			envelope.MembershipQueries, envelope.NeedsVerdict = queries, isUnknown
+		if remote.isListed && (remote.record.Incarnation == emptyIncarnation || !remote.isAgreed()) {
+			node.requestVerdict(remote)
+		}
+		if remote.isListed && (len(queries) > 0 || !hasWitness) {
+			node.getEnvelope(remote, LaneControl).MembershipQueries = queries
 		}
 	}
 }

@@ -39,7 +39,7 @@ func (current *leader) planMembership(placement []uint32) *pb.RaftMembership {
 		if number == current.node.config.Node || current.findFollower(number) != nil {
 			continue
 		}
-		if incarnation := current.node.getPeer(number).incarnation; incarnation != emptyIncarnation {
+		if incarnation := current.node.getPeer(number).record.Incarnation; incarnation != emptyIncarnation {
 			addMember(membership, number, incarnation)
 			return membership
 		}
@@ -56,7 +56,7 @@ func (current *leader) planMember(membership *pb.RaftMembership, remote *followe
 	case current.hasLostDisk(remote):
 		removeMember(membership, member.ReplicaId)
 		if isPlaced {
-			addMember(membership, number, current.node.getPeer(number).incarnation)
+			addMember(membership, number, current.node.getPeer(number).record.Incarnation)
 		}
 	case isPlaced && member.IsLearner && remote.readySince != 0:
 		findMember(membership, member.ReplicaId).IsLearner = false
@@ -73,7 +73,7 @@ func (current *leader) planMember(membership *pb.RaftMembership, remote *followe
 
 // hasLostDisk reports that the node of remote has a newer incarnation, so remote never acts again.
 func (current *leader) hasLostDisk(remote *follower) bool {
-	return remote.member.Incarnation < current.node.getPeer(getNode(remote.member.ReplicaId)).incarnation
+	return remote.member.Incarnation < current.node.getPeer(getNode(remote.member.ReplicaId)).record.Incarnation
 }
 
 // hasPlacedVoters reports whether every node of placement holds a voter.

@@ -14,6 +14,7 @@ import (
 type Recovery struct {
 	states map[uint32]*pb.RaftReplicaState
 	node   *pb.RaftNodeRecord
+	runs   []*pb.RaftRun
 	peers  map[uint32]*pb.RaftPeerRecord
 	// replicas holds, per group, the replica of the last record of the current incarnation.
 	replicas     map[uint32]*recoveredReplica
@@ -49,6 +50,9 @@ func (recovery *Recovery) AddBatch(batch Batch, placement Placement) {
 		clear(recovery.replicas)
 	}
 	recovery.node = batch.Node
+	if len(batch.Node.Runs) > 0 {
+		recovery.runs = batch.Node.Runs
+	}
 	for _, record := range batch.Node.Peers {
 		recovery.peers[record.Node] = record
 	}
@@ -87,10 +91,14 @@ func (recovery *Recovery) restoreNode(node *Node) error {
 		runID: node.random.Uint64(), siteFingerprint: cmp.Or(recovery.node.SiteFingerprint, computeSiteFingerprint(node.config.InitialGroups)),
 		verificationTime: node.now.Add(verificationTimeout), isInconsistent: recovery.isInconsistent(),
 	}
+	own := &node.identity
+	own.disk = node.config.AssessDisk(DiskHistory{own.incarnation, own.generation, recovery.runs})
+	own.runs = appendRun(recovery.runs, own.runID, own.generation)
+	own.nextRuns, own.areRunsChanged = own.runs, true
 	node.trimmer.roundSegment = recovery.firstSegment
 	for _, record := range recovery.peers {
 		remote := node.getPeer(record.Node)
-		remote.incarnation, remote.runID, remote.generation = record.Incarnation, record.RunId, record.Generation
+		remote.record, remote.hasMissedRestore = DiskPosition{record.Incarnation, record.RunId, record.Generation}, record.HasMissedRestore
 	}
 	if node.identity.isInconsistent {
 		node.config.Logger.Warn("the Raft log and the state database are from different times; the node discards its replicas")

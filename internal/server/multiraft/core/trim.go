@@ -65,7 +65,7 @@ func (node *Node) writeCheckpoint(flushedIndexes map[*replica]uint64) {
 	for _, remote := range node.peers {
 		remote.isRecordChanged = true
 	}
-	node.writer.needsBatch = true
+	node.identity.areRunsChanged, node.writer.needsBatch = true, true
 }
 
 // truncateLog discards flushed entries, except recent ones that a member may still need.

@@ -87,7 +87,9 @@ func (node *Node) startWrite() {
 		}
 	}
 	writer.needsBatch, writer.isWriting, writer.startTime = false, true, node.now
+	position := DiskPosition{batch.Node.Incarnation, own.getNextRunID(), batch.Node.Generation}
 	node.environment.Log.Append(batch, func(placement Placement) {
+		node.config.OnDurable(position)
 		node.runStep(func() { node.finishWrite(batch.Node, writes, placement) })
 	})
 }
@@ -95,11 +97,15 @@ func (node *Node) startWrite() {
 func (node *Node) takeNodeRecord() *pb.RaftNodeRecord {
 	own := &node.identity
 	record := &pb.RaftNodeRecord{Incarnation: own.nextIncarnation, Generation: own.generation + 1, SiteFingerprint: own.siteFingerprint}
+	if own.areRunsChanged {
+		record.Runs, own.areRunsChanged = own.nextRuns, false
+	}
 	for _, remote := range node.peers {
 		if remote.isRecordChanged {
 			remote.isRecordChanged = false
 			record.Peers = append(record.Peers, &pb.RaftPeerRecord{
-				Node: remote.node, Incarnation: remote.incarnation, RunId: remote.runID, Generation: remote.generation,
+				Node: remote.node, Incarnation: remote.record.Incarnation, RunId: remote.record.RunID, Generation: remote.record.Generation,
+				HasMissedRestore: remote.hasMissedRestore,
 			})
 		}
 	}

@@ -18,6 +18,10 @@ type Machine struct {
 	Process *Process // nil while the node is down
 	// Disk is the durable state. While the node is down, it may be replaced by NewDisk or a Clone.
 	Disk *Disk
+	// Assessment is what the next start knows about Disk.
+	Assessment core.DiskAssessment
+	// IsSuspended keeps the node's site from being admitted.
+	IsSuspended bool
 
 	DiskLatency     Latency
 	ExecutorLatency Latency // before each posted function
@@ -56,6 +60,8 @@ func (machine *Machine) Start() error {
 	config := core.Config{
 		Node: machine.Node, Peers: site.config.Nodes, InitialGroups: site.config.InitialGroups, Logger: site.config.Logger.With("node", machine.Node),
 		NewApplication: func(group *core.Group) core.Application { return site.config.NewApplication(process, group) },
+		AssessDisk:     func(core.DiskHistory) core.DiskAssessment { return machine.Assessment },
+		IsSiteAdmitted: func() bool { return !machine.IsSuspended },
 		MayRebalance:   site.config.MayRebalance,
 		GetConditions:  func() health.Conditions { return machine.Conditions },
 		OnHealthChange: func(degradation *pb.Degradation) { machine.Degradation = degradation },

@@ -1,0 +1,178 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// Two nodes agree if each one's disk contains the last position that the other has recorded of it. Only then
+// do they exchange Raft messages and record each other. Otherwise they conflict, which does not say whose disk is
+// wrong: a node with an old disk and one that has missed a restore look alike from the other's side.
+
+// agreement is the result of the exchange of verdicts with a peer. It is not stored.
+type agreement struct {
+	// acceptedRunID is the peer's last run whose disk contains this node's record of it.
+	acceptedRunID uint64
+	// agreedRunID is its last such run that has accepted this node's run, at agreedTime.
+	agreedRunID uint64
+	agreedTime  clock.Instant
+	// requestingRunID is its last run that has asked for a verdict, first at firstRequestTime.
+	requestingRunID  uint64
+	firstRequestTime clock.Instant
+
+	// verdict is its last one on this node's run, or nil.
+	verdict *pb.RaftVerdict
+	// hasConflict and hasEmptyDisk describe the peer at that verdict.
+	hasConflict, hasEmptyDisk bool
+	// objectingIncarnation is not 0 once the peer has found this node's disk outdated. Only the replacement
+	// of that incarnation withdraws the objection: a restart may just have made the peer forget.
+	objectingIncarnation uint64
+}
+
+func (remote *peer) isAgreed() bool {
+	return remote.agreedRunID != 0 && remote.agreedRunID == remote.acceptedRunID
+}
+
+func (remote *peer) hasConfirmed() bool { return remote.verdict != nil && !remote.hasConflict }
+
+// hasConfirmedFromDisk excludes an empty peer, which confirms any disk.
+func (remote *peer) hasConfirmedFromDisk() bool { return remote.hasConfirmed() && !remote.hasEmptyDisk }
+
+// AgreesWith reports whether this node and the run runID of node number belong to one history.
+func (node *Node) AgreesWith(number uint32, runID uint64) (isAgreed bool) {
+	node.runStep(func() {
+		remote := node.getPeer(number)
+		isAgreed = node.isVerified() && remote.isAgreed() && remote.agreedRunID == runID
+	})
+	return isAgreed
+}
+
+// checkIdentities exchanges verdicts, and reports whether the envelope's contents may be used.
+func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool {
+	hasHistory := envelope.NeedsVerdict || envelope.Verdict != nil
+	if hasHistory && envelope.RunId != remote.acceptedRunID {
+		history := DiskHistory{envelope.Incarnation, envelope.Generation, envelope.Runs}
+		if envelope.RunId == remote.record.RunID || history.ContainsPosition(remote.record) {
+			remote.acceptedRunID = envelope.RunId
+		}
+	}
+	isAccepted := envelope.RunId == remote.acceptedRunID
+	isAgreed := isAccepted && envelope.AcceptedRunId == node.identity.runID
+	if isAgreed {
+		node.recordPeer(remote, envelope)
+	}
+	if envelope.NeedsVerdict {
+		node.sendVerdict(remote, envelope, isAccepted)
+	}
+	if envelope.Verdict != nil {
+		node.receiveVerdict(remote, envelope, isAccepted)
+	} else if !isAgreed {
+		node.requestVerdict(remote)
+	}
+	return isAgreed && node.isVerified()
+}
+
+func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
+	if remote.agreedRunID != envelope.RunId {
+		node.config.OnIdentityChange()
+	}
+	remote.agreedRunID, remote.agreedTime = envelope.RunId, node.now
+	if remote.hasConflict {
+		remote.verdict, remote.hasConflict = nil, false
+	}
+	if envelope.Incarnation > remote.record.Incarnation {
+		remote.record = DiskPosition{Incarnation: envelope.Incarnation}
+		remote.isRecordChanged, node.writer.needsBatch = true, true
+	}
+	// A run is part of its disk's history only once it has written.
+	if envelope.Incarnation == remote.record.Incarnation && envelope.Generation > max(remote.record.Generation, envelope.StartGeneration) {
+		remote.record.RunID, remote.record.Generation = envelope.RunId, envelope.Generation
+		remote.isRecordChanged, remote.hasMissedRestore = true, false
+	}
+}
+
+func (node *Node) requestVerdict(remote *peer) {
+	envelope := node.getEnvelope(remote, LaneControl)
+	envelope.NeedsVerdict, envelope.RequestTime = true, int64(node.now)
+}
+
+// requestVerdicts asks the listed peers, and the others that have made contact, unless isSettled.
+func (node *Node) requestVerdicts(isSettled func(*peer) bool) {
+	for _, remote := range node.peers {
+		if (remote.isListed || remote.verdict != nil) && !isSettled(remote) {
+			node.requestVerdict(remote)
+		}
+	}
+}
+
+func (node *Node) sendVerdict(remote *peer, request *pb.RaftEnvelope, isAccepted bool) {
+	if remote.requestingRunID != request.RunId {
+		remote.requestingRunID, remote.firstRequestTime = request.RunId, node.now
+	}
+	verdict := &pb.RaftVerdict{
+		RunId: request.RunId, RequestTime: request.RequestTime, IsOutdated: !isAccepted, Incarnation: remote.record.Incarnation,
+		IsServing: node.isServing(), IsDiskSuspect: node.identity.disk.IsSuspect, IsDiskEmptied: node.identity.disk.IsEmptied,
+	}
+	for local := range node.iterateReplicas {
+		if slices.Contains(listVoterNodes(local.group.state.Membership), remote.node) {
+			verdict.VoterGroups = append(verdict.VoterGroups, local.group.number)
+		}
+		if local.leader != nil && local.leader.hasMajorityWithout(remote) {
+			verdict.LedGroups = append(verdict.LedGroups, local.group.number)
+		}
+	}
+	node.getEnvelope(remote, LaneControl).Verdict = verdict
+}
+
+func listVoterNodes(membership *pb.RaftMembership) (nodes []uint32) {
+	for _, member := range membership.GetMembers() {
+		if !member.IsLearner {
+			nodes = append(nodes, getNode(member.ReplicaId))
+		}
+	}
+	return nodes
+}
+
+// hasMajorityWithout counts only heartbeats since the current run of excluded first asked. Two voters that
+// stopped together would otherwise each be told that the other is there.
+func (current *leader) hasMajorityWithout(excluded *peer) bool {
+	voterCount, activeCount := 1, 1
+	for _, remote := range current.followers {
+		if !remote.member.IsLearner {
+			voterCount++
+			if getNode(remote.member.ReplicaId) != excluded.node && current.isActive(remote) && remote.confirmedTime > excluded.firstRequestTime {
+				activeCount++
+			}
+		}
+	}
+	return 2*activeCount > voterCount
+}
+
+func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAccepted bool) {
+	own, verdict := &node.identity, envelope.Verdict
+	isOvertaken := !isAccepted && clock.Instant(verdict.RequestTime) <= remote.agreedTime
+	if verdict.RunId != own.runID || own.phase == phaseRenewing || isOvertaken {
+		return
+	}
+	if own.incarnation == emptyIncarnation && envelope.SiteFingerprint != own.siteFingerprint {
+		if envelope.Incarnation == emptyIncarnation {
+			return // Neither node can know whose initial groups are right.
+		}
+		own.siteFingerprint, own.hasSeenDifferentSite = envelope.SiteFingerprint, true
+	}
+	remote.verdict, remote.hasConflict = verdict, verdict.IsOutdated || !isAccepted
+	remote.hasEmptyDisk = envelope.Incarnation == emptyIncarnation
+	// An outdated peer may have forgotten positions, but those that it remembers are real. If this disk has
+	// recorded its replacement, they all precede that.
+	if verdict.IsOutdated && envelope.Incarnation >= remote.record.Incarnation {
+		if remote.objectingIncarnation == 0 && own.incarnation != emptyIncarnation {
+			node.config.Logger.Warn("a peer has seen a state that this node's disk lacks", "peer", remote.node, "generation", own.generation)
+		}
+		remote.objectingIncarnation = max(envelope.Incarnation, founderIncarnation)
+	} else if envelope.Incarnation > remote.objectingIncarnation {
+		remote.objectingIncarnation = 0
+	}
+	node.checkVerdicts()
+}

@@ -1,0 +1,236 @@
+package raftsim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/server/multiraft/core"
+)
+
+var (
+	currentDisk = core.DiskAssessment{IsCurrent: true}
+	suspectDisk = core.DiskAssessment{IsSuspect: true}
+)
+
+func (site *checkedSite) crashNodes(nodes ...uint32) {
+	for _, node := range nodes {
+		site.GetMachine(node).Crash()
+	}
+}
+
+// swapDisk stops node, and returns the disk that it had.
+func (site *checkedSite) swapDisk(node uint32, disk *Disk, assessment core.DiskAssessment) *Disk {
+	machine := site.GetMachine(node)
+	previous := machine.Disk
+	machine.Crash()
+	machine.Disk, machine.Assessment = disk, assessment
+	return previous
+}
+
+func (site *checkedSite) requireFounderIncarnation(nodes ...uint32) {
+	site.test.Helper()
+	for _, node := range nodes {
+		if incarnation := site.getStatus(node).Incarnation; incarnation != 1 {
+			site.failTest("node %d has incarnation %d, expected that it keeps its replicas", node, incarnation)
+		}
+	}
+}
+
+// backUpSite returns the disks of a stopped site, and a function that makes the checks expect their commands.
+func (site *checkedSite) backUpSite() (disks map[uint32]*Disk, expectBackup func()) {
+	site.crashNodes(site.config.Nodes...)
+	disks, states := map[uint32]*Disk{}, []checkedGroup{}
+	for _, machine := range site.Machines {
+		disks[machine.Node] = machine.Disk.Clone()
+	}
+	for _, group := range site.groups {
+		states = append(states, *group)
+	}
+	return disks, func() {
+		for number, group := range site.groups {
+			group.hashes, group.lastTerm = append([]uint64(nil), states[number].hashes...), states[number].lastTerm
+		}
+	}
+}
+
+func TestIntactDisksServeAfterAStartWithoutThem(t *testing.T) {
+	for _, nodeCount := range []uint32{3, 5} {
+		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, seed uint64) {
+				site := startCheckedSite(t, seed, nodeCount, nodeCount)
+				site.loop.RunFor(2 * time.Second)
+				disks := []*Disk{site.swapDisk(2, NewDisk(), core.DiskAssessment{}), site.swapDisk(3, NewDisk(), core.DiskAssessment{})}
+				site.startNodes(2, 3)
+				site.loop.RunFor(8 * time.Second)
+				site.swapDisk(2, disks[0], core.DiskAssessment{})
+				site.swapDisk(3, disks[1], core.DiskAssessment{})
+				site.startNodes(2, 3)
+				site.waitForConvergence()
+				site.requireFounderIncarnation(site.config.Nodes...)
+			})
+		})
+	}
+}
+
+func TestNodeThatMissedARestoreIsRebuilt(t *testing.T) {
+	for name, restartOthers := range map[string]func(*checkedSite){
+		"others keep running": func(*checkedSite) {},
+		"others have restarted": func(site *checkedSite) {
+			site.crashNodes(1, 2)
+			site.startNodes(1, 2)
+			site.waitForProgress(5 * time.Second)
+		},
+		"all start together": func(site *checkedSite) { site.crashNodes(1, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, seed uint64) {
+				site := startCheckedSite(t, seed, 3, 3)
+				backup, expectBackup := site.backUpSite()
+				site.startNodes(1, 2, 3)
+				site.loop.RunFor(3 * time.Second)
+				site.swapDisk(3, site.GetMachine(3).Disk, currentDisk)
+				site.swapDisk(1, backup[1], suspectDisk)
+				site.swapDisk(2, backup[2], suspectDisk)
+				expectBackup()
+				site.startNodes(1, 2)
+				site.loop.RunFor(15 * time.Second) // The generations pass those that node 3 remembers.
+				site.GetMachine(1).Assessment, site.GetMachine(2).Assessment = core.DiskAssessment{}, core.DiskAssessment{}
+				restartOthers(site)
+				site.startNodes(1, 2, 3)
+				site.waitForConvergence()
+				site.requireFounderIncarnation(1, 2)
+			})
+		})
+	}
+}
+
+func TestSuspendedMajorityOfOldDisksLeavesTheCurrentDisksIntact(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 3)
+		backup, expectBackup := site.backUpSite()
+		site.startNodes(1, 2, 3)
+		site.loop.RunFor(3 * time.Second)
+		current, expectCurrent := site.backUpSite()
+		for _, node := range []uint32{1, 2} {
+			site.swapDisk(node, backup[node], suspectDisk)
+			site.GetMachine(node).IsSuspended = true
+		}
+		expectBackup()
+		site.startNodes(1, 2)
+		site.waitForProgress(5 * time.Second)
+		site.startNodes(3)
+		site.loop.RunFor(10 * time.Second)
+		site.requireFounderIncarnation(1, 2, 3)
+
+		for _, node := range []uint32{1, 2} {
+			site.swapDisk(node, current[node], currentDisk)
+			site.GetMachine(node).IsSuspended = false
+		}
+		expectCurrent()
+		site.startNodes(1, 2)
+		site.waitForConvergence()
+		site.requireFounderIncarnation(1, 2, 3)
+	})
+}
+
+func TestOldCopyFormsNoMajorityWithANodeThatIsOlder(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.crashNodes(3)
+		site.loop.RunFor(2 * time.Second)
+		oldDisk := site.GetMachine(2).Disk.Clone()
+		site.loop.RunFor(2 * time.Second) // Only nodes 1 and 2 store these commands.
+		site.crashNodes(1)
+		site.swapDisk(2, oldDisk, suspectDisk)
+		site.startNodes(2, 3)
+		site.requireNoCommit(10 * time.Second)
+		site.startNodes(1)
+		site.waitForConvergence()
+	})
+}
+
+func TestRollbackThatNoPeerRemembersLosesNoCommand(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.loop.RunFor(time.Second)
+		site.IsolateNode(3)
+		site.loop.RunFor(200 * time.Millisecond)
+		oldDisk, commandCount := site.GetMachine(2).Disk.Clone(), len(site.groups[0].hashes)
+		site.waitUntil("nodes 1 and 2 commit a command", time.Second, func() bool { return len(site.groups[0].hashes) > commandCount })
+		site.crashNodes(1, 3)
+		site.swapDisk(2, oldDisk, core.DiskAssessment{IsSuspect: true, IsBehind: true})
+		site.HealLinks()
+		site.startNodes(1, 2, 3)
+		site.loop.RunFor(300 * time.Millisecond)
+		site.IsolateNode(1)
+		site.requireNoCommit(5 * time.Second)
+		site.HealLinks()
+		site.waitForConvergence()
+	})
+}
+
+func TestRestartIgnoresNodesWithoutReplicas(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 6, 1)
+		site.crashNodes(site.config.Nodes...)
+		site.startNodes(1, 2)
+		site.waitForProgress(4 * time.Second)
+	})
+}
+
+// The harness fails if a command is lost or differs, and the site must converge once each node has its current disk.
+func TestRandomStartsOnWrongDisks(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			site := startCheckedSite(t, seed, 3+uint32(seed%3), 4)
+			random, backup := site.loop.Random, map[uint32]*Disk{}
+			for _, machine := range site.Machines {
+				backup[machine.Node] = machine.Disk.Clone()
+			}
+			site.loop.RunFor(3 * time.Second)
+			// parkedDisks has the last disk with which each node has been verified, while it runs on another one.
+			parkedDisks, oldNode := map[uint32]*Disk{}, site.config.Nodes[random.IntN(len(site.Machines))]
+			site.loop.AfterEvent = func() {
+				site.checkLeases()
+				for node := range parkedDisks {
+					if process := site.GetMachine(node).Process; process != nil && process.Raft.GetIdentityStatus().VerifiedRunID != 0 {
+						delete(parkedDisks, node)
+						site.GetMachine(node).Assessment = core.DiskAssessment{}
+					}
+				}
+			}
+			restoreDisk := func(node uint32) {
+				if disk := parkedDisks[node]; disk != nil {
+					delete(parkedDisks, node)
+					site.swapDisk(node, disk, core.DiskAssessment{})
+				}
+			}
+			for range 60 {
+				switch node := site.config.Nodes[random.IntN(len(site.Machines))]; random.IntN(4) {
+				case 0:
+					restoreDisk(node)
+					if node == oldNode {
+						parkedDisks[node] = site.swapDisk(node, backup[node].Clone(), suspectDisk)
+					} else {
+						parkedDisks[node] = site.swapDisk(node, NewDisk(), core.DiskAssessment{IsEmptied: true})
+					}
+					site.startNodes(node)
+				case 1:
+					site.crashNodes(node)
+				default:
+					restoreDisk(node)
+					site.startNodes(node)
+				}
+				site.loop.RunFor(site.loop.DrawDelay(Latency{Usual: 600 * time.Millisecond, Tail: 4 * time.Second, TailRate: 0.2}))
+			}
+			for _, node := range site.config.Nodes {
+				restoreDisk(node)
+			}
+			site.startNodes(site.config.Nodes...)
+			site.waitForConvergence()
+			site.waitForProgress(5 * time.Second)
+		})
+	}
+}

@@ -1,0 +1,41 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// AcceptDisks tells the running nodes of site to take their disks as current, and returns once the site serves.
+func (client *Client) AcceptDisks(ctx context.Context, site uint32) error {
+	isAccepted := map[uint32]bool{}
+	for deadline := time.Now().Add(changeTimeout); ; {
+		status := client.GetSiteStatus(ctx, site)
+		if status.IsReachable && status.Suspension == "" && len(status.LeaderlessShards) == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			cause := cmp.Or(status.Error, status.Suspension, fmt.Sprintf("shards %v have no leader", status.LeaderlessShards))
+			return fmt.Errorf("site %q does not serve: %s", status.Name, cause)
+		}
+		for _, node := range status.Nodes {
+			if node.Error != "" || isAccepted[node.Number] {
+				continue
+			}
+			callContext, cancel := context.WithTimeout(ctx, queryTimeout)
+			_, err := client.Call(callContext, &pb.AdminRequest{Site: site, Node: node.Number, Kind: &pb.AdminRequest_AcceptDisks{AcceptDisks: true}})
+			cancel()
+			if err != nil {
+				return fmt.Errorf("node %q: %w", node.Name, err)
+			}
+			isAccepted[node.Number] = true
+		}
+		if err := clock.SleepFor(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}

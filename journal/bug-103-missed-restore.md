@@ -1,0 +1,28 @@
+# Bug 103: a node that missed a restore
+
+Found by the independent tester of operations (a model). A machine was down during a restore. At its return it either made the serving
+majority discard its replicas, or rejoined and served the abandoned content.
+
+## Cause
+
+Disks were compared by a counter, and one verdict made a node give up its replicas. Site maps were adopted from any peer with a higher version.
+
+## Fix
+
+A disk has a history of runs with random IDs. Two nodes exchange Raft messages, maps and admissions only while each one's history contains
+what the other last saw. A conflict does not say who is wrong: two restored nodes and an absent third look exactly like two old disks and a
+current third. So nobody yields until the other side serves and leads all of the node's groups, and has a record of it. That node then
+replaces its site map whatever the versions are.
+
+A node that is objected to ignores Raft messages, with two exceptions: its witness file proves it current, or it has served from a copy
+that started without the objector. My first design let any serving node overrule an objection. A rollback that only one silent peer knew of would then have left
+two nodes of one group apart for good.
+
+## Cost
+
+Each envelope has 9 more bytes, and a verdict up to 256 runs. If the absent node starts together with restored nodes that have not served
+yet, the site waits, and `status` says which directory to empty.
+
+## Tests
+
+`TestNodeThatMissedARestoreIsRebuilt`, `TestSuspendedMajorityOfOldDisksLeavesTheCurrentDisksIntact`.
