@@ -12,6 +12,9 @@ the rest, so that a paused gateway cannot deliver the request long after the hea
 
 In a cut, a remote directory cannot be settled, but its path pin still leads to the site's own files. The file is settled instead, which stops every mutation that names it.
 
+**Mistake.** At first a lookup settled only a file. The independent tester of this fix (a model) showed a timed-out `Chmod` of a directory that took effect after the next `Stat`
+(`clients/timed_out_chmod_of_directory_arrives_late`). A lookup now settles a directory too, unless its owner is cut off.
+
 **Rejected.**
 - Keeping the name locked until the reply: a refused request has none.
 - Letting `Settle` wait for intents. An unrelated intent of a cut-off coordinator would then block the name. The read already waits for the right one.

@@ -25,10 +25,9 @@ func (volume *Volume) lookUpEntry(ctx context.Context, directory uint64, name st
 		if err != nil || child == 0 {
 			return Entry{Expiry: found.Expiry, IsSealed: fragment.IsSealed(directory)}, err
 		}
-		if !fragment.IsDirectory(child) {
-			if err := volume.session.Settle(ctx, child); err != nil {
-				return Entry{}, err
-			}
+		// In a cut, the path pin of a directory still leads to this site's files.
+		if err := volume.session.Settle(ctx, child); err != nil && (!fragment.IsDirectory(child) || GetErrno(err) != syscall.EHOSTUNREACH) {
+			return Entry{}, err
 		}
 		view, attributes, err := volume.readAttributes(ctx, child, session.Query{
 			IsWalk: isWalk && fragment.IsDirectory(child), IsLocalOnly: found.IsPathOnly,
