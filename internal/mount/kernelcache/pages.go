@@ -1,6 +1,7 @@
 package kernelcache
 
 import (
+	"context"
 	"sync"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -92,7 +93,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 	if kind.IsAppending {
 		defer cache.addAppender(file, !kind.IsCreated && getLeaseExpiry(attributes) != 0)
 	}
-	var isFinished, isCovered, mustRevoke bool
+	var isFinished, isCovered, mustRevoke, mustLower bool
 	pages := cache.updatePages(file, func(node *node) {
 		node.openCount++
 		isContended = attributes.Expiry == 0 || node.contendedUntil != 0 && getNow() < node.contendedUntil
@@ -105,9 +106,10 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 			pages.expiry = 0
 		}
 		isCovered = cache.extendCover(file, pages, getLeaseExpiry(attributes), grant.invalidationCount)
-		mustRevoke = pages.expiry == 0 || pages.userCount == 1 && pages.size.mayExceed(attributes.Size)
+		mustRevoke = pages.expiry == 0 || pages.userCount == 1 && pages.size.announced > attributes.Size
+		mustLower = pages.userCount == 1 && pages.size.mayExceed(attributes.Size) // The kernel may have ignored a decrease.
 		// Nearly every open finds the pages and the size current and unchanging, and needs only this step.
-		if !mustRevoke && pages.size.lowerBound >= attributes.Size && !pages.isOutdated(attributes) && pages.changeMutex.TryLock() {
+		if !mustRevoke && !mustLower && pages.size.lowerBound >= attributes.Size && !pages.isOutdated(attributes) && pages.changeMutex.TryLock() {
 			defer pages.changeMutex.Unlock()
 			if isFinished = !kind.IsCreated; isCovered {
 				pages.version = getDataVersion(attributes)
@@ -123,7 +125,7 @@ func (grant *Grant) Open(attributes *volume.Attributes, kind HandleKind) (isCont
 	case kind.IsCreated:
 		cache.dropOutdatedPages(attributes, pages)
 		cache.updateNode(file, func(*node) { cache.recordImposedSize(file, pages, attributes.Size) })
-	case mustRevoke:
+	case mustRevoke, mustLower && (!isCovered || cache.GetChangeDelay(attributes) > 0 || cache.lowerSize(context.Background(), attributes, 0, func() {}) != nil):
 		cache.revokeFile(file)
 	case isCovered:
 		cache.prepareGrowth(attributes, pages)
