@@ -81,7 +81,7 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 	var writeNumber uint64
 	cache.waitWhile(file, leaseTimeout, (*pageState).areFillsHeld)
 	if current.waitingSince != 0 {
-		cache.waitWhile(file, fillTimeout, func(pages *pageState) bool { return pages.preparedCount > 0 && !pages.size.isDraining })
+		cache.waitWhile(file, fillTimeout, func(pages *pageState) bool { return len(pages.preparedWrites) > 0 && !pages.size.isDraining })
 	}
 	invalidationCount := cache.invalidationCount.Load()
 	expiry := cache.backend.GetLeaseExpiry(file)
@@ -117,7 +117,8 @@ func (cache *Cache) attemptFill(ctx context.Context, file uint64, thread uint32,
 		case err != nil:
 		case pages.isTruncatedByLookup(filled): // The failure lets the lookup finish. The kernel repeats a read-ahead.
 			err = fmt.Errorf("the kernel is still storing the size that file %s had under an expired lease: %w", fragment.Format(file), syscall.EINTR)
-		case current.isOutdated || !current.isCovered || pages.areFillsHeld(), isShort && (pages.preparedCount > 0 || pages.writeNumber != writeNumber || !pages.watchdogSlot.RecordPadding(attributes.Size)):
+		case current.isOutdated || !current.isCovered || pages.areFillsHeld() || pages.isBeingWritten(filled),
+			isShort && (len(pages.preparedWrites) > 0 || pages.writeNumber != writeNumber || !pages.watchdogSlot.RecordPadding(attributes.Size)):
 			err = errNotCovered
 		}
 		if current.isCovered = false; err != nil {

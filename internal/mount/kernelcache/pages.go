@@ -26,9 +26,9 @@ type pageState struct {
 	openers                  openerList
 	// writeCount counts the writes in progress that bypass the page cache.
 	writeCount int
-	// preparedCount counts those that may have changed the file. writeNumber increases at each change of it.
-	preparedCount int
-	writeNumber   uint64
+	// preparedWrites are those that may have changed the file. writeNumber increases at each change of that list.
+	preparedWrites []*Write
+	writeNumber    uint64
 	// fills are the READ requests that have locked pages and no result yet. The latest got one at filledAt.
 	fills    []*fill
 	filledAt instant

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -24,11 +25,14 @@ type Write struct {
 	receivedAt instant
 	// kernelOffset is the offset of the request. The write ends at or before maxEnd.
 	kernelOffset, maxEnd uint64
+	// requested is the range of the request.
+	requested byteRange
 }
 
 // BeginWrite precedes thread's write of length bytes. Finish must follow.
 func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, length int, isAppend bool) *Write {
 	write := &Write{cache: cache, file: file, thread: thread, receivedAt: getNow(), kernelOffset: kernelOffset, maxEnd: kernelOffset + uint64(length)}
+	write.requested = byteRange{kernelOffset, write.maxEnd}
 	cache.updateNode(file, func(node *node) {
 		cache.adoptWatchdogMarker(file, node)
 		size := &node.pages.size
@@ -72,7 +76,7 @@ func (write *Write) PrepareWrite() {
 	if cache.hasWaitingReaders(file) {
 		cache.serveWaitingReaders(file)
 	}
-	var mustSettle bool
+	var mustSettle, mustDrop bool
 	var pages *pageState
 	// A lookup of the old size would overwrite the new bytes of its last page with zeros.
 	deadline := getNow().addDuration(lookupTimeout)
@@ -83,22 +87,28 @@ func (write *Write) PrepareWrite() {
 			return true
 		}
 		pages, write.isPrepared = current, true
-		pages.preparedCount++
+		pages.preparedWrites = append(pages.preparedWrites, write)
+		mustDrop = pages.mayExist && write.requested.start < write.requested.end
 		pages.writeNumber++
 		mustSettle = write.maxEnd > size.paddedSize && (size.hasLastPage || size.droppedAt > size.settledAt)
 		return false
 	})
-	if !mustSettle {
+	if !mustSettle && !mustDrop {
 		return
 	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		cache.dropPadding(file, pages)
+		if mustDrop { // A read(2) can return the new bytes before the write returns, and no page may have the old ones after that.
+			cache.dropRange(file, write.requested)
+		}
+		if mustSettle {
+			cache.dropPadding(file, pages)
+		}
 	}()
 	select {
 	case <-done:
-	case <-time.After(lookupTimeout): // The write-back of a dirty page can wait for this write, if too many stores are queued.
+	case <-time.After(lookupTimeout): // A truncation can delay the write-back of a dirty page, and wait for an asynchronous write.
 	}
 }
 
@@ -106,6 +116,13 @@ func (write *Write) PrepareWrite() {
 func (write *Write) ObserveWriteThrough() {
 	write.isWrittenThrough = true
 	write.PrepareWrite()
+}
+
+// isBeingWritten reports whether a write may be about to change some of filled.
+func (pages *pageState) isBeingWritten(filled byteRange) bool {
+	return slices.ContainsFunc(pages.preparedWrites, func(write *Write) bool {
+		return max(write.requested.start, filled.start) < min(write.requested.end, filled.end)
+	})
 }
 
 // dropPadding returns once no thread holds a page with zeros past the end of file.
@@ -163,7 +180,7 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mu
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		if pages.writeCount--; write.isPrepared {
-			pages.preparedCount--
+			pages.preparedWrites = slices.DeleteFunc(pages.preparedWrites, func(other *Write) bool { return other == write })
 			pages.writeNumber++
 		}
 		if hasEffect {
@@ -186,7 +203,7 @@ func (cache *Cache) waitForWrites(file uint64) {
 	var thread uint32
 	cache.waitWhile(file, fillTimeout, func(pages *pageState) bool {
 		misplacedAt, thread = pages.size.misplacedAt, pages.size.misplacedThread
-		return pages.preparedCount > 0 || misplacedAt != 0 && getNow() < misplacedAt.addDuration(settleDuration)
+		return len(pages.preparedWrites) > 0 || misplacedAt != 0 && getNow() < misplacedAt.addDuration(settleDuration)
 	})
 	if misplacedAt == 0 {
 		return

@@ -65,15 +65,27 @@ func (file *leasedFile) fillFirstPage(t *testing.T, afterRead func()) int {
 func TestPaddedPageIsOutOfUseBeforeAnAppendTakesEffect(t *testing.T) {
 	file := openLeasedFile(100)
 	file.fillFirstPage(t, func() {})
-	overwrite := file.cache.BeginWrite(file.id, 0, 0, 100, false)
-	if overwrite.PrepareWrite(); file.dropCount.Load() != 0 {
-		t.Error("an overwrite dropped the page before its effect, expected only an extension to")
-	}
-	overwrite.Finish(0, 0)
 	start := time.Now()
 	file.cache.BeginWrite(file.id, 0, 100, 10, true).PrepareWrite()
 	if count, elapsed := file.dropCount.Load(), time.Since(start); count == 0 || elapsed < settleDuration {
 		t.Errorf("the append may proceed after %d drops and %v, expected a drop and %v", count, elapsed, settleDuration)
+	}
+}
+
+func TestOverwrittenPageIsNotCachedWhileTheWriteTakesEffect(t *testing.T) {
+	file := openLeasedFile(4096)
+	file.fillFirstPage(t, func() {})
+	write := file.cache.BeginWrite(file.id, 0, 0, 100, false)
+	if write.PrepareWrite(); file.dropCount.Load() == 0 {
+		t.Error("the write may take effect with the old page cached, expected a drop")
+	}
+	var isFinishing atomic.Bool
+	time.AfterFunc(settleDuration, func() {
+		isFinishing.Store(true)
+		write.Finish(0, 100)
+	})
+	if file.fillFirstPage(t, func() {}); !isFinishing.Load() {
+		t.Error("the page was filled during the write, expected that to wait")
 	}
 }
 
