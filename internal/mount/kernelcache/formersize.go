@@ -36,7 +36,7 @@ func (pages *pageState) addFormerSize(value uint64) {
 // mayHaveBeen reports whether a call in progress may have read value as the kernel's size.
 func (size *sizeState) mayHaveBeen(value uint64) bool {
 	_, isFormer := size.former.sizes[value]
-	return isFormer || value == size.announced || value == size.excessSize && value != 0 && !size.isMarked
+	return isFormer || value == size.announced
 }
 
 // MayBeAtEnd returns what Write.MayBeAtEnd would be for a write at offset.

@@ -295,9 +295,6 @@ func (cache *Cache) recordMarker(file uint64, node *node) (marker uint64) {
 	size := &node.pages.size
 	if marker = max(size.marker, SizeMarker); !size.isLastPageIdle {
 		node.pages.addFormerSize(size.announced)
-		if size.excessSize != 0 {
-			node.pages.addFormerSize(size.excessSize)
-		}
 	}
 	size.setAnnounced(marker)
 	size.marker, size.isMarked, size.markedAt, size.ownEnd = marker, true, getNow(), 0

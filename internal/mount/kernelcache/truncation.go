@@ -38,7 +38,8 @@ func (cache *Cache) RecordCapabilityProbe(ctx context.Context, file uint64, mayT
 		cache.updateNode(file, func(*node) { pages.fillsHeldUntil = getNow().addDuration(ReplyMargin) })
 	}
 	cache.updateNode(file, func(*node) {
-		if pages.size.probedSizes = []uint64{pages.size.announced}; pages.size.excessSize != 0 && !pages.size.isMarked {
+		// The first user's open has verified the kernel's size.
+		if pages.size.probedSizes = []uint64{pages.size.announced}; pages.size.excessSize != 0 && pages.userCount == 0 {
 			pages.size.probedSizes = append(pages.size.probedSizes, pages.size.excessSize)
 		}
 	})
