@@ -6,6 +6,6 @@
 
 **Cause.** It checked only that the others answer.
 
-**Fix.** It refuses if one is outdated or has a shard without a leader, and the repair if one is suspended.
+**Fix.** It refuses if one is outdated or has a shard without a leader, and the repair if one is suspended. A step fails once its shard has had no leader for 15 s.
 
-**Test.** `TestRemovalNeedsEachRemainingSiteToServeOrToWaitForTheLostOne`.
+**Tests.** `TestRecoveryStepFailsAtAShardWithoutAMajority`, `TestRemovalNeedsEachRemainingSiteToServeOrToWaitForTheLostOne`.

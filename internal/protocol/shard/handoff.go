@@ -259,14 +259,8 @@ func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 			handoffs.finishMove(attempt, nil)
 			continue
 		}
-		if attempt.candidate.EndsLoan = getLender(inode) == channel.site; attempt.candidate.EndsLoan {
-			attempt.candidate.StartsLoan = false
-		}
-		movedBytes := uint64(inode.InlineLength)
-		if !attempt.candidate.StartsLoan {
-			movedBytes = countMovedBytes(inode, channel.site)
-		}
-		if failure := handoffs.peers.checkSpace(channel.site, movedBytes); failure != nil {
+		attempt.candidate.EndsLoan = getLender(inode) == channel.site
+		if failure := handoffs.peers.checkSpace(channel.site, countMovedBytes(inode, channel.site)); failure != nil {
 			handoffs.status.MovesStaging--
 			handoffs.backoff.recordLackOfSpace(inode.Id, failure)
 			handoffs.finishMove(attempt, failure)
@@ -277,10 +271,7 @@ func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 			continue
 		}
 		attempt.rowBytes = int(inode.InlineLength) + min(int(inode.EntryCount), handoffs.config.Paging.StepLength)*releasedEntryCost
-		if attempt.candidate.Epoch = inode.Epoch; attempt.candidate.StartsLoan {
-			batch = append(batch, attempt)
-			continue
-		}
+		attempt.candidate.Epoch = inode.Epoch
 		if !attempt.hasCompacted && len(handoffs.compactor.selectSlices(inode, compactionForMove)) > 0 {
 			handoffs.compactBeforeStaging(attempt)
 			continue

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"syscall"
@@ -18,6 +20,8 @@ import (
 const (
 	// recoveryStepTimeout allows for the copies of extents that a step may make.
 	recoveryStepTimeout = 30 * time.Minute
+	// leaderLossTimeout ends a step at a shard that serves nothing. It allows for a site that has waited for the lost one to start.
+	leaderLossTimeout = 15 * time.Second
 	// removalCheckInterval is the time between the questions to a silent site, and their timeout.
 	removalCheckInterval = time.Second
 )
@@ -39,14 +43,34 @@ func (node *Node) recoverShard(ctx context.Context, request *pb.ShardRecovery) (
 		}
 	}
 	message := &pb.Message{Class: pb.Class_CLASS_DEMAND, Body: &pb.Message_Recover{Recover: request.Recover}}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(node.waitForLeaderLoss(ctx, request.Shard)) }()
 	reply, err := node.auditor.callShard(ctx, request.Shard, message, recoveryStepTimeout)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	if reply.Code != pb.Code_CODE_OK {
 		return nil, fmt.Errorf("%v: %s", reply.Code, describeFailure(reply))
 	}
 	return &pb.AdminResponse{Recovery: reply.Recovery}, nil
+}
+
+// waitForLeaderLoss returns an error once no leader of shard has answered for leaderLossTimeout, or ctx has ended.
+func (node *Node) waitForLeaderLoss(ctx context.Context, shard uint32) error {
+	// No reference follows this one, so the read costs nothing.
+	read := &pb.FsckRead{Shard: shard, AfterReference: &pb.Reference{Holder: math.MaxUint64}}
+	for answeredAt := clock.Now(); clock.Now().Sub(answeredAt) < leaderLossTimeout; {
+		if err := clock.SleepFor(ctx, time.Second); err != nil {
+			return err
+		}
+		readContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+		if _, err := node.callLeader(readContext, shard, &pb.AdminRequest{Site: node.site, Kind: &pb.AdminRequest_ReadShard{ReadShard: read}}); err == nil {
+			answeredAt = clock.Now()
+		}
+		cancel()
+	}
+	return fmt.Errorf("no leader has answered for %v: check \"roamfs status\"", leaderLossTimeout)
 }
 
 func describeFailure(reply *pb.Reply) string {
