@@ -14,40 +14,45 @@ func cloneWithType(lock *pb.Lock, lockType pb.LockType) *pb.Lock {
 	return lock
 }
 
-// releaseUnconfirmedLocks releases what a refused lock or unlock may have left: the application takes the first for
-// failed, and the second for done. Other calls get the table's mutex between its requests.
-func (volume *Volume) releaseUnconfirmedLocks(file *inodeState) error {
+// restoreConfirmedLocks gives the ranges of refused requests the locks that the application believes it has: it takes a
+// refused lock for failed, and an unlock for done. Other calls get the table's mutex between its requests.
+func (volume *Volume) restoreConfirmedLocks(file *inodeState) error {
 	for {
-		if isFinished, err := volume.releaseUnconfirmedRange(file); isFinished || err != nil {
+		if isFinished, err := volume.restoreConfirmedRange(file); isFinished || err != nil {
 			return err
 		}
 	}
 }
 
-func (volume *Volume) releaseUnconfirmedRange(file *inodeState) (isFinished bool, err error) {
+func (volume *Volume) restoreConfirmedRange(file *inodeState) (isFinished bool, err error) {
 	table := file.getLockTable()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	// releaseLocks repeats the unlock of an owner without a handle.
 	table.refusedRanges = slices.DeleteFunc(table.refusedRanges, func(refused *pb.Lock) bool { return table.holders[getLockOwner(refused)] == nil })
-	if table.refusedRanges = table.confirmed.subtractFrom(table.refusedRanges); len(table.refusedRanges) == 0 {
+	if len(table.refusedRanges) == 0 {
 		return true, nil
 	}
-	unlock := cloneWithType(table.refusedRanges[0], pb.LockType_LOCK_TYPE_UNLOCK)
-	if err = volume.sendLock(file, unlock, table.holders[getLockOwner(unlock)], false); !session.IsOutcomeUnknown(err) {
-		table.refusedRanges = state.ReplaceLocks(table.refusedRanges, unlock)
+	confirmed := table.confirmed.getFirstPart(table.refusedRanges[0])
+	if err = volume.sendLock(file, confirmed.CloneVT(), table.holders[getLockOwner(confirmed)], false); !session.IsOutcomeUnknown(err) {
+		table.refusedRanges = state.ReplaceLocks(table.refusedRanges, cloneWithType(confirmed, pb.LockType_LOCK_TYPE_UNLOCK))
 	}
 	return false, err
 }
 
-// subtractFrom returns the parts of ranges in which their owners have no confirmed lock.
-func (confirmed *confirmedLocks) subtractFrom(ranges []*pb.Lock) []*pb.Lock {
+// getFirstPart returns the longest prefix of refused in which its owner has one confirmed type of lock, or none, with that type.
+func (confirmed *confirmedLocks) getFirstPart(refused *pb.Lock) *pb.Lock {
 	confirmed.mutex.Lock()
 	defer confirmed.mutex.Unlock()
+	part := cloneWithType(refused, pb.LockType_LOCK_TYPE_UNLOCK)
 	for _, held := range confirmed.locks {
-		if len(ranges) > 0 {
-			ranges = state.ReplaceLocks(ranges, cloneWithType(held, pb.LockType_LOCK_TYPE_UNLOCK))
+		switch {
+		case !state.HaveSameOwner(held, refused) || held.End < refused.Start:
+		case held.Start <= refused.Start:
+			part.Type, part.End = held.Type, min(part.End, held.End)
+		default:
+			part.End = min(part.End, held.Start-1)
 		}
 	}
-	return ranges
+	return part
 }

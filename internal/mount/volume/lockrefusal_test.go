@@ -50,3 +50,19 @@ func TestLockQueryEndsTheLockOfASilentMount(t *testing.T) {
 		return err == errLockLost //nolint:errorlint // It is not wrapped.
 	})
 }
+
+func TestRefusedConversionIsUndoneWhole(t *testing.T) {
+	const owner, shared = 1, pb.LockType_LOCK_TYPE_SHARED
+	cluster, near, far := startTwoSites(t)
+	handle := far.createFile(fragment.RootID, "file", nil)
+	requireErrno(t, handle.Sync(t.Context()), 0)
+	requireErrno(t, handle.SetLock(t.Context(), newByteLock(owner, 10, shared), false), 0)
+	runRefusedCalls(t, cluster, true, func(ctx context.Context) error {
+		return handle.SetLock(ctx, &pb.Lock{Owner: owner, Type: pb.LockType_LOCK_TYPE_EXCLUSIVE, End: 20}, false)
+	})
+	cluster.GetLink(1, 2).SetDown(false)
+	cluster.WaitUntil("only the shared lock on byte 10 remains", func() bool {
+		locks := near.inspectInode(handle.GetFile()).Locks
+		return len(locks) == 1 && locks[0].Start == 10 && locks[0].End == 10 && locks[0].Type == shared
+	})
+}

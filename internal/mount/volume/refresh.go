@@ -32,7 +32,7 @@ func (volume *Volume) startRefresh() {
 		for _, state := range volume.states.listStates() {
 			if state.locks.Load() != nil {
 				group.Go(func() error {
-					return errors.Join(volume.releaseLocks(state, func(lockOwner, *Handle) bool { return false }), volume.releaseUnconfirmedLocks(state))
+					return errors.Join(volume.releaseLocks(state, func(lockOwner, *Handle) bool { return false }), volume.restoreConfirmedLocks(state))
 				})
 			}
 		}
