@@ -15,7 +15,10 @@ may hold the name that it looked up last, and any name whose timeout had not end
 
 **Rejected.** `ESTALE` for every inode that the kernel has under a vanished name: an `open` below a renamed directory of a renamed file would get it twice. A second node ID
 would give the file a second page cache. Holding back the recall until the lookup ends can deadlock with a transaction's intent.
-`/proc/TID/syscall` does not say whether a lookup is that of the source or of the target, so it only exempts `open` and `stat`.
+`/proc/TID/syscall` does not say whether a lookup is that of the source or of the target, so it only exempts the calls that are no rename.
+
+**What failed first.** Loops of exchanges at two mounts kept the right parity, but about one call in 200 returned `ESTALE`. The first `ESTALE` can fall on the lookup of the source, which
+reverses the pair. And the mount's record of dentries missed that the kernel moves a directory's dentry, so `access` got two.
 
 **What remains.** Threads that the mount cannot identify, as when it runs in a container, share one record. Another such thread's lookup between the two can hide the race.
 

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -28,22 +29,36 @@ func (request request) isStat() bool {
 	if fragment.IsDirectory(request.id) {
 		return false
 	}
-	call, _ := procfs.Thread(request.Pid).ReadWhenAsleep("syscall", sleepTimeout) // An empty line has no number.
-	return isStatCall(call)
+	return isStatCall(request.readSystemCall())
 }
 
-// isOpenOrStat reports whether the thread is known to be in one of those calls. It must be called before the reply.
-func (request request) isOpenOrStat() bool {
+// readSystemCall returns the content of /proc/TID/syscall, or "". It must be called before the reply.
+func (request request) readSystemCall() string {
 	call, _ := procfs.Thread(request.Pid).ReadWhenAsleep("syscall", sleepTimeout) // An empty line has no number.
-	return isStatCall(call) || strings.HasPrefix(call, strconv.Itoa(unix.SYS_OPENAT)+" ")
+	return call
+}
+
+// mayBeRenameCall takes the result of readSystemCall. A worker of io_uring shows any call, with a program counter of 0.
+func mayBeRenameCall(call string) bool {
+	// These are rename(2) of x86-64, and the three calls of 32-bit programs on x86 and Arm.
+	otherRenameNumbers := []int{82, 38, 302, 353, 329, 382}
+	const callNumberLimit = 1024
+	field, _, _ := strings.Cut(call, " ")
+	number, err := strconv.Atoi(field)
+	return err != nil || number < 0 || number >= callNumberLimit || strings.HasSuffix(strings.TrimSpace(call), " 0x0") ||
+		number == unix.SYS_RENAMEAT || number == unix.SYS_RENAMEAT2 || slices.Contains(otherRenameNumbers, number)
+}
+
+func hasCallNumber(call string, numbers ...int) bool {
+	field, _, _ := strings.Cut(call, " ")
+	number, err := strconv.Atoi(field)
+	return err == nil && slices.Contains(numbers, number)
 }
 
 // isStatCall takes the content of /proc/TID/syscall, whose number is that of the caller's ABI. These two name no call
 // with a permission check in the 32-bit ABI of amd64 or arm64. That of fstat is open on i386.
 func isStatCall(call string) bool {
-	field, _, _ := strings.Cut(call, " ")
-	number, err := strconv.Atoi(field)
-	return err == nil && (number == unix.SYS_STATX || number == unix.SYS_NEWFSTATAT)
+	return hasCallNumber(call, unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_FSTAT)
 }
 
 // isPermissionCheck reports whether a GETATTR is known to be a permission check. It must be called before the reply.

@@ -97,13 +97,14 @@ func (daemon *Daemon) RenameName(names [2]string, _ *bool) error {
 // The other mount's rename falls between the kernel's lookups of the source and of the target.
 func TestRenameIsNotTakenForOneOfHardLinks(t *testing.T) {
 	for name, test := range map[string]struct {
-		// lookupCount is the number of LOOKUP requests before that of the target.
-		lookupCount         int
-		isCached, hasTarget bool
+		// lookupCount is the number of LOOKUP requests before the one that the other rename overtakes.
+		lookupCount                         int
+		isCached, isTargetCached, hasTarget bool
 	}{
 		"source with a timeout":     {lookupCount: 0, isCached: true},
 		"source just looked up":     {lookupCount: 1},
 		"repeated call":             {lookupCount: 3},
+		"target with a timeout":     {lookupCount: 0, isTargetCached: true, hasTarget: true},
 		"exchange":                  {lookupCount: 1, hasTarget: true},
 		"exchange in repeated call": {lookupCount: 1, isCached: true, hasTarget: true},
 	} {
@@ -114,8 +115,10 @@ func TestRenameIsNotTakenForOneOfHardLinks(t *testing.T) {
 				mount.addFile("target", "other job")
 				flags = unix.RENAME_EXCHANGE
 			}
+			if test.isCached || test.isTargetCached {
+				mount.getSize("target")
+			}
 			if test.isCached {
-				_, _ = os.Stat(target)
 				mount.getSize("source")
 			}
 			mount.takeCounts()

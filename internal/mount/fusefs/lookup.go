@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
@@ -58,7 +59,7 @@ func (fs *fileSystem) resolveName(request request, lookup *kernelcache.Lookup, n
 		case err != nil, !isFound, lookup.IsRetry() && !lookup.IsTargetOf(source):
 			return entry, err
 		case !lookup.IsRetry():
-			lookup.Reject(source)
+			lookup.Reject(source, hasCallNumber(request.readSystemCall(), unix.SYS_RENAMEAT2))
 			return entry, fmt.Errorf("another mount has renamed %q to %q: %w", source.Name, name.Name, syscall.ESTALE)
 		}
 		substitute, err := fs.backend.LookUpForWalk(ctx, fs.cache.GetFragmentID(source.DirectoryNodeID), source.Name)
@@ -73,7 +74,7 @@ func (fs *fileSystem) findFormerName(
 	ctx context.Context, request request, lookup *kernelcache.Lookup, name volume.Name, child *volume.Attributes,
 ) (source kernelcache.Name, isFound bool, err error) {
 	held := lookup.ListHeldNames(child.ID)
-	if len(held) == 0 || request.isOpenOrStat() {
+	if len(held) == 0 || !mayBeRenameCall(request.readSystemCall()) {
 		return source, false, nil
 	}
 	links := map[volume.Name]bool{name: true}

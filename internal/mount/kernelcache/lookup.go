@@ -28,6 +28,8 @@ type lookupState struct {
 type retriedCall struct {
 	source, target Name
 	staleAt        instant
+	// mayBeReversed states that the call is a rename whose source may be target instead.
+	mayBeReversed bool
 }
 
 // Lookup is one LOOKUP request in progress.
@@ -83,13 +85,13 @@ func (lookup *Lookup) IsTargetOf(source Name) bool {
 	return lookup.name == lookup.state.retry.target && source == lookup.state.retry.source
 }
 
-// Reject records that the reply is ESTALE, because the thread may hold source.
-func (lookup *Lookup) Reject(source Name) {
+// Reject records that the reply is ESTALE, because the thread may hold source. isRename states that it is known to be in renameat2(2).
+func (lookup *Lookup) Reject(source Name, isRename bool) {
 	// The kernel takes an error for an existing dentry only as a reason to drop it, and sends the LOOKUP again.
 	if lookup.cache.dentries.getNodeID(lookup.name) != 0 {
 		lookup.cache.RecordDentry(lookup.name, 0)
 	} else {
-		lookup.cache.RecordRetry(lookup.thread, source, lookup.name)
+		lookup.cache.lookupStates.Add(lookup.thread, lookupState{retry: retriedCall{source, lookup.name, getNow(), isRename}})
 	}
 }
 
@@ -103,7 +105,10 @@ func (lookup *Lookup) Finish(child uint64) {
 	if known != 0 && known != child {
 		return // The kernel drops its dentry, and sends the LOOKUP again.
 	}
-	if lookup.name == state.retry.target || lookup.name == state.retry.source && child == 0 {
+	switch retry := state.retry; {
+	case lookup.name == retry.target && retry.mayBeReversed && state.resolved != retry.source && child != 0:
+		state.retry = retriedCall{source: retry.target, target: retry.source, staleAt: retry.staleAt}
+	case lookup.name == retry.target, lookup.name == retry.source && child == 0:
 		state.retry = retriedCall{}
 	}
 	state.resolved, state.child = lookup.name, child
@@ -112,7 +117,7 @@ func (lookup *Lookup) Finish(child uint64) {
 
 // RecordRetry records that the kernel repeats thread's system call on source, which may be zero, and target.
 func (cache *Cache) RecordRetry(thread uint32, source, target Name) {
-	cache.lookupStates.Add(thread, lookupState{retry: retriedCall{source, target, getNow()}})
+	cache.lookupStates.Add(thread, lookupState{retry: retriedCall{source: source, target: target, staleAt: getNow()}})
 }
 
 // EndLookups records that thread has sent the mutation of its system call. It returns the fragment that the kernel has for name, or 0.

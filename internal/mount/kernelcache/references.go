@@ -30,9 +30,11 @@ type dentryTable struct {
 func (cache *Cache) RecordDentry(name Name, nodeID uint64) {
 	table := &cache.dentries
 	previous := table.getNodeID(name)
-	// The last of a directory's names is that of its only dentry.
-	if previous == nodeID && (!fragment.IsDirectory(cache.GetFragmentID(nodeID)) || len(table.listNames(nodeID)) <= 1) {
+	if previous == nodeID {
 		return
+	}
+	if fragment.IsDirectory(cache.GetFragmentID(nodeID)) {
+		table.deleteNode(nodeID) // The kernel moves the only dentry of a directory.
 	}
 	table.mutex.Lock()
 	table.setLocked(name, nodeID)
