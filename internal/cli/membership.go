@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
+	"github.com/guhl-pictures/roamfs/internal/base/atomicfile"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 	"github.com/guhl-pictures/roamfs/internal/topology/cluster"
@@ -50,7 +53,25 @@ func (change *membershipChange) writeClusterFile() error {
 	if err := change.config.Validate(); err != nil {
 		return err
 	}
-	return os.WriteFile(change.path, change.config.Format(), 0o644)
+	return replaceKeepingAccess(change.path, change.config.Format())
+}
+
+// replaceKeepingAccess atomically replaces the file that path resolves to, and keeps its mode and owner.
+func replaceKeepingAccess(path string, content []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return fmt.Errorf("stat %q: %w", path, err)
+	}
+	return atomicfile.Replace(path, func(file *os.File) ([]byte, error) {
+		// A user who may not give the file away becomes its owner.
+		_ = file.Chown(-1, int(status.Gid))
+		_ = file.Chown(int(status.Uid), -1)
+		return content, file.Chmod(os.FileMode(status.Mode).Perm())
+	})
 }
 
 func (change *membershipChange) printProgress(format string, arguments ...any) {

@@ -402,7 +402,9 @@ type GatewayEcho struct {
 	// is_degraded is that of GatewayProbe.
 	IsDegraded bool `protobuf:"varint,3,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
 	// number is that of the probe.
-	Number        int64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	Number int64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	// is_suspended means that the sender's site does not serve from the sender's disk.
+	IsSuspended   bool `protobuf:"varint,5,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,13 @@ func (x *GatewayEcho) GetNumber() int64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *GatewayEcho) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
 }
 
 // GatewayReport is a node's view of one link for which it acts as gateway.
@@ -616,14 +625,15 @@ const file_gateway_proto_rawDesc = "" +
 	"\bcontacts\x18\x01 \x03(\v2\x16.roamfs.GatewayContactR\bcontacts\x12\x1f\n" +
 	"\vis_degraded\x18\x02 \x01(\bR\n" +
 	"isDegraded\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x03R\x06number\"\x8c\x01\n" +
+	"\x06number\x18\x03 \x01(\x03R\x06number\"\xaf\x01\n" +
 	"\vGatewayEcho\x12\x1d\n" +
 	"\n" +
 	"arrival_ns\x18\x01 \x01(\x03R\tarrivalNs\x12%\n" +
 	"\x0ereceived_bytes\x18\x02 \x01(\x03R\rreceivedBytes\x12\x1f\n" +
 	"\vis_degraded\x18\x03 \x01(\bR\n" +
 	"isDegraded\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x03R\x06number\"\xb8\x01\n" +
+	"\x06number\x18\x04 \x01(\x03R\x06number\x12!\n" +
+	"\fis_suspended\x18\x05 \x01(\bR\visSuspended\"\xb8\x01\n" +
 	"\rGatewayReport\x12.\n" +
 	"\x06direct\x18\x01 \x01(\v2\x16.roamfs.GatewayContactR\x06direct\x12.\n" +
 	"\x06onward\x18\x02 \x03(\v2\x16.roamfs.GatewayContactR\x06onward\x12(\n" +

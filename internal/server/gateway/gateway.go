@@ -68,6 +68,8 @@ type Gateway struct {
 	startTime  time.Time
 	// healthSource is the argument of SetHealthSource, or nil.
 	healthSource atomic.Pointer[func(node uint32) bool]
+	// isSuspended is the argument of SetSuspended.
+	isSuspended atomic.Bool
 
 	messageHandlers [256]atomic.Pointer[MessageHandler]
 	callHandlers    [256]atomic.Pointer[CallHandler]

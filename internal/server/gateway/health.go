@@ -11,6 +11,10 @@ func (g *Gateway) SetHealthSource(isDegraded func(node uint32) bool) {
 	g.healthSource.Store(&isDegraded)
 }
 
+// SetSuspended tells other sites whether this node drops their shard messages. They then prefer another node, and
+// use no session that this one has dialled: it may be a machine that its site has left.
+func (g *Gateway) SetSuspended(isSuspended bool) { g.isSuspended.Store(isSuspended) }
+
 func (g *Gateway) isDegraded(node uint32) bool {
 	isDegraded := g.healthSource.Load()
 	return isDegraded != nil && (*isDegraded)(node)

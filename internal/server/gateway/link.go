@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -70,7 +71,7 @@ func (i *ingress) isAlive() bool           { return i.session.Load().isUp() }
 
 func (i *ingress) isHealthy() bool {
 	s := i.session.Load()
-	return s.isUp() && !s.isRemoteDegraded.Load()
+	return s.isUp() && !s.isRemoteDegraded.Load() && !s.isRemoteSuspended.Load()
 }
 
 func newLink(g *Gateway, site uint32) *link {
@@ -209,24 +210,27 @@ func (l *link) getSession() *session {
 }
 
 // selectSession prefers, of the two sessions between two nodes, the one dialled by the lower site
-// number. Both ends then use the same one, so each direction has one scheduler and one pacer.
+// number. Both ends then use the same one, so each direction has one scheduler and one pacer. If the
+// cluster file's addresses lead to no node that serves, an egress uses a session that one has dialled.
 func (l *link) selectSession() *session {
 	index := slices.IndexFunc(l.ingresses.members, (*ingress).isHealthy)
 	if index < 0 {
 		index = slices.IndexFunc(l.ingresses.members, (*ingress).isAlive)
 	}
-	if index < 0 {
-		return nil
+	var dialled, accepted *session
+	if index >= 0 {
+		dialled = l.ingresses.members[index].session.Load()
 	}
-	dialled := l.ingresses.members[index].session.Load()
-	if dialled != nil && l.site < l.gateway.site {
-		for _, s := range l.sessions {
-			if !s.isDialler() && s.remote.node == dialled.remote.node && s.isUp() {
-				return s
-			}
+	needsAccepted := len(l.ingresses.members) > 0 && (dialled == nil || dialled.isRemoteSuspended.Load())
+	if !needsAccepted && (dialled == nil || l.site > l.gateway.site) {
+		return dialled
+	}
+	for _, s := range l.sessions {
+		if !s.isDialler() && s.isUp() && s.isUsable() && (needsAccepted || s.remote.node == dialled.remote.node) && (accepted == nil || s.id < accepted.id) {
+			accepted = s
 		}
 	}
-	return dialled
+	return cmp.Or(accepted, dialled)
 }
 
 func (l *link) logRouteChange(selected *session) {

@@ -82,6 +82,8 @@ type session struct {
 	hasRequestedBulk atomic.Bool
 	// isRemoteDegraded is from the latest probe or echo.
 	isRemoteDegraded atomic.Bool
+	// isRemoteSuspended is from the latest echo.
+	isRemoteSuspended atomic.Bool
 	// These belong to runTick. deliveredBytes is the sum of both directions at lastTickTime.
 	hasAddedLanes  bool
 	deliveredBytes int64
@@ -123,6 +125,9 @@ func (s *session) isUp() bool {
 	return s != nil && s.roundTripTime.Load() != 0 && s.silentTicks.Load() < suspectTicks && s.ctx.Err() == nil
 }
 
+// isUsable reports whether this node may send its own traffic over the session. It answers calls on any.
+func (s *session) isUsable() bool { return s.isDialler() || !s.isRemoteSuspended.Load() }
+
 func (s *session) receiveEcho(conn *transport.Conn, echo *pb.GatewayEcho) error {
 	now, retransmittedBytes := s.gateway.getTime(), getRetransmittedBytes(conn)
 	s.mutex.Lock()
@@ -137,7 +142,9 @@ func (s *session) receiveEcho(conn *transport.Conn, echo *pb.GatewayEcho) error 
 		s.link.rate.Store(int64(rate))
 	}
 	s.silentTicks.Store(0)
-	s.link.noteRoundTrip(now)
+	if s.isRemoteSuspended.Store(echo.GetIsSuspended()); s.isUsable() {
+		s.link.noteRoundTrip(now)
+	}
 	// The first echo proves that the acceptor has attached the probe lane, which must precede the others.
 	if isFirst := s.roundTripTime.Swap(int64(max(roundTripTime, 1))) == 0; isFirst && s.isDialler() {
 		go s.dialLane(laneControl)
@@ -293,9 +300,10 @@ func (s *session) receiveSignal(conn *transport.Conn, signal *pb.GatewaySignal) 
 		s.isRemoteDegraded.Store(body.Probe.GetIsDegraded())
 		echo := &pb.GatewayEcho{
 			Number: body.Probe.GetNumber(), ArrivalNs: int64(now), ReceivedBytes: s.receivedBytes.Load(), IsDegraded: s.gateway.isDegraded(s.gateway.node),
+			IsSuspended: s.gateway.isSuspended.Load(),
 		}
 		sendSignal(conn, &pb.GatewaySignal{Body: &pb.GatewaySignal_Echo{Echo: echo}})
-		if contacts := body.Probe.GetContacts(); len(contacts) > 0 {
+		if contacts := body.Probe.GetContacts(); len(contacts) > 0 && s.isUsable() {
 			s.link.setOnward(decodeContacts(contacts, now))
 		}
 	case *pb.GatewaySignal_Echo:

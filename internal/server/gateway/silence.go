@@ -44,7 +44,7 @@ func (l *link) getSuspectSession() (best *session) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, s := range l.sessions {
-		if s.roundTripTime.Load() != 0 && s.ctx.Err() == nil && (best == nil || s.silentTicks.Load() < best.silentTicks.Load()) {
+		if s.roundTripTime.Load() != 0 && s.ctx.Err() == nil && s.isUsable() && (best == nil || s.silentTicks.Load() < best.silentTicks.Load()) {
 			best = s
 		}
 	}

@@ -245,6 +245,7 @@ func (announcer *announcer) sendUpdates() {
 	announcer.lastSequence++
 	update := &pb.SiteUpdate{Node: node.number, ProcessId: announcer.processID, Sequence: announcer.lastSequence, ShardCount: node.clusterFile.ShardCount}
 	update.Suspension, _ = node.admission.describeSuspension()
+	node.gateway.SetSuspended(update.Suspension != "")
 	update.Degradation = node.health.degradation.Load()
 	nodeUpdate := update.CloneVT()
 	nodeUpdate.Admission, nodeUpdate.History = node.admission.state.Load(), node.admission.history.Load()

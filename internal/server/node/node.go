@@ -214,6 +214,7 @@ func (node *Node) openNetwork(config *Config) (err error) {
 	})}
 	node.gateway = gateway.New(node.endpoint, node.getConfig(), node.logger)
 	node.gateway.SetHealthSource(node.isDegraded)
+	node.gateway.SetSuspended(true)
 	node.addCloser(node.gateway.Close)
 	return nil
 }
