@@ -12,6 +12,8 @@ A write at such a size goes through only if that is the true size, or if `/proc`
 
 Reading the code showed one more: the parts of an asynchronous `RWF_APPEND` above 1 MiB could overtake each other, and then overwrite another mount's append, since only those with `O_APPEND` were ordered. All are now.
 
+A first version also counted the size before this mount's own truncation. An untraceable `ftruncate` back to it then failed for good (`TestCallsAtTheSizeBeforeAnOwnTruncationSucceed`).
+
 | Rejected | |
 |---|---|
 | Forget the former sizes at the next WRITE | An asynchronous WRITE can arrive after its lock was released, while an append holds it. |
@@ -21,6 +23,8 @@ Reading the code showed one more: the parts of an asynchronous `RWF_APPEND` abov
 **What remains.** An asynchronous append does not hold the lock if the marker arrives between the kernel's two adjacent reads of the size. If its WRITE is then also handled after the barrier, it counts as positional. This was not provoked.
 
 **Cost.** One lookup and one request per recall of a file that is open for writing. A positional write at the end that another mount's extension overtakes now fails with `EINTR` also if it goes into a hole, if the mount may not trace its caller.
+A positional AIO write at a former size can now fail with `EAGAIN` like one of io_uring: its thread has gone on, so its flags are unknown, and the case above would be a loss without it. A load of 300 s on six contended files
+had one or two. The history check accepts that error for such a write if another mount's mutation overlaps it.
 
 **Tests.** `TestAppendFlagFollowsAnyNumberOfRemoteAppends`, `TestAppendFlagDoesNotLandInAHole`, `TestWriteAtAFormerSizeSucceedsAfterTheLockBarrier`, `TestPartsOfAnAsynchronousWriteWithAppendFlagStayInOrder`.
 `TestOvertakenWriteOfAHiddenThreadOverwritesNothing` no longer requires that a write into a hole succeeds at once, which was the bug.

@@ -45,14 +45,15 @@ func (cache *Cache) MayBeAtEnd(file, offset uint64) (isPossible bool) {
 	return isPossible
 }
 
-// startLockBarrier follows the marker of file. It does not wait for the lock, which a write can hold while it waits for
+// startLockBarrier follows the marker of file. It waits only briefly for the lock, which a write can hold while it waits for
 // this recall. The lookup discards the replies in flight, so it must not happen once another mount may change the file.
 func (cache *Cache) startLockBarrier(file uint64) {
-	var isNeeded bool
+	var isNeeded, isLocked bool
+	var count uint64
 	cache.updateNode(file, func(node *node) {
 		former := &node.pages.size.former
 		if isNeeded = len(former.sizes) > 0 && !former.hasBarrier && !cache.isDisabled.Load(); isNeeded {
-			former.hasBarrier = true
+			former.hasBarrier, count, isLocked = true, former.count, node.pages.writeCount+node.pages.size.truncationCount > 0
 			node.openCount++ // The state must outlive a concurrent close.
 		}
 	})
@@ -60,7 +61,7 @@ func (cache *Cache) startLockBarrier(file uint64) {
 		return
 	}
 	var lookup sync.Once
-	ended := make(chan struct{})
+	ended, passed := make(chan struct{}), make(chan struct{})
 	admitReply := func() (isAdmitted bool) {
 		lookup.Do(func() {
 			defer close(ended)
@@ -74,8 +75,13 @@ func (cache *Cache) startLockBarrier(file uint64) {
 		isRunning := true
 		// After a failure the sizes remain, which is safe.
 		_ = cache.backend.UseInode(file, admitReply, func(waitForLock func() (uint64, error)) {
-			for isRunning {
-				isRunning = cache.runLockBarrier(file, waitForLock)
+			isRunning = cache.runLockBarrier(file, count, waitForLock)
+			for close(passed); isRunning; isRunning = cache.runLockBarrier(file, count, waitForLock) {
+				// The kernel has a size until the marker that replaces it is sent.
+				cache.waitWhile(file, leaseTimeout, func(pages *pageState) bool {
+					count = pages.size.former.count
+					return pages.revocationCount > 0
+				})
 			}
 		})
 		lookup.Do(func() { close(ended) })
@@ -90,16 +96,16 @@ func (cache *Cache) startLockBarrier(file uint64) {
 	case <-time.After(barrierLookupTimeout):
 		lookup.Do(func() {})
 	}
+	if !isLocked {
+		select {
+		case <-passed:
+		case <-time.After(settleDuration):
+		}
+	}
 }
 
-// runLockBarrier forgets the sizes that no call can use any more. It reports whether there are newer ones, and otherwise ends the barrier.
-func (cache *Cache) runLockBarrier(file uint64, waitForLock func() (uint64, error)) (mustRepeat bool) {
-	var count uint64
-	// The kernel has a size until the marker that replaces it is sent.
-	cache.waitWhile(file, leaseTimeout, func(pages *pageState) bool {
-		count = pages.size.former.count
-		return pages.revocationCount > 0
-	})
+// runLockBarrier forgets the first count sizes, which a marker has replaced. It reports whether there are newer ones, and otherwise ends the barrier.
+func (cache *Cache) runLockBarrier(file, count uint64, waitForLock func() (uint64, error)) (mustRepeat bool) {
 	kernelSize, err := waitForLock()
 	var mustRevoke bool
 	cache.updateNode(file, func(node *node) {
@@ -108,7 +114,7 @@ func (cache *Cache) runLockBarrier(file uint64, waitForLock func() (uint64, erro
 		if err == nil {
 			maps.DeleteFunc(former.sizes, func(value, addedAt uint64) bool { return addedAt <= count && value != kernelSize })
 			// A thread that held the lock has stored the size of its reply after the marker.
-			mustRevoke = kernelSize < SizeMarker && pages.size.isMarked && pages.revocationCount == 0 && former.count == count
+			mustRevoke = kernelSize < SizeMarker && pages.size.isMarked && former.count == count
 		}
 		mustRepeat = err == nil && former.count > count
 		former.hasBarrier = mustRepeat
