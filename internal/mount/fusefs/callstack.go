@@ -58,7 +58,7 @@ func hasCallNumber(call string, numbers ...int) bool {
 // isStatCall takes the content of /proc/TID/syscall, whose number is that of the caller's ABI. These two name no call
 // with a permission check in the 32-bit ABI of amd64 or arm64. That of fstat is open on i386.
 func isStatCall(call string) bool {
-	return hasCallNumber(call, unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_FSTAT)
+	return hasCallNumber(call, unix.SYS_STATX, unix.SYS_NEWFSTATAT)
 }
 
 // isPermissionCheck reports whether a GETATTR is known to be a permission check. It must be called before the reply.

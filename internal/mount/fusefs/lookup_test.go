@@ -2,9 +2,15 @@ package fusefs
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
+	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 func TestUnknownSystemCallMayBeARename(t *testing.T) {
@@ -19,4 +25,24 @@ func TestUnknownSystemCallMayBeARename(t *testing.T) {
 			t.Errorf("mayBeRenameCall(%q) = %t, expected %t", call, actual, expected)
 		}
 	}
+}
+
+// A stat checks permissions on the directories of its path.
+func TestGetattrOfADirectoryIsNeverTakenForStat(t *testing.T) {
+	t.Parallel()
+	mount, header := startMount(t), new(fuse.InHeader)
+	threads := make(chan int, 1)
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpLookup, Duration: time.Second}, func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		threads <- unix.Gettid()
+		_ = unix.Statx(unix.AT_FDCWD, mount.getPath("missing"), 0, 0, new(unix.Statx_t))
+	}, func() {
+		header.Pid = uint32(<-threads)
+		for id, expected := range map[uint64]bool{fragment.RootID: false, fragment.NewID(1, 0, 1, false): true} {
+			if actual := (request{Request: &fusedev.Request{InHeader: header}, id: id}).isStat(); actual != expected {
+				t.Errorf("isStat of %s is %t, expected %t", fragment.Format(id), actual, expected)
+			}
+		}
+	})
 }
