@@ -9,7 +9,7 @@ import (
 )
 
 // A probe of the pin holders in each attempt lets competing renames pass the same checks and then abort each other.
-func TestContendedDirectoryRenamesShareOneProbe(t *testing.T) {
+func TestContendedDirectoryRenamesShareProbes(t *testing.T) {
 	runScenario(t, func(sim *simulation) {
 		started := newFixture(sim)
 		first := started.mounts[0]
@@ -19,7 +19,7 @@ func TestContendedDirectoryRenamesShareOneProbe(t *testing.T) {
 			first.moveFragments(3, first.createFragment(subject{moved, "a"}, syscall.S_IFREG))
 		})
 		sim.waitForSettlement()
-		probes, renameCount, isStopped := map[uint64]bool{}, 0, false
+		probes, requestCount, renameCount, isStopped := map[uint64]bool{}, 0, 0, false
 		sim.network.isDropped = func(message *pb.Message) bool {
 			if revoke := message.GetRevokePin(); revoke.GetIsDryRun() && revoke.Directory == moved && message.To.Site == 3 {
 				probes[message.RequestId] = true
@@ -30,16 +30,19 @@ func TestContendedDirectoryRenamesShareOneProbe(t *testing.T) {
 		for _, mount := range started.mounts {
 			mount.startTask(func() {
 				for index := 0; !isStopped; index++ {
-					if reply := mount.renameEntry(names[index%2], names[1-index%2], false); reply != nil && reply.Code == pb.Code_CODE_OK {
-						renameCount++
+					if reply := mount.renameEntry(names[index%2], names[1-index%2], false); reply != nil {
+						if requestCount++; reply.Code == pb.Code_CODE_OK {
+							renameCount++
+						}
 					}
 					mount.scheduler.Sleep(sim.drawDuration(100 * time.Millisecond))
 				}
 			})
 		}
 		sim.runFor(4 * time.Second)
-		if isStopped = true; renameCount < 5 || len(probes) != 1 {
-			sim.reportViolation("%d renames sent %d probes, expected at least 5 renames and one probe", renameCount, len(probes))
+		if isStopped = true; renameCount < 5 || len(probes) == 0 || len(probes) > requestCount*2/3 {
+			sim.reportViolation("%d requests made %d renames and sent %d probes, expected at least 5 renames and probes for at most two thirds of the requests",
+				requestCount, renameCount, len(probes))
 		}
 		sim.waitForSettlement()
 	})

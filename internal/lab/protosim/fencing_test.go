@@ -8,6 +8,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // startLeasedFiles returns files of reader's site 1, in several shards, whose write leases a mount at writerSite holds.
@@ -96,5 +97,26 @@ func TestIdleWriterIsFencedOnlyWhileItsSiteAnswers(t *testing.T) {
 		if remaining := sim.listStored()[file].Writer; remaining != nil {
 			sim.reportViolation("the dead mount %d still has its write lease", remaining.Mount)
 		}
+	})
+}
+
+// The reply to the AcquireWrite is lost, so the mount never learns of its lease.
+func TestMoveCommandEndsUnusedWriteLease(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := newFixture(sim)
+		mover, writer := started.mounts[0], started.mounts[1]
+		var file uint64
+		mover.runTask(func() { file = mover.createFragment(subject{started.source, "b"}, syscall.S_IFREG) })
+		heal := cutInboundLinks(writer.site)
+		writer.runTask(func() {
+			if reply := writer.saveFile(file, true); reply.Code != pb.Code_CODE_UNREACHABLE {
+				sim.reportViolation("the save in the cut returned %v, expected a refusal", reply)
+			}
+		})
+		heal()
+		sim.runFor(5 * time.Second)
+		sim.requireWriter(file, writer)
+		mover.startTask(func() { mover.moveFragments(3, file) })
+		sim.waitUntil("the file has moved", 10*time.Second, func() bool { return sim.findOwner(file) == 3 })
 	})
 }

@@ -233,8 +233,8 @@ func (coordinator *coordinator) serveQueryDecision(site uint32, query *pb.QueryD
 
 // getChangedPathSites returns the bit set of the sites whose paths the prepared part of a transaction interrupts.
 func (coordinator *coordinator) getChangedPathSites(part *participant) (siteMask uint32) {
-	// Another site that owns a renamed directory needs the decision, and may need a pin on the new parent.
-	if site := part.reply.Pointer.GetSite(); site != 0 && site != coordinator.config.Site && slices.ContainsFunc(part.operations, state.RevokesPins) {
+	// Another site that owns a fragment with a new name needs the decision, and may need a pin on the new parent.
+	if site := part.reply.Pointer.GetSite(); site != 0 && site != coordinator.config.Site && slices.ContainsFunc(part.operations, changesPath) {
 		siteMask = 1 << site
 	}
 	return siteMask | part.reply.RevokedPinSites

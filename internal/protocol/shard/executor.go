@@ -93,7 +93,7 @@ func (executor *executor) attemptExecution(run *execution) (*state.Result, *pb.R
 	executor.recaller.recallSpeculativeLeases(leased, run.origin)
 	frozen := executor.grantor.freezeOperations(local, run.getExempt)
 	defer frozen.thawFragments()
-	unmark, failure := executor.pinGrantor.revokePins(local)
+	unmark, failure := executor.pinGrantor.revokePins(local, run.origin)
 	defer unmark()
 	if failure != nil {
 		return nil, failure
@@ -174,7 +174,7 @@ func (executor *executor) servePrepare(request *pb.Message) *pb.Reply {
 	}
 	frozen := executor.grantor.freezeOperations(prepare.Operations, func(id uint64) *lease.Session { return executor.grantor.findKeepingSession(mount, id, kept) })
 	defer frozen.thawFragments()
-	unmark, failure := executor.pinGrantor.revokePins(prepare.Operations)
+	unmark, failure := executor.pinGrantor.revokePins(prepare.Operations, prepare.Origin)
 	defer unmark()
 	if failure != nil {
 		return failure

@@ -33,6 +33,10 @@ func (placer *placer) serveMove(request *pb.Message) *pb.Reply {
 		if inode == nil {
 			continue
 		}
+		// A mount whose AcquireWrite was refused does not know of its lease, so it never releases it unasked.
+		if peer != nil && inode.Writer != nil && inode.Writer.Site != peer.site {
+			placer.handoffs.compactor.suggestRelease(id)
+		}
 		candidates = append(candidates, &pb.ReleaseCandidate{Fragment: id, Reason: commandReason})
 		if placer.moves[id] == nil {
 			byteCount += countMovedBytes(inode, command.DestinationSite)

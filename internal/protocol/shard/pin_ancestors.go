@@ -132,12 +132,32 @@ func (pins *pinHolder) startRequestedPins() {
 	pins.requestLock.TryGo(pins.scheduler, pins.ensureRequestedPins)
 }
 
+// waitForDecision returns when the transaction that changes id, if there is one, has been applied here.
+func (pins *pinHolder) waitForDecision(id uint64) (failure *pb.Reply) {
+	if intent := state.FindReadConflict(pins.view.GetIntents(id), new(pb.Read)); intent != nil {
+		return pins.resolver.waitForIntent(id, intent)
+	}
+	return nil
+}
+
+// pinFilePaths pins the directories of a file that has a new name, if this site owns it.
+func (pins *pinHolder) pinFilePaths(file uint64) (failure *pb.Reply) {
+	if failure := pins.waitForDecision(file); failure != nil {
+		return failure
+	}
+	var directories []uint64
+	for _, link := range pins.view.GetHeader(file).GetLinks() {
+		directories = append(directories, link.Directory)
+	}
+	slices.Sort(directories)
+	_, failure = pins.ensurePathsPinned(slices.Compact(directories))
+	return failure
+}
+
 // renewPin is ensurePathPinned for a changed directory, unless this site needs no pin on it.
 func (pins *pinHolder) renewPin(directory uint64) (failure *pb.Reply) {
-	if intent := state.FindReadConflict(pins.view.GetIntents(directory), new(pb.Read)); intent != nil {
-		if failure := pins.resolver.waitForIntent(directory, intent); failure != nil {
-			return failure
-		}
+	if failure := pins.waitForDecision(directory); failure != nil {
+		return failure
 	}
 	pins.dropUnusedRevocations([]uint64{directory})
 	if !pins.view.IsOwned(directory) && (pins.view.GetPin(directory) == nil || fragment.IsSealed(directory) && !pins.isPinOfCopy(directory)) {
@@ -160,6 +180,9 @@ func (pins *pinHolder) ensureCopyPinned(root uint64) (failure *pb.Reply) {
 }
 
 func (pins *pinHolder) serveEnsurePathPinned(request *pb.EnsurePathPinned) *pb.Reply {
+	if request.IsRenewal && !fragment.IsDirectory(request.Directory) {
+		return replyOrSuccess(pins.pinFilePaths(request.Directory))
+	}
 	if request.IsRenewal {
 		return replyOrSuccess(pins.renewPin(request.Directory))
 	}

@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -13,9 +15,16 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// probeReuseDuration is the time after an attempt to change a directory in which the next one needs no probe.
+// probeReuseDuration is the time after an attempt of a mutation in which its next one needs no probe.
 // A probe in each attempt doubled the time of contended renames. See journal/path-pins.md.
 const probeReuseDuration = 3 * time.Second
+
+// probeKey identifies the attempts of one mutation to change one directory. Without a mutation, it identifies
+// the repeated attempts of all: the directory is then contended, and its changes share a probe.
+type probeKey struct {
+	directory uint64
+	mutation  mutationKey
+}
 
 // pinGrantor grants path pins on owned directories, revokes them before a change, and waits for their renewal.
 type pinGrantor struct {
@@ -28,14 +37,14 @@ type pinGrantor struct {
 
 	// revoking has the owned directories on which no pin is granted.
 	revoking counterMap
-	// probedAt has the latest attempt to change each directory that has passed or skipped the probe.
-	probedAt *simplelru.LRU[uint64, clock.Instant]
+	// probedAt has the latest attempt that has passed or skipped the probe.
+	probedAt *simplelru.LRU[probeKey, clock.Instant]
 }
 
 func newPinGrantor(term *termContext, executeOwn executeFunc, peers *peerSet, rpc *rpcClient, resolver *intentResolver, grantor *grantor) *pinGrantor {
 	return &pinGrantor{
 		termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc, resolver: resolver, grantor: grantor,
-		revoking: counterMap{}, probedAt: newLRU[uint64, clock.Instant](maxRecentCount),
+		revoking: counterMap{}, probedAt: newLRU[probeKey, clock.Instant](maxRecentCount),
 	}
 }
 
@@ -49,39 +58,47 @@ func (pins *pinGrantor) getPinSites(operations []*pb.Operation) (siteMask uint32
 	return siteMask
 }
 
-// waitForPinRenewals returns when the sites whose paths run interrupted have pinned them again, or are
+// changesPath reports whether operation revokes pins, or gives a name to a fragment that may be at another site than its directory.
+func changesPath(operation *pb.Operation) bool {
+	return state.RevokesPins(operation) || operation.GetChangeLink().GetAdded() != nil ||
+		operation.GetCreateInode().GetInode().GetMode()&syscall.S_IFMT == syscall.S_IFDIR
+}
+
+// waitForPinRenewals returns when the sites whose paths run changed have pinned them, or are
 // unreachable. A cut that begins after the mutation has returned therefore takes no path from its owner.
 func (pins *pinGrantor) waitForPinRenewals(run *execution, result *state.Result) {
-	var directories []uint64
+	var changed []uint64
 	for _, operation := range run.operations {
 		isRemoved := operation.GetChangeLink() != nil && operation.GetChangeLink().Added == nil && result.Code == pb.Code_CODE_OK
-		if state.RevokesPins(operation) && !isRemoved {
-			directories = append(directories, operation.Fragment)
+		if !isRemoved && (state.RevokesPins(operation) || changesPath(operation) && result.Code == pb.Code_CODE_OK) {
+			changed = append(changed, cmp.Or(operation.Fragment, result.Created))
 		}
 	}
-	if len(directories) == 0 {
+	if len(changed) == 0 {
 		return
 	}
 	siteMask := run.changedPathSites
-	if result.IsDuplicate {
+	if result.IsDuplicate && result.Created != 0 {
+		siteMask = 1 << fragment.GetHome(result.Created)
+	} else if result.IsDuplicate {
 		siteMask = math.MaxUint32 // An earlier leader revoked the pins.
-	} else if len(directories) > 1 {
-		siteMask |= 1 << pins.config.Site // An exchange can move a directory of this site below a remote one.
+	} else if len(changed) > 1 {
+		siteMask |= 1 << pins.config.Site // An exchange can move a fragment of this site below a remote directory.
 	}
 	sites := slices.DeleteFunc(fragment.ListSites(siteMask), func(site uint32) bool {
 		return site != pins.config.Site && pins.peers.getPeer(site) == nil || pins.peers.isUnreachable(site)
 	})
-	pins.scheduler.RunAll(len(sites)*len(directories), func(index int) {
-		directory := directories[index/len(sites)]
-		address := pins.getLocalAddress(directory)
+	pins.scheduler.RunAll(len(sites)*len(changed), func(index int) {
+		id := changed[index/len(sites)]
+		address := pins.getLocalAddress(id)
 		address.Site = sites[index%len(sites)]
-		pins.rpc.callShard(address, &pb.Message{Body: &pb.Message_EnsurePathPinned{EnsurePathPinned: &pb.EnsurePathPinned{Directory: directory, IsRenewal: true}}})
+		pins.rpc.callShard(address, &pb.Message{Body: &pb.Message_EnsurePathPinned{EnsurePathPinned: &pb.EnsurePathPinned{Directory: id, IsRenewal: true}}})
 	})
 }
 
 // revokePins invalidates the pins that operations would outdate, and records that in them. No new
 // pin is granted until unmark is called.
-func (pins *pinGrantor) revokePins(operations []*pb.Operation) (unmark func(), failure *pb.Reply) {
+func (pins *pinGrantor) revokePins(operations []*pb.Operation, origin *pb.Origin) (unmark func(), failure *pb.Reply) {
 	var unmarks []func()
 	unmark = func() {
 		for _, function := range unmarks {
@@ -92,7 +109,7 @@ func (pins *pinGrantor) revokePins(operations []*pb.Operation) (unmark func(), f
 		if !state.RevokesPins(operation) {
 			continue
 		}
-		if failure := pins.probePinSites(operation.Fragment); failure != nil {
+		if failure := pins.probePinSites(operation.Fragment, origin); failure != nil {
 			return unmark, failure
 		}
 		unmarks = append(unmarks, pins.revoking.markFragment(operation.Fragment))
@@ -110,18 +127,26 @@ func (pins *pinGrantor) revokePins(operations []*pb.Operation) (unmark func(), f
 
 // probePinSites makes a round trip with each site that pins directory. A site that still receives but cannot
 // answer would otherwise lose its pin, and with it its paths, for a change that is refused.
-func (pins *pinGrantor) probePinSites(directory uint64) (failure *pb.Reply) {
+func (pins *pinGrantor) probePinSites(directory uint64, origin *pb.Origin) (failure *pb.Reply) {
 	inode := pins.view.GetHeader(directory)
 	if inode.GetEntryCount() == 0 && inode.GetSeal() == nil {
 		return nil // No path leads through it.
 	}
-	if last, isKnown := pins.probedAt.Get(directory); !isKnown || pins.env.Now().Sub(last) > probeReuseDuration {
+	ownKey, sharedKey := probeKey{directory, mutationKey{origin.GetMount(), origin.GetSequence()}}, probeKey{directory: directory}
+	if origin != nil && pins.isProbeRecent(ownKey) {
+		pins.probedAt.Add(sharedKey, pins.env.Now())
+	} else if !pins.isProbeRecent(sharedKey) {
 		failure = pins.sendRevocations(&pb.RevokePin{Directory: directory, IsDryRun: true}, inode.PinSites)
 	}
-	if failure == nil {
-		pins.probedAt.Add(directory, pins.env.Now())
+	if failure == nil && origin != nil {
+		pins.probedAt.Add(ownKey, pins.env.Now())
 	}
 	return failure
+}
+
+func (pins *pinGrantor) isProbeRecent(key probeKey) bool {
+	last, isKnown := pins.probedAt.Get(key)
+	return isKnown && pins.env.Now().Sub(last) <= probeReuseDuration
 }
 
 // checkPinSites fails if one of the sites in the bit set siteMask, which pin directory, is unreachable.

@@ -4635,6 +4635,7 @@ type EnsurePathPinned struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"fixed64,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	// is_renewal follows a change of directory. It asks for nothing unless the site owns directory or still needs its pin.
+	// directory may then also be a file that has a new name, whose directories are pinned.
 	IsRenewal     bool `protobuf:"varint,2,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
