@@ -68,7 +68,7 @@ func (change *holdChange) setHolds(ctx context.Context, subtree Subtree) error {
 		}
 		return nil
 	}
-	return walk.visitAll(ctx)
+	return walk.repeatPasses(func() error { return walk.visitAll(ctx) })
 }
 
 func (change *holdChange) setHold(ctx context.Context, grant *pb.Grant) error {

@@ -46,13 +46,20 @@ func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32
 }
 
 func (volume *Volume) movePermittedTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {
-	group, ctx := errgroup.WithContext(ctx)
 	walk := &walk{volume: volume, subtree: subtree, listingQuery: session.Query{IsExact: true}}
+	spaceCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	space := volume.startSpaceCheck(spaceCtx, subtree, site)
+	return walk.repeatPasses(func() error { return walk.runMovePass(ctx, space, site, wait) })
+}
+
+// runMovePass moves the fragments that no earlier pass has visited.
+func (walk *walk) runMovePass(ctx context.Context, space *spaceCheck, site uint32, wait bool) error {
+	group, ctx := errgroup.WithContext(ctx)
 	queue := &moveQueue{
 		group: group, capacity: semaphore.NewWeighted(maxQueuedMoves), open: map[batchKey]*[]*pb.Grant{},
 		move: func(grants []*pb.Grant) error { return walk.moveBatch(ctx, grants, site, wait) },
 	}
-	space := volume.startSpaceCheck(ctx, subtree, site)
 	walk.visit = func(ctx context.Context, grants []*pb.Grant) error {
 		if err := space.admitGrants(grants); err != nil {
 			return err

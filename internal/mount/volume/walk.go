@@ -48,7 +48,7 @@ func (progress Progress) Add(other Progress) Progress {
 }
 
 // walk visits the fragments of a subtree concurrently. It is not atomic: it skips what is removed
-// meanwhile, and may miss what is added or renamed.
+// meanwhile, and one pass may miss what is added or renamed.
 type walk struct {
 	volume  *Volume
 	subtree Subtree
@@ -70,11 +70,13 @@ type walk struct {
 	maxTaskCount int
 
 	group *errgroup.Group
-	// mutex guards progress, linkedFiles and the calls of Subtree.Report.
+	// mutex guards progress, visited, listedVersions and the calls of Subtree.Report.
 	mutex    sync.Mutex
 	progress Progress
-	// linkedFiles has the visited files with several links.
-	linkedFiles map[uint64]bool
+	// visited has the visited files with several links or, in repeatPasses, all visited fragments.
+	visited map[uint64]bool
+	// listedVersions has the data version of each directory that this pass has listed. It is nil outside repeatPasses.
+	listedVersions map[uint64]uint64
 	// listedDirectories has the IDs of those whose entries the walk has read.
 	listedDirectories sync.Map
 }
@@ -94,7 +96,9 @@ func (walk *walk) visitAll(ctx context.Context) error {
 
 // runTasks waits for first and for the tasks that it starts.
 func (walk *walk) runTasks(ctx context.Context, first func(context.Context) error) error {
-	walk.linkedFiles = map[uint64]bool{}
+	if walk.listedVersions == nil {
+		walk.visited = map[uint64]bool{}
+	}
 	walk.group, ctx = errgroup.WithContext(ctx)
 	walk.group.SetLimit(cmp.Or(walk.maxTaskCount, maxWalkConcurrency))
 	walk.group.Go(func() error { return first(ctx) })
@@ -145,17 +149,17 @@ func (walk *walk) processBatch(ctx context.Context, grants []*pb.Grant) error {
 			}
 		}
 	}
-	grants = walk.addToTotals(slices.DeleteFunc(grants, isSealed))
+	grants = slices.DeleteFunc(grants, isSealed)
+	directories := slices.DeleteFunc(slices.Clone(grants), func(grant *pb.Grant) bool { return !fragment.IsDirectory(grant.Inode.Id) })
+	grants = walk.addToTotals(grants)
 	for _, grant := range grants {
 		if err := walk.checkPermission(grant.Inode); err != nil {
 			return err
 		}
 	}
-	for _, grant := range grants {
-		if fragment.IsDirectory(grant.Inode.Id) {
-			if err := walk.startTask(func() error { return walk.processDirectory(ctx, grant) }); err != nil {
-				return err
-			}
+	for _, grant := range directories {
+		if err := walk.startTask(func() error { return walk.processDirectory(ctx, grant) }); err != nil {
+			return err
 		}
 	}
 	return walk.visit(ctx, grants)
@@ -174,7 +178,7 @@ func (walk *walk) processDirectory(ctx context.Context, directory *pb.Grant) err
 	if err != nil {
 		return walk.handleFailure(ctx, directory.Inode.Id, err)
 	}
-	return walk.processEntries(ctx, directory.Inode.Id, listing.Entries)
+	return walk.processEntries(ctx, directory.Inode.Id, walk.recordListing(listing))
 }
 
 func (walk *walk) processEntries(ctx context.Context, directory uint64, entries []*pb.Entry) error {
@@ -239,16 +243,16 @@ func (walk *walk) processChildren(ctx context.Context, remaining []uint64) error
 	return nil
 }
 
-// addToTotals counts grants, and returns them without the files that were visited by another link.
+// addToTotals counts grants, and returns them without the fragments that were visited by another link or in an earlier pass.
 func (walk *walk) addToTotals(grants []*pb.Grant) []*pb.Grant {
 	walk.mutex.Lock()
 	defer walk.mutex.Unlock()
 	return slices.DeleteFunc(grants, func(grant *pb.Grant) bool {
-		if walk.linkedFiles[grant.Inode.Id] {
+		if walk.visited[grant.Inode.Id] {
 			return true
 		}
-		if len(grant.Inode.Links) > 1 {
-			walk.linkedFiles[grant.Inode.Id] = true
+		if len(grant.Inode.Links) > 1 || walk.listedVersions != nil {
+			walk.visited[grant.Inode.Id] = true
 		}
 		walk.progress.TotalFragments++
 		walk.progress.TotalBytes += grant.Inode.Size

@@ -1,0 +1,50 @@
+package volume
+
+import (
+	"sync"
+	"syscall"
+	"testing"
+)
+
+// The subtree is shot/work/frame. Permit renames frame into shot once shot has been listed, and before work is.
+func TestMoveAndHoldIncludeFileRenamedWithinSubtree(t *testing.T) {
+	const workMode = 0o751
+	_, near, far := startTwoSites(t)
+	for _, command := range []string{"move", "hold"} {
+		ctx, shot := t.Context(), near.makeDirectory(command)
+		entry, err := near.MakeNode(ctx, nil, shot, "work", syscall.S_IFDIR|workMode, 0)
+		requireErrno(t, err, 0)
+		handle := near.createFile(entry.Attributes.ID, "frame", []byte("saved"))
+		requireErrno(t, handle.Release(ctx), 0)
+		var mutex sync.Mutex
+		visitCount := 0
+		subtree := Subtree{Root: shot, Permit: func(mode, _, _ uint32) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if mode&0o777 != workMode {
+				return nil
+			}
+			if visitCount++; visitCount != 2 { // The first visit is that of checkTreePermission.
+				return nil
+			}
+			return near.Rename(ctx, nil, Name{entry.Attributes.ID, "frame"}, Name{shot, "frame"}, 0)
+		}}
+		var progress Progress
+		subtree.Report = func(current Progress) { progress = current }
+		expectedHold := uint32(1) // It is inherited from the root.
+		if command == "hold" {
+			expectedHold = 2
+			requireErrno(t, far.HoldTree(ctx, nil, subtree, 2), 0)
+		} else {
+			requireErrno(t, far.MoveTree(ctx, subtree, 2, true), 0)
+		}
+		grant, err := far.inspectFragment(ctx, handle.GetFile())
+		requireErrno(t, err, 0)
+		if grant.Inode.Links[0].Directory != shot || grant.OwnerSite != 2 || grant.Inode.HoldSite != expectedHold {
+			t.Errorf("%s: the file is %v, expected it in directory %d at site 2 with hold site %d", command, grant, shot, expectedHold)
+		}
+		if progress.DoneFragments != 3 || progress.TotalFragments != 3 {
+			t.Errorf("%s: the progress is %+v, expected 3 of 3 fragments", command, progress)
+		}
+	}
+}
