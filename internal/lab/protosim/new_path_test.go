@@ -84,3 +84,31 @@ func TestSecondChangeOfAncestorInOneWayCutKeepsThePath(t *testing.T) {
 		})
 	}
 }
+
+func TestStatAfterHealIsNotAnsweredFromPin(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		const oneWayDelay = 150 * time.Millisecond
+		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: oneWayDelay})
+		owner, walker := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+		show, _, shot, other := owner.createAncestors()
+		sim.waitForSettlement()
+		heal := sim.network.cutSite(2)
+		owner.runTask(func() { owner.createFragment(subject{show, "b"}, syscall.S_IFDIR) })
+		sim.runFor(5 * time.Second)
+		walker.requireWalk(shot)
+		heal()
+		for isHealed := false; !isHealed; {
+			walker.runTask(func() {
+				_, failure := walker.readFragment(other, query{isExact: true})
+				isHealed = failure == nil
+			})
+			sim.runFor(time.Millisecond)
+		}
+		walker.checkDuration("a walk to the site's own directory", oneWayDelay, func() { walker.walkPath(shot) })
+		walker.runTask(func() {
+			if current, _ := walker.readFragment(show, query{}); current.inode.GetSubdirectoryCount() != 2 {
+				sim.reportViolation("the directory is %v after the heal, expected 2 subdirectories", current.inode)
+			}
+		})
+	})
+}

@@ -21,7 +21,7 @@ const (
 	maxCatchUpTime = 2 * time.Second
 	// suspectProbeInterval bounds the time from a heal to the first heartbeat that crosses the link.
 	suspectProbeInterval = 100 * time.Millisecond
-	// recoveryRoundTrips is how long after a cut path pins still answer, so that paths to the
+	// recoveryRoundTrips is how long after a cut path pins still answer path walks, so that paths to the
 	// site's own fragments do not wait for the leases that replace them.
 	recoveryRoundTrips = 3
 )

@@ -36,33 +36,32 @@ func (proxy *siteCache) readPinned(request *pb.Message) *pb.Reply {
 	return proxy.grantor.attachSession(&pb.Reply{Grants: []*pb.Grant{grant}}, session, request)
 }
 
-// isPinLeasable is true while the owner of directory is cut off, and afterwards until the site has a
-// lease or the recovery ends.
+// isPinLeasable is true while the owner of directory is cut off. A mount answers a stat from a leased pin too.
 func (proxy *siteCache) isPinLeasable(directory uint64) bool {
-	site := proxy.locator.locateFragment(directory).Site
-	_, _, expiry := proxy.cache.GetInode(directory, proxy.env.Now())
-	return !proxy.view.IsOwned(directory) && (proxy.peers.isCutOff(site) || proxy.peers.isRecovering(site) && expiry == 0)
+	return !proxy.view.IsOwned(directory) && proxy.peers.isCutOff(proxy.locator.locateFragment(directory).Site)
 }
 
 // watchPinLeases recalls the leases on the pin of directory once mounts can get the current times.
 func (proxy *siteCache) watchPinLeases(directory uint64) {
-	for ; proxy.isPinLeasable(directory); proxy.scheduler.Sleep(livenessPollInterval) {
-		if !proxy.peers.isSuspect(proxy.locator.locateFragment(directory).Site) && proxy.fetches[directory] == nil {
-			proxy.startFetch(directory, new(pb.Read), 0, pb.Class_CLASS_DEMAND)
-		}
+	for proxy.isPinLeasable(directory) {
+		proxy.scheduler.Sleep(livenessPollInterval)
 	}
 	proxy.table.Recall(fragment.GetPinKey(directory), nil)
 }
 
-// readPinnedAndFetch is readPinned just after a heal, and starts the fetch of a lease for later reads.
+// readPinnedAndFetch is readPinned for a path walk just after a heal, and starts the fetch of a lease for later reads.
 // It skips the names that no pin has answered before, whose search would ask every shard.
 func (proxy *siteCache) readPinnedAndFetch(request *pb.Message) *pb.Reply {
 	directory, read := request.Fragment, request.GetRead()
-	if read.Uncached || len(read.Name) > 0 && !proxy.children.hasFoundChild(directory, read.Name) {
+	if !read.IsWalk || read.Uncached || len(read.Name) > 0 && !proxy.children.hasFoundChild(directory, read.Name) {
 		return nil
 	}
 	reply := proxy.readPinned(request)
-	if reply != nil && proxy.fetches[directory] == nil {
+	if reply == nil {
+		return nil
+	}
+	reply.Grants[0].IsPathOnly = len(read.Name) == 0 // The times are old, but an entry is current.
+	if proxy.fetches[directory] == nil {
 		proxy.startFetch(directory, read, getReader(request), request.Class)
 	}
 	return reply
