@@ -132,22 +132,19 @@ func (pins *pinHolder) startRequestedPins() {
 	pins.requestLock.TryGo(pins.scheduler, pins.ensureRequestedPins)
 }
 
-// waitForDecision returns when the transaction that changes id, if there is one, has been applied here.
-func (pins *pinHolder) waitForDecision(id uint64) (failure *pb.Reply) {
-	if intent := state.FindReadConflict(pins.view.GetIntents(id), new(pb.Read)); intent != nil {
-		return pins.resolver.waitForIntent(id, intent)
-	}
-	return nil
-}
-
-// pinFilePaths pins the directories of a file that has a new name, if this site owns it.
+// pinFilePaths pins the directories of a file that has a new name, if this site owns it. The decision
+// was sent before this request, but may not be applied yet.
 func (pins *pinHolder) pinFilePaths(file uint64) (failure *pb.Reply) {
-	if failure := pins.waitForDecision(file); failure != nil {
-		return failure
-	}
 	var directories []uint64
 	for _, link := range pins.view.GetHeader(file).GetLinks() {
 		directories = append(directories, link.Directory)
+	}
+	for _, intent := range pins.view.GetIntents(file) {
+		for _, operation := range intent.Prepare.Operations {
+			if added := operation.GetChangeLink().GetAdded(); added != nil {
+				directories = append(directories, added.Directory)
+			}
+		}
 	}
 	slices.Sort(directories)
 	_, failure = pins.ensurePathsPinned(slices.Compact(directories))
@@ -156,8 +153,10 @@ func (pins *pinHolder) pinFilePaths(file uint64) (failure *pb.Reply) {
 
 // renewPin is ensurePathPinned for a changed directory, unless this site needs no pin on it.
 func (pins *pinHolder) renewPin(directory uint64) (failure *pb.Reply) {
-	if failure := pins.waitForDecision(directory); failure != nil {
-		return failure
+	if intent := state.FindReadConflict(pins.view.GetIntents(directory), new(pb.Read)); intent != nil {
+		if failure := pins.resolver.waitForIntent(directory, intent); failure != nil {
+			return failure
+		}
 	}
 	pins.dropUnusedRevocations([]uint64{directory})
 	if !pins.view.IsOwned(directory) && (pins.view.GetPin(directory) == nil || fragment.IsSealed(directory) && !pins.isPinOfCopy(directory)) {
