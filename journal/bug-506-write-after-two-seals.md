@@ -9,6 +9,7 @@
 **Fix.** A freeze records which links the seal replaces, and the thaw keeps their directories in the inode. A file is retired when its last other link is replaced or removed.
 Removing the links at the thaw would need a recall of leases there, and would change the link count under open descriptors.
 
-**Cost.** A process that unlinks the last outside name of such a file, and then writes to it, gets `EROFS`.
+**Cost.** A process that unlinks the last outside name of such a file, and then writes to it, gets `EROFS`. A write lease from before that
+unlink still commits, as on any unlinked file; 3 of 750 further seeds showed that the model had to allow this.
 
 **Tests.** `TestFileWithLinksOnlyInReplacedTreesIsReadOnly`. The model of the seeded simulation had the same mistake, and now has the rule.

@@ -170,7 +170,7 @@ func (model *model) applyExecute(command *pb.Execute, created uint64) {
 	}
 	model.checkMutable(applied.mutation)
 	model.applyMutation(applied)
-	model.retireFiles()
+	model.retireFiles(applied.mutation)
 	for _, id := range fragment.ListAffected(applied.mutation) {
 		sim.checkCaches(id)
 		sim.checkPins(id)

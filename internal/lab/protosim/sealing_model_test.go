@@ -23,6 +23,9 @@ type treeModel struct {
 	isHidden map[uint64]bool
 	// retiredBy has the sealed root that has replaced a fragment.
 	retiredBy map[uint64]uint64
+	// unlinkedFences has the write lease that a file had when the removal of its last outside name retired it. That lease
+	// may still commit, like one on any unlinked file.
+	unlinkedFences map[uint64]uint64
 }
 
 type sealedModel struct {
@@ -31,7 +34,10 @@ type sealedModel struct {
 }
 
 func newTreeModel() treeModel {
-	return treeModel{sealed: map[uint64]*sealedModel{}, isDetached: map[uint64]bool{}, isHidden: map[uint64]bool{}, retiredBy: map[uint64]uint64{}}
+	return treeModel{
+		sealed: map[uint64]*sealedModel{}, isDetached: map[uint64]bool{}, isHidden: map[uint64]bool{}, retiredBy: map[uint64]uint64{},
+		unlinkedFences: map[uint64]uint64{},
+	}
 }
 
 // hideLastFragment takes the fragment that was just added from the workloads.
@@ -131,8 +137,8 @@ func (model *model) applyPublish(publish *pb.Publish, source uint64) {
 	model.sim.checkSealedExtents()
 }
 
-// retireFiles retires each file that has links, but only in replaced directories.
-func (model *model) retireFiles() {
+// retireFiles retires each file that has links, but only in replaced directories, after mutation.
+func (model *model) retireFiles(mutation *pb.Mutation) {
 	if len(model.retiredBy) == 0 {
 		return
 	}
@@ -140,6 +146,9 @@ func (model *model) retireFiles() {
 		links := model.getCurrent(id).links
 		if model.retiredBy[id] == 0 && len(links) > 0 && !slices.ContainsFunc(links, func(link subject) bool { return model.retiredBy[link.id] == 0 }) {
 			model.retiredBy[id] = model.retiredBy[links[0].id]
+			if owners := model.sim.listOwners(fragment.GetShard(id), []uint64{id})[id]; mutation.GetPublish() == nil && len(owners) > 0 {
+				model.unlinkedFences[id] = owners[0].inode.Writer.GetFence()
+			}
 		}
 	}
 }
@@ -173,6 +182,9 @@ func (model *model) applyDetachments(operations []*pb.Operation) {
 func (model *model) checkMutable(mutation *pb.Mutation) {
 	subjects := listSubjects(mutation)
 	if len(subjects) == 0 || subjects[0].name == subjectLock {
+		return
+	}
+	if commit := mutation.GetUpdate().GetCommitWrite(); commit != nil && commit.Fence == model.unlinkedFences[mutation.GetUpdate().Fragment] {
 		return
 	}
 	for _, id := range fragment.ListAffected(mutation) {
