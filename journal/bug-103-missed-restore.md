@@ -18,6 +18,9 @@ A node that is objected to ignores Raft messages, with two exceptions: its witne
 that started without the objector. My first design let any serving node overrule an objection. A rollback that only one silent peer knew of would then have left
 two nodes of one group apart for good.
 
+My first version believed a peer that said it served. A node that was paused during the restore says so for half a second, and the restored nodes could have taken its site map. Now only a
+peer that leads a group with a recent majority counts. The same test showed that an overruled objection came into force once its sender had been rebuilt.
+
 ## Cost
 
 Each envelope has 9 more bytes, and a verdict up to 256 runs. If the absent node starts together with restored nodes that have not served
@@ -25,4 +28,4 @@ yet, the site waits, and `status` says which directory to empty.
 
 ## Tests
 
-`TestNodeThatMissedARestoreIsRebuilt`, `TestSuspendedMajorityOfOldDisksLeavesTheCurrentDisksIntact`.
+`TestNodeThatMissedARestoreIsRebuilt`, `TestNodeThatWasPausedDuringARestoreDisturbsNobody`, `TestSuspendedMajorityOfOldDisksLeavesTheCurrentDisksIntact`.

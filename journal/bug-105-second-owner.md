@@ -17,8 +17,8 @@ revocation of one node would cause. I also rejected a command for every first st
 
 ## What remains
 
-A new machine with an empty disk and a cluster file that lists only itself founds a site. The other nodes do not yield to it, since it has no record of them,
-and running mounts refuse it. A new mount can use it.
+A new machine with an empty disk and a cluster file that lists only itself founds a site. The other nodes do not yield to it, since it has no record of them, and running mounts
+refuse it. It is rebuilt as soon as they serve and reach it. Until then, in a cluster of one site, a new mount can use it, and loses what it saves there.
 
 ## Tests
 

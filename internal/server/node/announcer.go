@@ -183,11 +183,11 @@ func (announcer *announcer) applyUpdate(update *pb.SiteUpdate) {
 		node.admission.mergeHistory(update.History)
 		node.admission.mergeState(update.Admission)
 		node.offerMap(update.Map)
-	case update.IsServing && identity.NeedsRenewal:
+	case update.IsServing && slices.Contains(identity.LeadingNodes, update.Node):
 		node.offerServingMap(update)
-	case update.IsServing && (identity.VerifiedRunID == 0 || slices.Contains(update.Map.GetRemovedNodes(), node.number)):
+	case update.IsServing && slices.Contains(update.Map.GetRemovedNodes(), node.number):
 		node.offerMap(update.Map)
-	default:
+	case !update.IsServing || identity.VerifiedRunID != 0:
 		update = &pb.SiteUpdate{Node: update.Node, ProcessId: update.ProcessId, Sequence: update.Sequence, Degradation: update.Degradation}
 	}
 	node.watcher.SetLeaderships(update)

@@ -17,19 +17,18 @@ const laneLog transport.Lane = 255
 type lan struct {
 	node *Node
 	pool *transport.Pool
-	// sharedConns maps the number of a lower-numbered node to the *transport.Conn that it has dialled for
-	// transport.LaneControl. Both directions use it while it is open, so that replies replace acknowledgements.
+	// sharedConns maps the number of a node to the *transport.Conn of its last site update. Both directions use the one that the
+	// lower-numbered node has dialled, so that replies replace acknowledgements. It also reaches a node that the site map lacks.
 	sharedConns sync.Map
 }
 
 // shareConn is called for each site update, which a node sends first on each new control connection.
 func (lan *lan) shareConn(conn *transport.Conn) {
-	if sender := conn.GetPeerIdentity().Node; sender < lan.node.number {
-		if previous, _ := lan.sharedConns.Swap(sender, conn); previous != conn {
-			// A connection that ends or is replaced may have lost an announcement.
-			lan.node.announcer.updateNode(sender)
-			context.AfterFunc(conn.Context(), func() { lan.node.announcer.updateNode(sender) })
-		}
+	sender := conn.GetPeerIdentity().Node
+	if previous, _ := lan.sharedConns.Swap(sender, conn); previous != conn && sender < lan.node.number {
+		// A connection that ends or is replaced may have lost an announcement.
+		lan.node.announcer.updateNode(sender)
+		context.AfterFunc(conn.Context(), func() { lan.node.announcer.updateNode(sender) })
 	}
 }
 
@@ -43,11 +42,11 @@ func (lan *lan) getPeer(node uint32, lane transport.Lane) *transport.Peer {
 
 func (lan *lan) sendToNode(node uint32, lane transport.Lane, service transport.Service, payload []byte) {
 	peer := lan.getPeer(node, lane)
-	if peer == nil {
+	if shared, isShared := lan.sharedConns.Load(node); isShared && lane == transport.LaneControl && (node < lan.node.number || peer == nil) &&
+		shared.(*transport.Conn).Send(service, payload) {
 		return
 	}
-	shared, isShared := lan.sharedConns.Load(node)
-	if !isShared || lane != transport.LaneControl || !shared.(*transport.Conn).Send(service, payload) {
+	if peer != nil {
 		peer.Send(service, payload)
 	}
 }

@@ -182,6 +182,13 @@ func TestMountRefusesARestoredSiteUntilItsCurrentDisksReturn(t *testing.T) {
 
 func TestWipedFounderWithItsFirstClusterFileRejoins(t *testing.T) {
 	t.Parallel()
+	for name, loseDisk := range map[string]func(string) error{"same machine": os.RemoveAll, "new machine": replaceMachine} {
+		t.Run(name, func(t *testing.T) { runWipedFounder(t, loseDisk) })
+	}
+}
+
+func runWipedFounder(t *testing.T, loseDisk func(string) error) {
+	t.Parallel()
 	var firstConfig *cluster.Config
 	c := testcluster.Start(t, testcluster.Options{NodesPerSite: 1, ConfigureNode: func(_ uint32, config *node.Config) {
 		if firstConfig == nil {
@@ -203,7 +210,7 @@ func TestWipedFounderWithItsFirstClusterFileRejoins(t *testing.T) {
 	mount := newTestMount(c, 1)
 	files := mount.saveFiles(t, 8)
 	c.StopNode(1)
-	requireNoError(t, os.RemoveAll(c.GetDataDirectory(1)))
+	requireNoError(t, loseDisk(c.GetDataDirectory(1)))
 	c.StartNode(1)
 	c.WaitUntil("the founder has rejoined", func() bool {
 		status := c.Admin.GetSiteStatus(t.Context(), 1)

@@ -107,6 +107,8 @@ func (node *Node) runIdentityTimer() {
 		node.requestVerdicts(func(*peer) bool { return false })
 	case own.phase == phaseUnverified:
 		node.requestVerdicts((*peer).hasConfirmedFromDisk)
+	default:
+		node.requestVerdicts(func(remote *peer) bool { return !remote.hasConflict })
 	}
 	node.checkVerdicts()
 }
@@ -221,7 +223,7 @@ func (node *Node) needsRenewal() bool {
 	own := &node.identity
 	return own.phase != phaseRenewing && (own.incarnation == emptyIncarnation || own.isInconsistent || own.isRejected ||
 		slices.ContainsFunc(node.peers, func(remote *peer) bool {
-			return remote.hasConflict && remote.verdict.IsServing && remote.verdict.Incarnation != emptyIncarnation
+			return remote.hasConflict && node.isLeading(remote) && remote.verdict.Incarnation != emptyIncarnation
 		}))
 }
 
@@ -231,12 +233,12 @@ func (node *Node) mayRenew() bool {
 	hasServingPeer, isLed := false, map[uint32]bool{}
 	neededGroups := node.listOwnGroups()
 	for _, remote := range node.peers {
-		verdict := remote.verdict
-		if verdict == nil || node.now.Sub(clock.Instant(verdict.RequestTime)) > verdictLifetime {
+		if !node.hasRecentVerdict(remote) {
 			continue
 		}
+		verdict := remote.verdict
 		neededGroups = append(neededGroups, verdict.VoterGroups...)
-		if verdict.IsServing && (remote.hasConflict || !node.isVerified()) {
+		if node.isLeading(remote) && (remote.hasConflict || !node.isVerified()) {
 			hasServingPeer = true
 			for _, group := range verdict.LedGroups {
 				isLed[group] = true

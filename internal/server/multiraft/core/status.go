@@ -73,6 +73,8 @@ type IdentityStatus struct {
 	// NeedsRenewal means that the disk is empty or not part of the site's history. The node takes a new
 	// incarnation once its groups have leaders without it.
 	NeedsRenewal bool
+	// LeadingNodes lead a group of the history that serves. It is empty unless NeedsRenewal.
+	LeadingNodes []uint32
 	// ObjectingNodes have seen a state that the disk lacks, and keep the node from its groups.
 	ObjectingNodes []uint32
 	// MissingNodes have not confirmed the disk.
@@ -83,6 +85,11 @@ type IdentityStatus struct {
 func (node *Node) GetIdentityStatus() (status IdentityStatus) {
 	node.runStep(func() {
 		status.Incarnation, status.IsServing, status.NeedsRenewal = node.identity.incarnation, node.isServing(), node.needsRenewal()
+		for _, remote := range node.peers {
+			if status.NeedsRenewal && node.isLeading(remote) {
+				status.LeadingNodes = append(status.LeadingNodes, remote.node)
+			}
+		}
 		if node.isVerified() {
 			status.VerifiedRunID = node.identity.runID
 			return

@@ -26,8 +26,8 @@ type agreement struct {
 	verdict *pb.RaftVerdict
 	// hasConflict and hasEmptyDisk describe the peer at that verdict.
 	hasConflict, hasEmptyDisk bool
-	// objectingIncarnation is not 0 once the peer has found this node's disk outdated. Only the replacement
-	// of that incarnation withdraws the objection: a restart may just have made the peer forget.
+	// objectingIncarnation is not 0 once the peer has found this node's disk outdated. If this node obeys that, only the
+	// replacement of that incarnation withdraws it: a restart may just have made the peer forget.
 	objectingIncarnation uint64
 }
 
@@ -40,6 +40,15 @@ func (remote *peer) hasConfirmed() bool { return remote.verdict != nil && !remot
 // hasConfirmedFromDisk excludes an empty peer, which confirms any disk.
 func (remote *peer) hasConfirmedFromDisk() bool { return remote.hasConfirmed() && !remote.hasEmptyDisk }
 
+func (node *Node) hasRecentVerdict(remote *peer) bool {
+	return remote.verdict != nil && node.now.Sub(clock.Instant(remote.verdict.RequestTime)) <= verdictLifetime
+}
+
+// isLeading reports whether remote serves now, without this node. Its own belief is no proof: it may have been paused during a restore.
+func (node *Node) isLeading(remote *peer) bool {
+	return node.hasRecentVerdict(remote) && remote.verdict.IsServing && len(remote.verdict.LedGroups) > 0
+}
+
 // AgreesWith reports whether this node and the run runID of node number belong to one history.
 func (node *Node) AgreesWith(number uint32, runID uint64) (isAgreed bool) {
 	node.runStep(func() {
@@ -51,6 +60,9 @@ func (node *Node) AgreesWith(number uint32, runID uint64) (isAgreed bool) {
 
 // checkIdentities exchanges verdicts, and reports whether the envelope's contents may be used.
 func (node *Node) checkIdentities(remote *peer, envelope *pb.RaftEnvelope) bool {
+	if own := &node.identity; own.getNextRunID() != own.runID {
+		return false // It has forgotten its peers, and must not agree with any before its own disk is superseded.
+	}
 	hasHistory := envelope.NeedsVerdict || envelope.Verdict != nil
 	if hasHistory && envelope.RunId != remote.acceptedRunID {
 		history := DiskHistory{envelope.Incarnation, envelope.Generation, envelope.Runs}
@@ -81,6 +93,9 @@ func (node *Node) recordPeer(remote *peer, envelope *pb.RaftEnvelope) {
 	remote.agreedRunID, remote.agreedTime = envelope.RunId, node.now
 	if remote.hasConflict {
 		remote.verdict, remote.hasConflict = nil, false
+	}
+	if !node.obeysObjection(remote) || envelope.Incarnation > remote.objectingIncarnation {
+		remote.objectingIncarnation = 0
 	}
 	if envelope.Incarnation > remote.record.Incarnation {
 		remote.record = DiskPosition{Incarnation: envelope.Incarnation}
@@ -152,7 +167,7 @@ func (current *leader) hasMajorityWithout(excluded *peer) bool {
 
 func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAccepted bool) {
 	own, verdict := &node.identity, envelope.Verdict
-	isOvertaken := !isAccepted && clock.Instant(verdict.RequestTime) <= remote.agreedTime
+	isOvertaken := (!isAccepted || verdict.IsOutdated) && clock.Instant(verdict.RequestTime) <= remote.agreedTime
 	if verdict.RunId != own.runID || own.phase == phaseRenewing || isOvertaken {
 		return
 	}
@@ -173,6 +188,9 @@ func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAcce
 		remote.objectingIncarnation = max(envelope.Incarnation, founderIncarnation)
 	} else if envelope.Incarnation > remote.objectingIncarnation {
 		remote.objectingIncarnation = 0
+	}
+	if node.isLeading(remote) && node.needsRenewal() {
+		node.config.OnIdentityChange()
 	}
 	node.checkVerdicts()
 }

@@ -105,6 +105,33 @@ func TestNodeThatMissedARestoreIsRebuilt(t *testing.T) {
 	}
 }
 
+func TestNodeThatWasPausedDuringARestoreDisturbsNobody(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 3)
+		backup, expectBackup := site.backUpSite()
+		site.startNodes(1, 2, 3)
+		site.loop.RunFor(3 * time.Second)
+		site.crashNodes(1, 2)
+		site.loop.RunFor(50 * time.Millisecond) // Node 3 applies what it has.
+		site.GetMachine(3).Process.Pause()
+		site.swapDisk(1, backup[1], suspectDisk)
+		site.swapDisk(2, backup[2], suspectDisk)
+		site.loop.RunFor(time.Second)
+		expectBackup()
+		site.startNodes(1, 2)
+		site.loop.RunFor(5 * time.Second)
+		site.GetMachine(3).Process.Resume()
+		site.waitUntil("node 3 is rebuilt", 30*time.Second, func() bool {
+			for _, node := range []uint32{1, 2} {
+				if status := site.GetMachine(node).Process.Raft.GetIdentityStatus(); status.NeedsRenewal {
+					site.failTest("node %d has status %+v", node, status)
+				}
+			}
+			return site.isConverged()
+		})
+	})
+}
+
 func TestSuspendedMajorityOfOldDisksLeavesTheCurrentDisksIntact(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 3, 3)
