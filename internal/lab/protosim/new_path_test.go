@@ -35,7 +35,7 @@ func TestCutRightAfterNewNameKeepsThePath(t *testing.T) {
 				sim.startCluster(topology{siteCount: 2, shardCount: 3, oneWayDelay: 75 * time.Millisecond})
 				creator, changer := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
 				directory, file := changer.createPopulated("work")
-				parent := uint64(fragment.RootID)
+				parent := fragment.RootID
 				creator.runTask(func() {
 					for range 3 {
 						parent = creator.createFragment(subject{parent, "a"}, syscall.S_IFDIR)
