@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -20,9 +21,16 @@ const cacheBytes = 8 << 20
 
 // goClient is a FileSystem that uses the public Go client. Its calls have no deadline, so that
 // the record shows how long the client itself waits.
-type goClient struct{ *roamfs.Client }
+type goClient struct {
+	*roamfs.Client
+	// hasRefusedClose states that the client has kept the bytes of a closed file, which a fence may then discard.
+	hasRefusedClose *atomic.Bool
+}
 
-type goFile struct{ *roamfs.File }
+type goFile struct {
+	*roamfs.File
+	client goClient
+}
 
 // ConnectGoClients returns count instances of the Go client that share sockets but no caches.
 func ConnectGoClients(clusterPath, certificatePath, name string, count int) (targets []Target, closeTargets func() error, err error) {
@@ -31,17 +39,25 @@ func ConnectGoClients(clusterPath, certificatePath, name string, count int) (tar
 		return nil, nil, err
 	}
 	for index := range count {
-		instance := goClient{connection.NewClient(roamfs.Options{MetadataCacheBytes: cacheBytes, BlockCacheBytes: cacheBytes, DirtyBytes: cacheBytes})}
+		instance := goClient{connection.NewClient(roamfs.Options{MetadataCacheBytes: cacheBytes, BlockCacheBytes: cacheBytes, DirtyBytes: cacheBytes}), new(atomic.Bool)}
 		targets = append(targets, Target{FileSystem: instance, Name: fmt.Sprintf("%s-%d", name, index+1), IsGoClient: true})
 	}
 	return targets, func() error {
 		defer connection.Close()
 		var group errgroup.Group
 		for _, target := range targets {
-			group.Go(func() error { return target.FileSystem.(goClient).Close(context.Background()) })
+			group.Go(func() error { return target.FileSystem.(goClient).closeClient() })
 		}
 		return group.Wait()
 	}, nil
+}
+
+// closeClient accepts the report of a loss only after a refused close. The record has every other loss.
+func (g goClient) closeClient() error {
+	if err := g.Close(context.Background()); !errors.Is(err, unix.EIO) || !g.hasRefusedClose.Load() {
+		return err
+	}
+	return nil
 }
 
 func (g goClient) OpenFile(path string, flags int, method history.Method) (File, error) {
@@ -49,7 +65,7 @@ func (g goClient) OpenFile(path string, flags int, method history.Method) (File,
 		return nil, fmt.Errorf("the Go client has no method %s", method)
 	}
 	file, err := g.Client.OpenFile(context.Background(), path, flags, 0o644)
-	return goFile{file}, err
+	return goFile{file, g}, err
 }
 
 func (g goClient) GetSize(path string) (int64, error) {
@@ -111,6 +127,14 @@ func (g goClient) SealTree(ctx context.Context, path, snapshotPath, copySite str
 }
 
 func (g goClient) UnsealTree(ctx context.Context, path string) error { return g.Unseal(ctx, path, nil) }
+
+func (f goFile) Close() error {
+	err := f.File.Close()
+	if errors.Is(err, unix.EHOSTUNREACH) {
+		f.client.hasRefusedClose.Store(true)
+	}
+	return err
+}
 
 func (f goFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	length, err := f.File.ReadAt(buffer, offset)
