@@ -8,7 +8,7 @@ call from `/proc`, only within 20 ms of the marker and not into a hole. For io_u
 **Fix.** Each size that the kernel has had stays a possible end of file until a *lock barrier*: after the marker, the mount takes the inode's lock once, by a `removexattr` on its own mount. Each earlier call has then ended.
 The barrier also reads the kernel's size back, and sets the marker again if a late reply has replaced it. If it cannot run, the sizes stay.
 
-A write at such a size goes through only if that is the true size, or if `/proc` proves which kind it is. Otherwise it fails before it writes, and its repetition finds the marker. An unknown system call is no proof.
+A write at such a size goes through only if that is the true size, or if `/proc` proves which kind it is. Otherwise it fails before it writes, and its repetition finds the marker.
 
 Reading the code showed one more: the parts of an asynchronous `RWF_APPEND` above 1 MiB could overtake each other, and then overwrite another mount's append, since only those with `O_APPEND` were ordered. All are now.
 
@@ -20,11 +20,10 @@ A first version also counted the size before this mount's own truncation. An unt
 | No barrier | The first `pwrite` at an old size would fail hours later. |
 | Keep the marker unless the mount has the write lease | Not built. It would end the failures too, but readers with `O_RDWR` would pass that lease around for each `SEEK_END` and last page, and recalls would wait for the inode's lock. |
 
-**What remains.** An asynchronous append does not hold the lock if the marker arrives between the kernel's two adjacent reads of the size. If its WRITE is then also handled after the barrier, it counts as positional. This was not provoked.
+**What remains.** An asynchronous append does not hold the lock if the marker arrives between the kernel's two adjacent reads of the size. Its thread then goes on, and the write counts as positional. This was not provoked.
+Failing each write whose thread had gone on narrowed that, but gave plain AIO writes `EAGAIN` one to three times in a load of 300 s, so it was undone.
 
 **Cost.** One lookup and one request per recall of a file that is open for writing. A positional write at the end that another mount's extension overtakes now fails with `EINTR` also if it goes into a hole, if the mount may not trace its caller.
-A positional AIO write at a former size can now fail with `EAGAIN` like one of io_uring: its thread has gone on, so its flags are unknown, and the case above would be a loss without it. A load of 300 s on six contended files
-had one or two. The history check accepts that error for such a write if another mount's mutation overlaps it.
 
 **Tests.** `TestAppendFlagFollowsAnyNumberOfRemoteAppends`, `TestAppendFlagDoesNotLandInAHole`, `TestWriteAtAFormerSizeSucceedsAfterTheLockBarrier`, `TestPartsOfAnAsynchronousWriteWithAppendFlagStayInOrder`.
 `TestOvertakenWriteOfAHiddenThreadOverwritesNothing` no longer requires that a write into a hole succeeds at once, which was the bug.

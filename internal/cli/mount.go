@@ -93,6 +93,9 @@ func (o *mountOptions) runMount(ctx context.Context, mountPoint string, logger *
 	if o.fuse.Source, err = filepath.Abs(o.clusterPath); err != nil {
 		return err
 	}
+	if o.hasCachedReads {
+		o.fuse.Capabilities = fusefs.CachedReadCapabilities
+	}
 	attached, err := fusefs.Attach(mountPoint, o.fuse, logger)
 	if err != nil {
 		return err

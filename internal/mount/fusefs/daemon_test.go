@@ -90,6 +90,9 @@ type Counts struct {
 
 func runDaemon(mountPoint string) error {
 	options := fusedev.Options{Source: "memory", Capabilities: capabilities}
+	if os.Getenv(directReadsVariable) == "" {
+		options.Capabilities |= CachedReadCapabilities
+	}
 	if os.Getenv(noSharedMappingVariable) != "" {
 		options.Capabilities &^= fuse.CAP_DIRECT_IO_ALLOW_MMAP
 	}

@@ -29,6 +29,8 @@ func (fs *fileSystem) readFile(request request) error {
 	file := fs.files.getState(input.Fh)
 	handle, buffer := file.handle, request.NewOutputBuffer(int(input.Size))
 	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only direct reads have an owner.
+		destination, finishRead := fs.findMappedDestination(request, input)
+		defer finishRead()
 		if err := fs.mappings.WaitForStores(request.id); err != nil {
 			return err
 		}
@@ -36,7 +38,7 @@ func (fs *fileSystem) readFile(request request) error {
 		if err != nil {
 			return err
 		}
-		if destination := fs.findMappedDestination(request, input); destination != nil {
+		if destination != nil {
 			return fs.readIntoMapping(request, handle, buffer, offset, destination)
 		}
 		return handle.ReadVector(uninterruptible, buffer, offset, request.Request)

@@ -25,16 +25,17 @@ type fileSystem struct {
 	// refusalLogs limits the warnings about failed page reads.
 	refusalLogs rate.Sometimes
 	// readPolicy is the policy of read-only handles.
-	readPolicy    cachePolicy
-	files         handleTable[openFile]
-	directories   handleTable[openDirectory]
-	journals      *journalChecks
-	refresher     permissionRefresher
-	retries       retryTracker
-	removals      removalRun
-	mappings      *writeback.Tracker
-	internalNames *internalNames
-	lookahead     *lookahead.Workers
+	readPolicy     cachePolicy
+	files          handleTable[openFile]
+	directories    handleTable[openDirectory]
+	journals       *journalChecks
+	refresher      permissionRefresher
+	retries        retryTracker
+	removals       removalRun
+	readingThreads readingThreads
+	mappings       *writeback.Tracker
+	internalNames  *internalNames
+	lookahead      *lookahead.Workers
 	// checkSquashedAccess is nil without root squash.
 	checkSquashedAccess AccessCheck
 }

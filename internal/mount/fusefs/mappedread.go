@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
@@ -21,24 +24,70 @@ const (
 	maxCopyAttempts = 1000
 	// maxSegmentCount is IOV_MAX.
 	maxSegmentCount = 1024
+	// maxReadingThreadCount bounds readingThreads.
+	maxReadingThreadCount = 16 << 10
 )
 
 var errCopyDropped = fmt.Errorf("the destination pages of a read were dropped after each of %d copies: %w", maxCopyAttempts, syscall.EIO)
 
-// findMappedDestination returns the memory that a direct READ fills, if that is known and may belong to a shared mapping.
-func (fs *fileSystem) findMappedDestination(request request, input *fuse.ReadIn) []procfs.Segment {
-	if !fs.mappings.MayHaveMappings() {
-		return nil
+// readingThread orders the READ requests of one thread. Nothing in a request says whether it is asynchronous, so one of those can
+// match a later call of its thread. That call must not return while such a request writes into its buffer.
+type readingThread struct {
+	// mutex is held until the reply, by each request that matches the thread's call.
+	mutex sync.Mutex
+	// latestRequest is the highest unique ID among those that have held mutex.
+	latestRequest uint64
+}
+
+// readingThreads has the latest threads with such a request. The zero value is empty.
+type readingThreads struct {
+	once    sync.Once
+	threads *lru.Cache[uint32, *readingThread]
+	// copyCount counts the requests that write into their caller's memory.
+	copyCount atomic.Int64
+}
+
+func (table *readingThreads) getThread(id uint32) *readingThread {
+	table.once.Do(func() { table.threads, _ = lru.New[uint32, *readingThread](maxReadingThreadCount) }) // It fails only for a size below 1.
+	for {
+		if thread, isFound := table.threads.Get(id); isFound {
+			return thread
+		}
+		table.threads.ContainsOrAdd(id, new(readingThread))
 	}
-	thread := procfs.Thread(request.Pid)
+}
+
+// findMappedDestination returns the memory that a direct READ fills, if that is known and may belong to a shared
+// mapping. finish must follow the reply.
+func (fs *fileSystem) findMappedDestination(request request, input *fuse.ReadIn) (destination []procfs.Segment, finish func()) {
+	table := &fs.readingThreads
+	if !fs.mappings.MayHaveMappings() && table.copyCount.Load() == 0 {
+		return nil, func() {}
+	}
+	if destination = fs.findDestination(request, input); destination == nil {
+		return nil, func() {}
+	}
+	thread := table.getThread(request.Pid)
+	thread.mutex.Lock()
+	thread.latestRequest = max(thread.latestRequest, request.Unique)
+	// The call's own request follows the asynchronous ones. Without a later one, the call that is read now has not been answered.
+	if thread.latestRequest != request.Unique || procfs.Thread(request.Pid).IsPrivateMemory(destination) {
+		return nil, thread.mutex.Unlock
+	}
+	table.copyCount.Add(1)
+	return fs.findDestination(request, input), func() {
+		table.copyCount.Add(-1)
+		thread.mutex.Unlock()
+	}
+}
+
+// findDestination returns the part of the buffers of the thread's present call that corresponds to input, or nil.
+func (fs *fileSystem) findDestination(request request, input *fuse.ReadIn) []procfs.Segment {
 	segments, start := fs.findReadBuffers(request)
 	if input.Offset < start {
 		return nil
 	}
-	if segments = sliceSegments(segments, input.Offset-start, uint64(input.Size)); segments == nil || thread.IsPrivateMemory(segments) {
-		return nil
-	}
-	return segments
+	return sliceSegments(segments, input.Offset-start, uint64(input.Size))
 }
 
 // findReadBuffers returns the buffers and the file offset of the call in which the thread of request reads its file, or nil.
@@ -92,8 +141,7 @@ func (fs *fileSystem) readIntoMapping(request request, handle Handle, buffer []b
 	if err != nil {
 		return err
 	}
-	request.TruncateOutput(length)
-	return fs.device.UseOwnMount(func(string) error {
+	err = fs.device.UseOwnMount(func(string) error {
 		data := buffer[:length]
 		for _, segment := range sliceSegments(destination, 0, uint64(length)) {
 			if err := copyVerified(procfs.Thread(request.Pid), segment.Address, data[:segment.Length]); err != nil {
@@ -103,6 +151,10 @@ func (fs *fileSystem) readIntoMapping(request request, handle Handle, buffer []b
 		}
 		return nil
 	})
+	if err == nil {
+		request.WriteVector([][]byte{buffer[:length]})
+	}
+	return err
 }
 
 // copyVerified returns once each byte of data has been read back from thread's memory. It is then in a page of the

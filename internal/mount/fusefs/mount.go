@@ -33,6 +33,10 @@ const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLE
 	fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |
 	fuse.CAP_NO_EXPORT_SUPPORT
 
+// CachedReadCapabilities must be in the options of a mount with HasCachedReads. They take precedence over EXPLICIT_INVAL_DATA, and
+// make each read(2) revalidate expired attributes, so that it returns no old page while this process is paused.
+const CachedReadCapabilities = fuse.CAP_AUTO_INVAL_DATA
+
 // drainTimeout is how long files that are still open stay usable after Serve has unmounted.
 const drainTimeout = time.Second
 
@@ -54,7 +58,7 @@ type Mount struct {
 // Attach mounts at mountPoint. Serve must follow: until then, calls on the mount block. The program must have
 // called watchdog.RunIfRequested.
 func Attach(mountPoint string, options fusedev.Options, logger *slog.Logger) (*Mount, error) {
-	options.Capabilities = capabilities
+	options.Capabilities |= capabilities
 	device, err := fusedev.Mount(mountPoint, options)
 	if err != nil {
 		return nil, fmt.Errorf("mount at %q: %w", mountPoint, err)

@@ -38,7 +38,7 @@ func (fs *fileSystem) checkTruncation(request request, input *fuse.SetAttrIn) er
 	if input.Valid != fuse.FATTR_SIZE|fuse.FATTR_FH|fuse.FATTR_LOCKOWNER {
 		return nil
 	}
-	isProbed, isKernelSize := fs.cache.TakeCapabilityProbe(request.id, input.Size)
+	isProbed, isKernelSize := fs.cache.CheckCapabilityProbe(request.id, input.Size)
 	if call, err := procfs.Thread(request.Pid).ReadSystemCall(); err == nil && call.Number == unix.SYS_FTRUNCATE {
 		return nil
 	} else if !isProbed || err == nil && call.Number == unix.SYS_IO_SUBMIT {

@@ -52,6 +52,8 @@ type sizeState struct {
 	ownChangeCount, ownEnd uint64
 	// probedSizes has each size that the kernel may have had since RecordCapabilityProbe. It is nil without a probe.
 	probedSizes []uint64
+	// isResized states that the truncation in progress has taken effect.
+	isResized bool
 	// The lookups of lowerSize have been ignored mismatchCount times in a row, first at mismatchedAt.
 	mismatchCount int
 	mismatchedAt  instant

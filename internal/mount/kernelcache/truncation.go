@@ -45,17 +45,15 @@ func (cache *Cache) RecordCapabilityProbe(ctx context.Context, file uint64, mayT
 	})
 }
 
-// TakeCapabilityProbe reports whether a probe of file precedes a truncation to size, and whether the kernel may have had size since.
-func (cache *Cache) TakeCapabilityProbe(file, size uint64) (isProbed, isKernelSize bool) {
+// CheckCapabilityProbe reports whether a probe of file precedes a truncation to size, and whether the kernel may have had size since
+// that or the latest truncation. A probe is not used up, because the kernel sends it before it takes the inode's lock.
+func (cache *Cache) CheckCapabilityProbe(file, size uint64) (isProbed, isKernelSize bool) {
 	cache.updateNode(file, func(node *node) {
 		state := &node.pages.size
 		isProbed, isKernelSize = state.probedSizes != nil, slices.Contains(state.probedSizes, size)
-		state.probedSizes = nil
 	})
 	return isProbed, isKernelSize
 }
-
-func (pages *pageState) endCapabilityProbe() { pages.size.probedSizes, pages.fillsHeldUntil = nil, 0 }
 
 // areFillsHeld reports whether a READ must wait for a truncation. It must not if a lookup or a recall waits for the READ.
 func (pages *pageState) areFillsHeld() bool {
@@ -98,7 +96,10 @@ func (cache *Cache) FinishTruncation(file uint64) {
 	cache.updateNode(file, func(node *node) {
 		node.pages.size.truncationCount--
 		node.pages.size.truncatedAt = getNow()
-		node.pages.endCapabilityProbe()
+		if size := &node.pages.size; size.isResized && size.probedSizes != nil {
+			size.probedSizes = []uint64{size.announced}
+		}
+		node.pages.size.isResized, node.pages.fillsHeldUntil = false, 0
 	})
 }
 
@@ -107,7 +108,7 @@ func (cache *Cache) FinishTruncation(file uint64) {
 // meanwhile, so that after a recall no READ could replace the marker.
 func (cache *Cache) MarkAfterTruncation(file uint64) (marker uint64, isMarked bool) {
 	cache.updateNode(file, func(node *node) {
-		node.pages.size.ownChangeCount, node.pages.size.ownEnd = cache.invalidationCount.Add(1), 0
+		node.pages.size.ownChangeCount, node.pages.size.ownEnd, node.pages.size.isResized = cache.invalidationCount.Add(1), 0, true
 	})
 	return cache.markIfContended(file)
 }

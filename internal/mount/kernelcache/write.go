@@ -51,7 +51,7 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 func (cache *Cache) BeginExtension(file uint64, thread uint32) *Write {
 	write := cache.BeginWrite(file, thread, 0, 0, false)
 	write.maxEnd = 0
-	cache.updateNode(file, func(node *node) { node.pages.endCapabilityProbe() })
+	cache.updateNode(file, func(node *node) { node.pages.fillsHeldUntil = 0 })
 	return write
 }
 

@@ -156,7 +156,6 @@ func TestRejectedWrites(t *testing.T) {
 		runCases(t, class, map[string]historyCase{
 			"during another append": {"", rejectAppend(history.MethodIOUring, true, false)},
 			"after another append":  {RuleAvailable, rejectAppend(history.MethodIOUring, false, false)},
-			"of AIO":                {RuleAvailable, rejectAppend(history.MethodAIO, true, false)},
 			"of pwritev2":           {RuleAvailable, rejectAppend(history.MethodVectored, true, false)},
 			"with an effect":        {rule, rejectAppend(history.MethodIOUring, true, true)},
 		})
