@@ -35,3 +35,19 @@ func TestSubdirectoryOfAHeldDirectoryIsCreatedAtItsOwner(t *testing.T) {
 		})
 	})
 }
+
+func TestSecondMoveWithoutWaitReplacesTheFirst(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: longOneWayDelay})
+		owner := sim.startMount(1, largeCacheBytes)
+		_, file := owner.createPopulated("source")
+		owner.runTask(func() {
+			owner.requestMove([]uint64{file}, 2, false)
+			owner.scheduler.Sleep(longOneWayDelay) // Its extent is being staged.
+			owner.requestMove([]uint64{file}, 3, false)
+		})
+		if sim.runFor(5 * time.Second); sim.findOwner(file) != 3 {
+			sim.reportViolation("site %d owns the file, expected site 3", sim.findOwner(file))
+		}
+	})
+}

@@ -23,44 +23,13 @@ func (sim *simulation) startLeasedFiles(writerSite uint32) (reader, writer *moun
 	return reader, writer, files
 }
 
-func TestSilentMountDelaysReadsOfAllItsFilesOnce(t *testing.T) {
-	for name, test := range map[string]struct {
-		writerSite uint32
-		isCut      bool
-	}{"local crash": {1, false}, "remote crash": {2, false}, "cut": {2, true}} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(sim *simulation) {
-				reader, writer, files := sim.startLeasedFiles(test.writerSite)
-				if test.isCut {
-					sim.network.cutSite(test.writerSite)
-				} else {
-					writer.crashProcess()
-				}
-				duration := reader.measureTask(func() {
-					for _, file := range files {
-						if _, failure := reader.readFragment(file, query{}); failure != nil {
-							sim.reportViolation("the read of %s failed: %v", fragment.Format(file), failure)
-						}
-					}
-				})
-				if limit := 5 * time.Second; duration > limit {
-					sim.reportViolation("the reads of %d files took %v, expected at most %v", len(files), duration, limit)
-				}
-			})
-		})
-	}
-}
-
-func TestEarlierSilenceDoesNotFenceMountThatAnswers(t *testing.T) {
+func TestEachFileOfASilentMountGetsItsOwnTimeout(t *testing.T) {
 	for _, writerSite := range []uint32{1, 2} {
 		runScenario(t, func(sim *simulation) {
 			reader, writer, files := sim.startLeasedFiles(writerSite)
 			writer.isPaused = true
 			reader.runTask(func() { reader.readFragment(files[0], query{}) })
 			sim.runFor(2 * lease.Duration)
-			writer.resumeProcess()
-			sim.runFor(500 * time.Millisecond)
-			writer.isPaused = true
 			for _, file := range files[1:] {
 				reader.startTask(func() { reader.readFragment(file, query{}) })
 			}

@@ -4,7 +4,6 @@ import (
 	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
@@ -22,7 +21,6 @@ func (leader *Leader) Receive(message *pb.Message) {
 	}
 	leader.peers.detectPause()
 	message.ReceivedAtNs = int64(leader.env.Now())
-	leader.executor.fencer.silences.recordContact(message)
 	switch body := message.Body.(type) {
 	case nil:
 	case *pb.Message_Reply:
@@ -132,10 +130,6 @@ func (leader *Leader) serveRequest(request *pb.Message) *pb.Reply {
 	case *pb.Message_Recover:
 		return leader.recovery.serveRecover(body.Recover)
 	case *pb.Message_Probe:
-		if site := body.Probe.GetSilentSite(); site != 0 {
-			leader.executor.fencer.silences.startMonitor(lease.Holder{Site: site, Mount: body.Probe.Mount})
-			return nil
-		}
 		return leader.siteCache.relayProbe(body.Probe)
 	}
 	return makeErrno(syscall.ENOSYS)

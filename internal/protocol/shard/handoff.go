@@ -33,6 +33,8 @@ type move struct {
 	isStaged bool
 	// isReleasing states that a release with the fragment has been proposed. isCancelled keeps it out of later ones.
 	isReleasing, isCancelled bool
+	// successor is the channel on which a command wants the fragment to move once this cancelled attempt has ended, or nil.
+	successor *channel
 	// isPull states that a writer at the destination is waiting for the fragment.
 	isPull bool
 	// hasRecalled states that the attempt has ended one write lease of its directory.
@@ -102,8 +104,12 @@ func (handoffs *handoffManager) startMoves(peer *peer, candidates []*pb.ReleaseC
 			handoffs.moves[candidate.Fragment] = attempt
 			started = append(started, attempt)
 		}
-		if attempt != nil && attempt.channel == channel && candidate.Reason == commandReason {
+		switch {
+		case attempt == nil || candidate.Reason != commandReason:
+		case attempt.channel == channel:
 			attempt.candidate.Reason, attempt.isCancelled = commandReason, false
+		default:
+			attempt.successor = channel
 		}
 		if attempt != nil {
 			all = append(all, attempt)
@@ -120,7 +126,11 @@ func (handoffs *handoffManager) startMoves(peer *peer, candidates []*pb.ReleaseC
 func (handoffs *handoffManager) cancelMoves(fragments []uint64, destination uint32) {
 	var channels []*channel
 	for _, id := range fragments {
-		if attempt := handoffs.moves[id]; attempt != nil && attempt.channel.site != destination && !attempt.isCancelled {
+		attempt := handoffs.moves[id]
+		if attempt == nil {
+			continue
+		}
+		if attempt.successor = nil; attempt.channel.site != destination && !attempt.isCancelled {
 			if attempt.isCancelled = true; !slices.Contains(channels, attempt.channel) {
 				channels = append(channels, attempt.channel)
 			}
@@ -232,6 +242,9 @@ func (handoffs *handoffManager) finishMove(attempt *move, failure *pb.Reply) {
 	attempt.channel.moveCount--
 	attempt.isDone, attempt.failure = true, failure
 	attempt.done.Notify()
+	if next := attempt.successor; next != nil && handoffs.view.IsOwned(id) {
+		handoffs.startMoves(handoffs.peers.getPeer(next.site), []*pb.ReleaseCandidate{{Fragment: id, Reason: commandReason}})
+	}
 }
 
 func makeClaims(file, fence uint64, extents []*pb.Extent) []*pb.ExtentClaim {

@@ -40,7 +40,6 @@ type fencer struct {
 	executeOwn executeFunc
 	peers      *peerSet
 	rpc        *rpcClient
-	silences   *silenceTracker
 
 	// watches has the mounts that are being probed.
 	watches map[watchKey]bool
@@ -50,7 +49,7 @@ type fencer struct {
 
 func newFencer(term *termContext, executeOwn executeFunc, peers *peerSet, rpc *rpcClient) *fencer {
 	return &fencer{
-		termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc, silences: newSilenceTracker(term, peers, rpc),
+		termContext: term, executeOwn: executeOwn, peers: peers, rpc: rpc,
 		watches: map[watchKey]bool{}, silentWriters: map[uint64]bool{},
 	}
 }
@@ -119,13 +118,10 @@ func (fencer *fencer) probeMount(key watchKey) bool {
 	for unansweredCount := 0; fencer.isWatchNeeded(key); {
 		// The silence of the mount's site counts, so that one request does not wait for each of its mounts in turn.
 		isCutOff := isAwaited && unansweredCount >= minProbeCount && fencer.peers.isUnreachable(key.holder.Site)
-		if isCutOff || isAwaited && unansweredCount == announcementProbeCount {
-			fencer.silences.announceSilence(key.holder)
-		}
 		if !isAwaited && fencer.peers.isSuspect(key.holder.Site) && !fencer.peers.isRemoved(key.holder.Site) {
 			unansweredCount = 0 // A cut says nothing about the mount.
 		}
-		if isCutOff || time.Duration(unansweredCount)*interval >= key.timeout || isAwaited && fencer.silences.checkSilence(key.holder) {
+		if isCutOff || time.Duration(unansweredCount)*interval >= key.timeout {
 			return false
 		}
 		fencer.sendOneWay(fencer.rpc.getProbeAddress(key.holder), fencer.rpc.makeCopy(call))

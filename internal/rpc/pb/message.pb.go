@@ -3454,10 +3454,7 @@ type Probe struct {
 	ReleaseFence uint64 `protobuf:"varint,3,opt,name=release_fence,json=releaseFence,proto3" json:"release_fence,omitempty"`
 	// awaits_closes asks the mount to answer once it has released the locks of the descriptors of
 	// fragment that were closed before.
-	AwaitsCloses bool `protobuf:"varint,4,opt,name=awaits_closes,json=awaitsCloses,proto3" json:"awaits_closes,omitempty"`
-	// silent_site, if not 0, is the site of a mount that has left the sender's probes unanswered. The
-	// receiver is a shard, which starts its own probes of that mount and sends no reply.
-	SilentSite    uint32 `protobuf:"varint,5,opt,name=silent_site,json=silentSite,proto3" json:"silent_site,omitempty"`
+	AwaitsCloses  bool `protobuf:"varint,4,opt,name=awaits_closes,json=awaitsCloses,proto3" json:"awaits_closes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3518,13 +3515,6 @@ func (x *Probe) GetAwaitsCloses() bool {
 		return x.AwaitsCloses
 	}
 	return false
-}
-
-func (x *Probe) GetSilentSite() uint32 {
-	if x != nil {
-		return x.SilentSite
-	}
-	return 0
 }
 
 // FindReferences asks a peer shard, which asks its registered mounts, which of orphans are still referenced.
@@ -5089,14 +5079,12 @@ const file_message_proto_rawDesc = "" +
 	"\arecalls\x18\x02 \x03(\v2\x13.roamfs.LeaseSerialR\arecalls\"T\n" +
 	"\tRecallAck\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12-\n" +
-	"\arecalls\x18\x02 \x03(\v2\x13.roamfs.LeaseSerialR\arecalls\"\xa4\x01\n" +
+	"\arecalls\x18\x02 \x03(\v2\x13.roamfs.LeaseSerialR\arecalls\"\x83\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\x06R\x05mount\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\x06R\bfragment\x12#\n" +
 	"\rrelease_fence\x18\x03 \x01(\x04R\freleaseFence\x12#\n" +
-	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\x12\x1f\n" +
-	"\vsilent_site\x18\x05 \x01(\rR\n" +
-	"silentSite\"e\n" +
+	"\rawaits_closes\x18\x04 \x01(\bR\fawaitsCloses\"e\n" +
 	"\x0eFindReferences\x12\x18\n" +
 	"\aorphans\x18\x01 \x03(\x06R\aorphans\x12\x14\n" +
 	"\x05mount\x18\x02 \x01(\x06R\x05mount\x12#\n" +

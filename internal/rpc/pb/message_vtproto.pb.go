@@ -1199,7 +1199,6 @@ func (m *Probe) CloneVT() *Probe {
 	r.Fragment = m.Fragment
 	r.ReleaseFence = m.ReleaseFence
 	r.AwaitsCloses = m.AwaitsCloses
-	r.SilentSite = m.SilentSite
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5153,11 +5152,6 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SilentSite != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentSite))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.AwaitsCloses {
 		i--
 		if m.AwaitsCloses {
@@ -7858,9 +7852,6 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.AwaitsCloses {
 		n += 2
-	}
-	if m.SilentSite != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentSite))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15586,25 +15577,6 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsCloses = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SilentSite", wireType)
-			}
-			m.SilentSite = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SilentSite |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25498,25 +25470,6 @@ func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsCloses = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SilentSite", wireType)
-			}
-			m.SilentSite = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SilentSite |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
