@@ -8,4 +8,7 @@
 
 **Cost.** A program that saves the file again gets that `EIO` once from its `fsync`.
 
+**Checker.** The history check rejected that `EIO` in a run of `TestPromisesHoldUnderLoadAndFaults`, 10 s after the logged loss. It now accepts it after a refused `close` of that file on that mount,
+unless an earlier `fsync` has told the outcome (`TestSyncReportsARefusedCloseOnce`).
+
 **Test.** `TestSyncReportsWritesThatWereLostAfterARefusedClose`.

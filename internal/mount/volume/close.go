@@ -66,3 +66,12 @@ func (handle *Handle) reportFailure() error {
 	}
 	return err
 }
+
+// forgetLossesAfterClose follows a Sync that has reported the writes which refused closes of file had left.
+func (volume *Volume) forgetLossesAfterClose(file uint64) {
+	for key := range volume.unreportedLosses.Range {
+		if handle := key.(*Handle); handle.state.id == file && handle.hasRefusedClose.Load() {
+			volume.unreportedLosses.Delete(handle)
+		}
+	}
+}

@@ -133,6 +133,7 @@ func (handle *Handle) Sync(context.Context) error {
 	}
 	if !session.IsOutcomeUnknown(err) && handle.volume.lostWrites.reportLoss(handle.state.id, handle.openedAt) {
 		err = cmp.Or(err, errLostAfterClose)
+		handle.volume.forgetLossesAfterClose(handle.state.id)
 	}
 	return cmp.Or(handle.reportFailure(), err)
 }

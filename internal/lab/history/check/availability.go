@@ -58,7 +58,8 @@ func (c *checker) checkAvailability() {
 		}
 		handle := operation.Handle
 		if !operation.IsPending() && !operation.HasResult() &&
-			!c.canReportLoss(operation, cmp.Or(lockTimes[handle], writeTimes[handle])) && !c.canReportLostStore(operation) {
+			!c.canReportLoss(operation, cmp.Or(lockTimes[handle], writeTimes[handle])) && !c.canReportLostStore(operation) &&
+			!c.canReportLossAfterClose(operation) {
 			c.checkError(operation)
 		}
 		c.checkDuration(operation)
@@ -90,6 +91,25 @@ func (c *checker) canReportLoss(operation *history.Operation, leaseNs int64) boo
 			(leaseNs != 0 && isDuringFault(fault, leaseNs, operation.ReturnNs) ||
 				isWrite && operation.CallNs < fault.EndNs && fault.StartNs < operation.ReturnNs)
 	})
+}
+
+// canReportLossAfterClose reports whether operation is a sync with EIO that follows a refused close of its file on its
+// mount, and no sync has told the outcome of that close before its descriptor was opened.
+func (c *checker) canReportLossAfterClose(operation *history.Operation) bool {
+	if operation.Kind != history.KindSync || operation.Errno != syscall.EIO {
+		return false
+	}
+	var lastRefusalNs, lastAnswerNs int64
+	for _, other := range c.Operations {
+		switch {
+		case other.Path != operation.Path || other.Mount != operation.Mount || other.IsPending() || operation.Precedes(other):
+		case other.Kind == history.KindClose && isRefusal(other):
+			lastRefusalNs = max(lastRefusalNs, other.ReturnNs)
+		case other.Kind == history.KindSync && !isRefusal(other) && other.ReturnNs < c.getOpenTime(operation):
+			lastAnswerNs = max(lastAnswerNs, other.CallNs)
+		}
+	}
+	return lastRefusalNs > lastAnswerNs
 }
 
 // checkRejectedWrites checks that each rejected write overlaps a mutation by another mount, and returns
