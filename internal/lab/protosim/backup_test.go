@@ -509,3 +509,23 @@ func TestRecoveryFailsWhileAnOwnerLacksSpaceForSurvivingExtents(t *testing.T) {
 		}
 	})
 }
+
+// Site 1 owns the snapshot, site 2 has one of its extents, and site 3 its copy.
+func TestBackupIsAtTwoSitesAgainAfterLossOfItsExtents(t *testing.T) {
+	runScenario(t, func(sim *simulation) {
+		started := &backupFixture{fixture: newFixture(sim)}
+		owner := started.mounts[0]
+		owner.runTask(func() {
+			owner.renameEntry(subject{started.target, "a"}, subject{started.source, "b"}, false)
+			started.root = owner.sealTree(started.source, subject{fragment.RootID, "snapshot"}, 1<<3)
+			owner.waitForCopies(started.root)
+		})
+		started.extents = sim.model.sealed[started.root].extents
+		sim.extents.runSweeps()
+		sim.recoverFromLoss(2)
+		sim.recoverFromLoss(3)
+		if started.requireContent("snapshot"); sim.counts["incomplete"] > 0 {
+			sim.reportViolation("the snapshot is incomplete")
+		}
+	})
+}

@@ -86,7 +86,7 @@ func (recovery *siteRecovery) serveRecover(request *pb.Recover) *pb.Reply {
 	case *pb.Recover_Resolve:
 		recovery.resolveInDoubtIntents(step.Resolve.GetResolves())
 	case *pb.Recover_Salvage:
-		reply.IsRepaired, failure = recovery.copies.salvageReferences(step.Salvage.GetReferences())
+		reply.IsRepaired, failure = recovery.copies.salvageReferences(step.Salvage)
 	case *pb.Recover_SalvagedRoot:
 		failure = recovery.copies.recordSalvage(step.SalvagedRoot, request.RemovedSites)
 	case *pb.Recover_Reclaim, *pb.Recover_Reinstate, *pb.Recover_Finish:
@@ -156,7 +156,7 @@ func (recovery *siteRecovery) detachPage(after uint64, reply *pb.RecoveryReply) 
 		if state.DependsOnSites(inode, removedSites) || len(state.ListExtentsAt(inode, removedSites)) > 0 {
 			ids = append(ids, inode.Id)
 		}
-		if state.LacksExtents(inode.Seal, removedSites) {
+		if state.NeedsSalvage(inode, removedSites) {
 			reply.Fragments = append(reply.Fragments, inode.Id)
 		}
 		if index+1 == maxDetachScanCount || len(ids) == scanBatchSize {

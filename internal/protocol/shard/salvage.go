@@ -6,11 +6,18 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// salvageReferences stores those of references whose extents a remaining site stores or caches, and reports which
-// these are. It searches first, because a stored reference states that this site has the extent.
-func (copies *copyManager) salvageReferences(references []*pb.Reference) (areFound []bool, failure *pb.Reply) {
+// salvageReferences stores those of add.References whose extents a remaining site stores or caches, and reports which
+// these are. It searches first, because a stored reference states that this site has the extent. With add.IsDeferred
+// it stores all as pending instead, and reports none.
+func (copies *copyManager) salvageReferences(add *pb.AddReferences) (areFound []bool, failure *pb.Reply) {
+	references := add.GetReferences()
 	if !copies.areValidReferences(references) {
 		return make([]bool, len(references)), nil // Any mount can have written the manifest, and must not stop the recovery.
+	}
+	if add.GetIsDeferred() {
+		copies.stager.changeReferences(&pb.ChangeReferences{Added: references, IsPending: true})
+		copies.startPendingCopies()
+		return make([]bool, len(references)), nil
 	}
 	found, areFound, failure := copies.stageSeparately(references, pb.Class_CLASS_DEMAND)
 	if len(found) == 0 {

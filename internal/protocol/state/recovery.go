@@ -196,9 +196,19 @@ func ListExtentsAt(inode *pb.Inode, siteMask uint32) []*pb.Extent {
 // LacksExtents reports whether seal, which may be nil, has extents of the sites in the bit set removedSites that
 // no remaining site keeps for it.
 func LacksExtents(seal *pb.Seal, removedSites uint32) bool {
-	return seal.GetCompleteSites()&^removedSites == 0 && slices.ContainsFunc(seal.GetShares(), func(share *pb.SealShare) bool {
-		return removedSites&^seal.SalvagedSites&(1<<share.Site) != 0
-	})
+	return seal.GetCompleteSites()&^removedSites == 0 && hasRemovedShare(seal, removedSites)
+}
+
+func hasRemovedShare(seal *pb.Seal, removedSites uint32) bool {
+	return slices.ContainsFunc(seal.GetShares(), func(share *pb.SealShare) bool { return removedSites&^seal.SalvagedSites&(1<<share.Site) != 0 })
+}
+
+// NeedsSalvage reports whether the owner of root must take its extents of the sites in the bit set removedSites: because
+// it LacksExtents, or because only one copy has them while root is still at its home.
+func NeedsSalvage(root *pb.Inode, removedSites uint32) bool {
+	copySites, home := root.Seal.GetCopySites()&^removedSites, uint32(1)<<fragment.GetHome(root.Id)
+	return LacksExtents(root.Seal, removedSites) ||
+		bits.OnesCount32(copySites) == 1 && home&(copySites|removedSites) == 0 && hasRemovedShare(root.Seal, removedSites)
 }
 
 // DependsOnSites reports whether DetachSites with siteMask would change inode.

@@ -18,13 +18,17 @@ const maxSalvagedExtentCount = 64
 
 // salvageTree makes site, which owns the sealed root, keep the tree's extents of the removed sites that a remaining
 // site still stores or caches. Only the manifest lists them. The tree stays incomplete if any is missing.
+// A tree with a complete copy is in no danger yet, so site fetches those extents in the background.
 func (recovery *Recovery) salvageTree(ctx context.Context, site uint32, root uint64) error {
 	owner := siteShard{site, fragment.GetShard(root)}
 	page, err := recovery.readShard(ctx, owner, &pb.FsckRead{Keys: []*pb.FsckKey{{Fragment: root, IncludesManifest: true}}})
-	if err != nil || !state.LacksExtents(page.Records[0].Seal, recovery.removedSites) {
+	if err != nil {
 		return err
 	}
 	inode := &pb.Inode{Id: root, Seal: page.Records[0].Seal}
+	if !state.NeedsSalvage(inode, recovery.removedSites) {
+		return nil
+	}
 	tree, err := sealedtree.Load(inode, func(extents []*pb.Extent) ([]byte, error) { return recovery.readManifest(ctx, owner, extents) })
 	var extents []*pb.Extent
 	if err == nil {
@@ -35,7 +39,7 @@ func (recovery *Recovery) salvageTree(ctx context.Context, site uint32, root uin
 	} else if err != nil {
 		return err
 	}
-	if isComplete, err := recovery.salvageExtents(ctx, site, root, extents); !isComplete || err != nil {
+	if isComplete, err := recovery.salvageExtents(ctx, site, root, extents, !state.LacksExtents(inode.Seal, recovery.removedSites)); !isComplete || err != nil {
 		return err
 	}
 	_, err = recovery.runStep(ctx, owner, &pb.Recover{Step: &pb.Recover_SalvagedRoot{SalvagedRoot: root}})
@@ -58,7 +62,7 @@ func (recovery *Recovery) readManifest(ctx context.Context, target siteShard, ex
 }
 
 // salvageExtents reports whether site now keeps for root each of extents that was at a removed site.
-func (recovery *Recovery) salvageExtents(ctx context.Context, site uint32, root uint64, extents []*pb.Extent) (isComplete bool, err error) {
+func (recovery *Recovery) salvageExtents(ctx context.Context, site uint32, root uint64, extents []*pb.Extent, isDeferred bool) (isComplete bool, err error) {
 	byShard := map[uint32][]*pb.Reference{}
 	for _, extent := range extents {
 		// The shard rejects the reference of an invalid manifest.
@@ -69,7 +73,7 @@ func (recovery *Recovery) salvageExtents(ctx context.Context, site uint32, root 
 	isComplete = true
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		for batch := range slices.Chunk(byShard[shard], maxSalvagedExtentCount) {
-			reply, err := recovery.runStep(ctx, siteShard{site, shard}, &pb.Recover{Step: &pb.Recover_Salvage{Salvage: &pb.AddReferences{References: batch}}})
+			reply, err := recovery.runStep(ctx, siteShard{site, shard}, &pb.Recover{Step: &pb.Recover_Salvage{Salvage: &pb.AddReferences{References: batch, IsDeferred: isDeferred}}})
 			if err != nil {
 				return false, err
 			}
