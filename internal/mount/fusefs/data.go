@@ -150,6 +150,7 @@ func (fs *fileSystem) writeBackBeforeTimes(request request, input *fuse.SetAttrI
 
 func (fs *fileSystem) syncFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.FsyncIn](request.Request)
+	defer fs.cache.BeginSync(request.id)()
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}

@@ -65,9 +65,7 @@ func (cache *Cache) startLockBarrier(file uint64) {
 	admitReply := func() (isAdmitted bool) {
 		lookup.Do(func() {
 			defer close(ended)
-			if isAdmitted = cache.kernel.InvalidateAttributes(file) == nil; isAdmitted {
-				cache.updateNode(file, func(node *node) { node.lookupCount++ })
-			}
+			isAdmitted = cache.admitIgnoredLookup(file)
 		})
 		return isAdmitted
 	}
@@ -102,6 +100,15 @@ func (cache *Cache) startLockBarrier(file uint64) {
 		case <-time.After(settleDuration):
 		}
 	}
+}
+
+// admitIgnoredLookup reports whether the kernel will take a reference to file from the reply to a LOOKUP, and ignore its attributes.
+func (cache *Cache) admitIgnoredLookup(file uint64) bool {
+	if cache.kernel.InvalidateAttributes(file) != nil {
+		return false
+	}
+	cache.updateNode(file, func(node *node) { node.lookupCount++ })
+	return true
 }
 
 // runLockBarrier forgets the first count sizes, which a marker has replaced. It reports whether there are newer ones, and otherwise ends the barrier.

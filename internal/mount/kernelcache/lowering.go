@@ -99,7 +99,7 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 	const lookupCount = 2
 	var isWriting bool
 	cache.updateNode(file, func(node *node) {
-		if isWriting = len(node.pages.preparedWrites) > 0 || node.pages.size.misplacedAt != 0; !isWriting {
+		if isWriting = len(node.pages.preparedWrites) > 0 || node.pages.size.misplacedAt != 0 || node.pages.areFillsHeld(); !isWriting {
 			node.pages.size.pendingLookupCount += lookupCount
 			node.openCount += lookupCount // The counts must outlive a concurrent close.
 		}

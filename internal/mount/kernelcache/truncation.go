@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // From before it sends the SETATTR of a truncation until the reply, the kernel sends no write-back of that file, so a
@@ -31,11 +33,11 @@ func (cache *Cache) RecordCapabilityProbe(ctx context.Context, file uint64, mayT
 	}
 	cache.refreshUnleasedSize(ctx, file)
 	if hasStorers && mayTruncate() {
+		cache.waitForEarlierTruncations(file)
 		// A lookup of the old size would discard the stores into an extension.
 		cache.waitWhile(file, lookupTimeout, func(pages *pageState) bool { return pages.size.pendingLookupCount > 0 })
-		cache.updateNode(file, func(*node) { pages.fillsHeldUntil = math.MaxInt64 })
 		cache.DropPages(file)
-		cache.updateNode(file, func(*node) { pages.fillsHeldUntil = getNow().addDuration(ReplyMargin) })
+		cache.updateNode(file, func(*node) { pages.probedAt, pages.fillsHeldUntil = getNow(), getNow().addDuration(ReplyMargin) })
 	}
 	cache.updateNode(file, func(*node) {
 		// The first user's open has verified the kernel's size.
@@ -43,6 +45,39 @@ func (cache *Cache) RecordCapabilityProbe(ctx context.Context, file uint64, mayT
 			pages.size.probedSizes = append(pages.size.probedSizes, pages.size.excessSize)
 		}
 	})
+}
+
+// waitForEarlierTruncations holds the READ requests of file once no earlier truncation needs them. The kernel sends a probe before
+// it takes the inode's lock, and waits for those requests under that lock after each reply.
+func (cache *Cache) waitForEarlierTruncations(file uint64) {
+	var followsTruncation bool
+	cache.waitWhile(file, fragment.RefusalTimeout, func(pages *pageState) bool {
+		if pages.isProbeWaiting || pages.size.truncationCount > 0 || pages.isTruncationExpected() {
+			followsTruncation = true
+			return true
+		}
+		pages.isProbeWaiting = true
+		followsTruncation = followsTruncation || pages.size.isTruncatedSince(getNow().addDuration(-contentionDuration))
+		return false
+	})
+	if followsTruncation {
+		cache.waitForInodeLock(file)
+	}
+	cache.updateNode(file, func(node *node) { node.pages.isProbeWaiting, node.pages.fillsHeldUntil = false, math.MaxInt64 })
+}
+
+// waitForInodeLock returns when the calls that have the lock of file have ended, or after ReplyMargin. The caller's own call may be one.
+func (cache *Cache) waitForInodeLock(file uint64) {
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		// A failure only lets a page become dirty.
+		_ = cache.backend.UseInode(file, func() bool { return cache.admitIgnoredLookup(file) }, func(waitForLock func() (uint64, error)) { _, _ = waitForLock() })
+	}()
+	select {
+	case <-ended:
+	case <-time.After(ReplyMargin):
+	}
 }
 
 // CheckCapabilityProbe reports whether a probe of file precedes a truncation to size, and whether the kernel may have had size since
@@ -57,7 +92,31 @@ func (cache *Cache) CheckCapabilityProbe(file, size uint64) (isProbed, isKernelS
 
 // areFillsHeld reports whether a READ must wait for a truncation. It must not if a lookup or a recall waits for the READ.
 func (pages *pageState) areFillsHeld() bool {
-	return pages.fillsHeldUntil != 0 && getNow() < pages.fillsHeldUntil && len(pages.size.lookups) == 0 && !pages.size.isDraining
+	return pages.isTruncationExpected() && len(pages.size.lookups) == 0 && !pages.size.isDraining
+}
+
+// isTruncationExpected includes the time for which a probed truncation waits for the inode's lock behind an fsync(2), which needs no READ.
+func (pages *pageState) isTruncationExpected() bool {
+	if pages.fillsHeldUntil == 0 {
+		return false
+	}
+	now := getNow()
+	isBehindSync := pages.syncStartedAt != 0 && pages.syncStartedAt < pages.fillsHeldUntil && now < pages.probedAt.addDuration(fragment.RefusalTimeout)
+	return now < pages.fillsHeldUntil || isBehindSync
+}
+
+// BeginSync precedes an FSYNC of file, for which the kernel holds the inode's lock. finish must follow.
+func (cache *Cache) BeginSync(file uint64) (finish func()) {
+	cache.updateNode(file, func(node *node) { node.pages.syncStartedAt = getNow() })
+	return func() {
+		cache.updateNode(file, func(node *node) {
+			pages := &node.pages
+			if pages.isTruncationExpected() && getNow() < pages.probedAt.addDuration(fragment.RefusalTimeout) {
+				pages.fillsHeldUntil = max(pages.fillsHeldUntil, getNow().addDuration(ReplyMargin))
+			}
+			pages.syncStartedAt = 0
+		})
+	}
 }
 
 // refreshUnleasedSize gives the kernel the present size of a file without users, for which no recall sets the marker.
@@ -118,6 +177,8 @@ func (cache *Cache) markIfContended(file uint64) (marker uint64, isMarked bool) 
 		pages := &node.pages
 		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
 		isMarked = pages.userCount > 0 && (pages.expiry == 0 || isInUse && getNow() < node.contendedUntil)
+		// With a dirty page, a revocation would set the marker after the reply, while the kernel waits for a READ.
+		isMarked = isMarked && (pages.size.truncationCount == 0 || pages.storerCount == 0 || !pages.mayExist)
 	})
 	if !isMarked {
 		return 0, false
