@@ -14,14 +14,16 @@ left 43 of 3,415 opens with a false `EACCES`, because the kernel refuses before 
 
 - A GETATTR with new permissions waits for it, if the file is open or the directory is being changed. The wait ends after 1 s, because the
   requesting thread may itself hold the inode's lock.
-- A recall expires the inode's own names, so that `chmod` by path sends a LOOKUP.
+- A recall expires the inode's own names, so that `chmod` by path sends a LOOKUP. A name therefore has a timeout only while its inode has a lease. That rule was
+  left out at first for its cost, until `TestCallsMatchALocalDisk` met the false `EPERM`.
 - The owners of open inodes without a lease are polled, at intervals that double from 1 s to 1 minute. The poll is an `Inspect`. A read
   would have made a remote writer commit, and fenced a paused one.
 
-**What remains.** Between a remote `chown` and the next request or poll, the new owner's `fchmod` gives `EPERM`. So does a `chmod` by a name that
-was cached while the file had no lease, for up to 3 s. No fix can close the first window: the kernel compares the caller with its cached owner, and
+**What remains.** Between a remote `chown` and the next request or poll, the new owner's `fchmod` gives `EPERM`.
+No fix can close that window: the kernel compares the caller with its cached owner, and
 it cannot be given the new owner before the change has happened.
 
-**Cost.** One more read of the mount's cache per lookup, and of the site if the directory has no lease. One LOOKUP after each recall. Not measured.
+**Cost.** One more read of the mount's cache per lookup, and of the site if the directory has no lease. One LOOKUP after each recall, and at each use of an inode
+that has no lease, which is one more round trip if another site keeps changing it. Not measured.
 
 **Tests:** `TestOpenFollowsTheModeDuringAppends`, `TestNewOwnerHasItsRights`.

@@ -20,7 +20,7 @@ import (
 	"github.com/guhl-pictures/roamfs/test/harness"
 )
 
-var differentialSeedCount = flag.Uint64("differential-seeds", 40, "the number of seeds of TestCallsMatchALocalDisk")
+var differentialSeedCount = flag.Uint64("differential-seeds", 60, "the number of seeds of TestCallsMatchALocalDisk")
 
 // userCall is one system call of a user, on paths below a directory.
 type userCall struct {
@@ -93,22 +93,28 @@ func openAndClose(directory int, name string, flags int) error {
 func drawScenario(seed uint64) (serial, concurrent []userCall) {
 	const serialCount, mountCount, maxDelay = 12, 2, 10 * time.Millisecond
 	random := rand.New(rand.NewPCG(seed, 0))
+	isOnOneFile, hasRival := seed%3 == 0, seed%3 == 1
 	newCall := func(description string, run func(int) error) userCall {
 		return userCall{description, drawElement[uintptr](random, 0, firstUID, secondUID), random.IntN(mountCount), time.Duration(random.Int64N(int64(maxDelay))), run}
 	}
 	for range serialCount {
-		if random.IntN(3) == 0 {
+		if isOnOneFile {
+			serial = append(serial, newCall(drawInodeCall(random, "file")))
+		} else if random.IntN(3) == 0 {
 			serial = append(serial, newCall(drawInodeCall(random, drawElement(random, "file", drawName(random)))))
 		} else {
 			serial = append(serial, newCall(drawNameCall(random)))
 		}
 	}
 	for range 2 + random.IntN(2) {
-		if seed%4 == 0 {
+		if isOnOneFile {
 			concurrent = append(concurrent, newCall(drawInodeCall(random, "file")))
 		} else {
 			concurrent = append(concurrent, newCall(drawNameCall(random)))
 		}
+	}
+	if hasRival { // Root makes one call at both mounts.
+		concurrent[0].uid, concurrent[1] = 0, userCall{concurrent[0].description, 0, 1 - concurrent[0].mountIndex, concurrent[1].delay, concurrent[0].run}
 	}
 	return serial, concurrent
 }

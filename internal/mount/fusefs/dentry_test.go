@@ -178,3 +178,25 @@ func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
 		}
 	}
 }
+
+// The mount sees all threads as thread 0, so another thread's lookup comes between those of the rename.
+func TestRenameOfAnUnknownThreadIsNotTakenForOneOfHardLinks(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can create a PID namespace")
+	}
+	t.Parallel()
+	mount := startMount(t, otherNamespaceSetting)
+	source := mount.addFile("source", "job")
+	mount.getSize("other")
+	mount.addFile("other", "") // Names get no timeout after a recall.
+	mount.getSize("other")
+	var err error
+	delay := ReplyDelay{Opcode: fusedev.OpLookup, Duration: 100 * time.Millisecond, IsBeforeHandler: true, SkipCount: 1}
+	mount.runDuringDelayedReply(delay, func() { err = unix.Rename(source, mount.getPath("target")) }, func() {
+		mount.getSize("other")
+		mount.callDaemon("RenameName", [2]string{"source", "target"})
+	})
+	if !errors.Is(err, syscall.ENOENT) {
+		t.Errorf("the second rename of the file returned %v, expected ENOENT", err)
+	}
+}

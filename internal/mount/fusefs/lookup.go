@@ -36,6 +36,9 @@ func (fs *fileSystem) lookUpName(request request) error {
 	if entry.Attributes.ID != 0 {
 		fs.cache.AdmitWalk(&entry.Attributes, fs.backend.ListDirectory)
 		fs.fillInode(kernelName, output, &grant, &entry.Attributes)
+		if !entry.Attributes.IsSealed { // Only a recall of the inode expires its name before a chown.
+			entry.Expiry = min(entry.Expiry, max(entry.Attributes.Expiry, entry.Attributes.BufferExpiry))
+		}
 	}
 	timeout := grant.AddLookup(kernelName, entry.Attributes.ID, entry.Expiry, request.getThread())
 	if output.SetEntryTimeout(timeout); entry.Attributes.ID == 0 {
@@ -59,7 +62,7 @@ func (fs *fileSystem) resolveName(request request, lookup *kernelcache.Lookup, n
 		case err != nil, !isFound, lookup.IsRetry() && !lookup.IsTargetOf(source):
 			return entry, err
 		case !lookup.IsRetry():
-			lookup.Reject(source, hasCallNumber(request.readSystemCall(), unix.SYS_RENAMEAT2))
+			lookup.Reject(source, entry.Attributes.ID, hasCallNumber(request.readSystemCall(), unix.SYS_RENAMEAT2))
 			return entry, fmt.Errorf("another mount has renamed %q to %q: %w", source.Name, name.Name, syscall.ESTALE)
 		}
 		substitute, err := fs.backend.LookUpForWalk(ctx, fs.cache.GetFragmentID(source.DirectoryNodeID), source.Name)

@@ -49,6 +49,8 @@ type Cache struct {
 	lastCallers [threadSlotCount]atomic.Uint64
 	// lookupStates is indexed by thread.
 	lookupStates *lru.Cache[uint32, lookupState]
+	// anonymousLookups is indexed by fragment.
+	anonymousLookups *lru.Cache[uint64, anonymousLookups]
 	// lastTick is the instant of the latest recordTick, and pausedAt that of the one before if this process was paused in between.
 	lastTick, pausedAt atomic.Int64
 	dentries           dentryTable
@@ -118,6 +120,7 @@ func (moment instant) getRemainingTime() time.Duration { return time.Duration(mo
 func New(kernel Notifier, logger *slog.Logger) *Cache {
 	cache := &Cache{kernel: kernel, logger: logger}
 	cache.lookupStates, _ = lru.New[uint32, lookupState](maxLookupStateCount) // It fails only for a size below 1.
+	cache.anonymousLookups, _ = lru.New[uint64, anonymousLookups](maxLookupStateCount)
 	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
 	return cache
 }

@@ -2,6 +2,8 @@ package kernelcache
 
 import (
 	"time"
+
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 )
 
 // rename(2) resolves its source and then its target. If another mount renames the same file in between, both resolve to
@@ -9,13 +11,13 @@ import (
 // inode that it may still hold under a name that is gone. journal/bug-404-rename-with-two-winners.md has the alternatives.
 
 const (
-	// maxLookupStateCount limits the threads in Cache.lookupStates.
+	// maxLookupStateCount limits the elements of Cache.lookupStates and Cache.anonymousLookups.
 	maxLookupStateCount = 16 << 10
 	// RetryDuration is longer than a system call that the kernel repeats after ESTALE.
 	RetryDuration = 30 * time.Second
 )
 
-// lookupState describes the latest lookups of one thread. Thread 0 stands for all that are in another PID namespace.
+// lookupState describes the latest lookups of one thread.
 type lookupState struct {
 	// resolved is the latest name that was found, and child its fragment.
 	resolved Name
@@ -30,6 +32,13 @@ type retriedCall struct {
 	staleAt        instant
 	// mayBeReversed states that the call is a rename whose source may be target instead.
 	mayBeReversed bool
+}
+
+// anonymousLookups describes the latest lookups that found one fragment, among those of thread 0, which stands for all
+// threads in another PID namespace. They have no lookupState, so a name counts as held for ReplyMargin.
+type anonymousLookups struct {
+	resolved                 Name
+	heldUntil, rejectedUntil instant
 }
 
 // Lookup is one LOOKUP request in progress.
@@ -57,7 +66,15 @@ func (lookup *Lookup) ListHeldNames(child uint64) (held []Name) {
 	if state.child == child && state.resolved != lookup.name {
 		held = append(held, state.resolved)
 	}
-	if lookup.IsRetry() { // A retry uses no timeout.
+	var anonymous anonymousLookups
+	if lookup.thread == 0 {
+		anonymous, _ = cache.anonymousLookups.Peek(child)
+	}
+	// A rename of this mount has ended the calls that held the name, and has moved its dentry.
+	if anonymous.heldUntil > lookup.sentAfter && anonymous.resolved != lookup.name && cache.GetFragmentID(cache.dentries.getNodeID(anonymous.resolved)) == child {
+		held = append(held, anonymous.resolved)
+	}
+	if lookup.IsRetry() || getNow() < anonymous.rejectedUntil { // A retry uses no timeout.
 		return held
 	}
 	for _, nodeID := range cache.listNodeIDs(child) {
@@ -85,12 +102,15 @@ func (lookup *Lookup) IsTargetOf(source Name) bool {
 	return lookup.name == lookup.state.retry.target && source == lookup.state.retry.source
 }
 
-// Reject records that the reply is ESTALE, because the thread may hold source. isRename states that it is known to be in renameat2(2).
-func (lookup *Lookup) Reject(source Name, isRename bool) {
+// Reject records that the reply is ESTALE, because the thread may hold child as source. isRename states that it is known to be in renameat2(2).
+func (lookup *Lookup) Reject(source Name, child uint64, isRename bool) {
 	// The kernel takes an error for an existing dentry only as a reason to drop it, and sends the LOOKUP again.
-	if lookup.cache.dentries.getNodeID(lookup.name) != 0 {
+	switch {
+	case lookup.cache.dentries.getNodeID(lookup.name) != 0:
 		lookup.cache.RecordDentry(lookup.name, 0)
-	} else {
+	case lookup.thread == 0:
+		lookup.cache.anonymousLookups.Add(child, anonymousLookups{rejectedUntil: getNow().addDuration(lease.Duration)})
+	default:
 		lookup.cache.lookupStates.Add(lookup.thread, lookupState{retry: retriedCall{source, lookup.name, getNow(), isRename}})
 	}
 }
@@ -105,6 +125,12 @@ func (lookup *Lookup) Finish(child uint64) {
 	if known != 0 && known != child {
 		return // The kernel drops its dentry, and sends the LOOKUP again.
 	}
+	if lookup.thread == 0 {
+		anonymous, _ := cache.anonymousLookups.Peek(child)
+		anonymous.resolved, anonymous.heldUntil = lookup.name, getNow().addDuration(ReplyMargin)
+		cache.anonymousLookups.Add(child, anonymous)
+		return
+	}
 	switch retry := state.retry; {
 	case lookup.name == retry.target && retry.mayBeReversed && state.resolved != retry.source && child != 0:
 		state.retry = retriedCall{source: retry.target, target: retry.source, staleAt: retry.staleAt}
@@ -117,7 +143,9 @@ func (lookup *Lookup) Finish(child uint64) {
 
 // RecordRetry records that the kernel repeats thread's system call on source, which may be zero, and target.
 func (cache *Cache) RecordRetry(thread uint32, source, target Name) {
-	cache.lookupStates.Add(thread, lookupState{retry: retriedCall{source: source, target: target, staleAt: getNow()}})
+	if thread != 0 {
+		cache.lookupStates.Add(thread, lookupState{retry: retriedCall{source: source, target: target, staleAt: getNow()}})
+	}
 }
 
 // EndLookups records that thread has sent the mutation of its system call. It returns the fragment that the kernel has for name, or 0.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 )
 
 // The kernel must not store new permissions before the timeout of the old ones has ended (GetChangeDelay).
@@ -35,7 +37,7 @@ func (old permissions) isEquivalent(current permissions, requester Requester) bo
 }
 
 // skipPermissions makes the kernel ignore the reply with attributes, and reports true, if requester does not need it stored.
-// A new owner is always stored, because chmod and a removal from a sticky directory use the owner without a GETATTR.
+// New owners are always stored, because chmod and a removal from a sticky directory use them without a GETATTR.
 func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, requester Requester) bool {
 	nodeIDs, current := cache.listNodeIDs(attributes.ID), getPermissions(attributes)
 	if len(nodeIDs) != 1 || use != SizeUnused && use != SizeFromReply {
@@ -45,7 +47,7 @@ func (cache *Cache) skipPermissions(attributes *volume.Attributes, use SizeUse, 
 	cache.updateNode(nodeIDs[0], func(node *node) {
 		sent := &node.sent
 		// A larger size would have to be raised (size.go).
-		maySkip = sent.permissions.uid == current.uid && getNow() >= sent.permissionsSettleAt &&
+		maySkip = sent.permissions.uid == current.uid && sent.permissions.gid == current.gid && getNow() >= sent.permissionsSettleAt &&
 			getContentSerial(attributes).size <= sent.content.size && (sent.skipped == permissions{} || sent.skipped == current)
 		if isEquivalent = sent.permissions.isEquivalent(current, requester); maySkip {
 			sent.skipped = current
@@ -94,9 +96,9 @@ func (cache *Cache) HasOtherOwners(nodeID uint64, attributes *volume.Attributes)
 }
 
 // expireOwnNames makes the next use of a path through names send a LOOKUP, whose reply has the owners that the kernel checks
-// a chmod against. It gives up after expirationTimeout, which can only cause a false refusal.
+// a chmod against. It does not wait long for the lock of a directory, since a delay can only cause a false refusal.
 func (cache *Cache) expireOwnNames(names []Name) {
-	ctx, finish := context.WithTimeout(context.Background(), expirationTimeout)
+	ctx, finish := context.WithTimeout(context.Background(), lease.Duration)
 	go func() {
 		defer finish()
 		for _, name := range names {
@@ -105,7 +107,12 @@ func (cache *Cache) expireOwnNames(names []Name) {
 			}
 		}
 	}()
-	<-ctx.Done()
+	isLocked := func(name Name) bool { return cache.getStripe(name.DirectoryNodeID).lockerCount.Load() > 0 }
+	for deadline := getNow().addDuration(ReplyMargin); getNow() < deadline; {
+		if clock.SleepFor(ctx, expirationTimeout) != nil || slices.ContainsFunc(names, isLocked) {
+			return
+		}
+	}
 }
 
 // listCachedNames returns the names of nodeID that have a timeout which the kernel can expire.
