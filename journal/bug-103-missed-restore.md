@@ -21,6 +21,15 @@ two nodes of one group apart for good.
 My first version believed a peer that said it served. A node that was paused during the restore says so for half a second, and the restored nodes could have taken its site map. Now only a
 peer that leads a group with a recent majority counts. The same test showed that an overruled objection came into force once its sender had been rebuilt.
 
+The independent tester of the storage fixes (a model) then found four gaps:
+
+| Gap | Fix | Test |
+|---|---|---|
+| The rebuilt node kept its site cache, and served it for a new file with the same inode number, size and modification time | The change time must match too. A `chmod` now costs one fetch after a change of leader. | `TestSavedDataOfAnotherFileWithTheSameInodeNumberDiffers` |
+| It refused snapshots, because its abandoned replicas had higher serials | States of an earlier incarnation neither refuse snapshots nor answer queries about members | `TestNodeWithLaterReplicasThatMissedARestoreIsRebuilt` |
+| A restored node that restarted on its previous disk silenced its serving peers | A node that has served with one disk of a peer ignores the objection of another | `TestAbandonedDiskDoesNotStopARestoredSite` |
+| A restored node that started late found no majority of copies, since its peers had served | They count as copies for each node that has not written since | `TestLateCopyJoinsCopiesThatAlreadyServe` |
+
 ## Cost
 
 Each envelope has 9 more bytes, and a verdict up to 256 runs. If the absent node starts together with restored nodes that have not served

@@ -18,6 +18,11 @@ the voters do not suffice: they may have crashed before they stored its last pos
 A file in `/run` would have needed an administrator after each power loss of a cluster of one site. Acceptance for every copy would have been simpler than
 `phase`, but would have added a command to each restore and move.
 
+The independent tester of the storage fixes (a model) then reverted a whole machine while a second node lagged and the third booted late. The site was suspended, but the first two had
+elected leaders, and their logs replaced that of the current disk. Shards now elect only once the site is admitted (`TestRevertedMachineWritesNothingToALaggingVoterBeforeTheAdmission`).
+The site map group must elect earlier, so it can still take the wrong history. In that scenario the files are intact and are served at their own site after `site accept-disks`, but no other
+site confirms the site again: `reverted_machine_overwrites_current_disk.py` still fails. Asking the other sites before that election might fix it; I have not tried.
+
 ## Cost
 
 One `pwrite` of 41 bytes per log batch. A site whose machines have all rebooted does not start in a complete cut without an administrator. A cluster of one site needs

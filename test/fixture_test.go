@@ -177,11 +177,13 @@ func verifyStoredCluster(t *testing.T, archivePath string) {
 	harness.RequireNoError(t, err)
 	cluster.RunSimCommand("up", "--detach")
 	// From version 3 on, a site knows that these are copies of killed nodes.
-	status := cluster.ReadStatus()
-	for _, site := range []string{"vancouver", "tokyo"} {
-		cluster.RunCommand("site", "accept-disks", site, "--cluster", status.AdminClusterPath, "--cert", status.AdminCertificatePath)
+	if name := filepath.Base(archivePath); name != "cluster-v1.tar.gz" && name != "cluster-v2.tar.gz" {
+		status := cluster.ReadStatus()
+		for _, site := range []string{"vancouver", "tokyo"} {
+			cluster.RunCommand("site", "accept-disks", site, "--cluster", status.AdminClusterPath, "--cert", status.AdminCertificatePath)
+		}
+		harness.RequireNoError(t, retryRefusals(func() error { _, err := os.ReadDir(cluster.GetPath("tokyo-1")); return err }))
 	}
-	harness.RequireNoError(t, retryRefusals(func() error { _, err := os.ReadDir(cluster.GetPath("tokyo-1")); return err }))
 
 	// Only pins let tokyo walk to its shot during a partition.
 	cluster.RunSimCommand("partition", "vancouver", "tokyo")

@@ -8,16 +8,17 @@ func ExtractData(grant *pb.Grant) *pb.Grant {
 	hasData := grant.HasAllEntries && len(grant.Entries) > 0 || len(grant.InlineContent) > 0
 	if inode := grant.Inode; hasData && grant.Serial != 0 && !grant.IsPatch && inode.Writer == nil {
 		return &pb.Grant{
-			Inode:   &pb.Inode{Id: inode.Id, DataVersion: inode.DataVersion, Size: inode.Size, MtimeNs: inode.MtimeNs},
+			Inode:   &pb.Inode{Id: inode.Id, DataVersion: inode.DataVersion, Size: inode.Size, MtimeNs: inode.MtimeNs, CtimeNs: inode.CtimeNs},
 			Entries: grant.Entries, HasAllEntries: grant.HasAllEntries, InlineContent: grant.InlineContent,
 		}
 	}
 	return nil
 }
 
-// hasSameData is stricter than data_version, which an owner that was restored from a backup uses again.
+// hasSameData is stricter than data_version, which an owner that was restored from a backup uses again,
+// like the inode number. Users can set the modification time, but not the change time.
 func hasSameData(left, right *pb.Inode) bool {
-	return left.DataVersion == right.DataVersion && left.Size == right.Size && left.MtimeNs == right.MtimeNs
+	return left.DataVersion == right.DataVersion && left.Size == right.Size && left.MtimeNs == right.MtimeNs && left.CtimeNs == right.CtimeNs
 }
 
 // RestoreData adds a result of ExtractData, of any age, unless the cache knows another version. It gives no

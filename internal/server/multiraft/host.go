@@ -95,6 +95,7 @@ type Config struct {
 	AssessDisk                           func(DiskHistory) DiskAssessment
 	OnDurable                            func(DiskPosition)
 	IsSiteAdmitted, HasCurrentPlacements func() bool
+	NeedsAdmission                       func(group uint32) bool
 	OnIdentityChange                     func()
 }
 
@@ -155,7 +156,7 @@ func (host *Host) recoverNode(config Config) error {
 		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
 		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: host.addDamage(config.GetConditions), OnHealthChange: config.OnHealthChange,
 		AssessDisk: config.AssessDisk, OnDurable: config.OnDurable, OnIdentityChange: config.OnIdentityChange,
-		IsSiteAdmitted: config.IsSiteAdmitted, HasCurrentPlacements: config.HasCurrentPlacements,
+		IsSiteAdmitted: config.IsSiteAdmitted, HasCurrentPlacements: config.HasCurrentPlacements, NeedsAdmission: config.NeedsAdmission,
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {

@@ -59,6 +59,8 @@ type Config struct {
 	// IsSiteAdmitted reports whether the site's disks were found current, and HasCurrentPlacements whether SetPlacement has
 	// been given the placements of the peers that serve. The rules of IsReadyToVote apply. nil means true.
 	IsSiteAdmitted, HasCurrentPlacements func() bool
+	// NeedsAdmission reports whether a group elects a leader only while IsSiteAdmitted. The rules of IsReadyToVote apply. nil means false.
+	NeedsAdmission func(group uint32) bool
 	// OnIdentityChange reports that GetIdentityStatus or AgreesWith has another result. The rules of IsReadyToVote apply. It may be nil.
 	OnIdentityChange func()
 	Logger           *slog.Logger

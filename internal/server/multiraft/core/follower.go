@@ -49,9 +49,15 @@ func (local *replica) runElectionTimer() {
 	local.electionTime = local.drawElectionTime(heartbeatInterval)
 	local.stepMessage(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 	local.commitChangeOfPair()
-	if !local.node.isLogStalled() {
+	if !local.node.isLogStalled() && local.mayCampaign() {
 		_ = local.raft.Campaign() // It has no effect on a learner, and cannot fail.
 	}
+}
+
+// mayCampaign keeps disks that may be old from writing to the log of a voter that has only fallen behind. A new site has nothing to lose.
+func (local *replica) mayCampaign() bool {
+	config := &local.node.config
+	return config.NeedsAdmission == nil || !config.NeedsAdmission(local.group.number) || local.node.identity.startGeneration == 0 || config.IsSiteAdmitted()
 }
 
 // admitVoteRequest reports whether answering request is compatible with all leases.

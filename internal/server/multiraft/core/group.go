@@ -101,6 +101,12 @@ func (group *Group) getLeader() *leader {
 	return group.replica.leader
 }
 
+// hasOwnState is false for the state of an earlier incarnation. That may be from an abandoned history, whose
+// serials the group uses again. The tombstones of formats 1 and 2 name no incarnation.
+func (group *Group) hasOwnState() bool {
+	return group != nil && group.state != nil && (group.state.Incarnation == group.node.identity.incarnation || group.state.Incarnation == emptyIncarnation)
+}
+
 // startReplica runs the replica in state, unless it belongs to an earlier incarnation.
 func (group *Group) startReplica() {
 	own := &group.node.identity
@@ -122,7 +128,7 @@ func (group *Group) destroyReplica(lastChange *pb.RaftCommittedEntry) {
 		return
 	}
 	group.node.config.Logger.Info("deleting a removed replica", "group", group.number)
-	tombstone := &pb.RaftReplicaState{Group: group.number, ReplicaId: group.state.ReplicaId, LastChange: lastChange}
+	tombstone := &pb.RaftReplicaState{Group: group.number, ReplicaId: group.state.ReplicaId, Incarnation: group.state.Incarnation, LastChange: lastChange}
 	group.replaceRows(tombstone, group.store.Destroy, group.application.Reload)
 }
 

@@ -128,7 +128,7 @@ func (node *Node) checkVerdicts() {
 	case own.phase != phaseUnverified:
 	case node.isDiskConfirmed():
 		for _, remote := range node.peers {
-			if own.disk.IsSuspect && !remote.hasConfirmedFromDisk() {
+			if own.disk.IsSuspect {
 				remote.hasMissedRestore, remote.isRecordChanged = true, true
 			}
 		}

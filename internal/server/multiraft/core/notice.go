@@ -24,7 +24,7 @@ func (node *Node) buildMembershipQueries() []*pb.RaftMembershipQuery {
 
 func (node *Node) answerMembershipQuery(remote *peer, query *pb.RaftMembershipQuery) {
 	group := node.findGroup(query.Group)
-	if group == nil {
+	if !group.hasOwnState() {
 		return
 	}
 	isRemoved := hasRemovedReplica(group.state.GetMembership(), query.ReplicaId)

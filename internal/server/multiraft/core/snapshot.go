@@ -58,7 +58,7 @@ func (node *Node) checkSnapshot(replicaID uint64, offer *pb.RaftReplicaState) (b
 	}
 	local := node.findReplica(offer.Group, replicaID)
 	switch {
-	case local == nil && group != nil && getSerial(replicaID) <= getSerial(group.state.GetReplicaId()):
+	case local == nil && group.hasOwnState() && getSerial(replicaID) <= getSerial(group.state.GetReplicaId()):
 		return false, fmt.Errorf("replica %#x of group %d has been removed", replicaID, offer.Group)
 	case local == nil:
 		return true, nil

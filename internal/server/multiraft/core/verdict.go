@@ -128,7 +128,7 @@ func (node *Node) sendVerdict(remote *peer, request *pb.RaftEnvelope, isAccepted
 	}
 	verdict := &pb.RaftVerdict{
 		RunId: request.RunId, RequestTime: request.RequestTime, IsOutdated: !isAccepted, Incarnation: remote.record.Incarnation,
-		IsServing: node.isServing(), IsDiskSuspect: node.identity.disk.IsSuspect, IsDiskEmptied: node.identity.disk.IsEmptied,
+		IsServing: node.isServing(), IsDiskSuspect: node.identity.disk.IsSuspect || remote.hasMissedRestore, IsDiskEmptied: node.identity.disk.IsEmptied,
 	}
 	for local := range node.iterateReplicas {
 		if slices.Contains(listVoterNodes(local.group.state.Membership), remote.node) {
@@ -180,8 +180,9 @@ func (node *Node) receiveVerdict(remote *peer, envelope *pb.RaftEnvelope, isAcce
 	remote.verdict, remote.hasConflict = verdict, verdict.IsOutdated || !isAccepted
 	remote.hasEmptyDisk = envelope.Incarnation == emptyIncarnation
 	// An outdated peer may have forgotten positions, but those that it remembers are real. If this disk has
-	// recorded its replacement, they all precede that.
-	if verdict.IsOutdated && envelope.Incarnation >= remote.record.Incarnation {
+	// recorded its replacement, or has served with a disk that the peer has left since, they are superseded.
+	isSuperseded := envelope.Incarnation < remote.record.Incarnation || !isAccepted && own.hasServed && remote.agreedRunID != 0
+	if verdict.IsOutdated && !isSuperseded {
 		if remote.objectingIncarnation == 0 && own.incarnation != emptyIncarnation {
 			node.config.Logger.Warn("a peer has seen a state that this node's disk lacks", "peer", remote.node, "generation", own.generation)
 		}

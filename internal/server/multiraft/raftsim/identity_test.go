@@ -132,6 +132,82 @@ func TestNodeThatWasPausedDuringARestoreDisturbsNobody(t *testing.T) {
 	})
 }
 
+// restoreSite runs change after a backup, and then puts the backup on the disks of nodes. It returns their previous disks.
+func (site *checkedSite) restoreSite(change func(), nodes ...uint32) map[uint32]*Disk {
+	backup, expectBackup := site.backUpSite()
+	site.startNodes(site.config.Nodes...)
+	site.loop.RunFor(3 * time.Second)
+	change()
+	abandoned, _ := site.backUpSite()
+	for _, node := range nodes {
+		site.swapDisk(node, backup[node], suspectDisk)
+	}
+	expectBackup()
+	return abandoned
+}
+
+func TestNodeWithLaterReplicasThatMissedARestoreIsRebuilt(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 3)
+		site.restoreSite(func() {
+			site.swapDisk(3, NewDisk(), core.DiskAssessment{})
+			site.startNodes(3)
+			site.loop.RunFor(3 * time.Second)
+			site.waitForConvergence()
+		}, 1, 2)
+		site.startNodes(1, 2)
+		site.loop.RunFor(5 * time.Second)
+		site.startNodes(3)
+		site.waitForConvergence()
+	})
+}
+
+func TestAbandonedDiskDoesNotStopARestoredSite(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 3)
+		abandoned := site.restoreSite(func() {}, 1, 2, 3)
+		site.startNodes(1, 2, 3)
+		site.loop.RunFor(5 * time.Second)
+		site.swapDisk(3, abandoned[3], core.DiskAssessment{IsSuspect: true, IsBehind: true})
+		site.startNodes(3)
+		site.loop.RunFor(time.Second)
+		site.waitForConvergence()
+		site.requireFounderIncarnation(1, 2)
+	})
+}
+
+func TestLateCopyJoinsCopiesThatAlreadyServe(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 5, 3) // Group 0 is on 1 2 3, group 1 on 2 3 4, and group 2 on 3 4 5.
+		site.restoreSite(func() {}, 1, 2, 3, 4, 5)
+		site.startNodes(4, 5)
+		site.loop.RunFor(6 * time.Second)
+		site.startNodes(1, 2)
+		site.waitForProgress(10 * time.Second)
+	})
+}
+
+func TestRevertedMachineWritesNothingToALaggingVoterBeforeTheAdmission(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		site := startCheckedSite(t, seed, 3, 1)
+		site.crashNodes(3)
+		site.loop.RunFor(2 * time.Second)
+		oldDisk := site.GetMachine(1).Disk.Clone()
+		site.loop.RunFor(2 * time.Second)
+		site.crashNodes(2)
+		site.swapDisk(1, oldDisk, core.DiskAssessment{})
+		for _, machine := range site.Machines {
+			machine.IsSuspended, machine.NeedsAdmission = true, true
+		}
+		site.startNodes(1, 3)
+		site.requireNoCommit(8 * time.Second)
+		site.crashNodes(1)
+		site.GetMachine(2).IsSuspended, site.GetMachine(3).IsSuspended = false, false
+		site.startNodes(2)
+		site.waitForProgress(10 * time.Second)
+	})
+}
+
 func TestSuspendedMajorityOfOldDisksLeavesTheCurrentDisksIntact(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		site := startCheckedSite(t, seed, 3, 3)

@@ -22,6 +22,8 @@ type Machine struct {
 	Assessment core.DiskAssessment
 	// IsSuspended keeps the node's site from being admitted.
 	IsSuspended bool
+	// NeedsAdmission applies core.Config.NeedsAdmission to all groups.
+	NeedsAdmission bool
 
 	DiskLatency     Latency
 	ExecutorLatency Latency // before each posted function
@@ -62,6 +64,7 @@ func (machine *Machine) Start() error {
 		NewApplication: func(group *core.Group) core.Application { return site.config.NewApplication(process, group) },
 		AssessDisk:     func(core.DiskHistory) core.DiskAssessment { return machine.Assessment },
 		IsSiteAdmitted: func() bool { return !machine.IsSuspended },
+		NeedsAdmission: func(uint32) bool { return machine.NeedsAdmission },
 		MayRebalance:   site.config.MayRebalance,
 		GetConditions:  func() health.Conditions { return machine.Conditions },
 		OnHealthChange: func(degradation *pb.Degradation) { machine.Degradation = degradation },
