@@ -13,7 +13,7 @@ is kept there. A copy is complete only when the owner has pinned the path too.
 
 Refusing such a command was the alternative. Placement moves shots without notice, so a job would fail on some nights, and giving the owner a copy is a documented use.
 
-The independent tester of this fix (a model) found a rest: when a third site that had only extents was lost, the copy alone had them, and nothing said so. The recovery now has the owner
+The independent tester of this fix (a model) found a rest, bug 516: when a third site that had only extents was lost, the copy alone had them, and nothing said so. The recovery now has the owner
 fetch them in the background (`TestBackupIsAtTwoSitesAgainAfterLossOfItsExtents`), and its procedure repeats `--copy-at --wait` for every backup. A lost copy is still replaced only by that step.
 
 **Cost.** One more full copy in those cases, whose site a rename of the tree or its ancestors then needs. In a cluster of one site, `--copy-at` fails.

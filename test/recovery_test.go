@@ -162,34 +162,46 @@ func TestLostRootIsRebuiltAndItsSiteCannotReturn(t *testing.T) {
 	cluster.RequireCleanAudit("tokyo-1")
 }
 
-// A commit copies only the extents of a file's first 256 MiB to its owner, and leaves the others at the writer's site.
+// A move takes the extents of a file's first 256 MiB along. The others follow, which takes minutes on this link.
 func TestExtentsOfRemovedSiteAreListedAndNeverReadAsZeros(t *testing.T) {
 	const offset = 300 << 20
-	cluster, content := startRecoveryCluster(t, 1), buildRecoveryContent("large")
-	for _, name := range []string{"cached", "large"} {
-		harness.RequireNoError(t, os.WriteFile(cluster.GetPath("vancouver-1", name), content, 0o644))
-		cluster.RunCommand("hold", cluster.GetPath("vancouver-1", name), "--at", "vancouver")
-		file, err := os.OpenFile(cluster.GetPath("london-1", name), os.O_WRONLY, 0)
+	cluster, head := startRecoveryCluster(t, 1), buildRecoveryContent("large")
+	contents := map[int64][]byte{0: head, offset: bytes.Repeat(head, 80)}
+	names := []string{"shot/cached", "shot/large"}
+	harness.RequireNoError(t, os.Mkdir(cluster.GetPath("london-1", "shot"), 0o755))
+	for _, name := range names {
+		file, err := os.Create(cluster.GetPath("london-1", name))
 		harness.RequireNoError(t, err)
-		_, err = file.WriteAt(content, offset)
-		harness.RequireNoError(t, errors.Join(err, file.Close()))
+		for offset, content := range contents {
+			_, err = file.WriteAt(content, offset)
+			harness.RequireNoError(t, err)
+		}
+		harness.RequireNoError(t, file.Close())
 	}
 	checkRange := func(mountID, name string, offset int64) error {
-		file, err := os.Open(cluster.GetPath(mountID, name))
+		file, err := os.Open(cluster.GetPath(mountID, "shot/"+name))
 		harness.RequireNoError(t, err)
 		defer file.Close()
-		actual := make([]byte, len(content))
-		if _, err = file.ReadAt(actual, offset); err == nil && !bytes.Equal(actual, content) {
+		actual := make([]byte, len(contents[offset]))
+		length, err := file.ReadAt(actual, offset)
+		if !bytes.Equal(actual[:length], contents[offset][:length]) {
 			t.Fatalf("%s has other bytes at offset %d", name, offset)
 		}
 		return err
 	}
-	cluster.RunCommand("prefetch", cluster.GetPath("tokyo-1", "cached"), "--wait")
+	cluster.RunCommand("prefetch", cluster.GetPath("tokyo-1", "shot/cached"), "--wait")
+	cluster.RunSimCommand("link", "vancouver", "london", "--mbit", "2")
+	cluster.RunCommand("move", cluster.GetPath("london-1", "shot"), "--to", "vancouver")
+	for _, name := range append(names, "shot") {
+		harness.WaitUntil(t, "vancouver owns "+name, func() error {
+			return checkOutput(cluster, `"owner": "vancouver"`, "where", cluster.GetPath("vancouver-1", name), "--json")
+		})
+	}
 	cluster.RunSimCommand("site", "destroy", "london")
 	harness.RequireNoError(t, removeSite(t, cluster, "london"))
 
-	requireRepair(t, cluster, "tokyo-1", repairOutput{Incomplete: []string{"/large"}})
-	cluster.RunCommand("move", cluster.GetPath("tokyo-1", "large"), "--to", "tokyo", "--wait")
+	requireRepair(t, cluster, "tokyo-1", repairOutput{Incomplete: []string{"/shot/large"}})
+	cluster.RunCommand("move", cluster.GetPath("tokyo-1", "shot/large"), "--to", "tokyo", "--wait")
 	harness.RequireNoError(t, errors.Join(checkRange("vancouver-1", "cached", offset), checkRange("vancouver-1", "large", 0)))
 	if err := checkRange("vancouver-1", "large", offset); !errors.Is(err, syscall.EIO) {
 		t.Errorf("a read of the lost extent gives %v, expected EIO", err)
