@@ -19,22 +19,24 @@ func TestClientThatOutlivesItsClusterOverwritesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, ctx := testcluster.Start(t, testcluster.Options{NodesPerSite: 1, ShardCount: 1}), t.Context()
-			restartNode := func(changeDisk func(string) error) {
+			restartNode := func(needsAcceptance bool, changeDisk func(string) error) {
 				cluster.StopNode(1)
 				requireSuccess(t, changeDisk(cluster.GetDataDirectory(1)))
 				cluster.StartNode(1)
-				requireSuccess(t, cluster.Admin.AcceptDisks(ctx, 1))
+				if needsAcceptance {
+					requireSuccess(t, cluster.Admin.AcceptDisks(ctx, 1))
+				}
 				cluster.WaitUntilHealthy()
 			}
 			survivor, err := client.Dial(getConfig(cluster, 1), client.Options{User: rootUser})
 			requireSuccess(t, err)
 			defer survivor.Close(ctx) //nolint:errcheck // Its buffered writes cannot be saved.
-			restartNode(func(path string) error { return os.CopyFS(path+".backup", os.DirFS(path)) })
+			restartNode(false, func(path string) error { return os.CopyFS(path+".backup", os.DirFS(path)) })
 			requireSuccess(t, survivor.WriteFile(ctx, "lost", []byte("old"), 0o644))
 			file, err := survivor.OpenFile(ctx, "lost", os.O_WRONLY, 0)
 			requireSuccess(t, err)
 
-			restartNode(loseDisk)
+			restartNode(true, loseDisk)
 			later := dialSite(t, cluster, 1)
 			requireSuccess(t, later.WriteFile(ctx, "new", []byte("new"), 0o644))
 			_, err = file.WriteAt([]byte("bad"), 0)

@@ -76,9 +76,12 @@ func addNode(siteMap *pb.SiteMap, added *pb.AddedNode) error {
 		siteMap.AddedNodes = append(siteMap.AddedNodes, added)
 	} else if known := siteMap.AddedNodes[index]; known.Name != added.Name || known.Site != added.Site {
 		return fmt.Errorf("node number %d already belongs to node %q", added.Number, known.Name)
-	} else if known.Address != added.Address || known.WanAddress != added.WanAddress {
-		return fmt.Errorf("node %q was added with address %q and wan_address %q: remove it and add one with another name, "+
-			"or give every node and mount the new cluster file and restart them", known.Name, known.Address, known.WanAddress)
+	} else if known.Address != added.Address {
+		return fmt.Errorf("node %q was added with address %q: remove it and add one with another name, "+
+			"or give every node and mount the new cluster file and restart them", known.Name, known.Address)
+	} else {
+		// Only gateways dial it, and they follow the map. A mount keeps the first address that it learns.
+		known.WanAddress = added.WanAddress
 	}
 	if added.Site == siteMap.Site && FindNode(siteMap, added.Number) == nil {
 		siteMap.Nodes = append(siteMap.Nodes, &pb.SiteNode{Number: added.Number})

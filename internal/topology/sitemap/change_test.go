@@ -14,3 +14,11 @@ func TestRepeatedAdditionWithAnotherAddressIsRefused(t *testing.T) {
 		t.Errorf("error is %v, expected a refusal that names the first address", err)
 	}
 }
+
+func TestRepeatedAdditionCorrectsTheWANAddress(t *testing.T) {
+	siteMap := &pb.SiteMap{Site: 1, AddedNodes: []*pb.AddedNode{{Site: 2, Number: 4, Name: "tokyo-1"}}}
+	next, err := ApplyChange(siteMap, &pb.MembershipChange{AddedNodes: []*pb.AddedNode{{Site: 2, Number: 4, Name: "tokyo-1", WanAddress: "10.9.0.1:7400"}}})
+	if err != nil || next.AddedNodes[0].WanAddress != "10.9.0.1:7400" {
+		t.Errorf("the map is {%v} and the error is %v, expected the new wan_address", next, err)
+	}
+}
