@@ -20,6 +20,6 @@ would give the file a second page cache. Holding back the recall until the looku
 **What failed first.** Loops of exchanges at two mounts kept the right parity, but about one call in 200 returned `ESTALE`. The first `ESTALE` can fall on the lookup of the source, which
 reverses the pair. And the mount's record of dentries missed that the kernel moves a directory's dentry, so `access` got two.
 
-**What remains.** Threads that the mount cannot identify, as when it runs in a container, count as holding each name that any of them has looked up in the last 250 ms. A rename that stalls for longer between its two lookups is missed there, and a second race gives `ESTALE`.
+**What remains.** Threads that the mount cannot identify, as when it runs in a container, count as holding each name that any of them has looked up in the last 250 ms. A rename that stalls for longer between its two lookups is missed there, and so is one onto an existing name (bug 417).
 
 **Cost.** One map update per lookup. Not measured. **Test:** `TestRenameIsNotTakenForOneOfHardLinks`.

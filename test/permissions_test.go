@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -207,4 +209,22 @@ func TestCommandsRevealAndRemoveNothingOfOtherUsers(t *testing.T) {
 		mkdir -m 700 private; mkdir public; touch private/title; chmod 600 private/title; ln private/title public/file`), true, "")
 	expectOutput(t, first.newShellCommand(firstUID, nil, "$0 seal show/drop"), false, "permission denied")
 	expectOutput(t, first.newShellCommand(firstUID, nil, "$0 prefetch public --wait"), false, `"/public/file": permission denied`)
+}
+
+func TestUnusedMovedDirectoriesDelayNoRenameAndFollowTheNextMove(t *testing.T) {
+	const directoryCount = 30 // Each took a second.
+	first, second := startTwoMounts(t)
+	expectOutput(t, first.newShellCommand(0, nil, fmt.Sprintf("mkdir work review final; cd work; mkdir $(seq %d)", directoryCount)), true, "")
+	expectOutput(t, second.newShellCommand(0, nil, "ls -l work"), true, "")
+	expectOutput(t, first.newShellCommand(0, nil, "mv work/* review/"), true, "")
+	start := time.Now()
+	for index := 1; index <= directoryCount; index++ {
+		harness.RequireNoError(t, unix.Rename(second.getPath(fmt.Sprint("review/", index)), second.getPath(fmt.Sprint("final/", index))))
+	}
+	if duration := time.Since(start); duration > directoryCount*time.Second/2 {
+		t.Errorf("%d renames took %v, expected no wait for a relocation", directoryCount, duration)
+	}
+	command := second.newShellCommand(0, nil, `cd final/1; mv "$1/final/1" "$1/review/1"; touch ../output; test -e "$1/review/output"`)
+	command.Args = append(command.Args, first.mountPoint)
+	expectOutput(t, command, true, "")
 }

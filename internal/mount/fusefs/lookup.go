@@ -14,6 +14,9 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
+// renameCallNumber is rename(2) of x86-64. On arm64 it is a call without a path.
+const renameCallNumber = 82
+
 func (fs *fileSystem) lookUpName(request request) error {
 	_, name, _ := parseName[fuse.InHeader](request)
 	if fs.serveRelocation(request, name.Name) {
@@ -62,7 +65,7 @@ func (fs *fileSystem) resolveName(request request, lookup *kernelcache.Lookup, n
 		case err != nil, !isFound, lookup.IsRetry() && !lookup.IsTargetOf(source):
 			return entry, err
 		case !lookup.IsRetry():
-			lookup.Reject(source, entry.Attributes.ID, hasCallNumber(request.readSystemCall(), unix.SYS_RENAMEAT2))
+			lookup.Reject(source, hasCallNumber(request.readSystemCall(), renameCallNumber, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2))
 			return entry, fmt.Errorf("another mount has renamed %q to %q: %w", source.Name, name.Name, syscall.ESTALE)
 		}
 		substitute, err := fs.backend.LookUpForWalk(ctx, fs.cache.GetFragmentID(source.DirectoryNodeID), source.Name)

@@ -35,7 +35,7 @@ type relocation struct {
 func (fs *fileSystem) relocateDirectory(request request, child *volume.Attributes) {
 	nodeID := fs.cache.FindMovedNode(child.ID, request.NodeId)
 	parentPath, isKnown := "", false
-	if nodeID != 0 {
+	if nodeID != 0 && fs.isWorthRelocating(request, nodeID) {
 		parentPath, isKnown = fs.cache.GetKernelPath(request.NodeId)
 	}
 	if !isKnown {
@@ -56,6 +56,18 @@ func (fs *fileSystem) relocateDirectory(request request, child *volume.Attribute
 			}
 		}
 	})
+}
+
+// isWorthRelocating reports whether the directory nodeID is in use, or the request is that of a call which holds no lock
+// of the new parent. Under that lock, as in a rename of the new name, the attempt would only wait for refreshTimeout.
+func (fs *fileSystem) isWorthRelocating(request request, nodeID uint64) bool {
+	if hasCallNumber(request.readSystemCall(), unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_CHDIR) || fs.refresher.isOwnRequest(request) {
+		return true
+	}
+	isInUse := map[uint64]bool{}
+	fs.directories.addNodeIDs(isInUse)
+	fs.cache.AddAncestors(fs.listWorkingDirectories(), isInUse)
+	return isInUse[nodeID]
 }
 
 // serveRelocation answers the LOOKUP of a temporary name, and reports whether name is one.

@@ -50,7 +50,8 @@ type Cache struct {
 	// lookupStates is indexed by thread.
 	lookupStates *lru.Cache[uint32, lookupState]
 	// anonymousLookups is indexed by fragment.
-	anonymousLookups *lru.Cache[uint64, anonymousLookups]
+	anonymousLookups    *lru.Cache[uint64, anonymousLookups]
+	anonymousRejections *lru.Cache[Name, instant]
 	// lastTick is the instant of the latest recordTick, and pausedAt that of the one before if this process was paused in between.
 	lastTick, pausedAt atomic.Int64
 	dentries           dentryTable
@@ -81,6 +82,8 @@ type node struct {
 	contendedUntil instant
 	// mutatedUntil is contentionDuration after the latest own mutation of a name in the directory.
 	mutatedUntil instant
+	// lockedAt is the arrival of the latest such mutation, for which the kernel held the lock of the directory.
+	lockedAt instant
 
 	// parentNodeID is the directory under which the kernel knows a directory.
 	parentNodeID uint64
@@ -120,6 +123,7 @@ func (moment instant) getRemainingTime() time.Duration { return time.Duration(mo
 func New(kernel Notifier, logger *slog.Logger) *Cache {
 	cache := &Cache{kernel: kernel, logger: logger}
 	cache.lookupStates, _ = lru.New[uint32, lookupState](maxLookupStateCount) // It fails only for a size below 1.
+	cache.anonymousRejections, _ = lru.New[Name, instant](maxLookupStateCount)
 	cache.anonymousLookups, _ = lru.New[uint64, anonymousLookups](maxLookupStateCount)
 	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
 	return cache

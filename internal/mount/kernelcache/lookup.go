@@ -2,8 +2,6 @@ package kernelcache
 
 import (
 	"time"
-
-	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 )
 
 // rename(2) resolves its source and then its target. If another mount renames the same file in between, both resolve to
@@ -20,8 +18,11 @@ const (
 // lookupState describes the latest lookups of one thread.
 type lookupState struct {
 	// resolved is the latest name that was found, and child its fragment.
-	resolved Name
-	child    uint64
+	resolved   Name
+	child      uint64
+	resolvedAt instant
+	// rejected got ESTALE, which the kernel was expected to take only as a reason to drop its dentry.
+	rejected Name
 	retry    retriedCall
 }
 
@@ -37,8 +38,8 @@ type retriedCall struct {
 // anonymousLookups describes the latest lookups that found one fragment, among those of thread 0, which stands for all
 // threads in another PID namespace. They have no lookupState, so a name counts as held for ReplyMargin.
 type anonymousLookups struct {
-	resolved                 Name
-	heldUntil, rejectedUntil instant
+	resolved  Name
+	heldUntil instant
 }
 
 // Lookup is one LOOKUP request in progress.
@@ -63,8 +64,16 @@ func (cache *Cache) BeginLookup(name Name, thread uint32) Lookup {
 // ListHeldNames returns the other names under which the thread's system call may have resolved child.
 func (lookup *Lookup) ListHeldNames(child uint64) (held []Name) {
 	cache, state := lookup.cache, &lookup.state
+	if lookup.thread == 0 && !lookup.mayRejectAnonymous() {
+		return nil
+	}
 	if state.child == child && state.resolved != lookup.name {
-		held = append(held, state.resolved)
+		cache.updateNode(state.resolved.DirectoryNodeID, func(directory *node) {
+			// A rename holds the directory's lock, so a mutation of this mount proves that the thread's call has ended.
+			if directory.lockedAt < state.resolvedAt {
+				held = append(held, state.resolved)
+			}
+		})
 	}
 	var anonymous anonymousLookups
 	if lookup.thread == 0 {
@@ -74,7 +83,7 @@ func (lookup *Lookup) ListHeldNames(child uint64) (held []Name) {
 	if anonymous.heldUntil > lookup.sentAfter && anonymous.resolved != lookup.name && cache.GetFragmentID(cache.dentries.getNodeID(anonymous.resolved)) == child {
 		held = append(held, anonymous.resolved)
 	}
-	if lookup.IsRetry() || getNow() < anonymous.rejectedUntil { // A retry uses no timeout.
+	if lookup.IsRetry() { // A retry uses no timeout.
 		return held
 	}
 	for _, nodeID := range cache.listNodeIDs(child) {
@@ -92,6 +101,13 @@ func (lookup *Lookup) ListHeldNames(child uint64) (held []Name) {
 	return held
 }
 
+// mayRejectAnonymous reports whether ESTALE cannot reach an application of thread 0, whose repetitions are unknown.
+// A name gets it only once, and only if the kernel has no dentry for it.
+func (lookup *Lookup) mayRejectAnonymous() bool {
+	rejectedAt, isRejected := lookup.cache.anonymousRejections.Peek(lookup.name)
+	return (!isRejected || getNow() > rejectedAt.addDuration(RetryDuration)) && lookup.cache.dentries.getNodeID(lookup.name) == 0
+}
+
 // IsRetry reports whether the kernel would pass ESTALE on to the application.
 func (lookup *Lookup) IsRetry() bool {
 	return lookup.name == lookup.state.retry.target || lookup.name == lookup.state.retry.source
@@ -102,14 +118,16 @@ func (lookup *Lookup) IsTargetOf(source Name) bool {
 	return lookup.name == lookup.state.retry.target && source == lookup.state.retry.source
 }
 
-// Reject records that the reply is ESTALE, because the thread may hold child as source. isRename states that it is known to be in renameat2(2).
-func (lookup *Lookup) Reject(source Name, child uint64, isRename bool) {
+// Reject records that the reply is ESTALE, because the thread may hold source. isRename states that it is known to be in a rename.
+func (lookup *Lookup) Reject(source Name, isRename bool) {
 	// The kernel takes an error for an existing dentry only as a reason to drop it, and sends the LOOKUP again.
 	switch {
-	case lookup.cache.dentries.getNodeID(lookup.name) != 0:
-		lookup.cache.RecordDentry(lookup.name, 0)
 	case lookup.thread == 0:
-		lookup.cache.anonymousLookups.Add(child, anonymousLookups{rejectedUntil: getNow().addDuration(lease.Duration)})
+		lookup.cache.anonymousRejections.Add(lookup.name, getNow())
+	case lookup.cache.dentries.getNodeID(lookup.name) != 0 && lookup.state.rejected != lookup.name:
+		lookup.cache.RecordDentry(lookup.name, 0)
+		lookup.state.rejected = lookup.name
+		lookup.cache.lookupStates.Add(lookup.thread, lookup.state)
 	default:
 		lookup.cache.lookupStates.Add(lookup.thread, lookupState{retry: retriedCall{source, lookup.name, getNow(), isRename}})
 	}
@@ -137,7 +155,7 @@ func (lookup *Lookup) Finish(child uint64) {
 	case lookup.name == retry.target, lookup.name == retry.source && child == 0:
 		state.retry = retriedCall{}
 	}
-	state.resolved, state.child = lookup.name, child
+	state.resolved, state.child, state.resolvedAt, state.rejected = lookup.name, child, getNow(), Name{}
 	cache.lookupStates.Add(lookup.thread, state)
 }
 

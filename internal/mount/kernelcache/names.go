@@ -132,6 +132,11 @@ func (cache *Cache) AddLocker(directory uint64, delta int32) {
 // one of names with a timeout, which PrepareMutation can remove only by blocking path walks. A new
 // LOOKUP of the name removes it cheaply.
 func (cache *Cache) BeginMutation(names ...volume.Name) (isCached bool) {
+	for _, name := range names {
+		for _, nodeID := range cache.listNodeIDs(name.Directory) {
+			cache.updateNode(nodeID, func(directory *node) { directory.lockedAt = getNow() })
+		}
+	}
 	return len(cache.markMutated(names)) > 0
 }
 

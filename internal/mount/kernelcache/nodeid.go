@@ -48,18 +48,15 @@ func (cache *Cache) MoveDirectory(directory, sourceNodeID, targetNodeID uint64) 
 	}
 }
 
-// getOnlyNode returns the node of the directory id, if the kernel has exactly one.
-func (stripe *stripe) getOnlyNode(id uint64) (nodeID uint64, only *node) {
-	switch aliases := stripe.aliases[id]; {
-	case len(aliases) == 0:
-		return id, stripe.nodes[id]
-	case len(aliases) == 1 && stripe.nodes[id] == nil:
-		return aliases[0], stripe.nodes[aliases[0]]
+// getNewestNode returns the node of the directory id that the kernel got last, or nil.
+func (stripe *stripe) getNewestNode(id uint64) (nodeID uint64, newest *node) {
+	if aliases := stripe.aliases[id]; len(aliases) > 0 {
+		id = aliases[len(aliases)-1]
 	}
-	return 0, nil
+	return id, stripe.nodes[id]
 }
 
-// FindMovedNode returns the node ID of id if that is a directory which the kernel has only under another parent, and otherwise 0.
+// FindMovedNode returns the newest node ID of id if that is a directory which the kernel has only under other parents, and otherwise 0.
 func (cache *Cache) FindMovedNode(id, parentNodeID uint64) uint64 {
 	if !fragment.IsDirectory(id) {
 		return 0
@@ -67,7 +64,7 @@ func (cache *Cache) FindMovedNode(id, parentNodeID uint64) uint64 {
 	stripe := cache.getStripe(id)
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
-	if nodeID, only := stripe.getOnlyNode(id); only != nil && only.parentNodeID != parentNodeID {
+	if nodeID, newest := stripe.getNewestNode(id); newest != nil && stripe.nodes[stripe.findNodeID(id, parentNodeID)] == nil {
 		return nodeID
 	}
 	return 0
@@ -107,8 +104,8 @@ func (cache *Cache) IsMisplaced(nodeID uint64, attributes *volume.Attributes) bo
 	stripe := cache.getStripe(nodeID)
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
-	_, only := stripe.getOnlyNode(attributes.ID)
-	return only != nil && (only.followedName != current || getNow() > only.followedAt.addDuration(contentionDuration))
+	newestID, newest := stripe.getNewestNode(attributes.ID)
+	return newest != nil && newestID == nodeID && (newest.followedName != current || getNow() > newest.followedAt.addDuration(contentionDuration))
 }
 
 // RecordFollowed records an attempt to move the directory nodeID to the name link.
