@@ -106,9 +106,11 @@ check_mutant extent-claim-of-handoff RandomRuns 'missing or detached extent' \
 check_mutant extent-claim-of-compaction RandomRuns 'missing or detached extent' \
   protocol/shard/compaction.go 'defer compactor.stagingCounts.markExtents(target)()' ''
 
+# A commit escapes a blocked stager only because its move passes the queue, so that goes too.
 check_mutant recall-outside-stager CommitDoesNotWait 'timeout of' \
   protocol/shard/handoff.go 'handoffs.recallBeforeStaging(attempt, inode)' \
-  'handoffs.fencer.recallWriter(inode.Id, inode.Writer); handoffs.queueStaging(channel, attempt)'
+  'handoffs.fencer.recallWriter(inode.Id, inode.Writer); handoffs.queueStaging(channel, attempt)' \
+  protocol/shard/usage.go ' || !placer.handoffs.prioritizeMove(attempts[0])' ''
 
 check_mutant lease-kept-without-freeze LeavesDuringAForwarded 'stale or wrong read' \
   protocol/shard/proxy.go '!slices.Equal(affected, proxy.listRemoteAffected(original))' 'false'

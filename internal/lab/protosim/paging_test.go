@@ -34,6 +34,9 @@ func (sim *simulation) countPaging(command *pb.Command, released []uint64) {
 		sim.counts["abandoned copy"]++
 	}
 	for _, candidate := range command.GetRelease().GetCandidates() {
+		if candidate.EntryDelta != nil && !slices.Contains(released, candidate.Fragment) {
+			sim.counts["defeated release of a copy"]++
+		}
 		if candidate.EntryDelta != nil && slices.Contains(released, candidate.Fragment) {
 			sim.counts["release of a copy"]++
 			sim.counts["entry in a delta"] += len(candidate.EntryDelta.Entries)
@@ -148,6 +151,9 @@ func TestChangingDirectoryIsListedAndMoved(t *testing.T) {
 		near.runTask(func() { near.requestMove([]uint64{directory}, 2, true) })
 		if isStopped = true; sim.findOwner(directory) != 2 || sim.counts["entry in a delta"] == 0 {
 			sim.reportViolation("site %d owns the directory and its delta had %d entries, expected site 2 and some", sim.findOwner(directory), sim.counts["entry in a delta"])
+		}
+		if count := sim.counts["defeated release of a copy"]; count > 0 {
+			sim.reportViolation("changes defeated %d releases, expected site 2 to get the directory with the first", count)
 		}
 		sim.waitForSettlement()
 	})
