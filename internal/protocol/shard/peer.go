@@ -39,7 +39,6 @@ type peer struct {
 	recoveryEnd clock.Instant
 	// wasCutOff keeps isCutOff true until the next round trip.
 	wasCutOff bool
-	outages   outageSeries
 	// receiveRate is the bytes per second that the peer can send to this site, from the last reply to a heartbeat.
 	receiveRate int64
 	// pulledMoves is how much of the peer's move log the hints reflect.

@@ -78,12 +78,11 @@ func (pins *pinGrantor) waitForPinRenewals(run *execution, result *state.Result)
 		return
 	}
 	siteMask := run.changedPathSites
-	switch {
-	case result.IsDuplicate && result.Created != 0:
+	if result.IsDuplicate && result.Created != 0 {
 		siteMask = 1 << fragment.GetHome(result.Created)
-	case result.IsDuplicate:
+	} else if result.IsDuplicate {
 		siteMask = math.MaxUint32 // An earlier leader revoked the pins.
-	case len(changed) > 1:
+	} else if len(changed) > 1 {
 		siteMask |= 1 << pins.config.Site // An exchange can move a fragment of this site below a remote directory.
 	}
 	sites := slices.DeleteFunc(fragment.ListSites(siteMask), func(site uint32) bool {
