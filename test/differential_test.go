@@ -98,11 +98,12 @@ func drawScenario(seed uint64) (serial, concurrent []userCall) {
 		return userCall{description, drawElement[uintptr](random, 0, firstUID, secondUID), random.IntN(mountCount), time.Duration(random.Int64N(int64(maxDelay))), run}
 	}
 	for range serialCount {
-		if isOnOneFile {
+		switch {
+		case isOnOneFile:
 			serial = append(serial, newCall(drawInodeCall(random, "file")))
-		} else if random.IntN(3) == 0 {
+		case random.IntN(3) == 0:
 			serial = append(serial, newCall(drawInodeCall(random, drawElement(random, "file", drawName(random)))))
-		} else {
+		default:
 			serial = append(serial, newCall(drawNameCall(random)))
 		}
 	}
