@@ -7,4 +7,7 @@
 **Fix.** The requests that match a thread's call hold one mutex of that thread until their reply, so the call cannot return during a copy. A request copies only if no later one of its thread has held that mutex, and reads the call again under it.
 `O_DIRECT` in the request cannot tell the two kinds apart: Linux 7.3 sends asynchronous requests without it.
 
-**Test.** The script `mount_overwrites_buffer_after_read.py`. It has no deterministic Go test.
+**Second mistake.** The next independent tester (a model) showed that a `pread` through the page cache takes no such mutex: one of a sealed file, or with `--cached-reads`. The mount now copies only for a call
+whose descriptor always reads directly. An `O_DIRECT` read of the others into a shared mapping is part of what remains of bug 302.
+
+**Test.** The scripts `mount_overwrites_buffer_after_read.py` and `mount_overwrites_buffer_after_cached_read.py`. It has no deterministic Go test.

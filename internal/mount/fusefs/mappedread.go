@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
 // The kernel pins the destination pages of a direct READ, and fills them at the reply. If they are those of a shared
@@ -99,10 +100,13 @@ func (fs *fileSystem) findReadBuffers(request request) (segments []procfs.Segmen
 	if err != nil || !isVector && call.Number != unix.SYS_READ && call.Number != unix.SYS_PREAD64 || !fs.isDescriptorOf(request, descriptor) {
 		return nil, 0
 	}
+	// A call through the page cache does not wait for readingThread.mutex, and pins no destination.
+	position, flags, err := thread.ReadDescriptor(descriptor)
+	if err != nil || fragment.IsSealed(request.id) || fs.readPolicy != cacheNever && isReadOnly(flags) {
+		return nil, 0
+	}
 	if call.Number == unix.SYS_READ || call.Number == unix.SYS_READV || offset == math.MaxUint64 {
-		if offset, err = thread.ReadPosition(descriptor); err != nil {
-			return nil, 0
-		}
+		offset = position
 	}
 	if !isVector {
 		return []procfs.Segment{{Address: address, Length: count}}, offset

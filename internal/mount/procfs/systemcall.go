@@ -67,11 +67,11 @@ func (thread Thread) StatDescriptor(descriptor uint32) (status unix.Statx_t, err
 	return status, err
 }
 
-// ReadPosition returns the position of a descriptor of thread, which a read in progress has not advanced yet.
-func (thread Thread) ReadPosition(descriptor uint32) (position uint64, err error) {
+// ReadDescriptor returns the open(2) flags of a descriptor of thread, and its position, which a read in progress has not advanced yet.
+func (thread Thread) ReadDescriptor(descriptor uint32) (position uint64, flags uint32, err error) {
 	content, err := thread.ReadFile("fdinfo/" + strconv.FormatUint(uint64(descriptor), 10))
 	if err == nil {
-		_, err = fmt.Sscanf(content, "pos:%d", &position)
+		_, err = fmt.Sscanf(content, "pos:%d\nflags:%o", &position, &flags)
 	}
-	return position, err
+	return position, flags, err
 }
