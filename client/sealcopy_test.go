@@ -2,8 +2,8 @@ package client_test
 
 import (
 	"errors"
-	"syscall"
 	"testing"
+	"time"
 
 	"github.com/guhl-pictures/roamfs/client"
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
@@ -15,7 +15,14 @@ func TestWaitForACopyNeedsAllItsNodes(t *testing.T) {
 	requireSuccess(t, errors.Join(user.MkdirAll(ctx, "/shot", 0o755), user.WriteFile(ctx, "/shot/scene", generateBytes(1, 100_000), 0o644)))
 	node, withCopy := cluster.GetConfig(1).GetSite(2).Nodes[2].Number, client.SealOptions{CopyAt: []string{remote.GetSite()}, Wait: true}
 	cluster.StopNode(node)
-	requireError(t, user.Seal(ctx, "/shot", withCopy), syscall.EHOSTUNREACH)
+	result := make(chan error, 1)
+	go func() { result <- user.Seal(ctx, "/shot", withCopy) }()
+	select {
+	case err := <-result:
+		t.Fatalf("Seal returned %v while a node of the copy was down, expected it to wait", err)
+	case <-time.After(10 * time.Second):
+	}
 	cluster.StartNode(node)
-	cluster.WaitUntil("the repeated command succeeds", func() bool { return user.Seal(ctx, "/shot", withCopy) == nil })
+	cluster.WaitUntil("the command returns", func() bool { return len(result) > 0 })
+	requireSuccess(t, <-result)
 }

@@ -5,11 +5,13 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | `--copy-at tokyo,london` failed while london was cut off, and tokyo kept a whole unrecorded copy. | References are stored before the copy is recorded. | The command first checks that all sites answer. | `TestCopyCommandStartsNothingIfASiteIsCutOff` |
-| `--wait` returned with one of the three nodes down. | Staging needs a majority. | `--wait` then asks each node for its replicas, waits for missing ones, and fails if a node is silent. | `TestWaitForACopyNeedsAllItsNodes` |
+| `--wait` returned with one of the three nodes down. | Staging needs a majority. | `--wait` then asks each node for its replicas, and waits for missing ones and for silent nodes. | `TestWaitForACopyNeedsAllItsNodes` |
 
 A copy still counts as complete at a majority. Otherwise a recovery would copy the whole tree to its owner because one node is down.
 
-**Cost.** `--wait` fails while a node of a copy is down, and inspects each replica once.
+The first version failed if a node was silent. `TestPromisesHoldUnderEveryFault` rejected that three times in one run, since the loss of one node must cause no error.
+
+**Cost.** `--wait` waits while a node of a copy is down, and inspects each replica once.
 
 ## Not fixed
 

@@ -45,7 +45,7 @@ type Environment interface {
 	CopySlices(sources []*pb.Slice, claim *pb.ExtentClaim, headroomPercent uint32, done func(error))
 	// StoreExtent makes data, which nobody modifies, durable at this site as the extent of claim. Its error is that of StageExtents.
 	StoreExtent(claim *pb.ExtentClaim, data []byte, done func(error))
-	// CountUnderReplicated gives done the bytes of those extents that one of their nodes at this site lacks. It fails if such a node is silent.
+	// CountUnderReplicated gives done the bytes of those extents that one of their nodes at this site lacks, or does not confirm.
 	CountUnderReplicated(claims []*pb.ExtentClaim, done func(byteCount uint64, err error))
 	// SuggestAudit hints that site probably no longer needs its replicas of extents.
 	SuggestAudit(site uint32, claims []*pb.ExtentClaim)

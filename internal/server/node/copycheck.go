@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
@@ -14,10 +13,7 @@ func (environment *leaderEnvironment) CountUnderReplicated(claims []*pb.ExtentCl
 		ctx, cancel := context.WithTimeout(node.applicationContext, fragment.RefusalTimeout)
 		defer cancel()
 		for index, counts := range node.inspectAtVoters(ctx, &pb.FsckInspect{Claims: claims}).ReplicaCounts {
-			if counts.Unknown > 0 {
-				return errors.New("one of its nodes does not answer")
-			}
-			if counts.Missing+counts.Corrupt > 0 {
+			if counts.Missing+counts.Corrupt+counts.Unknown > 0 {
 				byteCount += uint64(claims[index].Extent.Length)
 			}
 		}
