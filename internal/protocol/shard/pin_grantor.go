@@ -78,11 +78,12 @@ func (pins *pinGrantor) waitForPinRenewals(run *execution, result *state.Result)
 		return
 	}
 	siteMask := run.changedPathSites
-	if result.IsDuplicate && result.Created != 0 {
+	switch {
+	case result.IsDuplicate && result.Created != 0:
 		siteMask = 1 << fragment.GetHome(result.Created)
-	} else if result.IsDuplicate {
+	case result.IsDuplicate:
 		siteMask = math.MaxUint32 // An earlier leader revoked the pins.
-	} else if len(changed) > 1 {
+	case len(changed) > 1:
 		siteMask |= 1 << pins.config.Site // An exchange can move a fragment of this site below a remote directory.
 	}
 	sites := slices.DeleteFunc(fragment.ListSites(siteMask), func(site uint32) bool {
