@@ -1,0 +1,14 @@
+# Bugs 002 to 004: weakened, flaky and missing tests (open in part)
+
+**Found by** an independent reviewer of the tests and the journal (a model).
+
+| Test | State |
+|---|---|
+| `TestRenameBetweenShardsKeepsOwnLeasesRegistered` repeated its rename until one recalled nothing. | The retry is gone. It then passed 150 of 150 runs on three busy cores, so the cause of its one failure is still unknown. |
+| `TestCertificatesAreRenewedAndRevoked` called `stat` instead of reading. | It reads again, and passes. |
+| Seed 2334 of `TestRandomPaging` | It passes at 16208b8 and later with `-seed 2334 -seeds 1`. A seed replays only on its own commit, and that of the failure is not recorded. |
+| The profiles `methods` and `rwf-append`, and `--overlap` | Still not in CI. |
+| The wait in `TestSmallFilesSurviveDeathOfTheirLeader`, three loosened assertions about the page cache, the mutant `renewal-suspension`, and the checkers' exemptions | Not examined. |
+
+Two mutants were no longer caught after the fixes of 602 and 604. `recall-outside-stager` now also removes the priority of a commit's move, which is a second safeguard against the same deadlock.
+`TestChangingDirectoryIsListedAndMoved` now requires that the first release succeeds, because one of eight attempts did so by chance without the safeguard.
