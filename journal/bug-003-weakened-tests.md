@@ -5,10 +5,12 @@
 | Test | State |
 |---|---|
 | `TestRenameBetweenShardsKeepsOwnLeasesRegistered` repeated its rename until one recalled nothing. | The retry is gone. It then passed 150 of 150 runs on three busy cores, so the cause of its one failure is still unknown. |
-| `TestCertificatesAreRenewedAndRevoked` called `stat` instead of reading. | It reads again, and passes. |
+| `TestCertificatesAreRenewedAndRevoked` called `stat` instead of reading. | It requires both refusals. With the read alone it failed once: the read was refused for its extent while the lease lasted, so no shard had been refused and logged. |
 | Seed 2334 of `TestRandomPaging` | It passes at 16208b8 and later with `-seed 2334 -seeds 1`. A seed replays only on its own commit, and that of the failure is not recorded. |
 | The profiles `methods` and `rwf-append`, and `--overlap` | Still not in CI. |
 | The wait in `TestSmallFilesSurviveDeathOfTheirLeader`, three loosened assertions about the page cache, the mutant `renewal-suspension`, and the checkers' exemptions | Not examined. |
+
+The independent tester of the checker's new rule for `fsync` after a refused `close` (a model) noted that it accepts `EIO` without a proof that bytes were lost. The same holds for the history's Go clients at their `Close`.
 
 Two mutants were no longer caught after the fixes of 602 and 604. `recall-outside-stager` now also removes the priority of a commit's move, which is a second safeguard against the same deadlock.
 `TestChangingDirectoryIsListedAndMoved` now requires that the first release succeeds, because one of eight attempts did so by chance without the safeguard.

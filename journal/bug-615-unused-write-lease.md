@@ -12,3 +12,5 @@ too, where the mount does not even know the file. Automatic moves do not ask, so
 **Wrong guess.** The first test passed without the fix: its file had a mostly dead extent, and the compaction asked for the release.
 
 **Tests.** `TestMoveCommandEndsUnusedWriteLease`, and `test/bugs/history/refused_write_leaves_write_lease.py`.
+
+The independent tester of this fix (a model) showed that a writer which keeps appending at another site still makes `move --wait` fail with `EBUSY` after a minute.

@@ -121,6 +121,13 @@ func TestCertificatesAreRenewedAndRevoked(t *testing.T) {
 		}
 		return nil
 	})
+	// The read can be refused for its extent, while the lease on the file still lasts.
+	harness.WaitUntil(t, "the leases of the revoked mount have ended", func() error {
+		if _, err := os.Stat(running.GetPath("tokyo-1", "shot/0")); !errors.Is(err, syscall.EHOSTUNREACH) {
+			return errors.Join(errors.New("stat did not fail with EHOSTUNREACH"), err)
+		}
+		return nil
+	})
 	harness.RequireNoError(t, os.WriteFile(running.GetPath("vancouver-1", "shot/0"), nil, 0o644))
 	if logs := readLogs(t, running); !strings.Contains(logs, "certificate is revoked") || !strings.Contains(logs, "on the nodes tokyo-") {
 		t.Errorf("the logs name neither the revocation nor the nodes that do not answer:\n%s", logs)
