@@ -102,7 +102,7 @@ in which competitors pass the same check. In the seeded simulation, six mounts a
 | No probe | 5,575 | 1.05 | 2.88 | 5.20 |
 | A probe, and a back-off as long as the failed attempt | 4,179 | 1.47 | 6.06 | 11.31 |
 | A probe, and the older transaction waits up to 1 s for the younger one's intent | 4,240 | 1.42 | 5.45 | 8.78 |
-| No probe within 3 s of the previous attempt (kept) | 5,607 | 1.04 | 2.80 | 4.29 |
+| No probe within 3 s of the previous attempt (kept until bug 608) | 5,607 | 1.04 | 2.80 | 4.29 |
 | That, and the older transaction waits | 5,625 | 1.05 | 2.78 | 5.06 |
 
 The guess that the aborts needed priorities was wrong. The price of the kept variant is that a one-way cut can take the path if it begins between two changes of one directory that are under 3 s apart.
