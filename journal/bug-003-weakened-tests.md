@@ -14,3 +14,5 @@ The independent tester of the checker's new rule for `fsync` after a refused `cl
 
 Two mutants were no longer caught after the fixes of 602 and 604. `recall-outside-stager` now also removes the priority of a commit's move, which is a second safeguard against the same deadlock.
 `TestChangingDirectoryIsListedAndMoved` now requires that the first release succeeds, because one of eight attempts did so by chance without the safeguard.
+
+The tests of `internal/mount/volume` ran out of descriptors in one run on 32 cores: 32 clusters in one process have 17,000 or more. The count falls again as they end, so nothing leaks. They now run 16 at a time.
