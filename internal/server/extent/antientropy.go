@@ -55,13 +55,12 @@ type siblingPoll struct {
 	wasFailing bool
 }
 
-// pollSibling includes the recent entries after a gap, in which their puts may have missed this node, and once
-// after a learner has been added, so that copyShard can do without the sibling.
+// pollSibling includes the recent entries once after a learner has been added, so that copyShard can do without the sibling.
 func (service *Service) pollSibling(ctx context.Context, node uint32, shards []uint32) (err error) {
 	for shards := range slices.Chunk(shards, maxCursorCount) {
 		includeRecent := slices.ContainsFunc(shards, func(shard uint32) bool {
 			log, set := siblingLog{shard, node}, service.config.Shards.GetReplicas(shard)
-			return !service.isLogCurrent(log) || slices.Contains(set.Voters, node) && service.lag.getCopiedVersion(log) < set.LearnerVersion
+			return slices.Contains(set.Voters, node) && service.lag.getCopiedVersion(log) < set.LearnerVersion
 		})
 		err = errors.Join(err, service.copyLogs(ctx, node, shards, includeRecent, func(*pb.ExtentLogPage) error { return nil }))
 	}
@@ -154,19 +153,12 @@ func (service *Service) copyLogs(ctx context.Context, node uint32, shards []uint
 func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []uint32, includeRecent bool, checkPage func(*pb.ExtentLogPage) error) (remaining []uint32, err error) {
 	service.cursorMutex.RLock()
 	defer service.cursorMutex.RUnlock()
-	list := &pb.ExtentListLogs{IncludeRecent: includeRecent, Cursors: make([]*pb.ExtentLogCursor, len(shards))}
-	for index, shard := range shards {
-		if list.Cursors[index], err = service.store.GetCursor(shard, node); err != nil {
-			return nil, err
-		}
-	}
-	listedUntil := clock.Now()
-	if !includeRecent {
-		listedUntil = listedUntil.Add(-service.config.Intervals.AntiEntropy)
+	list := &pb.ExtentListLogs{IncludeRecent: includeRecent}
+	if list.Cursors, err = service.loadCursors(node, shards); err != nil {
+		return nil, err
 	}
 	received, err := service.callIndex(ctx, node, &pb.ExtentRequest{Kind: &pb.ExtentRequest_ListLogs{ListLogs: list}})
 	if err != nil {
-		service.lag.recordFailure(node, shards...)
 		return nil, err
 	}
 	var failures []error
@@ -177,18 +169,27 @@ func (service *Service) copyLogPages(ctx context.Context, node uint32, shards []
 		}
 		switch {
 		case err != nil:
-			service.lag.recordFailure(node, shards[index])
 		case page.HasMore:
 			remaining = append(remaining, shards[index])
 		default:
-			service.lag.recordCopy(siblingLog{shards[index], node}, page, listedUntil)
+			service.lag.recordCopy(siblingLog{shards[index], node}, page)
 		}
 		failures = append(failures, err)
 	}
 	return remaining, errors.Join(failures...)
 }
 
-// callIndex sends a request that node answers from its index. The caller holds cursorMutex, so the wait is limited.
+func (service *Service) loadCursors(node uint32, shards []uint32) (cursors []*pb.ExtentLogCursor, err error) {
+	cursors = make([]*pb.ExtentLogCursor, len(shards))
+	for index, shard := range shards {
+		if cursors[index], err = service.store.GetCursor(shard, node); err != nil {
+			return nil, err
+		}
+	}
+	return cursors, nil
+}
+
+// callIndex sends a request that node answers from its index. The caller may hold cursorMutex, so the wait is limited.
 func (service *Service) callIndex(ctx context.Context, node uint32, request *pb.ExtentRequest) (extentrpc.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, indexCallTimeout)
 	defer cancel()

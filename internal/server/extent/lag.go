@@ -2,50 +2,38 @@ package extent
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
-	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/extentrpc"
 )
 
 const (
-	// maxLagIntervals is the age of a poll, in Intervals.AntiEntropy, up to which it counts as current. A poll
-	// omits the last interval, and the next one follows after another.
-	maxLagIntervals = 3
-	// maxListedRepairCount bounds the part of the repair queue that ListLaggingShards reflects.
+	// maxListedRepairCount bounds the part of the repair queue that ListCurrentShards reads.
 	maxListedRepairCount = 4096
-	// pauseCheckInterval separates the calls of checkForPause.
-	pauseCheckInterval = 500 * time.Millisecond
+	// arrivalPollInterval separates the checks for extents whose puts may be in flight.
+	arrivalPollInterval = 20 * time.Millisecond
 )
 
 // siblingLog is one node's log of one shard.
 type siblingLog struct{ shard, node uint32 }
 
-// lagTracker knows how complete this node's replicas are. It starts with no knowledge.
+// lagTracker holds the results of anti-entropy and repair that are not in the index.
 type lagTracker struct {
 	mutex sync.Mutex
-	// copiedUntil has the time before which all entries of a log have been copied, unless the last attempt failed.
-	copiedUntil map[siblingLog]clock.Instant
-	// checkTime is the last checkForPause, and resumeTime the end of the last pause.
-	checkTime, resumeTime clock.Instant
 	// copiedVersions has ExtentLogPage.copied_versions of all shards.
 	copiedVersions map[siblingLog]uint64
-	// repairShards has the shards with a queued repair that may still succeed.
-	repairShards map[uint32]bool
-	// lostExtents has the queued extents of which no voter had a good copy. Only the repair task uses it.
-	lostExtents map[block.ID]bool
+	// lostExtents has the queued extents of which no voter had a good copy.
+	lostExtents sync.Map
 }
 
 // recordCopy follows the copy of page, which is the last of log. It has is_caught_up only if it includes the recent entries.
-func (lag *lagTracker) recordCopy(log siblingLog, page *pb.ExtentLogPage, until clock.Instant) {
+func (lag *lagTracker) recordCopy(log siblingLog, page *pb.ExtentLogPage) {
 	lag.mutex.Lock()
 	defer lag.mutex.Unlock()
-	lag.copiedUntil[log] = max(lag.copiedUntil[log], until)
 	if page.IsCaughtUp {
 		lag.copiedVersions[log] = max(lag.copiedVersions[log], page.MapVersion)
 	}
@@ -57,80 +45,124 @@ func (lag *lagTracker) getCopiedVersion(log siblingLog) uint64 {
 	return lag.copiedVersions[log]
 }
 
-func (lag *lagTracker) recordFailure(node uint32, shards ...uint32) {
-	lag.mutex.Lock()
-	defer lag.mutex.Unlock()
-	for _, shard := range shards {
-		delete(lag.copiedUntil, siblingLog{shard, node})
+// ListCurrentShards returns the shards for which this node is a voter with a good replica of each extent that another voter
+// had when the call began. It copies nothing, and waits for puts in flight. A shard that is not confirmed when ctx ends is omitted.
+func (service *Service) ListCurrentShards(ctx context.Context) (currentShards []uint32) {
+	shardsByNode, unconfirmedCounts := map[uint32][]uint32{}, map[uint32]int{}
+	for shard := range service.config.ShardCount {
+		if voters := service.config.Shards.GetReplicas(shard).Voters; slices.Contains(voters, service.config.Node) && service.config.IsCaughtUp(shard) {
+			unconfirmedCounts[shard] = len(voters)
+			for _, node := range voters {
+				shardsByNode[node] = append(shardsByNode[node], shard)
+			}
+		}
 	}
-}
-
-// checkForPause notices a stop of this process that was long enough for its peers to give up their puts.
-func (lag *lagTracker) checkForPause(context.Context) error {
-	lag.mutex.Lock()
-	defer lag.mutex.Unlock()
-	lag.checkForPauseLocked()
-	return nil
-}
-
-func (lag *lagTracker) checkForPauseLocked() {
-	now := clock.Now()
-	if now.Sub(lag.checkTime) > extentrpc.MaxDetectionDelay {
-		lag.resumeTime = now
+	var mutex sync.Mutex
+	confirmShard := func(shard uint32) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if unconfirmedCounts[shard]--; unconfirmedCounts[shard] == 0 {
+			currentShards = append(currentShards, shard)
+		}
 	}
-	lag.checkTime = now
+	// A stalled disk blocks this goroutine beyond the end of ctx. An error leaves its shards unconfirmed.
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = service.runUnlessClosed(ctx, func(ctx context.Context) error { return service.compareSiblings(ctx, shardsByNode, confirmShard) })
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	return slices.Sorted(slices.Values(currentShards))
 }
 
-// isLogCurrent reports whether this node has the entries of log, except for those of the last seconds.
-func (service *Service) isLogCurrent(log siblingLog) bool {
-	service.lag.mutex.Lock()
-	defer service.lag.mutex.Unlock()
-	service.lag.checkForPauseLocked()
-	until, isKnown := service.lag.copiedUntil[log]
-	return isKnown && until >= service.lag.resumeTime && clock.Now().Sub(until) <= maxLagIntervals*service.config.Intervals.AntiEntropy
-}
-
-// recordRepair counts shard as lagging until the next publishRepairs.
-func (lag *lagTracker) recordRepair(shard uint32) {
-	lag.mutex.Lock()
-	defer lag.mutex.Unlock()
-	lag.repairShards[shard] = true
-}
-
-// publishRepairs reads the repair queue for ListLaggingShards.
-func (service *Service) publishRepairs() error {
+// compareSiblings calls confirmShard once for each node and shard of shardsByNode of which this node lacks nothing.
+func (service *Service) compareSiblings(ctx context.Context, shardsByNode map[uint32][]uint32, confirmShard func(uint32)) (err error) {
+	cursorsByNode := map[uint32][]*pb.ExtentLogCursor{}
+	for node, shards := range shardsByNode {
+		if node == service.config.Node {
+			continue
+		}
+		if cursorsByNode[node], err = service.loadCursors(node, shards); err != nil {
+			return err
+		}
+	}
+	// A cursor passes a missing extent only after its repair is queued, so the queue is read after the cursors.
 	queued, err := service.store.ListRepairs(maxListedRepairCount)
 	if err != nil {
 		return err
 	}
-	lag, shards, lostExtents := &service.lag, map[uint32]bool{}, map[block.ID]bool{}
+	hasRepair := map[uint32]bool{}
 	for _, id := range queued {
-		if lag.lostExtents[id] {
-			lostExtents[id] = true
-		} else {
-			shards[id.GetShard(service.config.ShardCount)] = true
+		if _, isLost := service.lag.lostExtents.Load(id); !isLost {
+			hasRepair[id.GetShard(service.config.ShardCount)] = true
 		}
 	}
-	lag.mutex.Lock()
-	defer lag.mutex.Unlock()
-	lag.repairShards, lag.lostExtents = shards, lostExtents
+	for _, shard := range shardsByNode[service.config.Node] {
+		if !hasRepair[shard] {
+			confirmShard(shard)
+		}
+	}
+	var comparisons sync.WaitGroup
+	for node, cursors := range cursorsByNode {
+		for cursors := range slices.Chunk(cursors, maxCursorCount) {
+			comparisons.Go(func() { _ = service.compareLogs(ctx, node, cursors, confirmShard) })
+		}
+	}
+	comparisons.Wait()
 	return nil
 }
 
-// ListLaggingShards returns the shards for which this node is a voter that may lack a good replica which another voter
-// has. Puts of the last maxLagIntervals do not count, unless they preceded this process, a pause of it or a failed poll. It does no I/O.
-func (service *Service) ListLaggingShards() (shards []uint32) {
-	service.lag.mutex.Lock()
-	repairShards := maps.Clone(service.lag.repairShards)
-	service.lag.mutex.Unlock()
-	for shard := range service.config.ShardCount {
-		isBehind := func(node uint32) bool {
-			return node != service.config.Node && !service.isLogCurrent(siblingLog{shard, node})
+// compareLogs reads the logs of node from cursors to their ends, and calls confirmShard for each once this node has its extents.
+func (service *Service) compareLogs(ctx context.Context, node uint32, cursors []*pb.ExtentLogCursor, confirmShard func(uint32)) error {
+	missingByShard := map[uint32][]*pb.ExtentClaim{}
+	for len(cursors) > 0 || len(missingByShard) > 0 {
+		var err error
+		if len(cursors) > 0 {
+			cursors, err = service.addLogPages(ctx, node, cursors, missingByShard)
+		} else {
+			err = clock.SleepFor(ctx, arrivalPollInterval)
 		}
-		voters := service.config.Shards.GetReplicas(shard).Voters
-		if slices.Contains(voters, service.config.Node) && (repairShards[shard] || slices.ContainsFunc(voters, isBehind)) {
-			shards = append(shards, shard)
+		if err != nil {
+			return err
+		}
+		for shard, claims := range missingByShard {
+			isDurable, err := service.findDurableReplicas(claims)
+			if err != nil {
+				return err
+			}
+			missingByShard[shard] = selectClaims(claims, isDurable, false)
+			if len(missingByShard[shard]) == 0 && !slices.ContainsFunc(cursors, func(cursor *pb.ExtentLogCursor) bool { return cursor.Shard == shard }) {
+				delete(missingByShard, shard)
+				confirmShard(shard)
+			}
 		}
 	}
-	return shards
+	return nil
+}
+
+// addLogPages adds one page of each log to claimsByShard, and returns the cursors of the logs that have more. It removes a
+// shard whose log may be incomplete, because node is being rebuilt or has left the set.
+func (service *Service) addLogPages(
+	ctx context.Context, node uint32, cursors []*pb.ExtentLogCursor, claimsByShard map[uint32][]*pb.ExtentClaim,
+) (remaining []*pb.ExtentLogCursor, err error) {
+	received, err := service.callIndex(ctx, node, &pb.ExtentRequest{Kind: &pb.ExtentRequest_ListLogs{ListLogs: &pb.ExtentListLogs{IncludeRecent: true, Cursors: cursors}}})
+	if err != nil {
+		return nil, err
+	}
+	for index, page := range received.Pages {
+		shard := cursors[index].Shard
+		if !page.IsCaughtUp || extentrpc.ValidateClaims(page.Claims) != nil {
+			delete(claimsByShard, shard)
+			continue
+		}
+		if claimsByShard[shard] = append(claimsByShard[shard], page.Claims...); page.HasMore {
+			remaining = append(remaining, &pb.ExtentLogCursor{Shard: shard, Incarnation: page.Cursor.GetIncarnation(), Sequence: page.Cursor.GetSequence()})
+		}
+	}
+	return remaining, nil
 }

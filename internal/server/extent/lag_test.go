@@ -3,6 +3,7 @@ package extent
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,7 +13,9 @@ import (
 
 func (node *testNode) isLagging(extent testExtent) bool {
 	service := node.service.Load()
-	return slices.Contains(service.ListLaggingShards(), service.getShard(extent.claim.Extent))
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	return !slices.Contains(service.ListCurrentShards(ctx), service.getShard(extent.claim.Extent))
 }
 
 func (node *testNode) pollNodes(siblings ...uint32) (err error) {
@@ -24,29 +27,43 @@ func (node *testNode) pollNodes(siblings ...uint32) (err error) {
 	return err
 }
 
-func TestReturningNodeLagsUntilItHasPolledEachSibling(t *testing.T) {
+// storeOnNodes stores extent as a put that has reached only nodes.
+func (site *testSite) storeOnNodes(extent testExtent, nodes ...uint32) {
+	for _, node := range nodes {
+		run := block.NewRun(block.GetID(extent.claim.Extent), extent.data)
+		requireError(site.cluster.test, site.getService(node).storeReplica(&pb.ExtentPut{Claim: extent.claim}, run), nil)
+	}
+}
+
+func TestNodeLagsExactlyWhileItLacksAnExtent(t *testing.T) {
 	t.Parallel()
 	site := startCluster(t, 1, nil).sites[1]
-	node := site.nodes[3]
-	node.stopService()
-	extent := site.putExtent(100)
-	node.startService()
-	requireEqual(t, "lags after its start", node.isLagging(extent), true)
-	requireError(t, node.pollNodes(1), nil)
-	requireEqual(t, "has the extent", node.hasReplicas(extent), true)
-	requireEqual(t, "lags before it has polled node 2", node.isLagging(extent), true)
-	requireError(t, node.pollNodes(2), nil)
-	requireEqual(t, "lags after both polls", node.isLagging(extent), false)
-	lag := &node.service.Load().lag
-	lag.mutex.Lock()
-	lag.checkTime = lag.checkTime.Add(-2 * time.Second)
-	lag.mutex.Unlock()
-	requireEqual(t, "lags after a pause", node.isLagging(extent), true)
+	node, extent := site.nodes[3], site.newExtent(100)
 	requireError(t, node.pollNodes(1, 2), nil)
-	requireEqual(t, "lags after the next polls", node.isLagging(extent), false)
-	site.nodes[2].stopService()
-	requireEqual(t, "the poll fails", node.pollNodes(2) != nil, true)
-	requireEqual(t, "lags after a failed poll", node.isLagging(extent), true)
+	requireEqual(t, "lags before the put", node.isLagging(extent), false)
+	site.storeOnNodes(extent, 2)
+	requireEqual(t, "lags after a put that has missed it", node.isLagging(extent), true)
+	requireEqual(t, "the comparison has copied the extent", node.hasReplicas(extent), false)
+	var put sync.WaitGroup
+	put.Go(func() {
+		time.Sleep(50 * time.Millisecond)
+		site.storeOnNodes(extent, 3)
+	})
+	requireEqual(t, "lags although the put arrives during the comparison", node.isLagging(extent), false)
+	put.Wait()
+	site.nodes[2].isPaused.Store(true)
+	requireEqual(t, "lags while a sibling is silent", node.isLagging(extent), true)
+}
+
+func TestComparisonReadsAllPagesOfALog(t *testing.T) {
+	t.Parallel()
+	site := startCluster(t, 1, nil).sites[1]
+	extents := site.putExtents(600*testShardCount, 100)
+	waitUntil(t, "all replicas are stored", func() bool { return site.countReplicas(extents...) == 3 })
+	last := site.newExtent(100)
+	requireEqual(t, "lags with all extents", site.nodes[3].isLagging(last), false)
+	site.storeOnNodes(last, 1, 2)
+	requireEqual(t, "lags without the last extent", site.nodes[3].isLagging(last), true)
 }
 
 func TestStalledSiblingDoesNotStopAntiEntropy(t *testing.T) {
@@ -74,8 +91,8 @@ func TestCorruptExtentDoesNotBlockCatchUp(t *testing.T) {
 		requireError(t, service.copyShard(t.Context(), shard), nil)
 	}
 	requireEqual(t, "has the other extents", node.hasReplicas(extents[1:]...), true)
-	requireEqual(t, "lags while the repair may succeed", node.isLagging(extents[0]), true)
 	node.hasLostDisk.Store(false)
+	requireEqual(t, "lags while the repair may succeed", node.isLagging(extents[0]), true)
 	requireEqual(t, "the repair fails", service.repairQueuedReplicas(t.Context()) != nil, true)
 	requireEqual(t, "lags although no voter has the extent", node.isLagging(extents[0]), false)
 }
@@ -103,7 +120,10 @@ func TestNodeFreesMissedDeletionsBeforeItFillsUp(t *testing.T) {
 		return verdicts, nil
 	})
 	node.startService()
-	waitUntil(t, "node 3 has the saved extents", func() bool { return node.pollNodes(1) == nil && node.hasReplicas(saved...) })
+	waitUntil(t, "node 3 has the saved extents", func() bool {
+		err := node.service.Load().copyLogs(t.Context(), 1, []uint32{0, 1, 2, 3}, true, func(*pb.ExtentLogPage) error { return nil })
+		return err == nil && node.hasReplicas(saved...)
+	})
 }
 
 func TestBackgroundReadLeavesStalledNode(t *testing.T) {
@@ -134,10 +154,7 @@ func TestLearnerCatchesUpFromOneVoterThatHasCopiedAnother(t *testing.T) {
 	site.setReplicas(&pb.ExtentReplicaSet{Version: 1, Voters: []uint32{1, 2, 3}})
 	requireError(t, site.nodes[3].pollNodes(2), nil)
 	extent := site.newExtent(100)
-	for _, node := range []uint32{1, 2} {
-		put := &pb.ExtentPut{Claim: extent.claim}
-		requireError(t, site.getService(node).storeReplica(put, block.NewRun(block.GetID(extent.claim.Extent), extent.data)), nil)
-	}
+	site.storeOnNodes(extent, 1, 2)
 	site.nodes[1].stopService()
 	site.setReplicas(&pb.ExtentReplicaSet{Version: 2, LearnerVersion: 2, Voters: []uint32{1, 2, 3}, Learners: []uint32{4}})
 	learner := site.getService(4)

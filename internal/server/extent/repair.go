@@ -51,7 +51,6 @@ func (service *Service) restoreMissingReplicas(ctx context.Context, claims []*pb
 	return visitClaimsWithBudget(ctx, service.repairBytes, selectClaims(needed, isTouched, false), func(ctx context.Context, claim *pb.ExtentClaim) error {
 		err := service.restoreReplica(claim, func(run block.Run) error { return service.readFromSiblings(ctx, claim.Extent, run) })
 		if isWithoutGoodCopy(err) || hasCorruptCause(err) {
-			defer service.lag.recordRepair(service.getShard(claim.Extent))
 			return errors.Join(service.store.QueueRepair(claim), service.store.SyncIndex())
 		}
 		return err
@@ -120,14 +119,10 @@ func (service *Service) readFromSiblings(ctx context.Context, extent *pb.Extent,
 }
 
 // repairQueuedReplicas works through the repair queue until a batch has a failure.
-func (service *Service) repairQueuedReplicas(ctx context.Context) (err error) {
-	defer func() { err = errors.Join(err, service.publishRepairs()) }()
+func (service *Service) repairQueuedReplicas(ctx context.Context) error {
 	for {
 		claims, err := service.store.ScanClaims(store.ScanRepair, repairBatchLength)
 		if err != nil || len(claims) == 0 {
-			return err
-		}
-		if err := service.publishRepairs(); err != nil {
 			return err
 		}
 		if _, err := service.auditReplicas(ctx, claims); err != nil {
@@ -151,10 +146,16 @@ func (service *Service) repairReplica(ctx context.Context, claim *pb.ExtentClaim
 		err := service.restoreReplica(claim, func(run block.Run) error {
 			return service.readEachBlock(ctx, extent, run, pb.Class_CLASS_MIGRATION, new(atomic.Int64))
 		})
-		if service.lag.lostExtents[id] = isWithoutGoodCopy(err); err != nil {
+		if isWithoutGoodCopy(err) {
+			service.lag.lostExtents.Store(id, true)
+		} else {
+			service.lag.lostExtents.Delete(id)
+		}
+		if err != nil {
 			return fmt.Errorf("repair extent %v: %w", id, err)
 		}
 	}
+	service.lag.lostExtents.Delete(id)
 	return service.store.FinishRepair(id)
 }
 

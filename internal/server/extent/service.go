@@ -124,7 +124,7 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	config.Intervals = config.Intervals.fillDefaults()
 	service := &Service{
 		config:      config,
-		lag:         lagTracker{checkTime: clock.Now(), copiedUntil: map[siblingLog]clock.Instant{}, copiedVersions: map[siblingLog]uint64{}},
+		lag:         lagTracker{copiedVersions: map[siblingLog]uint64{}},
 		polls:       map[uint32]*siblingPoll{},
 		saveBytes:   semaphore.NewWeighted(maxStageBytes),
 		moveBytes:   semaphore.NewWeighted(maxStageBytes),
@@ -132,9 +132,6 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	}
 	if err := service.openStorage(); err != nil {
 		return nil, err
-	}
-	if err := service.publishRepairs(); err != nil {
-		return nil, errors.Join(err, service.cache.Close(), service.store.Close())
 	}
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	service.client = extentclient.NewClient(extentclient.ClientConfig{Site: config.Site, ShardCount: config.ShardCount, Shards: config.Shards, LAN: loopbackLAN{service}})
@@ -144,7 +141,6 @@ func OpenService(config ServiceConfig) (*Service, error) {
 	service.startTask("hint delivery", config.Intervals.Maintenance, service.deliverHints)
 	service.startTask("hinted audit", config.Intervals.Maintenance, service.auditHints)
 	service.startTask("anti-entropy", config.Intervals.AntiEntropy, service.pollSiblings)
-	service.startTask("pause check", pauseCheckInterval, service.lag.checkForPause)
 	service.startTask("repair", config.Intervals.AntiEntropy, service.repairQueuedReplicas)
 	service.startTask("sweep", config.Intervals.Sweep, service.sweepReplicas)
 	service.startTask("sweep for space", config.Intervals.Maintenance, service.sweepForSpace)

@@ -13,7 +13,11 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
 
-const nodeStatusTimeout = 2 * time.Second
+const (
+	nodeStatusTimeout = 2 * time.Second
+	// extentComparisonTimeout leaves the rest of nodeStatusTimeout for the transfer of the status.
+	extentComparisonTimeout = time.Second
+)
 
 func (node *Node) serveQuery(ctx context.Context, query pb.AdminQuery) (*pb.AdminResponse, error) {
 	switch query {
@@ -71,6 +75,9 @@ func (node *Node) getSiteStatus(ctx context.Context) *pb.AdminResponse {
 }
 
 func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
+	comparisonContext, cancel := context.WithTimeout(ctx, extentComparisonTimeout)
+	defer cancel()
+	currentShards := node.extents.ListCurrentShards(comparisonContext)
 	host, extents := node.host.GetStatus(), node.extents.GetStatus()
 	shards := node.collectShardStatuses(ctx)
 	status := &pb.NodeStatus{
@@ -78,7 +85,7 @@ func (node *Node) getStatus(ctx context.Context) *pb.NodeStatus {
 		ExtentBytes: uint64(extents.ReplicaBytes), CacheBytes: uint64(extents.CacheBytes), RequestCount: node.router.requestCount.Load(),
 		Degradation: host.Degradation, CompleteExtentSets: node.learners.listCaughtUpShards(), Mobility: sumMobilityCounters(shards),
 	}
-	status.LaggingExtentSets = node.extents.ListLaggingShards()
+	status.LaggingExtentSets = slices.DeleteFunc(slices.Clone(status.CompleteExtentSets), func(shard uint32) bool { return slices.Contains(currentShards, shard) })
 	status.Suspension, status.IsOutdated = node.admission.describeSuspension()
 	ledGroups := node.announcer.listLedGroups()
 	for _, group := range host.Groups {
