@@ -56,8 +56,11 @@ the default port is ` + defaultNodePort + `. "roamfs cert issue" makes the certi
 				}
 			}
 			fmt.Fprintf(command.ErrOrStderr(), "Created %s, %s and %s/ in %s. Start each node with:\n"+
-				"  roamfs node --cluster %[1]s --name %[5]s --cert %[3]s/%[5]s.pem --data /var/lib/roamfs\n",
-				clusterFileName, authorityFileName, certificateDirectoryName, outputDirectory, config.Sites[0].Nodes[0].Name)
+				"  roamfs node --cluster %[1]s --name %[5]s --cert %[3]s/%[5]s.pem --data /var/lib/roamfs\n"+
+				"Then found each site, once:\n"+
+				"  roamfs cert issue --role admin --name admin\n"+
+				"  roamfs site accept-disks %[6]s --cert admin.pem\n",
+				clusterFileName, authorityFileName, certificateDirectoryName, outputDirectory, config.Sites[0].Nodes[0].Name, config.Sites[0].Name)
 			return nil
 		},
 	}

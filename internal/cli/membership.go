@@ -199,7 +199,8 @@ func addSite(change *membershipChange, argument string) error {
 	if err := change.client.AddSite(change.command.Context(), &site); err != nil {
 		return err
 	}
-	change.printProgress("Added %s. Run \"roamfs cert issue --role node\" for each of its nodes and start them with %s.", site.Name, change.path)
+	change.printProgress("Added %s. Run \"roamfs cert issue --role node\" for each of its nodes, start them with %s, "+
+		"and then run \"roamfs site accept-disks %[1]s\".", site.Name, change.path)
 	return nil
 }
 

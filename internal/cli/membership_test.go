@@ -44,6 +44,7 @@ func TestCommandsChangeARunningCluster(t *testing.T) {
 		runCommand("site add site2=%s", siteNode.Address)
 	}
 	c.StartNode(siteNode.Number)
+	runCommand("site accept-disks site2")
 	c.WaitUntilHealthy()
 
 	config, err := cluster.Load(clusterPath)

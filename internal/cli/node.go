@@ -30,7 +30,7 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node --cluster FILE --name NODE --data DIR --cert FILE",
 		Short: "Run a storage node, or change the nodes of a running cluster",
 		Long: `Run one storage node in the foreground and log to standard error. A site's first start needs
-all of its nodes once. On SIGTERM the node hands its leaderships to other nodes and exits.
+all of its nodes, and "roamfs site accept-disks". On SIGTERM the node hands its leaderships to other nodes and exits.
 On SIGHUP it rereads its certificate, and revoked_serials from the cluster file.`,
 		Example: "  roamfs node --cluster cluster.toml --name tokyo-1 --data /var/lib/roamfs --cert certs/tokyo-1.pem",
 		Args:    cobra.NoArgs,

@@ -5,8 +5,9 @@ import "github.com/spf13/cobra"
 func newSiteAcceptCommand() *cobra.Command {
 	return newMembershipCommand(&cobra.Command{
 		Use:   "accept-disks NAME --cert FILE",
-		Short: "Let a suspended site serve from disks that cannot be proved current",
+		Short: "Found a new site, or let a suspended one serve from disks that cannot be proved current",
 		Long: `Declare that the disks of the site's running nodes are the ones to serve from, and return once it serves.
+A new site needs this once, while all its nodes run on empty disks. Never put it into a start script.
 Whatever the site has saved on other disks since these were copied or emptied is lost. The site still
 serves nothing if another site has seen a later state. Use it only when "roamfs status" names it.`,
 		Example: "  roamfs site accept-disks tokyo --cert admin.pem",

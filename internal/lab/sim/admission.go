@@ -4,6 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
@@ -25,23 +29,38 @@ func (s *supervisor) runWithAdminClient(run func(*admin.Client) error) error {
 	return run(admin.NewClient(endpoint, config))
 }
 
-// waitForAdmission returns when each site serves or is outdated. An earlier cut would keep a new site from starting.
-func (s *supervisor) waitForAdmission(ctx context.Context) (hasOutdatedSite bool, err error) {
+// waitForAdmission founds the new sites, and returns when each site serves or is outdated.
+func (s *supervisor) waitForAdmission(ctx context.Context) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
 	defer cancel()
-	err = s.runWithAdminClient(func(client *admin.Client) error {
+	var hasOutdatedSite atomic.Bool
+	err := s.runWithAdminClient(func(client *admin.Client) error {
+		// A new site waits for the others, so all are founded at once.
+		var group errgroup.Group
 		for _, site := range client.GetConfig().Sites {
-			var status admin.SiteStatus
-			err := pollUntil(ctx, func() (bool, error) {
-				status = client.GetSiteStatus(ctx, site.Number)
-				return status.IsOutdated || status.IsReachable && status.Suspension == "", nil
+			group.Go(func() error {
+				status, err := waitForSite(ctx, client, site.Number)
+				if err != nil {
+					return fmt.Errorf("site %s does not serve: %s%s: %w", site.Name, status.Error, status.Suspension, err)
+				}
+				if status.IsOutdated {
+					hasOutdatedSite.Store(true)
+				}
+				return nil
 			})
-			if err != nil {
-				return fmt.Errorf("site %s does not serve: %s%s: %w", site.Name, status.Error, status.Suspension, err)
-			}
-			hasOutdatedSite = hasOutdatedSite || status.IsOutdated
 		}
-		return nil
+		return group.Wait()
 	})
-	return hasOutdatedSite, err
+	return hasOutdatedSite.Load(), err
+}
+
+func waitForSite(ctx context.Context, client *admin.Client, site uint32) (status admin.SiteStatus, err error) {
+	err = pollUntil(ctx, func() (bool, error) {
+		if status = client.GetSiteStatus(ctx, site); strings.Contains(status.Suspension, admin.NewDisksCause) {
+			_ = client.AcceptDisks(ctx, site) // A large site may need longer than it waits; the status tells.
+			return false, nil
+		}
+		return status.IsOutdated || status.IsReachable && status.Suspension == "", nil
+	})
+	return status, err
 }

@@ -22,6 +22,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/guhl-pictures/roamfs/internal/lab/sim/wan"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
@@ -103,8 +105,21 @@ func Start(test testing.TB, options Options) *Cluster {
 		c.StartNode(number)
 	}
 	c.Admin = admin.NewClient(c.NewEndpoint(pki.Identity{Role: pki.RoleAdmin, Name: "admin"}), c.GetConfig(0))
+	c.FoundSites(c.config.GetSiteNumbers()...)
 	c.WaitUntilHealthy()
 	return c
+}
+
+// FoundSites runs "site accept-disks" for new sites whose nodes have been started.
+func (c *Cluster) FoundSites(sites ...uint32) {
+	c.test.Helper()
+	c.WaitUntil("the new sites serve", func() bool {
+		var group errgroup.Group
+		for _, site := range sites {
+			group.Go(func() error { return c.Admin.AcceptDisks(c.test.Context(), site) })
+		}
+		return group.Wait() == nil
+	})
 }
 
 func chooseHost() string {

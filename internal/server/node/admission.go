@@ -37,6 +37,8 @@ type siteAdmission struct {
 	state atomic.Pointer[pb.SiteAdmission]
 	// history is pb.SiteUpdate.history, or nil.
 	history atomic.Pointer[pb.SiteHistory]
+	// waitOrigin is the clock.Instant from which confirmationTimeout counts.
+	waitOrigin atomic.Int64
 	// reportErrors maps a site number to the error of this node's last report to that site, if it failed.
 	reportErrors sync.Map
 }
@@ -44,6 +46,7 @@ type siteAdmission struct {
 func newSiteAdmission(node *Node) *siteAdmission {
 	created := &siteAdmission{node: node, wake: make(chan struct{}, 1)}
 	created.state.Store(&pb.SiteAdmission{})
+	created.restartWait()
 	return created
 }
 
@@ -112,6 +115,7 @@ func (admission *siteAdmission) recordLastingObjection(site uint32) {
 // acceptDisk is an administrator's statement that the node's disk is to be taken as current.
 func (admission *siteAdmission) acceptDisk() {
 	admission.node.logger.Warn("an administrator has accepted the data directory", "state", admission.node.evidence.getState())
+	admission.restartWait()
 	admission.node.evidence.setState(pb.DiskState_DISK_STATE_CURRENT)
 	admission.node.host.AcceptDisk()
 	admission.node.announcer.updateAll()
@@ -150,8 +154,11 @@ func (admission *siteAdmission) runLoop(ctx context.Context) {
 	}
 }
 
+// restartWait gives the reachable sites confirmationTimeout to object, however long the node has run.
+func (admission *siteAdmission) restartWait() { admission.waitOrigin.Store(int64(clock.Now())) }
+
 func (admission *siteAdmission) hasTimedOut() bool {
-	return clock.Now().Sub(admission.node.startedAt) >= confirmationTimeout
+	return clock.Now().Sub(clock.Instant(admission.waitOrigin.Load())) >= confirmationTimeout
 }
 
 // areSufficient reports whether the confirmations of the sites in the bit set siteMask admit the site.
@@ -165,9 +172,9 @@ func (admission *siteAdmission) areSufficient(siteMask uint32) bool {
 		return areMissingSilent
 	case pb.DiskState_DISK_STATE_ORIGINAL:
 		return len(missing) == 0 || areMissingSilent && len(missing) < otherCount
-	case pb.DiskState_DISK_STATE_NEW, pb.DiskState_DISK_STATE_UPGRADED:
+	case pb.DiskState_DISK_STATE_UPGRADED:
 		return len(missing) == 0
-	case pb.DiskState_DISK_STATE_COPIED:
+	case pb.DiskState_DISK_STATE_NEW, pb.DiskState_DISK_STATE_COPIED:
 		return len(missing) == 0 && otherCount > 0
 	default:
 		return false

@@ -10,6 +10,7 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/lab/testcluster"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 )
 
 const (
@@ -83,8 +84,14 @@ func TestRestoredOrEmptySiteServesNothing(t *testing.T) {
 
 			c.SetSiteDown(1, true)
 			restartSite(t, c, loseDisk)
-			requireSuspension(t, c, waitingCause, admissionObservationTime)
+			requireSuspension(t, c, map[string]string{"restored": waitingCause, "empty": admin.NewDisksCause}[name], admissionObservationTime)
 			c.SetSiteDown(1, false)
+			if name == "empty" {
+				requireSuspension(t, c, admin.NewDisksCause, 3*time.Second)
+				if err := c.Admin.AcceptDisks(t.Context(), 1); err == nil || !strings.Contains(err.Error(), outdatedCause) {
+					t.Fatalf("founding the site again gave error %v, expected %q", err, outdatedCause)
+				}
+			}
 			requireSuspension(t, c, outdatedCause, time.Second)
 			restartSite(t, c, keepDisk)
 			requireSuspension(t, c, outdatedCause, time.Second)

@@ -193,6 +193,7 @@ func TestAddedSiteReadsAndWrites(t *testing.T) {
 	for _, node := range site.Nodes {
 		c.StartNode(node.Number)
 	}
+	c.FoundSites(2)
 	c.WaitUntilHealthy()
 	added := newTestMount(c, 2)
 	files = append(files, added.saveFiles(t, 3)...)

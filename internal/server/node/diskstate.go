@@ -70,7 +70,7 @@ func (evidence *diskEvidence) assessDisk(history multiraft.DiskHistory) multiraf
 	evidence.setState(state)
 	evidence.node.logger.Info("assessed the data directory", "state", state)
 	return multiraft.DiskAssessment{
-		IsCurrent: state == pb.DiskState_DISK_STATE_CURRENT, IsEmptied: state == pb.DiskState_DISK_STATE_EMPTIED,
+		IsCurrent: state == pb.DiskState_DISK_STATE_CURRENT, IsEmptied: history.IsEmpty(),
 		IsSuspect: state == pb.DiskState_DISK_STATE_COPIED || state == pb.DiskState_DISK_STATE_UNPROVEN, IsBehind: isBehind,
 	}
 }

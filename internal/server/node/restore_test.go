@@ -88,6 +88,18 @@ func TestWrongDisksServeNothingAndTheCurrentOnesServeAgain(t *testing.T) {
 	}
 }
 
+func TestNewMachinesFoundNoSiteWithoutAcceptance(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	files := newTestMount(c, 1).saveFiles(t, 3)
+	restartSite(t, c, parkDisk(replaceMachine))
+	requireSuspension(t, c, admin.NewDisksCause, 3*time.Second)
+	restartSite(t, c, keepDisk)
+	requireSuspension(t, c, admin.NewDisksCause, time.Second)
+	restartSite(t, c, unparkDisk)
+	newTestMount(c, 1).verifyFiles(t, files)
+}
+
 func TestCopyThatLacksSavesFromACutNeedsAcceptance(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{SiteCount: 2})

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+	"github.com/guhl-pictures/roamfs/internal/topology/admin"
 )
 
 // describeSuspension returns why the node serves nothing and what to do, or "" if it serves.
@@ -36,6 +37,9 @@ func (admission *siteAdmission) describeSuspension() (cause string, needsAdminis
 	case bestState == pb.DiskState_DISK_STATE_EMPTIED:
 		return fmt.Sprintf("the disks of %s are outdated: they are empty, although its machines have served. "+
 			"Start its nodes on the current disks, or found an empty site with %s", siteName, acceptCommand), true
+	case bestState == pb.DiskState_DISK_STATE_NEW && (identity.Incarnation == 0 || len(node.listOtherSites()) == 0):
+		return fmt.Sprintf("the disks of %s %s. If the site has ever served, start its nodes on the current disks, with the current cluster file. "+
+			"Otherwise found it with %s", siteName, admin.NewDisksCause, acceptCommand), true
 	case len(identity.ObjectingNodes) > 0 && identity.Incarnation != 0:
 		return fmt.Sprintf("%s has seen a state that the disk of %s lacks. Start the nodes of %s on their current disks. "+
 			"If the first has missed a restore, stop all nodes, empty its data directory, and start them again",

@@ -131,6 +131,7 @@ func runRandomStarts(t *testing.T, random *rand.Rand, hasSecondSite bool) {
 		for number := uint32(4); number <= 6; number++ {
 			c.StartNode(number)
 		}
+		c.FoundSites(2)
 		c.WaitUntilHealthy()
 		users = append(users, dialSite(t, c, 2))
 	}

@@ -10,10 +10,19 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
+// NewDisksCause is part of the SiteStatus.Suspension of a site that is new, as far as its nodes can tell.
+const NewDisksCause = "have never served"
+
+// acceptanceTimeout includes the 10 s for which a site waits for another that is reachable and not yet founded.
+const acceptanceTimeout = changeTimeout + 10*time.Second
+
+const acceptancePollInterval = 50 * time.Millisecond
+
 // AcceptDisks tells the running nodes of site to take their disks as current, and returns once the site serves.
+// If all of them are empty, this founds the site.
 func (client *Client) AcceptDisks(ctx context.Context, site uint32) error {
 	isAccepted := map[uint32]bool{}
-	for deadline := time.Now().Add(changeTimeout); ; {
+	for deadline := time.Now().Add(acceptanceTimeout); ; {
 		status := client.GetSiteStatus(ctx, site)
 		if status.IsReachable && status.Suspension == "" && len(status.LeaderlessShards) == 0 {
 			return nil
@@ -34,7 +43,7 @@ func (client *Client) AcceptDisks(ctx context.Context, site uint32) error {
 			}
 			isAccepted[node.Number] = true
 		}
-		if err := clock.SleepFor(ctx, pollInterval); err != nil {
+		if err := clock.SleepFor(ctx, acceptancePollInterval); err != nil {
 			return err
 		}
 	}

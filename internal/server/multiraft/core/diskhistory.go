@@ -52,6 +52,6 @@ type DiskAssessment struct {
 	IsSuspect bool
 	// IsBehind means that the disk lacks something that the node has served.
 	IsBehind bool
-	// IsEmptied means that the disk is empty although the node has served.
+	// IsEmptied means that the disk is empty, and may replace one that has served. It founds no site before AcceptDisk.
 	IsEmptied bool
 }
