@@ -49,23 +49,42 @@ func (sim *simulation) requireWriter(file uint64, expected *mount) {
 	}
 }
 
-func TestIdleWriterIsFencedOnlyWhileItsSiteAnswers(t *testing.T) {
+// Nobody uses the file. It moves with the write lease, through a cut of the writer's site or a pause of its mount.
+func TestMoveKeepsWriteLeaseOfSilentMount(t *testing.T) {
+	for _, isCut := range []bool{false, true} {
+		runScenario(t, func(sim *simulation) {
+			sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: 20 * time.Millisecond})
+			owner, writer := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
+			var file uint64
+			owner.runTask(func() { file = owner.createFragment(subject{fragment.RootID, "a"}, syscall.S_IFREG) })
+			writer.runTask(func() { writer.acquireWriteLease(file, false) })
+			endSilence := writer.resumeProcess
+			if writer.isPaused = !isCut; isCut {
+				endSilence = sim.network.cutSite(2)
+			}
+			owner.runTask(func() { owner.requestMove([]uint64{file}, 3, false) })
+			sim.runFor(12 * time.Minute)
+			endSilence()
+			sim.runFor(5 * time.Second)
+			sim.requireWriter(file, writer)
+			if ownerSite := sim.findOwner(file); ownerSite != 3 {
+				sim.reportViolation("site %d owns the file, expected 3", ownerSite)
+			}
+		})
+	}
+}
+
+func TestMoveDoesNotFenceSilentWriterOfDirectory(t *testing.T) {
 	runScenario(t, func(sim *simulation) {
-		sim.startCluster(topology{siteCount: 3, shardCount: 1, oneWayDelay: 20 * time.Millisecond})
-		owner, writer := sim.startMount(1, largeCacheBytes), sim.startMount(2, largeCacheBytes)
-		var file uint64
-		owner.runTask(func() { file = owner.createFragment(subject{fragment.RootID, "a"}, syscall.S_IFREG) })
-		writer.runTask(func() { writer.acquireWriteLease(file, false) })
-		heal := sim.network.cutSite(2)
-		owner.runTask(func() { owner.requestMove([]uint64{file}, 3, false) })
-		sim.runFor(12 * time.Minute)
-		sim.requireWriter(file, writer)
-		writer.crashProcess()
-		heal()
-		sim.runFor(11 * time.Minute)
-		if remaining := sim.listStored()[file].Writer; remaining != nil {
-			sim.reportViolation("the dead mount %d still has its write lease", remaining.Mount)
-		}
+		sim.startCluster(topology{siteCount: 2, shardCount: 1, oneWayDelay: 20 * time.Millisecond})
+		mover, writer := sim.startMount(1, largeCacheBytes), sim.startMount(1, largeCacheBytes)
+		directory, _ := mover.createPopulated("directory")
+		writer.runTask(func() { writer.acquireWriteLease(directory, false) })
+		writer.isPaused = true
+		mover.runTask(func() { mover.requestMove([]uint64{directory}, 2, false) })
+		sim.runFor(4 * lease.Duration)
+		sim.requireWriter(directory, writer)
+		writer.resumeProcess()
 	})
 }
 

@@ -16,17 +16,16 @@ type extentAuditor struct {
 	peers         *peerSet
 	rpc           *rpcClient
 	locator       *locator
-	fencer        *fencer
 	stager        *extentStager
 	compactor     *compactor
 }
 
 func newExtentAuditor(
 	term *termContext, moves moveSet, stagingCounts extentCounts, peers *peerSet, rpc *rpcClient, locator *locator,
-	fencer *fencer, stager *extentStager, compactor *compactor,
+	stager *extentStager, compactor *compactor,
 ) *extentAuditor {
 	return &extentAuditor{
-		termContext: term, moves: moves, stagingCounts: stagingCounts, peers: peers, rpc: rpc, locator: locator, fencer: fencer,
+		termContext: term, moves: moves, stagingCounts: stagingCounts, peers: peers, rpc: rpc, locator: locator,
 		stager: stager, compactor: compactor,
 	}
 }
@@ -60,7 +59,6 @@ func (auditor *extentAuditor) decideVerdict(inode *pb.Inode, claim *pb.ExtentCla
 	case auditor.moves[file] != nil || auditor.stagingCounts[id] > 0 || fragment.IsSealed(file) && claim.Fence == 0:
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 	case inode.Writer != nil && inode.Writer.Fence == claim.Fence:
-		auditor.fencer.watchIdleHolders(inode)
 		return pb.ExtentVerdict_EXTENT_VERDICT_KEEP
 	case !auditor.view.MayUseExtent(inode, id):
 		return pb.ExtentVerdict_EXTENT_VERDICT_FREE

@@ -95,7 +95,7 @@ func newLeader(config Config, env Environment) (leader *Leader) {
 	reads := newReadServer(term, lister, peers, locator, resolver, registry, writers, grantor, fencer, orphans, prefetch, siteCache)
 	stager := newExtentStager(term, peers, rpc)
 	compactor := newCompactor(term, moves, stagingCounts, rpc, executor)
-	auditor := newExtentAuditor(term, moves, stagingCounts, peers, rpc, locator, fencer, stager, compactor)
+	auditor := newExtentAuditor(term, moves, stagingCounts, peers, rpc, locator, stager, compactor)
 	backoff := newMoveBackoff(term)
 	gatherer := newExtentGatherer(term, stagingCounts, peers, executor, stager, backoff)
 	copies := newCopyManager(term, peers, rpc, resolver, pins, executor, stager, auditor)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
-	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
@@ -84,7 +83,7 @@ func (sealer *sealer) serveQueryDraft(request *pb.Message) *pb.Reply {
 		}
 	}
 	if writer := inode.Writer; writer != nil {
-		sealer.fencer.startWatch(watchKey{inode.Id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, writer.Fence, lease.Duration})
+		sealer.fencer.startWatch(getReleaseKey(inode.Id, writer))
 	}
 	return makeCode(pb.Code_CODE_BUSY)
 }

@@ -39,6 +39,8 @@ type move struct {
 	isPull bool
 	// hasRecalled states that the attempt has ended one write lease of its directory.
 	hasRecalled bool
+	// hasProbed states that candidate.SilentMounts is set.
+	hasProbed bool
 	// hasCompacted states that the attempt has tried to drop the dead bytes of its file.
 	hasCompacted bool
 	// rowBytes estimates the cost of the rows that the release transfers.
@@ -195,12 +197,22 @@ func (handoffs *handoffManager) prioritizeMove(attempt *move) bool {
 	return attempt.isStaged
 }
 
-// recallBeforeStaging ends the write lease of a directory and queues its move again. A stager must
+// recallBeforeStaging asks for the write lease of a directory and queues its move again. A stager must
 // not wait for that: the release can wait for a commit that waits for another move of its batch.
 func (handoffs *handoffManager) recallBeforeStaging(attempt *move, directory *pb.Inode) {
 	attempt.hasRecalled = true
 	handoffs.scheduler.Go(func() {
-		handoffs.fencer.recallWriter(directory.Id, directory.Writer)
+		handoffs.fencer.requestRelease(directory.Id, directory.Writer)
+		handoffs.queueStaging(attempt.channel, attempt)
+	})
+}
+
+// probeBeforeStaging finds the silent mounts among those that block the move of inode, and queues it again. A move
+// fences none of them, and a dead one must not block it for good.
+func (handoffs *handoffManager) probeBeforeStaging(attempt *move, inode *pb.Inode) {
+	attempt.hasProbed = true
+	handoffs.scheduler.Go(func() {
+		attempt.candidate.SilentMounts = handoffs.fencer.listSilentMounts(inode, attempt.channel.site)
 		handoffs.queueStaging(attempt.channel, attempt)
 	})
 }
@@ -267,7 +279,12 @@ func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 			handoffs.recallBeforeStaging(attempt, inode)
 			continue
 		}
-		if inode == nil || handoffs.isContradicted(attempt) || !handoffs.prepareMove(inode, channel.site) {
+		isMovable := inode != nil && state.IsMovable(inode, nil, channel.site, attempt.candidate.SilentMounts...)
+		if inode != nil && !isMovable && !attempt.hasProbed {
+			handoffs.probeBeforeStaging(attempt, inode)
+			continue
+		}
+		if !isMovable || handoffs.isContradicted(attempt) || handoffs.orphans.isPurging(inode.Id) {
 			handoffs.status.MovesStaging--
 			handoffs.finishMove(attempt, nil)
 			continue
@@ -312,15 +329,6 @@ func (handoffs *handoffManager) stageBatch(channel *channel, queue *[]*move) {
 	}
 	channel.staged = append(channel.staged, batch...)
 	handoffs.startChannel(channel.peer)
-}
-
-// prepareMove reports whether inode can probably be released to site once it is staged.
-func (handoffs *handoffManager) prepareMove(inode *pb.Inode, site uint32) bool {
-	if !state.IsMovable(inode, nil, site) {
-		handoffs.fencer.watchIdleHolders(inode)
-		return false
-	}
-	return !handoffs.orphans.isPurging(inode.Id)
 }
 
 // moveSet has, by fragment, the handoffs that this leader has started and not finished. Only handoffManager changes it.

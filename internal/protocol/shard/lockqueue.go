@@ -146,7 +146,7 @@ func (queue *lockQueue) listLockHolders(file uint64, requested *pb.Lock, mount u
 // watchLockHolders fences the holders of locks that conflict with requested if they are dead.
 func (queue *lockQueue) watchLockHolders(file uint64, requested *pb.Lock, mount uint64) {
 	for _, holder := range queue.listLockHolders(file, requested, mount) {
-		queue.fencer.startWatch(watchKey{file, holder, 0, lease.Duration})
+		queue.fencer.startWatch(watchKey{fragment: file, holder: holder})
 	}
 }
 

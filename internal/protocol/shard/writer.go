@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -15,9 +16,8 @@ const (
 	minProbeCount = 2
 	// maxCloseProbeCount bounds the wait of a lock request for a silent holder.
 	maxCloseProbeCount = 6
-	// idleFenceTimeout is the silence after which a mount is fenced although no caller waits for it.
-	// It counts only while the mount's site answers.
-	idleFenceTimeout = 10 * time.Minute
+	// silenceProbeCount unanswered probes show that a mount is silent.
+	silenceProbeCount = int(lease.Duration / probeInterval)
 )
 
 // watchKey describes the probing of one mount for one fragment.
@@ -26,15 +26,14 @@ type watchKey struct {
 	holder   lease.Holder
 	// releaseFence is the write lease to release, or 0 if an answer is enough.
 	releaseFence uint64
-	timeout      time.Duration
 }
 
 // getReleaseKey returns the watch that ends the write lease writer on id.
 func getReleaseKey(id uint64, writer *pb.Writer) watchKey {
-	return watchKey{id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, writer.Fence, lease.Duration}
+	return watchKey{id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, writer.Fence}
 }
 
-// fencer probes the mounts that hold write leases or locks, and fences those that are silent.
+// fencer probes the mounts that hold write leases or locks, and fences those that are silent while a caller waits for them.
 type fencer struct {
 	*termContext
 	executeOwn executeFunc
@@ -66,14 +65,36 @@ func (fencer *fencer) recallWriter(id uint64, writer *pb.Writer) {
 	}
 }
 
-// watchIdleHolders fences, after idleFenceTimeout, the dead mounts that keep inode from moving or its extents from being freed.
-func (fencer *fencer) watchIdleHolders(inode *pb.Inode) {
-	if writer := inode.Writer; writer != nil {
-		fencer.startWatch(watchKey{inode.Id, lease.Holder{Site: writer.Site, Mount: writer.Mount}, 0, idleFenceTimeout})
+// requestRelease is recallWriter without the fence: it gives up if the mount is silent.
+func (fencer *fencer) requestRelease(id uint64, writer *pb.Writer) {
+	key, isDone := getReleaseKey(id, writer), false
+	fencer.scheduler.Go(func() {
+		fencer.probeMount(key)
+		isDone = true
+	})
+	for !isDone && fencer.isWatchNeeded(key) {
+		fencer.waitForChange(id, livenessPollInterval)
 	}
+}
+
+// listSilentMounts returns the mounts of other sites than destination that have the write lease or a lock on inode, and answer no probe.
+func (fencer *fencer) listSilentMounts(inode *pb.Inode, destination uint32) (silentMounts []uint64) {
+	var holders []lease.Holder
+	addHolder := func(holder lease.Holder) {
+		if holder.Mount != 0 && holder.Site != destination && !slices.Contains(holders, holder) {
+			holders = append(holders, holder)
+		}
+	}
+	addHolder(lease.Holder{Site: inode.Writer.GetSite(), Mount: inode.Writer.GetMount()})
 	for _, lock := range inode.Locks {
-		fencer.startWatch(watchKey{inode.Id, lease.Holder{Site: lock.Site, Mount: lock.Mount}, 0, idleFenceTimeout})
+		addHolder(lease.Holder{Site: lock.Site, Mount: lock.Mount})
 	}
+	fencer.scheduler.RunAll(len(holders), func(index int) {
+		if holder := holders[index]; !fencer.rpc.sendProbes(holder.Site, &pb.Probe{Mount: holder.Mount, Fragment: inode.Id}, silenceProbeCount) {
+			silentMounts = append(silentMounts, holder.Mount)
+		}
+	})
+	return silentMounts
 }
 
 // isWriterSilent reports whether the wait for the writer of id is heading for a fence.
@@ -95,7 +116,6 @@ func (fencer *fencer) startWatch(key watchKey) {
 	fencer.watches[key] = true
 	fencer.scheduler.Go(func() {
 		defer delete(fencer.watches, key)
-		defer delete(fencer.silentWriters, key.fragment)
 		if fencer.probeMount(key) {
 			return
 		}
@@ -106,26 +126,22 @@ func (fencer *fencer) startWatch(key watchKey) {
 	})
 }
 
-// probeMount returns false if the mount must be fenced. One that answers never is: its commit may take any time.
+// probeMount returns false if the mount is silent. One that answers is awaited without a limit: its commit may take any time.
 func (fencer *fencer) probeMount(key watchKey) bool {
 	call := fencer.rpc.openCall(&pb.Message{Body: &pb.Message_Probe{Probe: &pb.Probe{
 		Mount: key.holder.Mount, Fragment: key.fragment, ReleaseFence: key.releaseFence,
 	}}})
 	defer fencer.rpc.closeCall(call)
+	defer delete(fencer.silentWriters, key.fragment)
 	// Counting probes, not time, keeps a pause of this process from fencing a live mount.
-	interval := max(probeInterval, key.timeout/20)
-	isAwaited := key.timeout < fragment.RefusalTimeout
 	for unansweredCount := 0; fencer.isWatchNeeded(key); {
 		// The silence of the mount's site counts, so that one request does not wait for each of its mounts in turn.
-		isCutOff := isAwaited && unansweredCount >= minProbeCount && fencer.peers.isUnreachable(key.holder.Site)
-		if !isAwaited && fencer.peers.isSuspect(key.holder.Site) && !fencer.peers.isRemoved(key.holder.Site) {
-			unansweredCount = 0 // A cut says nothing about the mount.
-		}
-		if isCutOff || time.Duration(unansweredCount)*interval >= key.timeout {
+		isCutOff := unansweredCount >= minProbeCount && fencer.peers.isUnreachable(key.holder.Site)
+		if isCutOff || unansweredCount >= silenceProbeCount {
 			return false
 		}
 		fencer.sendOneWay(fencer.rpc.getProbeAddress(key.holder), fencer.rpc.makeCopy(call))
-		fencer.scheduler.Sleep(interval)
+		fencer.scheduler.Sleep(probeInterval)
 		if unansweredCount++; len(call.replies) > 0 {
 			if key.releaseFence == 0 {
 				return true

@@ -10,15 +10,18 @@ import (
 // maxTransferBytes is the size at which a release starts another outbox element.
 const maxTransferBytes = 1 << 20
 
-// IsMovable reports whether inode may be handed to destination now.
-func IsMovable(inode *pb.Inode, intents []*pb.Intent, destination uint32) bool {
+// IsMovable reports whether inode may be handed to destination now. silentMounts is that of a pb.ReleaseCandidate.
+func IsMovable(inode *pb.Inode, intents []*pb.Intent, destination uint32, silentMounts ...uint64) bool {
 	if IsFrozen(inode) || inode.IsDraft || inode.Seal != nil {
 		return false
 	}
-	if writer := inode.Writer; writer != nil && (writer.Site != destination || fragment.IsDirectory(inode.Id)) {
+	isBlocking := func(site uint32, mount uint64) bool {
+		return site != destination && !slices.Contains(silentMounts, mount)
+	}
+	if writer := inode.Writer; writer != nil && (isBlocking(writer.Site, writer.Mount) || fragment.IsDirectory(inode.Id)) {
 		return false // The IDs that a directory's writer reserved must be created at their home.
 	}
-	return len(intents) == 0 && !slices.ContainsFunc(inode.Locks, func(lock *pb.Lock) bool { return lock.Site != destination })
+	return len(intents) == 0 && !slices.ContainsFunc(inode.Locks, func(lock *pb.Lock) bool { return isBlocking(lock.Site, lock.Mount) })
 }
 
 // applyRelease is the only decision point of a handoff.
@@ -30,7 +33,7 @@ func (state *machine) applyRelease(command *pb.Release) *Result {
 	transfer, transferBytes := new(pb.Transfer), 0
 	for _, candidate := range command.Candidates {
 		inode := state.GetHeader(candidate.Fragment)
-		if inode == nil || inode.Epoch != candidate.Epoch || !IsMovable(inode, state.GetIntents(inode.Id), destination) {
+		if inode == nil || inode.Epoch != candidate.Epoch || !IsMovable(inode, state.GetIntents(inode.Id), destination, candidate.SilentMounts...) {
 			continue
 		}
 		if delta := candidate.EntryDelta; delta != nil && delta.DataVersion != inode.DataVersion {

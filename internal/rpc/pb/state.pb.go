@@ -1355,7 +1355,9 @@ type ReleaseCandidate struct {
 	EndsLoan   bool   `protobuf:"varint,7,opt,name=ends_loan,json=endsLoan,proto3" json:"ends_loan,omitempty"`
 	LoanId     uint64 `protobuf:"fixed64,8,opt,name=loan_id,json=loanId,proto3" json:"loan_id,omitempty"`
 	// entry_delta, if present, states that the destination has a copy of the directory's entries.
-	EntryDelta    *EntryDelta `protobuf:"bytes,120,opt,name=entry_delta,json=entryDelta,proto3" json:"entry_delta,omitempty"`
+	EntryDelta *EntryDelta `protobuf:"bytes,120,opt,name=entry_delta,json=entryDelta,proto3" json:"entry_delta,omitempty"`
+	// silent_mounts do not answer. Their locks, and their write lease on a file, move with the fragment instead of blocking it.
+	SilentMounts  []uint64 `protobuf:"fixed64,9,rep,packed,name=silent_mounts,json=silentMounts,proto3" json:"silent_mounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1449,6 +1451,13 @@ func (x *ReleaseCandidate) GetLoanId() uint64 {
 func (x *ReleaseCandidate) GetEntryDelta() *EntryDelta {
 	if x != nil {
 		return x.EntryDelta
+	}
+	return nil
+}
+
+func (x *ReleaseCandidate) GetSilentMounts() []uint64 {
+	if x != nil {
+		return x.SilentMounts
 	}
 	return nil
 }
@@ -1924,7 +1933,7 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\x02 \x03(\v2\x18.roamfs.ReleaseCandidateR\n" +
 	"candidates\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xb7\x02\n" +
+	"\atime_ns\x18\x03 \x01(\x10R\x06timeNs\"\xdc\x02\n" +
 	"\x10ReleaseCandidate\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\x06R\bfragment\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
@@ -1936,7 +1945,8 @@ const file_state_proto_rawDesc = "" +
 	"\tends_loan\x18\a \x01(\bR\bendsLoan\x12\x17\n" +
 	"\aloan_id\x18\b \x01(\x06R\x06loanId\x123\n" +
 	"\ventry_delta\x18x \x01(\v2\x12.roamfs.EntryDeltaR\n" +
-	"entryDelta\"X\n" +
+	"entryDelta\x12#\n" +
+	"\rsilent_mounts\x18\t \x03(\x06R\fsilentMounts\"X\n" +
 	"\n" +
 	"EntryDelta\x12!\n" +
 	"\fdata_version\x18\x01 \x01(\x04R\vdataVersion\x12'\n" +
