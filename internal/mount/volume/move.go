@@ -34,7 +34,7 @@ const (
 
 // MoveTree hands subtree to site. With wait, it returns once site owns it and has pinned its paths.
 // It moves nothing unless subtree.Permit accepts all of it.
-// It fails with ENOSPC if site lacks the space.
+// It fails with ENOSPC if site lacks the space and, with wait, with EBUSY if renames may have hidden a fragment.
 func (volume *Volume) MoveTree(ctx context.Context, subtree Subtree, site uint32, wait bool) error {
 	if err := cmp.Or(volume.validateSite(site), checkMovable(subtree)); err != nil {
 		return err
@@ -50,7 +50,11 @@ func (volume *Volume) movePermittedTree(ctx context.Context, subtree Subtree, si
 	spaceCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	space := volume.startSpaceCheck(spaceCtx, subtree, site)
-	return walk.repeatPasses(func() error { return walk.runMovePass(ctx, space, site, wait) })
+	err := walk.repeatPasses(func() error { return walk.runMovePass(ctx, space, site, wait) })
+	if !wait && errors.Is(err, errUnstableSubtree) {
+		return nil // It promises no result.
+	}
+	return err
 }
 
 // runMovePass moves the fragments that no earlier pass has visited.

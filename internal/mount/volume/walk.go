@@ -75,8 +75,8 @@ type walk struct {
 	progress Progress
 	// visited has the visited files with several links or, in repeatPasses, all visited fragments.
 	visited map[uint64]bool
-	// listedVersions has the data version of each directory that this pass has listed. It is nil outside repeatPasses.
-	listedVersions map[uint64]uint64
+	// listedVersions has each directory that this pass has found. It is nil outside repeatPasses.
+	listedVersions map[uint64]listedVersion
 	// listedDirectories has the IDs of those whose entries the walk has read.
 	listedDirectories sync.Map
 }

@@ -1,9 +1,15 @@
 package volume
 
 import (
+	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/session"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
 // The subtree is shot/work/frame. Permit renames frame into shot once shot has been listed, and before work is.
@@ -45,6 +51,40 @@ func TestMoveAndHoldIncludeFileRenamedWithinSubtree(t *testing.T) {
 		}
 		if progress.DoneFragments != 3 || progress.TotalFragments != 3 {
 			t.Errorf("%s: the progress is %+v, expected 3 of 3 fragments", command, progress)
+		}
+	}
+}
+
+// Before each listing, the file leaves the directory that is listed next, or gets another name in its own.
+func TestWalkFailsOnlyIfRenamesCanHideAFile(t *testing.T) {
+	_, volume, _ := startTwoSites(t)
+	for name, expectedErrno := range map[string]syscall.Errno{"between directories": syscall.EBUSY, "within a directory": 0} {
+		ctx, shot := t.Context(), volume.makeDirectory(name)
+		work, err := volume.MakeNode(ctx, nil, shot, "work", syscall.S_IFDIR|0o755, 0)
+		requireErrno(t, err, 0)
+		handle := volume.createFile(shot, "frame", []byte("saved"))
+		requireErrno(t, handle.Release(ctx), 0)
+		first, second := Name{shot, "frame"}, Name{shot, "renamed"}
+		if expectedErrno != 0 {
+			second.Directory = work.Attributes.ID
+		}
+		var isVisited atomic.Bool
+		walk := &walk{volume: volume.Volume, subtree: Subtree{Root: shot}, listingQuery: session.Query{IsExact: true}}
+		walk.prepareDirectory = func(ctx context.Context, directory *pb.Grant) error {
+			if directory.Inode.Id == shot {
+				return volume.Rename(ctx, nil, first, second, 0)
+			}
+			return volume.Rename(ctx, nil, second, first, 0)
+		}
+		walk.visit = func(_ context.Context, grants []*pb.Grant) error {
+			if slices.ContainsFunc(grants, func(grant *pb.Grant) bool { return grant.Inode.Id == handle.GetFile() }) {
+				isVisited.Store(true)
+			}
+			return nil
+		}
+		requireErrno(t, walk.repeatPasses(func() error { return walk.visitAll(ctx) }), expectedErrno)
+		if isVisited.Load() != (expectedErrno == 0) {
+			t.Errorf("renames %s: isVisited is %t", name, isVisited.Load())
 		}
 	}
 }

@@ -14,6 +14,12 @@ import (
 // planOperations validates mutation and expands it into operations, the first of which is on the
 // coordinating fragment. parent is that fragment's inode.
 func planOperations(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation, syscall.Errno) {
+	// A participant pins the directory of a link that it prepares, and a pin on a sealed root is kept like that of a copy.
+	rename := mutation.GetRename()
+	directories := []uint64{mutation.GetCreate().GetDirectory(), mutation.GetLink().GetDirectory(), rename.GetSourceDirectory(), rename.GetTargetDirectory()}
+	if slices.ContainsFunc(directories, fragment.IsSealed) {
+		return nil, syscall.EROFS
+	}
 	switch kind := mutation.Kind.(type) {
 	case *pb.Mutation_Publish:
 		return planPublish(kind.Publish)
@@ -25,13 +31,13 @@ func planOperations(mutation *pb.Mutation, parent *pb.Inode) ([]*pb.Operation, s
 	case *pb.Mutation_Link:
 		directory, entry := kind.Link.GetDirectory(), kind.Link.GetEntry()
 		return []*pb.Operation{
-			makeSetEntry(directory, entry.GetName(), entry, nil),
+			markRelink(makeSetEntry(directory, entry.GetName(), entry, nil), true),
 			makeChangeLink(entry.GetChild(), nil, &pb.ParentLink{Directory: directory, Name: entry.GetName()}),
 		}, checkEntry(directory, entry)
 	case *pb.Mutation_Remove:
 		directory, entry := kind.Remove.GetDirectory(), kind.Remove.GetEntry()
 		return []*pb.Operation{
-			makeSetEntry(directory, entry.GetName(), nil, entry),
+			markRelink(makeSetEntry(directory, entry.GetName(), nil, entry), fragment.IsDirectory(entry.GetChild())),
 			makeChangeLink(entry.GetChild(), &pb.ParentLink{Directory: directory, Name: entry.GetName()}, nil),
 		}, checkEntry(directory, entry)
 	case *pb.Mutation_Rename:
@@ -55,6 +61,11 @@ func makeSetEntry(directory uint64, name []byte, next, expected *pb.Entry) *pb.O
 	return &pb.Operation{Fragment: directory, Kind: &pb.Operation_SetEntry{SetEntry: &pb.SetEntry{
 		Entry: &pb.Entry{Name: name, Child: next.GetChild(), FileType: next.GetFileType()}, ExpectedChild: expected.GetChild(),
 	}}}
+}
+
+func markRelink(setEntry *pb.Operation, isRelink bool) *pb.Operation {
+	setEntry.GetSetEntry().IsRelink = isRelink
+	return setEntry
 }
 
 func makeChangeLink(id uint64, removed, added *pb.ParentLink) *pb.Operation {
@@ -134,9 +145,10 @@ func planRename(rename *pb.Rename) ([]*pb.Operation, syscall.Errno) {
 	if rename.Exchange {
 		replacement, targetDestination = target, sourceLink
 	}
+	isRelink := rename.SourceDirectory != rename.TargetDirectory || fragment.IsDirectory(target.Child)
 	operations := []*pb.Operation{
-		makeSetEntry(rename.TargetDirectory, target.Name, source, target),
-		makeSetEntry(rename.SourceDirectory, source.Name, replacement, source),
+		markRelink(makeSetEntry(rename.TargetDirectory, target.Name, source, target), isRelink),
+		markRelink(makeSetEntry(rename.SourceDirectory, source.Name, replacement, source), isRelink),
 		makeChangeLink(source.Child, sourceLink, targetLink),
 	}
 	if target.Child != 0 {

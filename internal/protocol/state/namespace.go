@@ -78,7 +78,9 @@ func (edit *change) setEntry(directory *pb.Inode, operation *pb.SetEntry) error 
 	}
 	countEntry(directory, current, -1)
 	countEntry(directory, entry, 1)
-	directory.DataVersion++
+	if directory.DataVersion++; operation.IsRelink {
+		directory.RelinkVersion = directory.DataVersion
+	}
 	edit.changedEntries = append(edit.changedEntries, &pb.ChildLink{Directory: directory.Id, Entry: entry})
 	timeNs := edit.getChangeTime(directory)
 	if operation.Fence != 0 {

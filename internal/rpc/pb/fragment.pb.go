@@ -115,6 +115,8 @@ type Inode struct {
 	// pin_clock is the number of path pins granted so far.
 	PinClock uint64      `protobuf:"varint,24,opt,name=pin_clock,json=pinClock,proto3" json:"pin_clock,omitempty"`
 	LastMove *MoveRecord `protobuf:"bytes,25,opt,name=last_move,json=lastMove,proto3" json:"last_move,omitempty"`
+	// relink_version is the data_version of a directory after its latest SetEntry with is_relink, or 0.
+	RelinkVersion uint64 `protobuf:"varint,26,opt,name=relink_version,json=relinkVersion,proto3" json:"relink_version,omitempty"`
 	// seal is present in the root of a sealed tree, which has no entries of its own and never moves.
 	Seal *Seal `protobuf:"bytes,40,opt,name=seal,proto3" json:"seal,omitempty"`
 	// A lease does not cover freeze.
@@ -335,6 +337,13 @@ func (x *Inode) GetLastMove() *MoveRecord {
 		return x.LastMove
 	}
 	return nil
+}
+
+func (x *Inode) GetRelinkVersion() uint64 {
+	if x != nil {
+		return x.RelinkVersion
+	}
+	return 0
 }
 
 func (x *Inode) GetSeal() *Seal {
@@ -2572,7 +2581,10 @@ type SetEntry struct {
 	// names_created sets the child to the fragment that the same mutation creates.
 	NamesCreated bool `protobuf:"varint,3,opt,name=names_created,json=namesCreated,proto3" json:"names_created,omitempty"`
 	// fence, if not 0, must be the directory's current write lease.
-	Fence         uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence uint64 `protobuf:"varint,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// is_relink marks a change that can hide a fragment from a walk: a rename between two directories, a hard link, or
+	// the removal of a subdirectory.
+	IsRelink      bool `protobuf:"varint,5,opt,name=is_relink,json=isRelink,proto3" json:"is_relink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2633,6 +2645,13 @@ func (x *SetEntry) GetFence() uint64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *SetEntry) GetIsRelink() bool {
+	if x != nil {
+		return x.IsRelink
+	}
+	return false
 }
 
 // ChangeLink removes and adds a parent link. A directory that loses its link must be empty.
@@ -3123,7 +3142,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06roamfs\"\xd9\a\n" +
+	"\x0efragment.proto\x12\x06roamfs\"\x80\b\n" +
 	"\x05Inode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3151,7 +3170,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\thold_site\x18\x16 \x01(\rR\bholdSite\x12\x1b\n" +
 	"\tpin_sites\x18\x17 \x01(\rR\bpinSites\x12\x1b\n" +
 	"\tpin_clock\x18\x18 \x01(\x04R\bpinClock\x12/\n" +
-	"\tlast_move\x18\x19 \x01(\v2\x12.roamfs.MoveRecordR\blastMove\x12 \n" +
+	"\tlast_move\x18\x19 \x01(\v2\x12.roamfs.MoveRecordR\blastMove\x12%\n" +
+	"\x0erelink_version\x18\x1a \x01(\x04R\rrelinkVersion\x12 \n" +
 	"\x04seal\x18( \x01(\v2\f.roamfs.SealR\x04seal\x12&\n" +
 	"\x06freeze\x18) \x01(\v2\x0e.roamfs.FreezeR\x06freeze\x12\x19\n" +
 	"\bis_draft\x18* \x01(\bR\aisDraft\x12\x1f\n" +
@@ -3348,12 +3368,13 @@ const file_fragment_proto_rawDesc = "" +
 	"\x0einline_content\x18\x02 \x01(\fR\rinlineContent\x12#\n" +
 	"\racquire_write\x18\x03 \x01(\bR\facquireWrite\x12\x1f\n" +
 	"\vkeeps_times\x18\x04 \x01(\bR\n" +
-	"keepsTimes\"\x91\x01\n" +
+	"keepsTimes\"\xae\x01\n" +
 	"\bSetEntry\x12#\n" +
 	"\x05entry\x18\x01 \x01(\v2\r.roamfs.EntryR\x05entry\x12%\n" +
 	"\x0eexpected_child\x18\x02 \x01(\x06R\rexpectedChild\x12#\n" +
 	"\rnames_created\x18\x03 \x01(\bR\fnamesCreated\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\x04R\x05fence\"\x89\x01\n" +
+	"\x05fence\x18\x04 \x01(\x04R\x05fence\x12\x1b\n" +
+	"\tis_relink\x18\x05 \x01(\bR\bisRelink\"\x89\x01\n" +
 	"\n" +
 	"ChangeLink\x12,\n" +
 	"\aremoved\x18\x01 \x01(\v2\x12.roamfs.ParentLinkR\aremoved\x12(\n" +
