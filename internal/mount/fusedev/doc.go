@@ -44,6 +44,7 @@ const (
 	OpSetlkw      = 33
 	OpCreate      = 35
 	opInterrupt   = 36
+	OpIoctl       = 39
 	OpBatchForget = 42
 	OpFallocate   = 43
 	OpReaddirplus = 44

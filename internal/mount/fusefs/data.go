@@ -41,7 +41,7 @@ func (fs *fileSystem) readFile(request request) error {
 		if destination != nil {
 			return fs.readIntoMapping(request, handle, buffer, offset, destination)
 		}
-		return handle.ReadVector(uninterruptible, buffer, offset, request.Request)
+		return handle.ReadVector(file.lockOptions.applyToAccess(uninterruptible), buffer, offset, request.Request)
 	}
 	var err error
 	if fragment.IsSealed(request.id) {
@@ -77,6 +77,7 @@ func (fs *fileSystem) writeFile(request request) error {
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		ctx = unprivilegedWrite
 	}
+	ctx = fs.files.getState(input.Fh).lockOptions.applyToAccess(ctx)
 	write := fs.cache.BeginWrite(request.id, request.Pid, input.Offset, len(data), input.Flags&syscall.O_APPEND != 0)
 	offset, err := fs.storeWrite(volume.WithWriteHook(ctx, write), request, input, data, write)
 	if err != nil {

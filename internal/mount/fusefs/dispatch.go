@@ -89,6 +89,7 @@ var operations = [fusedev.OpcodeCount]struct {
 	fusedev.OpGetlk:       {serve: (*fileSystem).findConflictingLock},
 	fusedev.OpSetlk:       {serve: (*fileSystem).setLock},
 	fusedev.OpSetlkw:      {serve: (*fileSystem).waitForLock},
+	fusedev.OpIoctl:       {serve: (*fileSystem).setLockOptions},
 	fusedev.OpOpendir:     {serve: (*fileSystem).openDirectory},
 	fusedev.OpFsyncdir:    {serve: (*fileSystem).syncDirectory},
 	fusedev.OpReleasedir:  {serve: (*fileSystem).releaseDirectory},

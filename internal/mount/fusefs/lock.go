@@ -27,6 +27,7 @@ func (fs *fileSystem) beginLockRequest(request request) (Handle, *pb.Lock, error
 		Owner: input.Owner, Type: lockTypes[input.Lk.Typ], Start: input.Lk.Start, End: input.Lk.End,
 		IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Pid: input.Lk.Pid,
 	}
+	fs.files.getState(input.Fh).lockOptions.applyToLock(lock)
 	if request.Opcode != fusedev.OpGetlk {
 		fs.journals.recordLock(request, lock)
 	}

@@ -37,6 +37,7 @@ type openFile struct {
 	isSynchronous    bool
 	failedPart       atomic.Pointer[failedPart]
 	lastMarkedAppend atomic.Pointer[markedAppend]
+	lockOptions      lockOptions
 }
 
 func (fs *fileSystem) getHandle(number uint64) Handle { return fs.files.getState(number).handle }

@@ -37,6 +37,8 @@ type lockTable struct {
 	// waiterCount is the number of blocking requests that have met a conflict.
 	waiterCount atomic.Int64
 	confirmed   confirmedLocks
+	// mandatoryAccesses is held for reading during each mandatoryAccess.
+	mandatoryAccesses sync.RWMutex
 }
 
 func (file *inodeState) getLockTable() *lockTable {
@@ -54,6 +56,7 @@ func (handle *Handle) SetLock(ctx context.Context, lock *pb.Lock, wait bool) err
 		return err
 	}
 	table := handle.state.getLockTable()
+	defer table.waitForMandatoryAccesses()
 	table.mutex.Lock()
 	// The holder of a flock(2) lock does not queue: only a real conflict may cost it that lock.
 	mayQueue := wait && (!lock.IsFlock || table.holders[getLockOwner(lock)] == nil)

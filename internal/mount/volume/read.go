@@ -33,12 +33,17 @@ type readResult struct {
 
 // readFile reads the bytes that file has at one instant. stream and vector may be nil.
 func (volume *Volume) readFile(ctx context.Context, file uint64, output []byte, offset uint64, stream *prefetch.Stream, vector *blockcache.Vector) (result readResult, err error) {
+	access := getMandatoryAccess(ctx, file)
 	for attempt := 0; ; attempt++ {
 		var stored []*pb.Slice
-		err := volume.viewInode(ctx, file, session.Query{Content: true, Uncached: attempt > 0}, func(view session.View, buffer *filebuffer.Buffer) {
+		err := volume.viewInode(ctx, file, session.Query{Content: true, Uncached: attempt > 0 || access != nil}, func(view session.View, buffer *filebuffer.Buffer) {
 			result.view, result.attributes = view, buildAttributes(view, buffer)
 			result.length, stored = buffer.Read(view.Inode, view.Content, output, offset)
 		})
+		if err == nil && access != nil {
+			access.locks = result.view.Inode.Locks // The owner has sent them with the content.
+			err = access.checkRange(volume, pb.LockType_LOCK_TYPE_SHARED, offset, len(output))
+		}
 		if err != nil {
 			return readResult{}, err
 		}
@@ -94,6 +99,7 @@ func (handle *Handle) ReadVector(ctx context.Context, buffer []byte, offset uint
 }
 
 func (handle *Handle) readAndObserve(ctx context.Context, buffer []byte, offset uint64, vector *blockcache.Vector) (readResult, error) {
+	defer getMandatoryAccess(ctx, handle.state.id).delayLocalLocks(handle.state)()
 	result, err := handle.volume.readFile(ctx, handle.state.id, buffer, offset, &handle.stream, vector)
 	if err == nil {
 		err = cmp.Or(handle.checkLocks(result.view.Inode), handle.volume.checkOpen()) // Close releases the locks.

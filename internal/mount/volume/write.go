@@ -19,6 +19,7 @@ type writeRequest struct {
 	data              []byte
 	offset            uint64
 	isAppend, isAtEnd bool
+	needsLease        bool
 }
 
 func checkFileRange(offset, length uint64) error {
@@ -49,6 +50,14 @@ func (handle *Handle) writeBytes(ctx context.Context, write *writeRequest) error
 	if err := checkFileRange(write.offset, uint64(len(write.data))); err != nil || len(write.data) == 0 && !write.isAppend {
 		return err
 	}
+	access := getMandatoryAccess(ctx, handle.state.id)
+	if access != nil {
+		write.needsLease = true
+		if err := handle.volume.commitCreates(handle.state.id); err != nil { // fetchLocks needs the file at its owner.
+			return err
+		}
+	}
+	defer access.delayLocalLocks(handle.state)()
 	return handle.changeFile(ctx, write, func(writer *fileWriter, base *pb.Inode) error {
 		if size := writer.buffer.GetSize(base); write.isAppend {
 			write.offset = size
@@ -56,6 +65,9 @@ func (handle *Handle) writeBytes(ctx context.Context, write *writeRequest) error
 			return ErrSizeChanged
 		}
 		if err := checkFileRange(write.offset, uint64(len(write.data))); err != nil || len(write.data) == 0 {
+			return err
+		}
+		if err := access.checkRange(handle.volume, pb.LockType_LOCK_TYPE_EXCLUSIVE, write.offset, len(write.data)); err != nil {
 			return err
 		}
 		writer.writeLocked(write.data, write.offset, clock.GetWallTime().UnixNano())
@@ -78,7 +90,7 @@ func (handle *Handle) changeLeasedFile(ctx context.Context, write *writeRequest,
 	changeBuffer := func(isLeaseOptional bool) error {
 		return writer.changeBuffer(ctx, handle, isLeaseOptional, func(base *pb.Inode) error { return change(writer, base) })
 	}
-	err := changeBuffer(writer.mayWriteThrough(write))
+	err := changeBuffer(writer.mayWriteThrough(write) && !write.needsLease)
 	if errors.Is(err, errContended) {
 		if err = writer.writeThrough(ctx, handle, write); errors.Is(err, syscall.EBUSY) {
 			err = changeBuffer(false)
