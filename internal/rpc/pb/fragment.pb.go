@@ -408,8 +408,10 @@ type Seal struct {
 	IsSquashed bool   `protobuf:"varint,10,opt,name=is_squashed,json=isSquashed,proto3" json:"is_squashed,omitempty"`
 	// salvaged_sites has bit N set if site N was removed, and the root's owner keeps all extents of its share.
 	SalvagedSites uint32 `protobuf:"varint,11,opt,name=salvaged_sites,json=salvagedSites,proto3" json:"salvaged_sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// replaces_root_user gives uid the nodes that the manifest states for user 0. The owner sets it with is_squashed, from format version 3.
+	ReplacesRootUser bool `protobuf:"varint,42,opt,name=replaces_root_user,json=replacesRootUser,proto3" json:"replaces_root_user,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
@@ -517,6 +519,13 @@ func (x *Seal) GetSalvagedSites() uint32 {
 		return x.SalvagedSites
 	}
 	return 0
+}
+
+func (x *Seal) GetReplacesRootUser() bool {
+	if x != nil {
+		return x.ReplacesRootUser
+	}
+	return false
 }
 
 type SealShare struct {
@@ -3178,7 +3187,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\vis_detached\x18+ \x01(\bR\n" +
 	"isDetached\x12/\n" +
 	"\x13retired_directories\x18, \x03(\x06R\x12retiredDirectories\x12.\n" +
-	"\x13omitted_slice_count\x18P \x01(\rR\x11omittedSliceCount\"\x81\x03\n" +
+	"\x13omitted_slice_count\x18P \x01(\rR\x11omittedSliceCount\"\xaf\x03\n" +
 	"\x04Seal\x12'\n" +
 	"\x0finline_manifest\x18\x01 \x01(\fR\x0einlineManifest\x129\n" +
 	"\x10manifest_extents\x18\x02 \x03(\v2\x0e.roamfs.ExtentR\x0fmanifestExtents\x12\x1d\n" +
@@ -3194,7 +3203,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\vis_squashed\x18\n" +
 	" \x01(\bR\n" +
 	"isSquashed\x12%\n" +
-	"\x0esalvaged_sites\x18\v \x01(\rR\rsalvagedSites\"a\n" +
+	"\x0esalvaged_sites\x18\v \x01(\rR\rsalvagedSites\x12,\n" +
+	"\x12replaces_root_user\x18* \x01(\bR\x10replacesRootUser\"a\n" +
 	"\tSealShare\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12!\n" +
 	"\fextent_count\x18\x02 \x01(\x04R\vextentCount\x12\x1d\n" +

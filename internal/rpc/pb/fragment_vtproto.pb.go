@@ -110,6 +110,7 @@ func (m *Seal) CloneVT() *Seal {
 	r.Uid = m.Uid
 	r.IsSquashed = m.IsSquashed
 	r.SalvagedSites = m.SalvagedSites
+	r.ReplacesRootUser = m.ReplacesRootUser
 	if rhs := m.InlineManifest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1386,6 +1387,18 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacesRootUser {
+		i--
+		if m.ReplacesRootUser {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.SalvagedSites != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SalvagedSites))
@@ -4149,6 +4162,9 @@ func (m *Seal) SizeVT() (n int) {
 	if m.SalvagedSites != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SalvagedSites))
 	}
+	if m.ReplacesRootUser {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6233,6 +6249,26 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesRootUser", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesRootUser = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12503,6 +12539,26 @@ func (m *Seal) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesRootUser", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesRootUser = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
