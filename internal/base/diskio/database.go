@@ -50,7 +50,10 @@ func OpenDatabase(directory string, options *pebble.Options, name string, logger
 		}
 	}
 	options.FS = FailureHandler(func(error) { time.Sleep(databaseRetryDelay) }).WrapFileSystem(&blobCheckingFileSystem{
-		options.FS, func(err error) { ExitProcess(logger, fmt.Errorf("%s: %w", name, err)) },
+		options.FS, func(err error) {
+			options.EventListener.DataCorruption(pebble.DataCorruptionInfo{Path: directory, Details: err})
+			select {} // The listener's owner ends the process.
+		},
 	})
 	options.Experimental.CompactionScheduler = compaction.NewScheduler()
 	database, err := pebble.Open(directory, options)
@@ -59,6 +62,9 @@ func OpenDatabase(directory string, options *pebble.Options, name string, logger
 
 // DescribeCorruption returns an ErrDamaged that names the file of info.
 func DescribeCorruption(info pebble.DataCorruptionInfo) error {
+	if errors.Is(info.Details, ErrDamaged) {
+		return info.Details
+	}
 	return fmt.Errorf("file %q: %w: %w", info.Path, info.Details, ErrDamaged)
 }
 

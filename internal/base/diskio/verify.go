@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -93,10 +92,8 @@ func verifyFile(files vfs.FS, path string, verify func(vfs.File) error) error {
 	if err == nil {
 		err = verify(file)
 	}
-	if errors.Is(err, syscall.EIO) {
-		return fmt.Errorf("file %q: %w: %w", path, err, ErrDamaged)
-	} else if err != nil {
-		return MarkDamage(fmt.Errorf("file %q: %w", path, err))
+	if err != nil {
+		return MarkContentDamage(fmt.Errorf("file %q: %w", path, err))
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	causeCount = pb.HealthCause_HEALTH_CAUSE_LOSS + 1
+	causeCount = pb.HealthCause_HEALTH_CAUSE_READ + 1
 	// outlierFactor is how many times the delay of its peers a node must have.
 	outlierFactor = 4
 	// maxWaitCount is the highest ratio of another delay to the scheduling delay at which the latter is its cause.
@@ -40,10 +40,13 @@ var minDelays = [causeCount]struct{ intermittent, steady time.Duration }{
 	pb.HealthCause_HEALTH_CAUSE_APPLY:   {250 * time.Millisecond, 100 * time.Millisecond},
 	pb.HealthCause_HEALTH_CAUSE_NETWORK: {25 * time.Millisecond, 5 * time.Millisecond},
 	pb.HealthCause_HEALTH_CAUSE_LOSS:    {lossDelay / 100, lossDelay / 200},
+	pb.HealthCause_HEALTH_CAUSE_READ:    {250 * time.Millisecond, 100 * time.Millisecond},
 }
 
-// Conditions are the inputs of a Detector that are not delays.
+// Conditions are the inputs of a Detector that its caller does not measure itself.
 type Conditions struct {
+	// ReadDelay is the longest duration of a disk read since the last tick, including those in progress.
+	ReadDelay time.Duration
 	// WriteFailure is a recent error of a write to any store, or nil.
 	WriteFailure error
 	// IsSaturated states that the process uses all its processors. Its load would slow any other node too.
@@ -95,6 +98,7 @@ func (detector *Detector) RunTick(now clock.Instant, conditions Conditions) (nee
 	detector.measureNetwork(now)
 	detector.conditions, detector.delaysNs = conditions, make([]int64, causeCount)
 	detector.measureLoss(now)
+	detector.RecordDelay(now, pb.HealthCause_HEALTH_CAUSE_READ, conditions.ReadDelay)
 	for cause := range causeCount {
 		detector.delaysNs[cause] = int64(detector.windows[cause].getLevel(now, reportedSlotCount))
 	}

@@ -13,9 +13,10 @@ var delayNames = map[pb.HealthCause]string{
 	pb.HealthCause_HEALTH_CAUSE_DISK:    "disk latency",
 	pb.HealthCause_HEALTH_CAUSE_APPLY:   "apply lag",
 	pb.HealthCause_HEALTH_CAUSE_NETWORK: "network round trip",
+	pb.HealthCause_HEALTH_CAUSE_READ:    "disk read latency",
 }
 
-// FormatCause returns "write_failure", "cpu", "disk", "apply", "network" or "loss".
+// FormatCause returns "write_failure", "cpu", "disk", "read", "apply", "network" or "loss".
 func FormatCause(cause pb.HealthCause) string {
 	return strings.ToLower(strings.TrimPrefix(cause.String(), "HEALTH_CAUSE_"))
 }

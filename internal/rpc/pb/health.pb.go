@@ -33,6 +33,7 @@ const (
 	HealthCause_HEALTH_CAUSE_APPLY         HealthCause = 3
 	HealthCause_HEALTH_CAUSE_NETWORK       HealthCause = 4
 	HealthCause_HEALTH_CAUSE_LOSS          HealthCause = 5
+	HealthCause_HEALTH_CAUSE_READ          HealthCause = 6
 )
 
 // Enum value maps for HealthCause.
@@ -44,6 +45,7 @@ var (
 		3: "HEALTH_CAUSE_APPLY",
 		4: "HEALTH_CAUSE_NETWORK",
 		5: "HEALTH_CAUSE_LOSS",
+		6: "HEALTH_CAUSE_READ",
 	}
 	HealthCause_value = map[string]int32{
 		"HEALTH_CAUSE_WRITE_FAILURE": 0,
@@ -52,6 +54,7 @@ var (
 		"HEALTH_CAUSE_APPLY":         3,
 		"HEALTH_CAUSE_NETWORK":       4,
 		"HEALTH_CAUSE_LOSS":          5,
+		"HEALTH_CAUSE_READ":          6,
 	}
 )
 
@@ -270,14 +273,15 @@ const file_health_proto_rawDesc = "" +
 	"needs_echo\x18\x04 \x01(\bR\tneedsEcho\x12\x1b\n" +
 	"\tdelays_ns\x18\x05 \x03(\x03R\bdelaysNs\x12\x1a\n" +
 	"\bseverity\x18\x06 \x01(\rR\bseverity\x12\x1b\n" +
-	"\tloss_rate\x18\a \x01(\x02R\blossRate*\xa3\x01\n" +
+	"\tloss_rate\x18\a \x01(\x02R\blossRate*\xba\x01\n" +
 	"\vHealthCause\x12\x1e\n" +
 	"\x1aHEALTH_CAUSE_WRITE_FAILURE\x10\x00\x12\x14\n" +
 	"\x10HEALTH_CAUSE_CPU\x10\x01\x12\x15\n" +
 	"\x11HEALTH_CAUSE_DISK\x10\x02\x12\x16\n" +
 	"\x12HEALTH_CAUSE_APPLY\x10\x03\x12\x18\n" +
 	"\x14HEALTH_CAUSE_NETWORK\x10\x04\x12\x15\n" +
-	"\x11HEALTH_CAUSE_LOSS\x10\x05B1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
+	"\x11HEALTH_CAUSE_LOSS\x10\x05\x12\x15\n" +
+	"\x11HEALTH_CAUSE_READ\x10\x06B1Z/github.com/guhl-pictures/roamfs/internal/rpc/pbb\x06proto3"
 
 var (
 	file_health_proto_rawDescOnce sync.Once

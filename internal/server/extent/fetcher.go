@@ -103,7 +103,7 @@ func (fetcher *fetcher) readBlocks(ctx context.Context, extent *pb.Extent, run b
 
 func (fetcher *fetcher) readCache(extent *pb.Extent, run block.Run) (isHit bool) {
 	service := fetcher.service
-	if isHit = service.cache.Read(extent, run); isHit {
+	if isHit = service.readCache(extent, run); isHit {
 		service.cache.RecordUse(extent, run.GetRange(), cache.Read)
 		service.counters.cacheHitBytes.Add(int64(len(run.Data)))
 	}

@@ -192,7 +192,20 @@ func respondWithBlocks(read *pb.ExtentRead, fill func(block.Run) error) (extentr
 
 // readReplica fills run from this node's durable or demoted replica.
 func (service *Service) readReplica(extent *pb.Extent, run block.Run) error {
+	defer service.config.ReadMeter.StartRead()()
 	return service.countReplicaRead(run, service.store.Read(extent, run))
+}
+
+// useReplica is readReplica for a reader at this site.
+func (service *Service) useReplica(extent *pb.Extent, run block.Run) error {
+	defer service.config.ReadMeter.StartRead()()
+	return service.countReplicaRead(run, service.store.Use(extent, run))
+}
+
+// readCache fills run from this node's cache, and reports whether that has all its blocks.
+func (service *Service) readCache(extent *pb.Extent, run block.Run) bool {
+	defer service.config.ReadMeter.StartRead()()
+	return service.cache.Read(extent, run)
 }
 
 // countReplicaRead returns err, the result of reading run from the store.
@@ -209,7 +222,7 @@ func (service *Service) countReplicaRead(run block.Run, err error) error {
 func (service *Service) readStoredCopy(extent *pb.Extent, run block.Run) error {
 	shard := service.getShard(extent)
 	err := service.readReplica(extent, run)
-	if err == nil || service.cache.Read(extent, run) {
+	if err == nil || service.readCache(extent, run) {
 		return nil
 	}
 	if errors.Is(err, extentrpc.ErrNotFound) && !service.isCaughtUpVoter(shard) {
@@ -220,7 +233,7 @@ func (service *Service) readStoredCopy(extent *pb.Extent, run block.Run) error {
 
 // readAnyCopy fills run from this node's replica or cache, a sibling replica or another site.
 func (service *Service) readAnyCopy(ctx context.Context, read *pb.ExtentRead, run block.Run, wanBytes *atomic.Int64) error {
-	err := service.countReplicaRead(run, service.store.Use(read.Extent, run))
+	err := service.useReplica(read.Extent, run)
 	if err == nil || errors.Is(err, store.ErrConflict) {
 		return err
 	}

@@ -96,7 +96,9 @@ func (service *Service) handleCacheRecords(records []*pb.CacheRecord) error {
 func (service *Service) RestoreGrants(fragments []uint64, maxBytes int) (grants []*pb.Grant) {
 	_ = service.runUnlessClosed(service.ctx, func(context.Context) error { // A closed service has none.
 		for _, id := range fragments {
+			finishRead := service.config.ReadMeter.StartRead()
 			content, grant := service.cache.ReadRecord(id, maxBytes), &pb.Grant{}
+			finishRead()
 			if grant.UnmarshalVTUnsafe(content) == nil && grant.Inode != nil && grant.Inode.Id == id {
 				grants, maxBytes = append(grants, grant), maxBytes-len(content)
 			}

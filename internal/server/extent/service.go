@@ -58,6 +58,9 @@ type ServiceConfig struct {
 	// OnFatalError is called when an fsync fails. The node must stop. It must not call Close itself.
 	OnFatalError   func(error)
 	OnWriteFailure diskio.FailureHandler
+	// OnDamage is that of store.Config.
+	OnDamage  func(error)
+	ReadMeter *diskio.ReadMeter
 }
 
 // Intervals paces the background work of a Service. A zero field selects its default.
@@ -155,7 +158,7 @@ func (service *Service) openStorage() (err error) {
 	fileSystem := store.NewLocalFileSystem(config.OnWriteFailure)
 	service.store, err = store.Open(store.Config{
 		FileSystem: fileSystem, Directory: config.Directory, ShardCount: config.ShardCount,
-		Logger: config.Logger, OnFatalError: config.OnFatalError,
+		Logger: config.Logger, OnFatalError: config.OnFatalError, OnDamage: config.OnDamage,
 	})
 	if err != nil {
 		return err

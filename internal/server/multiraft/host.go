@@ -86,6 +86,10 @@ type Config struct {
 	GetConditions  func() health.Conditions
 	OnHealthChange func(*pb.Degradation)
 	OnWriteFailure diskio.FailureHandler
+	ReadMeter      *diskio.ReadMeter
+	// OnDamage, unless it is nil, gets the first damage of the state database. The node still votes and stores its log,
+	// but an application that has read a damaged row is blocked, and so is Close. The caller must end the process.
+	OnDamage func(error)
 	// HasSpace, unless it is nil, reports whether the disk may take more of a snapshot.
 	HasSpace func() bool
 	// ScrubPause precedes each verification of the state database. 0 means none.
@@ -128,7 +132,7 @@ func Open(config Config) (*Host, error) {
 		transfers: make(map[uint64]*snapshotTransfer),
 	}
 	var err error
-	if host.store, err = pebblestore.Open(filepath.Join(config.Directory, "state"), config.Logger, config.OnWriteFailure); err != nil {
+	if host.store, err = pebblestore.Open(filepath.Join(config.Directory, "state"), config.Logger, config.OnWriteFailure, config.ReadMeter); err != nil {
 		return nil, err
 	}
 	if err := host.recoverNode(config); err != nil {
@@ -136,7 +140,9 @@ func Open(config Config) (*Host, error) {
 	}
 	host.lifetime, host.cancel = context.WithCancel(context.Background())
 	host.tasks.Go(host.runTimers)
-	host.tasks.Go(func() { host.exitAfterDamage(config.Logger) })
+	if config.OnDamage != nil {
+		host.store.NotifyDamage(config.OnDamage)
+	}
 	if config.ScrubPause > 0 {
 		host.tasks.Go(func() { host.scrubStore(config.ScrubPause, config.Logger) })
 	}
@@ -154,13 +160,13 @@ func (host *Host) recoverNode(config Config) error {
 	}
 	host.node, err = core.NewNode(core.Config{
 		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
-		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: host.addDamage(config.GetConditions), OnHealthChange: config.OnHealthChange,
+		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: config.GetConditions, OnHealthChange: config.OnHealthChange,
 		AssessDisk: config.AssessDisk, OnDurable: config.OnDurable, OnIdentityChange: config.OnIdentityChange,
 		IsSiteAdmitted: config.IsSiteAdmitted, HasCurrentPlacements: config.HasCurrentPlacements, NeedsAdmission: config.NeedsAdmission,
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {
-		return errors.Join(fmt.Errorf("recover %q: %w", config.Directory, diskio.MarkDamage(err)), host.log.Close())
+		return errors.Join(fmt.Errorf("recover %q: %w", config.Directory, diskio.MarkContentDamage(err)), host.log.Close())
 	}
 	return nil
 }

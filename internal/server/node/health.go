@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/base/diskio"
 	"github.com/guhl-pictures/roamfs/internal/rpc/health"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
@@ -38,6 +40,9 @@ const (
 type healthMonitor struct {
 	// degradation is nil while the node is healthy. Its delays are those at the last change of the cause.
 	degradation atomic.Pointer[pb.Degradation]
+	reads       diskio.ReadMeter
+	// damage is the first damage of the state database or the extent index, or nil.
+	damage atomic.Pointer[error]
 
 	// Only the maintenance goroutine uses these. conns were read at lossTime and listed at listTime.
 	lossMeter          health.LossMeter
@@ -86,8 +91,8 @@ func (monitor *healthMonitor) getConditions() health.Conditions {
 		monitor.cpuTime, monitor.usageTime = cpuTime, now
 	}
 	return health.Conditions{
-		WriteFailure: monitor.writeFailure, IsSaturated: now < monitor.saturatedUntil, IsTransferring: now < monitor.transferringUntil,
-		LossRates: monitor.lossRates,
+		WriteFailure: cmp.Or(monitor.getDamage(), monitor.writeFailure), IsSaturated: now < monitor.saturatedUntil, IsTransferring: now < monitor.transferringUntil,
+		LossRates: monitor.lossRates, ReadDelay: monitor.reads.TakeDelay(),
 	}
 }
 

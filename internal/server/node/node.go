@@ -121,7 +121,8 @@ type Node struct {
 	services, applications sync.WaitGroup
 	applicationContext     context.Context
 	// closers release what Start acquired, and run in reverse order.
-	closers []func() error
+	closers   []func() error
+	isClosing atomic.Bool
 	// failure holds the first fatal error.
 	failure chan error
 }
@@ -228,7 +229,7 @@ func (node *Node) openExtents(config *Config) (err error) {
 		LAN:    node.lan, Gateway: node.gateway, Auditor: node.auditor.auditClaims, IsCaughtUp: node.learners.isCaughtUp,
 		Intervals:     extent.Intervals{Scrub: config.Cluster.GetScrubPause()},
 		CapacityBytes: config.CapacityBytes, CacheBytes: config.CacheBytes, Logger: node.logger, OnFatalError: node.reportFailure,
-		OnWriteFailure: node.health.handleWriteFailure,
+		OnWriteFailure: node.health.handleWriteFailure, OnDamage: node.recordDamage, ReadMeter: &node.health.reads,
 	})
 	if err != nil {
 		return err
@@ -252,7 +253,7 @@ func (node *Node) openHost(config *Config) (err error) {
 		AssessDisk: node.evidence.assessDisk, OnDurable: node.evidence.recordPosition, OnIdentityChange: func() { sendWakeup(node.announcer.wake) },
 		IsSiteAdmitted: node.admission.isServing, HasCurrentPlacements: node.hasServingMap.Load,
 		NeedsAdmission: func(group uint32) bool { return group != sitemap.MapGroup },
-		HasSpace:       node.extents.HasSpaceForSnapshot, ScrubPause: config.Cluster.GetScrubPause(),
+		HasSpace:       node.extents.HasSpaceForSnapshot, ScrubPause: config.Cluster.GetScrubPause(), OnDamage: node.recordDamage, ReadMeter: &node.health.reads,
 	})
 	if err == nil {
 		node.closers = append(node.closers, node.host.Close)
@@ -286,6 +287,7 @@ func (node *Node) startServices(config *Config) error {
 	node.services.Go(func() { node.announcer.runSender(ctx) })
 	node.services.Go(func() { node.runMaintenance(ctx) })
 	node.services.Go(func() { node.admission.runLoop(ctx) })
+	node.services.Go(func() { node.exitAfterDamage(ctx) })
 	return nil
 }
 
@@ -360,6 +362,10 @@ func (node *Node) getGroup(number uint32) *multiraft.Group {
 // Close stops the node without handing over its leaderships. It must not be called concurrently
 // with Run.
 func (node *Node) Close() (err error) {
+	node.isClosing.Store(true)
+	if node.host != nil { // Start reports the damage that it has met.
+		node.exitIfDamaged()
+	}
 	for _, closer := range slices.Backward(node.closers) {
 		err = errors.Join(err, closer())
 	}

@@ -78,7 +78,7 @@ type NodeStatus struct {
 
 // Degradation is why a node holds no role.
 type Degradation struct {
-	// Cause is "write_failure", "cpu", "disk", "apply", "network" or "loss".
+	// Cause is "write_failure", "cpu", "disk", "read", "apply", "network" or "loss".
 	Cause  string `json:"cause"`
 	Detail string `json:"detail"`
 }
@@ -225,7 +225,7 @@ func lacksVoter(leader *pb.LeaderStatus, set *pb.ReplicaSet, nodes []*pb.NodeSta
 	}
 	voterCount := 0
 	for _, node := range nodes {
-		if slices.Contains(leader.GetHealthyVoters(), node.Node) && slices.ContainsFunc(node.Replicas, isCurrent) {
+		if slices.Contains(leader.GetHealthyVoters(), node.Node) && !isFailing(node) && slices.ContainsFunc(node.Replicas, isCurrent) {
 			voterCount++
 		}
 	}

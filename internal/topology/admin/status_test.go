@@ -11,6 +11,9 @@ func TestShardIsHealthyOnlyIfAnyDiskMayBeLost(t *testing.T) {
 	for name, change := range map[string]func(*pb.SiteMap, []*pb.NodeStatus){
 		"healthy":         func(*pb.SiteMap, []*pb.NodeStatus) {},
 		"lagging extents": func(_ *pb.SiteMap, nodes []*pb.NodeStatus) { nodes[2].LaggingExtentSets = []uint32{0} },
+		"damaged voter": func(_ *pb.SiteMap, nodes []*pb.NodeStatus) {
+			nodes[2].Degradation = &pb.Degradation{Cause: pb.HealthCause_HEALTH_CAUSE_WRITE_FAILURE}
+		},
 		"former voter": func(_ *pb.SiteMap, nodes []*pb.NodeStatus) {
 			nodes[1].Replicas[0].VoterReplicaIds = []uint64{1, 2, 3, 4}
 		},

@@ -52,7 +52,7 @@ func TestOpenAddsSequenceSumToOlderFormat(t *testing.T) {
 
 func TestScrubFindsDamagedIndex(t *testing.T) {
 	config, fatalErr := newConfig(NewLocalFileSystem(nil), t.TempDir()), error(nil)
-	config.OnFatalError = func(err error) { fatalErr = err }
+	config.OnDamage = func(err error) { fatalErr = err }
 	store := openStore(t, config)
 	defer store.index.Close()
 	requireError(t, errors.Join(putExtent(store, 1), store.index.Flush(), store.ScrubIndex(t.Context())), nil)

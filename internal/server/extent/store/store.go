@@ -55,8 +55,10 @@ type Config struct {
 	// SegmentBytes is the length at which a segment is sealed. 0 means 1 GiB.
 	SegmentBytes int64
 	Logger       *slog.Logger
-	// OnFatalError is called when an fsync fails, after which the lane refuses every put, and when ScrubIndex finds damage.
+	// OnFatalError is called when an fsync fails, after which the lane refuses every put.
 	OnFatalError func(error)
+	// OnDamage is called when the index turns out to be damaged. A call that needs a damaged row fails.
+	OnDamage func(error)
 }
 
 // Store is safe for concurrent use. No method may be called during or after Close.
@@ -97,6 +99,9 @@ func Open(config Config) (*Store, error) {
 		FS:                 config.FileSystem,
 		CacheSize:          indexCacheBytes,
 		FormatMajorVersion: pebble.FormatValueSeparation,
+	}
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) { store.reportDamage(diskio.DescribeCorruption(info)) },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	var err error
@@ -176,13 +181,17 @@ func (store *Store) getIndexDirectory() string {
 	return store.config.FileSystem.PathJoin(store.config.Directory, "index")
 }
 
-// ScrubIndex verifies the files of the index once, and calls OnFatalError if one is damaged.
+// ScrubIndex verifies the files of the index once, and calls OnDamage if one is damaged.
 func (store *Store) ScrubIndex(ctx context.Context) error {
 	err := diskio.ScrubDatabase(ctx, store.index, store.config.FileSystem, store.getIndexDirectory())
 	if errors.Is(err, diskio.ErrDamaged) {
-		store.config.OnFatalError(fmt.Errorf("extent index: %w", err))
+		store.reportDamage(err)
 	}
 	return err
+}
+
+func (store *Store) reportDamage(err error) {
+	store.config.OnDamage(fmt.Errorf("extent index: %w", err))
 }
 
 // startIncarnation records where the previous incarnation's logs end. Later sequence numbers may

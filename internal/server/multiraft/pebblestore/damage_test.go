@@ -3,6 +3,7 @@ package pebblestore
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -18,7 +19,7 @@ import (
 // openFilledStore returns a store with 100 flushed rows of 10,000 bytes in group 1, and the path of its file with suffix.
 func openFilledStore(t *testing.T, suffix string) (*Store, string) {
 	t.Helper()
-	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil)
+	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil, nil)
 	requireNoError(t, err)
 	group := store.OpenGroup(1)
 	for index := range byte(100) {
@@ -92,15 +93,39 @@ func TestOpenRefusesTruncatedOrMissingBlobFile(t *testing.T) {
 	for _, damage := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 500_000) }} {
 		store, path := openFilledStore(t, ".blob")
 		requireNoError(t, errors.Join(store.Close(), damage(path)))
-		_, err := Open(store.directory, slog.New(slog.DiscardHandler), nil)
+		_, err := Open(store.directory, slog.New(slog.DiscardHandler), nil, nil)
 		requireDamage(t, err, path)
 	}
 }
 
 func TestUnrelatedFileIsNoDamage(t *testing.T) {
-	store, _ := openFilledStore(t, ".sst")
-	requireNoError(t, errors.Join(store.Close(), os.WriteFile(filepath.Join(store.directory, "marker.txt"), nil, 0o600)))
-	if _, err := Open(store.directory, slog.New(slog.DiscardHandler), nil); err == nil || errors.Is(err, diskio.ErrDamaged) || !strings.Contains(err.Error(), "marker") {
-		t.Fatalf("error is %v, expected one about the marker that is not ErrDamaged", err)
+	for name, cause := range map[string]string{"marker.txt": "marker", "marker.format-version.000099.999": "format major version"} {
+		store, _ := openFilledStore(t, ".sst")
+		requireNoError(t, errors.Join(store.Close(), os.WriteFile(filepath.Join(store.directory, name), nil, 0o600)))
+		if _, err := Open(store.directory, slog.New(slog.DiscardHandler), nil, nil); err == nil || errors.Is(err, diskio.ErrDamaged) || !strings.Contains(err.Error(), cause) {
+			t.Errorf("with file %q the error is %v, expected one with %q that is not ErrDamaged", name, err, cause)
+		}
+	}
+}
+
+func TestOpenNamesTruncatedTableAndTheRemedy(t *testing.T) {
+	store, path := openFilledStore(t, ".sst")
+	requireNoError(t, errors.Join(store.Close(), os.Truncate(path, 100)))
+	_, err := Open(store.directory, slog.New(slog.DiscardHandler), nil, nil)
+	if text := fmt.Sprint(err); !strings.Contains(text, path) || !strings.Contains(text, "move the data directory aside") || strings.Contains(text, "\n") {
+		t.Errorf("error is %q, expected one line with %q and the remedy", text, path)
+	}
+}
+
+func TestReadsOfRowsAreMeasured(t *testing.T) {
+	filled, _ := openFilledStore(t, ".sst")
+	requireNoError(t, filled.Close())
+	var meter diskio.ReadMeter
+	store, err := Open(filled.directory, slog.New(slog.DiscardHandler), nil, &meter)
+	requireNoError(t, err)
+	defer store.Close()
+	meter.TakeDelay()
+	if _, isFound := store.OpenGroup(1).Get([]byte{50}); !isFound || meter.TakeDelay() == 0 {
+		t.Errorf("the read of a flushed row (found: %v) has no duration", isFound)
 	}
 }

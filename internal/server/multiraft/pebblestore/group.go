@@ -16,6 +16,7 @@ import (
 type rowReader struct {
 	group  uint32
 	source rowSource
+	owner  *Store
 }
 
 // rowSource is the part of pebble.Reader that a rowReader needs.
@@ -24,40 +25,36 @@ type rowSource interface {
 	NewIter(options *pebble.IterOptions) (*pebble.Iterator, error)
 }
 
-func getValue(source rowSource, key []byte) ([]byte, bool) {
-	value, closer, err := source.Get(key)
+func (reader *rowReader) Get(key []byte) ([]byte, bool) {
+	value, closer, err := reader.source.Get(buildKey(reader.group, kindRow, key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false
 	}
-	stopOnError(err)
+	reader.owner.stopOnReadError(err)
 	value = bytes.Clone(value)
-	stopOnError(closer.Close())
+	reader.owner.stopOnReadError(closer.Close())
 	return value, true
-}
-
-func (reader *rowReader) Get(key []byte) ([]byte, bool) {
-	return getValue(reader.source, buildKey(reader.group, kindRow, key))
 }
 
 // GetMany shares one iterator, which steps to a nearby key without searching each level again. The
 // comparer's prefix is the whole key, so SeekPrefixGE finds only that key and uses the bloom filters.
 func (reader *rowReader) GetMany(keys [][]byte, visit func(index int, value []byte)) {
 	iterator, err := reader.source.NewIter(nil)
-	stopOnError(err)
-	defer func() { stopOnError(iterator.Close()) }()
+	reader.owner.stopOnReadError(err)
+	defer func() { reader.owner.stopOnReadError(iterator.Close()) }()
 	for index, key := range keys {
 		if !iterator.SeekPrefixGE(buildKey(reader.group, kindRow, key)) {
-			stopOnError(iterator.Error()) // The next seek would clear it.
+			reader.owner.stopOnReadError(iterator.Error()) // The next seek would clear it.
 			continue
 		}
 		value, err := iterator.ValueAndErr()
-		stopOnError(err)
+		reader.owner.stopOnReadError(err)
 		visit(index, value)
 	}
 }
 
 func (reader *rowReader) Scan(prefix, start []byte, visit func(key, value []byte) bool) {
-	stopOnError(reader.scanRows(prefix, start, visit))
+	reader.owner.stopOnReadError(reader.scanRows(prefix, start, visit))
 }
 
 func (reader *rowReader) scanRows(prefix, start []byte, visit func(key, value []byte) bool) (err error) {
@@ -87,8 +84,8 @@ func (reader *rowReader) scanRows(prefix, start []byte, visit func(key, value []
 func (reader *rowReader) findHighestKey(firstByte byte) string {
 	start := buildKey(reader.group, kindRow, []byte{firstByte})
 	iterator, err := reader.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: convertToPrefixEnd(bytes.Clone(start))})
-	stopOnError(err)
-	defer func() { stopOnError(iterator.Close()) }()
+	reader.owner.stopOnReadError(err)
+	defer func() { reader.owner.stopOnReadError(iterator.Close()) }()
 	if !iterator.Last() {
 		return ""
 	}

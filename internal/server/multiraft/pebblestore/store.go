@@ -5,8 +5,8 @@
 //
 // Invariants:
 //   - A group's pb.RaftReplicaState changes atomically with its rows.
-//   - A failed read or write stops the process, because a replica must never skip a command. Only a
-//     failed flush or compaction is repeated; commits block once the memtables are full.
+//   - A replica never skips a command. A read of a damaged row never returns, and any other failed read or write stops
+//     the process. Only a failed flush or compaction is repeated; commits block once the memtables are full.
 package pebblestore
 
 import (
@@ -73,8 +73,8 @@ type Store struct {
 }
 
 // Open opens or creates the database in directory, and locks it against other processes.
-func Open(directory string, logger *slog.Logger, onFailure diskio.FailureHandler) (*Store, error) {
-	return openDatabase(directory, buildOptions(onFailure.WrapFileSystem(vfs.Default)), logger)
+func Open(directory string, logger *slog.Logger, onFailure diskio.FailureHandler, reads *diskio.ReadMeter) (*Store, error) {
+	return openDatabase(directory, buildOptions(reads.WrapFileSystem(onFailure.WrapFileSystem(vfs.Default))), logger)
 }
 
 func openDatabase(directory string, options *pebble.Options, logger *slog.Logger) (*Store, error) {
@@ -124,16 +124,26 @@ func buildOptions(files vfs.FS) *pebble.Options {
 
 func stopOnError(err error) {
 	if err != nil {
-		diskio.ExitProcess(slog.Default(), fmt.Errorf("state database: %w", markDamage(err)))
+		diskio.ExitProcess(slog.Default(), fmt.Errorf("state database: %w", diskio.MarkDamage(err)))
 	}
 }
 
-// markDamage is diskio.MarkDamage with the name of the file, if Pebble knows it.
+// stopOnReadError blocks its goroutine for good if err is damage, and reports that to GetDamage. The log and the
+// votes of the node do not depend on rows, and its groups may need them to rebuild another replica.
+func (store *Store) stopOnReadError(err error) {
+	if err = markDamage(err); errors.Is(err, diskio.ErrDamaged) {
+		store.recordDamage(err)
+		select {}
+	}
+	stopOnError(err)
+}
+
+// markDamage is diskio.MarkContentDamage with the name of the file, if Pebble knows it.
 func markDamage(err error) error {
 	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
 		return diskio.DescribeCorruption(*info)
 	}
-	return diskio.MarkDamage(err)
+	return diskio.MarkContentDamage(err)
 }
 
 // Close flushes and closes the database. No view or GroupStore may be in use.
@@ -190,13 +200,13 @@ func (store *Store) StartFlush() {
 
 // OpenGroup implements core.Store.
 func (store *Store) OpenGroup(group uint32) core.GroupStore {
-	return &groupStore{rowReader: rowReader{group, store.database}, database: store.database, cache: rowCache{storeGeneration: &store.generation}}
+	return &groupStore{rowReader: rowReader{group, store.database, store}, database: store.database, cache: rowCache{storeGeneration: &store.generation}}
 }
 
 // ViewGroup calls view with a consistent snapshot of a group. state is nil if none is stored.
 func (store *Store) ViewGroup(group uint32, view func(state *pb.RaftReplicaState, rows kv.Reader)) {
 	rows, state, err := store.OpenView(group)
-	stopOnError(err)
+	store.stopOnReadError(err)
 	defer rows.Close()
 	view(state, rows)
 }
@@ -214,11 +224,13 @@ func (store *Store) recordDamage(err error) {
 	store.markDamaged(fmt.Errorf("state database: %w", err))
 }
 
-// GetDamage returns the first damage that Scrub, a View or a compaction has met, or nil. The caller must end the process.
+// GetDamage returns the first damage that Scrub, a read or a compaction has met, or nil. The caller must end the process.
 func (store *Store) GetDamage() error { return context.Cause(store.intact) }
 
-// GetDamageSignal returns a channel that is closed once GetDamage is not nil.
-func (store *Store) GetDamageSignal() <-chan struct{} { return store.intact.Done() }
+// NotifyDamage calls onDamage on a new goroutine once GetDamage is not nil.
+func (store *Store) NotifyDamage(onDamage func(error)) {
+	context.AfterFunc(store.intact, func() { onDamage(store.GetDamage()) })
+}
 
 func encodeState(state *pb.RaftReplicaState) (key, value []byte) {
 	value, err := state.MarshalVT()

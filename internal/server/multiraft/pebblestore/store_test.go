@@ -38,7 +38,7 @@ func getRows(reader kv.Reader, keys [][]byte) (rows []string) {
 }
 
 func TestGroupsBehaveLikeSeparateMemoryStores(t *testing.T) {
-	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil)
+	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil, nil)
 	requireNoError(t, err)
 	defer store.Close()
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 3)
@@ -78,7 +78,7 @@ func TestGroupsBehaveLikeSeparateMemoryStores(t *testing.T) {
 
 // The rows exceed both generations of the cache, and some are too long for it.
 func TestGetReturnsTheLatestWriteOfManyRows(t *testing.T) {
-	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil)
+	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil, nil)
 	requireNoError(t, err)
 	defer store.Close()
 	actual, expected, random := store.OpenGroup(1), kv.NewMemory(), rand.New(rand.NewPCG(1, 1))
@@ -111,7 +111,7 @@ func TestGetReturnsTheLatestWriteOfManyRows(t *testing.T) {
 }
 
 func TestGetFindsRowsAboveTheFormerHighestKey(t *testing.T) {
-	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil)
+	store, err := Open(t.TempDir(), slog.New(slog.DiscardHandler), nil, nil)
 	requireNoError(t, err)
 	defer store.Close()
 	group, state := store.OpenGroup(1), &pb.RaftReplicaState{Group: 1}

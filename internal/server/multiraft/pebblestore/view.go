@@ -16,7 +16,6 @@ import (
 type View struct {
 	rowReader
 	pinned *pinnedSource
-	store  *Store
 }
 
 // OpenView returns the current rows of group and their state, which is nil if none is stored. Without an error,
@@ -27,7 +26,7 @@ func (store *Store) OpenView(group uint32) (*View, *pb.RaftReplicaState, error) 
 		return nil, nil, err
 	}
 	pinned := &pinnedSource{iterator: iterator}
-	view := &View{rowReader{group, pinned}, pinned, store}
+	view := &View{rowReader{group, pinned, store}, pinned}
 	encoded, closer, err := pinned.Get(buildKey(group, kindState, nil))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return view, nil, nil
@@ -44,17 +43,17 @@ func (store *Store) OpenView(group uint32) (*View, *pb.RaftReplicaState, error) 
 }
 
 // ScanRows is Scan from start on, but returns the error of a damaged block, which Store.GetDamage then
-// reports too, instead of ending the process.
+// reports too, instead of blocking.
 func (view *View) ScanRows(start []byte, visit func(key, value []byte) bool) error {
 	err := markDamage(view.scanRows(nil, start, visit))
 	if errors.Is(err, diskio.ErrDamaged) {
-		view.store.recordDamage(err) // Pebble reports no damaged value block of a blob file by itself.
+		view.owner.recordDamage(err) // Pebble reports no damaged value block of a blob file by itself.
 	}
 	return err
 }
 
 // Close releases the files and memory tables of the view.
-func (view *View) Close() { stopOnError(view.pinned.iterator.Close()) }
+func (view *View) Close() { view.owner.stopOnReadError(view.pinned.iterator.Close()) }
 
 // pinnedSource reads from clones of one iterator. A pebble.Snapshot would not do: an Ingestion removes
 // the rows that it replaces from open snapshots too.

@@ -72,6 +72,9 @@ var slowFaults = map[string]slowFault{
 	"slow disk": {pb.HealthCause_HEALTH_CAUSE_DISK, func(_ *checkedSite, machine *Machine) func() {
 		return replaceValue(&machine.DiskLatency, Latency{Usual: 500 * time.Millisecond})
 	}},
+	"slow reads": {pb.HealthCause_HEALTH_CAUSE_READ, func(_ *checkedSite, machine *Machine) func() {
+		return replaceValue(&machine.Conditions.ReadDelay, 400*time.Millisecond)
+	}},
 	"slow applies": {pb.HealthCause_HEALTH_CAUSE_APPLY, func(_ *checkedSite, machine *Machine) func() {
 		return replaceValue(&machine.ApplyLatency, Latency{Usual: 400 * time.Millisecond})
 	}},
