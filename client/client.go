@@ -3,8 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/session"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
@@ -75,11 +77,17 @@ type Client struct {
 	caller *pb.Credentials
 	// ownConnection is nil if the connection is shared.
 	ownConnection *Connection
+	// optionsErr is the result of each call with a path.
+	optionsErr error
 }
 
 // NewClient returns an independent client that uses the connection's sockets. It has one goroutine,
-// and its caches take memory only as they fill.
+// and its caches take memory only as they fill. If options is invalid, each call with a path fails with syscall.EINVAL.
 func (connection *Connection) NewClient(options Options) *Client {
+	optionsErr := options.checkLimits()
+	if optionsErr != nil {
+		options = Options{}
+	}
 	user := options.User
 	if user == nil {
 		user = getProcessUser()
@@ -89,12 +97,20 @@ func (connection *Connection) NewClient(options Options) *Client {
 		caller = permission.SquashRoot(caller)
 	}
 	return &Client{
-		caller: caller,
+		caller: caller, optionsErr: optionsErr,
 		volume: volume.New(volume.Config{
 			Connection: connection.site, MetadataCacheBytes: options.MetadataCacheBytes,
 			BlockCacheBytes: options.BlockCacheBytes, DirtyBytes: options.DirtyBytes,
 		}),
 	}
+}
+
+func (options Options) checkLimits() error {
+	if min(options.MetadataCacheBytes, options.BlockCacheBytes, options.DirtyBytes) < 0 {
+		return fmt.Errorf("MetadataCacheBytes (%d), BlockCacheBytes (%d) and DirtyBytes (%d) must not be negative: %w",
+			options.MetadataCacheBytes, options.BlockCacheBytes, options.DirtyBytes, syscall.EINVAL)
+	}
+	return nil
 }
 
 func getProcessUser() *User {
@@ -108,6 +124,9 @@ func getProcessUser() *User {
 
 // Dial returns a client with its own Connection, which Client.Close closes.
 func Dial(config Config, options Options) (*Client, error) {
+	if err := options.checkLimits(); err != nil {
+		return nil, err
+	}
 	connection, err := Connect(config)
 	if err != nil {
 		return nil, err

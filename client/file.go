@@ -253,17 +253,24 @@ const (
 // Lock takes or converts the file's flock(2) lock, and waits until that is possible or ctx ends. The
 // lock holds against all clients and mounts at all sites. It ends when its holder dies.
 func (file *File) Lock(ctx context.Context, mode LockMode) error {
-	return file.setLock(ctx, pb.LockType(mode), true)
+	return file.takeLock(ctx, mode, true)
 }
 
 // TryLock is Lock that fails with syscall.EAGAIN instead of waiting.
 func (file *File) TryLock(mode LockMode) error {
-	return file.setLock(context.Background(), pb.LockType(mode), false)
+	return file.takeLock(context.Background(), mode, false)
 }
 
 // Unlock releases the file's lock.
 func (file *File) Unlock() error {
 	return file.setLock(context.Background(), pb.LockType_LOCK_TYPE_UNLOCK, false)
+}
+
+func (file *File) takeLock(ctx context.Context, mode LockMode, wait bool) error {
+	if mode != LockShared && mode != LockExclusive {
+		return file.useHandle("flock", true, func(context.Context) error { return syscall.EINVAL })
+	}
+	return file.setLock(ctx, pb.LockType(mode), wait)
 }
 
 func (file *File) setLock(ctx context.Context, lockType pb.LockType, wait bool) error {

@@ -78,6 +78,9 @@ func (client *Client) resolvePath(ctx context.Context, path string, follows syml
 
 // walkPath is resolvePath, except that the times of directories may be outdated.
 func (client *Client) walkPath(ctx context.Context, path string, follows symlinkPolicy) (found location, err error) {
+	if client.optionsErr != nil {
+		return found, client.optionsErr
+	}
 	if path == "" {
 		return found, syscall.ENOENT
 	}

@@ -6,8 +6,8 @@ Needs smbd and smbclient.
 With --control both clients use the same Samba server.
 """
 from clients_common import IS_CONTROL, report_check, require_condition, run_check
-from smb2_client import (ACCESS_READ, ACCESS_READ_WRITE, FILE_OPEN_IF, LOCK_EXCLUSIVE, LOCK_FAIL_IMMEDIATELY, SmbSession,
-                         start_samba_server)
+from smb2_client import (ACCESS_READ, ACCESS_READ_WRITE, FILE_OPEN_IF, LOCK_EXCLUSIVE, LOCK_FAIL_IMMEDIATELY, LOCK_SHARED, LOCK_UNLOCK,
+                         SmbSession, start_samba_server)
 
 CASES = [
     ("writable handles", "plain", ACCESS_READ_WRITE, 0),
@@ -24,8 +24,16 @@ def check_shares(simulation):
         (simulation.get_mount_path("vancouver") / path).write_text("content")
         handles = [session.open_file(path, access, FILE_OPEN_IF) for session in sessions]
         first, second = (session.lock_range(handle, offset, 7, LOCK_EXCLUSIVE | LOCK_FAIL_IMMEDIATELY) for session, handle in zip(sessions, handles))
+        if offset >= 1 << 63 and first == second == "INVALID_LOCK_RANGE":
+            continue  # No fcntl lock can represent it, so neither client gets it.
         require_condition(first == "SUCCESS", f"the first lock returned {first}")
         report_check(second == "LOCK_NOT_GRANTED", f"second exclusive lock with {description}", second, "LOCK_NOT_GRANTED")
+        if offset == 0:
+            statuses = [session.read_range(handle, 0, 7)[0] for session, handle in zip(sessions, handles)]
+            report_check(statuses == ["SUCCESS", "FILE_LOCK_CONFLICT"], f"reads of both with {description}", statuses, ["SUCCESS", "FILE_LOCK_CONFLICT"])
+            statuses = [sessions[0].lock_range(handles[0], 0, 7, LOCK_UNLOCK)]
+            statuses += [session.lock_range(handle, 0, 7, LOCK_SHARED | LOCK_FAIL_IMMEDIATELY) for session, handle in zip(sessions, handles)]
+            report_check(set(statuses) == {"SUCCESS"}, f"unlock and two shared locks with {description}", statuses, "SUCCESS")
 
 
 run_check(check_shares)

@@ -46,6 +46,9 @@ def check_share(simulation):
     results = [run_round(f"written-{index}", lambda handle: session.write_range(handle, 0, b"smb")) for index in range(ROUND_COUNT)]
     count = results.count(("SUCCESS", b"smb"))
     report_check(count == 0, f"SMB writes of {ROUND_COUNT} that replaced the holder's bytes under its lock", count, 0)
+    results = [run_round(f"read-{index}", lambda handle: session.read_range(handle, 0, 3))[0] for index in range(ROUND_COUNT)]
+    count = results.count(("SUCCESS", b"tmp"))
+    report_check(count == 0, f"SMB reads of {ROUND_COUNT} that returned what the holder wrote under its lock", count, 0)
 
 
 run_check(check_share)
