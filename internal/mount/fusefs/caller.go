@@ -8,14 +8,17 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/prefetch"
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// maxRetryCount limits the threads in a retryTracker.
-const maxRetryCount = 4096
+const (
+	// maxRetryCount limits the threads in a retryTracker.
+	maxRetryCount = 4096
+	// retryDuration is longer than a system call that the kernel repeats after ESTALE.
+	retryDuration = 30 * time.Second
+)
 
 func (request request) isRoot() bool { return request.Uid == 0 && !request.hasRootSquash }
 
@@ -61,7 +64,7 @@ func (tracker *retryTracker) recordRetry(thread uint32, name string) {
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	if len(tracker.retries) >= maxRetryCount {
-		maps.DeleteFunc(tracker.retries, func(_ uint32, old retry) bool { return time.Since(old.staleTime) > kernelcache.RetryDuration })
+		maps.DeleteFunc(tracker.retries, func(_ uint32, old retry) bool { return time.Since(old.staleTime) > retryDuration })
 	}
 	if len(tracker.retries) >= maxRetryCount {
 		clear(tracker.retries)
@@ -77,6 +80,6 @@ func (tracker *retryTracker) takeRetry(thread uint32, name string) bool {
 	defer tracker.mutex.Unlock()
 	previous := tracker.retries[thread]
 	delete(tracker.retries, thread)
-	isNewCall := time.Since(previous.staleTime) > kernelcache.RetryDuration || previous.name != "" && previous.name != name
-	return thread != 0 && isNewCall && time.Since(tracker.overflowTime) > kernelcache.RetryDuration
+	isNewCall := time.Since(previous.staleTime) > retryDuration || previous.name != "" && previous.name != name
+	return thread != 0 && isNewCall && time.Since(tracker.overflowTime) > retryDuration
 }

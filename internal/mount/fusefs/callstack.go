@@ -49,6 +49,12 @@ func mayBeRenameCall(call string) bool {
 		number == unix.SYS_RENAMEAT || number == unix.SYS_RENAMEAT2 || slices.Contains(otherRenameNumbers, number)
 }
 
+// isRenameCall takes the result of readSystemCall.
+func isRenameCall(call string) bool {
+	const renameCallNumber = 82 // This is rename(2) of x86-64. On arm64 it is a call without a path.
+	return hasCallNumber(call, renameCallNumber, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2)
+}
+
 func hasCallNumber(call string, numbers ...int) bool {
 	field, _, _ := strings.Cut(call, " ")
 	number, err := strconv.Atoi(field)

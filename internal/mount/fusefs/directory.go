@@ -73,6 +73,7 @@ func (fs *fileSystem) readDirectory(request request) error {
 			fs.fillListedInode(request, lookup, &grant, entry, listing.Expiry)
 		}
 	}
+	fs.cache.RecordLock(request.NodeId)
 	request.TruncateOutput(len(output.Bytes()))
 	request.finishGrant(&grant)
 	return nil

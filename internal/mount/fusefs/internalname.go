@@ -13,15 +13,23 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
-// internalDirectoryNodeID has home site 0 and sequence number 0, so it is neither a fragment nor an alias.
-const internalDirectoryNodeID = 3
+const (
+	// The node IDs of placeholders have home site 0 and internalShard, so they are neither fragments nor aliases.
+	internalShard = 1
+	// internalDirectoryNodeID is the one among them with sequence number 0.
+	internalDirectoryNodeID = 3
+	// maxPlaceholderCount limits the placeholders that have a handler. Each is used by one system call.
+	maxPlaceholderCount = 4096
+)
 
 // internalNames are names that only this process looks up, each once. No notification lowers the kernel's
 // size of a file, but the reply to such a LOOKUP does, and it needs no path of the file.
@@ -34,10 +42,28 @@ type internalNames struct {
 	count         atomic.Uint64
 	// handlers has the func(request) error that answers the first LOOKUP of each name.
 	handlers sync.Map
+	// placeholders has the handler of each placeholder's requests, by node ID.
+	placeholders *lru.Cache[uint64, func(request) error]
 }
 
 func newInternalNames() *internalNames {
-	return &internalNames{directoryName: ".roamfs-" + rand.Text()}
+	names := &internalNames{directoryName: ".roamfs-" + rand.Text()}
+	names.placeholders, _ = lru.New[uint64, func(request) error](maxPlaceholderCount) // It fails only for a size below 1.
+	return names
+}
+
+// addPlaceholder returns a new node ID, whose requests go to handler.
+func (names *internalNames) addPlaceholder(isDirectory bool, handler func(request) error) (nodeID uint64) {
+	nodeID = fragment.NewID(0, internalShard, names.count.Add(1), isDirectory)
+	names.placeholders.Add(nodeID, handler)
+	return nodeID
+}
+
+func (names *internalNames) servePlaceholder(request request) error {
+	if handler, isKnown := names.placeholders.Peek(request.NodeId); isKnown && request.Opcode != fusedev.OpForget {
+		return handler(request)
+	}
+	return errPlaceholder
 }
 
 // addName returns the path of a new name, relative to the root, and the function that removes it.
@@ -49,7 +75,7 @@ func (names *internalNames) addName(handler func(request) error) (path string, r
 
 func (names *internalNames) isInternal(request request) bool {
 	if request.Opcode != fusedev.OpLookup || request.NodeId != fuse.FUSE_ROOT_ID {
-		return request.NodeId == internalDirectoryNodeID
+		return fragment.GetHome(request.NodeId) == 0 && fragment.GetShard(request.NodeId) == internalShard
 	}
 	_, name := fusedev.ParseInput[fuse.InHeader](request.Request)
 	return bytes.HasPrefix(name, []byte(names.directoryName))
@@ -64,6 +90,8 @@ func (names *internalNames) serveRequest(internal request) error {
 		output.SetEntryTimeout(kernelcache.UnlimitedTimeout)
 		output.SetAttrTimeout(kernelcache.UnlimitedTimeout)
 		return nil
+	case internal.NodeId != internalDirectoryNodeID:
+		return names.servePlaceholder(internal)
 	case internal.Opcode == fusedev.OpGetattr:
 		output := fusedev.NewOutput[fuse.AttrOut](internal.Request)
 		output.Attr = attributes

@@ -1,12 +1,10 @@
 package fusefs
 
 import (
-	"context"
-	"fmt"
+	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
 	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
@@ -14,24 +12,32 @@ import (
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 )
 
-// renameCallNumber is rename(2) of x86-64. On arm64 it is a call without a path.
-const renameCallNumber = 82
-
 func (fs *fileSystem) lookUpName(request request) error {
 	_, name, _ := parseName[fuse.InHeader](request)
 	if fs.serveRelocation(request, name.Name) {
 		return nil
 	}
+	if fs.serveLockProbe(request, name.Name) {
+		return syscall.ENOENT
+	}
 	kernelName := request.getKernelName(name.Name)
 	lookup := fs.cache.BeginLookup(kernelName, request.Pid)
 	var entry volume.Entry
 	grant, err := fs.cache.FetchAttributes(uninterruptible, func() (_ volume.Attributes, err error) {
-		if entry, err = fs.resolveName(request, &lookup, name); err == nil && fragment.IsDirectory(entry.Attributes.ID) {
-			fs.relocateDirectory(request, &entry.Attributes)
+		if entry, err = fs.backend.LookUpForWalk(request.getReadContext(), name.Directory, name.Name); err != nil || entry.Attributes.ID == 0 {
+			return entry.Attributes, err
+		}
+		fs.relocateDirectory(request, &entry.Attributes)
+		isPlaceholder, err := fs.needsPlaceholder(request, &lookup, name, &entry.Attributes)
+		if isPlaceholder {
+			err = errPlaceholder
 		}
 		return entry.Attributes, err
 	}, kernelcache.SizeUnused, request.getRequester())
-	if err != nil {
+	if errors.Is(err, errPlaceholder) {
+		fs.replyPlaceholder(request, lookup, &entry.Attributes)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	lookup.Finish(entry.Attributes.ID)
@@ -51,49 +57,33 @@ func (fs *fileSystem) lookUpName(request request) error {
 	return nil
 }
 
-// resolveName returns the entry of name, unless that would show one rename(2) the same file at its old and its new name.
-// The first time, the kernel repeats the call. The second time, it gets what the source names by now, without a timeout.
-// It then fails with ENOENT or EEXIST, or sends its RENAME, which uses the current entries.
-func (fs *fileSystem) resolveName(request request, lookup *kernelcache.Lookup, name volume.Name) (volume.Entry, error) {
-	for ctx := request.getReadContext(); ; {
-		entry, err := fs.backend.LookUpForWalk(ctx, name.Directory, name.Name)
-		if err != nil || entry.Attributes.ID == 0 || entry.IsSealed {
-			return entry, err
-		}
-		source, isFound, err := fs.findFormerName(ctx, request, lookup, name, &entry.Attributes)
-		switch {
-		case err != nil, !isFound, lookup.IsRetry() && !lookup.IsTargetOf(source):
-			return entry, err
-		case !lookup.IsRetry():
-			lookup.Reject(source, hasCallNumber(request.readSystemCall(), renameCallNumber, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2))
-			return entry, fmt.Errorf("another mount has renamed %q to %q: %w", source.Name, name.Name, syscall.ESTALE)
-		}
-		substitute, err := fs.backend.LookUpForWalk(ctx, fs.cache.GetFragmentID(source.DirectoryNodeID), source.Name)
-		if substitute.Expiry = 0; err != nil || substitute.Attributes.ID != entry.Attributes.ID {
-			return substitute, err
+// needsPlaceholder reports whether the LOOKUP of name may be that of a rename which holds child under another name.
+func (fs *fileSystem) needsPlaceholder(request request, lookup *kernelcache.Lookup, name volume.Name, child *volume.Attributes) (bool, error) {
+	others := lookup.ListOtherNames(child.ID)
+	if child.IsSealed || len(others) == 0 && !lookup.MayHoldOutdatedName(child.ID) {
+		return false, nil
+	}
+	call, isDirectory := request.readSystemCall(), fragment.IsDirectory(child.ID)
+	mayBeRename := mayBeRenameCall(call) && !fs.refresher.isOwnRequest(request)
+	// Each call probes for a directory. A placeholder in a later revalidation would detach its dentry.
+	if !mayBeRename && !isDirectory {
+		return false, nil
+	}
+	links := map[volume.Name]bool{}
+	if len(others) > 0 && child.LinkCount > 1 && !isDirectory {
+		var err error
+		if links, err = fs.backend.GetLinks(request.getReadContext(), child.ID); err != nil {
+			return false, err
 		}
 	}
-}
-
-// findFormerName returns a name under which the thread may be renaming child, and that is no hard link beside name.
-func (fs *fileSystem) findFormerName(
-	ctx context.Context, request request, lookup *kernelcache.Lookup, name volume.Name, child *volume.Attributes,
-) (source kernelcache.Name, isFound bool, err error) {
-	held := lookup.ListHeldNames(child.ID)
-	if len(held) == 0 || !mayBeRenameCall(request.readSystemCall()) {
-		return source, false, nil
-	}
-	links := map[volume.Name]bool{name: true}
-	if child.LinkCount > 1 && !fragment.IsDirectory(child.ID) {
-		if links, err = fs.backend.GetLinks(ctx, child.ID); err != nil {
-			return source, false, err
+	for _, other := range others {
+		if !links[name] || !links[volume.Name{Directory: fs.cache.GetFragmentID(other.DirectoryNodeID), Name: other.Name}] {
+			lookup.RecordOutdatedName(child.ID, other)
 		}
 	}
-	for _, source = range held {
-		former := volume.Name{Directory: fs.cache.GetFragmentID(source.DirectoryNodeID), Name: source.Name}
-		if former != name && (!links[former] || !links[name]) {
-			return source, true, nil
-		}
+	// A rename looks a regular file up only under the lock.
+	if lookup.MayHoldOutdatedName(child.ID) && (child.Mode&syscall.S_IFMT != syscall.S_IFREG || !isRenameCall(call)) {
+		fs.probeDirectoryLock(request.NodeId)
 	}
-	return source, false, nil
+	return mayBeRename && lookup.MayHoldOutdatedName(child.ID), nil
 }

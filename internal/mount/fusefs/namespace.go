@@ -1,7 +1,6 @@
 package fusefs
 
 import (
-	"errors"
 	"syscall"
 	"time"
 
@@ -50,6 +49,7 @@ func (fs *fileSystem) fillCreatedInode(name kernelcache.Name, output *fuse.Entry
 // no timeouts, so no thread can see the old state of a name after another mount has seen the new.
 func (fs *fileSystem) beginMutation(request request, names ...volume.Name) error {
 	fs.cache.EndLookups(request.Pid, kernelcache.Name{})
+	fs.cache.RecordLock(request.NodeId)
 	mayRetry := fs.retries.takeRetry(request.Pid, names[0].Name) && !request.mayNeedRetry()
 	if !fs.cache.BeginMutation(names...) {
 		return nil
@@ -59,7 +59,6 @@ func (fs *fileSystem) beginMutation(request request, names ...volume.Name) error
 		return nil
 	}
 	fs.retries.recordRetry(request.Pid, names[0].Name)
-	fs.cache.RecordRetry(request.Pid, kernelcache.Name{}, request.getKernelName(names[0].Name))
 	return errLookUpAgain
 }
 
@@ -160,17 +159,13 @@ func (fs *fileSystem) renameWithFlags(request request) error {
 	return fs.renameEntry(request, source, input.Newdir, rest, input.Flags)
 }
 
-func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNodeID uint64, targetName []byte, flags uint32) (err error) {
+func (fs *fileSystem) renameEntry(request request, source volume.Name, targetNodeID uint64, targetName []byte, flags uint32) error {
 	target := volume.Name{Directory: fs.cache.GetFragmentID(targetNodeID)}
 	target.Name, _ = fusedev.CutName(targetName)
 	fs.cache.AddLocker(target.Directory, 1)
 	defer fs.cache.AddLocker(target.Directory, -1)
 	from, to := request.getKernelName(source.Name), kernelcache.Name{DirectoryNodeID: targetNodeID, Name: target.Name}
-	defer func() {
-		if errors.Is(err, syscall.ESTALE) {
-			fs.cache.RecordRetry(request.Pid, from, to)
-		}
-	}()
+	fs.cache.RecordLock(targetNodeID)
 	ctx, replaced := uninterruptible, fs.cache.EndLookups(request.Pid, to)
 	if flags == 0 && fragment.IsDirectory(replaced) {
 		ctx = volume.WithRemovedChild(ctx, replaced)
@@ -215,6 +210,8 @@ func (fs *fileSystem) prepareMove(move *dentryMove) error {
 		return nil
 	}
 	entry, err := fs.backend.LookUpForWalk(uninterruptible, fs.cache.GetFragmentID(move.from.DirectoryNodeID), move.from.Name)
-	move.child = entry.Attributes.ID
+	if fs.cache.HasDentry(move.from, entry.Attributes.ID) { // Otherwise the kernel moves a placeholder or another inode.
+		move.child = entry.Attributes.ID
+	}
 	return err
 }

@@ -60,16 +60,19 @@ func (fs *fileSystem) fetchRefreshed(request request, fetch func() (volume.Attri
 	return fetch()
 }
 
+// useOwnMount is Device.UseOwnMount for calls whose requests isOwnRequest recognises.
+func (fs *fileSystem) useOwnMount(makeCalls func(mountPoint string) error) error {
+	return fs.device.UseOwnMount(func(mountPoint string) error {
+		thread := uint32(unix.Gettid())
+		fs.refresher.threads.Store(thread, nil)
+		defer fs.refresher.threads.Delete(thread)
+		return makeCalls(mountPoint)
+	})
+}
+
 // runOwnCalls runs makeCalls, or joins the run with the same key. It waits for at most refreshTimeout.
 func (fs *fileSystem) runOwnCalls(key string, makeCalls func(mountPoint string) error) {
-	done := fs.refresher.runs.DoChan(key, func() (any, error) {
-		return nil, fs.device.UseOwnMount(func(mountPoint string) error {
-			thread := uint32(unix.Gettid())
-			fs.refresher.threads.Store(thread, nil)
-			defer fs.refresher.threads.Delete(thread)
-			return makeCalls(mountPoint)
-		})
-	})
+	done := fs.refresher.runs.DoChan(key, func() (any, error) { return nil, fs.useOwnMount(makeCalls) })
 	select {
 	case result := <-done:
 		if result.Err != nil {

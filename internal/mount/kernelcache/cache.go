@@ -49,13 +49,8 @@ type Cache struct {
 	lastCallers [threadSlotCount]atomic.Uint64
 	// lookupStates is indexed by thread.
 	lookupStates *lru.Cache[uint32, lookupState]
-	// anonymousLookups is indexed by fragment.
-	anonymousLookups    *lru.Cache[uint64, anonymousLookups]
-	anonymousRejections *lru.Cache[Name, instant]
-	// lastTick is the instant of the latest recordTick, and pausedAt that of the one before if this process was paused in between.
-	lastTick, pausedAt atomic.Int64
-	dentries           dentryTable
-	stripes            [1 << stripeBits]stripe
+	dentries     dentryTable
+	stripes      [1 << stripeBits]stripe
 }
 
 type stripe struct {
@@ -82,7 +77,7 @@ type node struct {
 	contendedUntil instant
 	// mutatedUntil is contentionDuration after the latest own mutation of a name in the directory.
 	mutatedUntil instant
-	// lockedAt is the arrival of the latest such mutation, for which the kernel held the lock of the directory.
+	// lockedAt is the latest time at which no rename into the directory was between its lookups.
 	lockedAt instant
 
 	// parentNodeID is the directory under which the kernel knows a directory.
@@ -91,8 +86,6 @@ type node struct {
 	followedName volume.Name
 	followedAt   instant
 	directoryState
-	// lapsedExpiry is the latest expiry of the names that have left directoryState without a notification.
-	lapsedExpiry instant
 	// missingNames has the negative dentries of a sealed or detached directory.
 	missingNames map[string]struct{}
 	// detachedRoot, if not 0, is the node ID of a nameless directory above this node. That one lists its tree in detachedNodeIDs.
@@ -123,8 +116,6 @@ func (moment instant) getRemainingTime() time.Duration { return time.Duration(mo
 func New(kernel Notifier, logger *slog.Logger) *Cache {
 	cache := &Cache{kernel: kernel, logger: logger}
 	cache.lookupStates, _ = lru.New[uint32, lookupState](maxLookupStateCount) // It fails only for a size below 1.
-	cache.anonymousRejections, _ = lru.New[Name, instant](maxLookupStateCount)
-	cache.anonymousLookups, _ = lru.New[uint64, anonymousLookups](maxLookupStateCount)
 	cache.insertNode(cache.getStripe(fragment.RootID), fragment.RootID, fuse.FUSE_ROOT_ID, &node{lookupCount: 1})
 	return cache
 }

@@ -1,169 +1,95 @@
 package kernelcache
 
-import (
-	"time"
-)
+// rename(2) takes the exclusive locks of both directories, and resolves its source and then its target. If another mount
+// renames the same file in between, both resolve to one inode. The kernel takes them for hard links, and returns 0 without
+// a request. So a LOOKUP must not give a rename an inode that it may hold under a name that is gone. Only a request that
+// was sent under the directory's lock proves that no such rename is in progress.
+// journal/bug-404-rename-with-two-winners.md has the alternatives.
 
-// rename(2) resolves its source and then its target. If another mount renames the same file in between, both resolve to
-// one inode. The kernel takes them for hard links, and returns 0 without a request. So a LOOKUP must not give a thread the
-// inode that it may still hold under a name that is gone. journal/bug-404-rename-with-two-winners.md has the alternatives.
+// maxLookupStateCount limits the elements of Cache.lookupStates.
+const maxLookupStateCount = 16 << 10
 
-const (
-	// maxLookupStateCount limits the elements of Cache.lookupStates and Cache.anonymousLookups.
-	maxLookupStateCount = 16 << 10
-	// RetryDuration is longer than a system call that the kernel repeats after ESTALE.
-	RetryDuration = 30 * time.Second
-)
-
-// lookupState describes the latest lookups of one thread.
+// lookupState is the latest name that one thread has looked up, and the fragment that the kernel got for it.
 type lookupState struct {
-	// resolved is the latest name that was found, and child its fragment.
-	resolved   Name
-	child      uint64
-	resolvedAt instant
-	// rejected got ESTALE, which the kernel was expected to take only as a reason to drop its dentry.
-	rejected Name
-	retry    retriedCall
-}
-
-// retriedCall is a system call that the kernel repeats after ESTALE. It then looks up each name again, source before
-// target, and passes a second ESTALE on to the application. source is zero if the call has one name.
-type retriedCall struct {
-	source, target Name
-	staleAt        instant
-	// mayBeReversed states that the call is a rename whose source may be target instead.
-	mayBeReversed bool
-}
-
-// anonymousLookups describes the latest lookups that found one fragment, among those of thread 0, which stands for all
-// threads in another PID namespace. They have no lookupState, so a name counts as held for ReplyMargin.
-type anonymousLookups struct {
-	resolved  Name
-	heldUntil instant
+	resolved Name
+	child    uint64
 }
 
 // Lookup is one LOOKUP request in progress.
 type Lookup struct {
-	cache  *Cache
-	name   Name
-	thread uint32
-	state  lookupState
-	// sentAfter is the earliest time at which the kernel may have sent the request.
-	sentAfter instant
+	cache     *Cache
+	name      Name
+	thread    uint32
+	startedAt instant
+	// finishedAt is the time of Finish.
+	finishedAt instant
 }
 
 // BeginLookup must be called when thread's LOOKUP of name arrives.
 func (cache *Cache) BeginLookup(name Name, thread uint32) Lookup {
-	state, _ := cache.lookupStates.Peek(thread)
-	if getNow() > state.retry.staleAt.addDuration(RetryDuration) {
-		state.retry = retriedCall{}
-	}
-	return Lookup{cache: cache, name: name, thread: thread, state: state, sentAfter: cache.getEarliestSendTime()}
+	return Lookup{cache: cache, name: name, thread: thread, startedAt: getNow()}
 }
 
-// ListHeldNames returns the other names under which the thread's system call may have resolved child.
-func (lookup *Lookup) ListHeldNames(child uint64) (held []Name) {
-	cache, state := lookup.cache, &lookup.state
-	if lookup.thread == 0 && !lookup.mayRejectAnonymous() {
-		return nil
-	}
-	if state.child == child && state.resolved != lookup.name {
-		cache.updateNode(state.resolved.DirectoryNodeID, func(directory *node) {
-			// A rename holds the directory's lock, so a mutation of this mount proves that the thread's call has ended.
-			if directory.lockedAt < state.resolvedAt {
-				held = append(held, state.resolved)
-			}
-		})
-	}
-	var anonymous anonymousLookups
-	if lookup.thread == 0 {
-		anonymous, _ = cache.anonymousLookups.Peek(child)
-	}
-	// A rename of this mount has ended the calls that held the name, and has moved its dentry.
-	if anonymous.heldUntil > lookup.sentAfter && anonymous.resolved != lookup.name && cache.GetFragmentID(cache.dentries.getNodeID(anonymous.resolved)) == child {
-		held = append(held, anonymous.resolved)
-	}
-	if lookup.IsRetry() { // A retry uses no timeout.
-		return held
-	}
-	for _, nodeID := range cache.listNodeIDs(child) {
-		for _, name := range cache.dentries.listNames(nodeID) {
-			if name == lookup.name {
-				continue
-			}
-			cache.updateNode(name.DirectoryNodeID, func(directory *node) {
-				if max(directory.names[name.Name].expiry, directory.lapsedExpiry) > lookup.sentAfter {
-					held = append(held, name)
-				}
-			})
+// findNodeID returns the node ID that the reply would give child, or 0 for a new alias.
+func (lookup *Lookup) findNodeID(child uint64) uint64 {
+	stripe := lookup.cache.getStripe(child)
+	stripe.mutex.Lock()
+	defer stripe.mutex.Unlock()
+	return stripe.findNodeID(child, lookup.name.DirectoryNodeID)
+}
+
+// ListOtherNames returns the other names under which the kernel has child, unless they are known to be outdated.
+func (lookup *Lookup) ListOtherNames(child uint64) (others []Name) {
+	for _, name := range lookup.cache.dentries.listNames(lookup.findNodeID(child)) {
+		if name != lookup.name && !lookup.cache.dentries.isOutdated(name) {
+			others = append(others, name)
 		}
 	}
-	return held
+	return others
 }
 
-// mayRejectAnonymous reports whether ESTALE cannot reach an application of thread 0, whose repetitions are unknown.
-// A name gets it only once, and only if the kernel has no dentry for it.
-func (lookup *Lookup) mayRejectAnonymous() bool {
-	rejectedAt, isRejected := lookup.cache.anonymousRejections.Peek(lookup.name)
-	return (!isRejected || getNow() > rejectedAt.addDuration(RetryDuration)) && lookup.cache.dentries.getNodeID(lookup.name) == 0
+// RecordOutdatedName records that former, a result of ListOtherNames, is no link of child beside the name of the lookup.
+func (lookup *Lookup) RecordOutdatedName(child uint64, former Name) {
+	var hasTimeout bool // A call that starts later can then resolve it too.
+	lookup.cache.updateNode(former.DirectoryNodeID, func(directory *node) {
+		record := directory.names[former.Name]
+		hasTimeout = record.expiry > getNow() && !record.isReplaced
+	})
+	lookup.cache.dentries.markOutdated(former, lookup.findNodeID(child), hasTimeout)
 }
 
-// IsRetry reports whether the kernel would pass ESTALE on to the application.
-func (lookup *Lookup) IsRetry() bool {
-	return lookup.name == lookup.state.retry.target || lookup.name == lookup.state.retry.source
-}
-
-// IsTargetOf reports whether the lookup is that of the target in a repeated rename of source.
-func (lookup *Lookup) IsTargetOf(source Name) bool {
-	return lookup.name == lookup.state.retry.target && source == lookup.state.retry.source
-}
-
-// Reject records that the reply is ESTALE, because the thread may hold source. isRename states that it is known to be in a rename.
-func (lookup *Lookup) Reject(source Name, isRename bool) {
-	// The kernel takes an error for an existing dentry only as a reason to drop it, and sends the LOOKUP again.
-	switch {
-	case lookup.thread == 0:
-		lookup.cache.anonymousRejections.Add(lookup.name, getNow())
-	case lookup.cache.dentries.getNodeID(lookup.name) != 0 && lookup.state.rejected != lookup.name:
-		lookup.cache.RecordDentry(lookup.name, 0)
-		lookup.state.rejected = lookup.name
-		lookup.cache.lookupStates.Add(lookup.thread, lookup.state)
-	default:
-		lookup.cache.lookupStates.Add(lookup.thread, lookupState{retry: retriedCall{source, lookup.name, getNow(), isRename}})
+// MayHoldOutdatedName reports whether the request may be that of a rename which has resolved its source to child.
+func (lookup *Lookup) MayHoldOutdatedName(child uint64) bool {
+	outdatedAt := lookup.cache.dentries.getOutdatedTime(lookup.findNodeID(child))
+	if outdatedAt == 0 {
+		return false
 	}
+	var lockedAt instant
+	lookup.cache.updateNode(lookup.name.DirectoryNodeID, func(directory *node) { lockedAt = directory.lockedAt })
+	return lockedAt < min(outdatedAt, lookup.startedAt)
 }
 
-// Finish records that the reply resolves the name to child, which may be 0. It precedes RecordDentry.
+// Finish records that the reply resolves the name to child, or to no fragment if that is 0. It precedes RecordDentry.
 func (lookup *Lookup) Finish(child uint64) {
-	cache, state := lookup.cache, lookup.state
-	known := cache.GetFragmentID(cache.dentries.getNodeID(lookup.name))
 	if child == 0 {
-		cache.RecordDentry(lookup.name, 0)
+		lookup.cache.RecordDentry(lookup.name, 0)
 	}
-	if known != 0 && known != child {
-		return // The kernel drops its dentry, and sends the LOOKUP again.
+	if lookup.finishedAt = getNow(); lookup.thread != 0 { // Thread 0 stands for all that are in another PID namespace.
+		lookup.cache.lookupStates.Add(lookup.thread, lookupState{lookup.name, child})
 	}
-	if lookup.thread == 0 {
-		anonymous, _ := cache.anonymousLookups.Peek(child)
-		anonymous.resolved, anonymous.heldUntil = lookup.name, getNow().addDuration(ReplyMargin)
-		cache.anonymousLookups.Add(child, anonymous)
-		return
-	}
-	switch retry := state.retry; {
-	case lookup.name == retry.target && retry.mayBeReversed && state.resolved != retry.source && child != 0:
-		state.retry = retriedCall{source: retry.target, target: retry.source, staleAt: retry.staleAt}
-	case lookup.name == retry.target, lookup.name == retry.source && child == 0:
-		state.retry = retriedCall{}
-	}
-	state.resolved, state.child, state.resolvedAt, state.rejected = lookup.name, child, getNow(), Name{}
-	cache.lookupStates.Add(lookup.thread, state)
 }
 
-// RecordRetry records that the kernel repeats thread's system call on source, which may be zero, and target.
-func (cache *Cache) RecordRetry(thread uint32, source, target Name) {
-	if thread != 0 {
-		cache.lookupStates.Add(thread, lookupState{retry: retriedCall{source: source, target: target, staleAt: getNow()}})
-	}
+// RecordLocked records that the kernel has held the directory's lock for this lookup, whose reply had no fragment.
+func (lookup *Lookup) RecordLocked() {
+	lookup.cache.recordLockAt(lookup.name.DirectoryNodeID, lookup.finishedAt)
+}
+
+// RecordLock records that the kernel holds the lock of the directory nodeID for a request in progress which is no
+// LOOKUP of a rename. Each rename into that directory has therefore ended its lookups, or has not begun them.
+func (cache *Cache) RecordLock(nodeID uint64) { cache.recordLockAt(nodeID, getNow()) }
+
+func (cache *Cache) recordLockAt(nodeID uint64, lockedAt instant) {
+	cache.updateNode(nodeID, func(directory *node) { directory.lockedAt = max(directory.lockedAt, lockedAt) })
 }
 
 // EndLookups records that thread has sent the mutation of its system call. It returns the fragment that the kernel has for name, or 0.
@@ -173,29 +99,4 @@ func (cache *Cache) EndLookups(thread uint32, name Name) (child uint64) {
 		return state.child
 	}
 	return cache.GetFragmentID(cache.dentries.getNodeID(name))
-}
-
-// recordTick is called every suspendCheckInterval.
-func (cache *Cache) recordTick() {
-	var pausedAt instant
-	if last := instant(cache.lastTick.Load()); isTickOverdue(last) {
-		pausedAt = last
-	}
-	cache.pausedAt.Store(int64(pausedAt))
-	cache.lastTick.Store(int64(getNow()))
-}
-
-func isTickOverdue(last instant) bool {
-	return last != 0 && getNow() > last.addDuration(suspendCheckInterval+ReplyMargin/2)
-}
-
-// getEarliestSendTime returns when the kernel may have sent a request that arrives now. It may have waited out a pause of this process.
-func (cache *Cache) getEarliestSendTime() instant {
-	if last := instant(cache.lastTick.Load()); isTickOverdue(last) {
-		return last
-	}
-	if pausedAt := instant(cache.pausedAt.Load()); pausedAt != 0 {
-		return pausedAt
-	}
-	return getNow()
 }

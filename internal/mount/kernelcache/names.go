@@ -107,12 +107,7 @@ func (directory *node) reserveName() bool {
 
 func (directory *node) pruneNames() {
 	now := getNow()
-	maps.DeleteFunc(directory.names, func(_ string, record nameRecord) bool {
-		if record.expiry <= now {
-			directory.lapsedExpiry = max(directory.lapsedExpiry, record.expiry)
-		}
-		return record.expiry <= now
-	})
+	maps.DeleteFunc(directory.names, func(_ string, record nameRecord) bool { return record.expiry <= now })
 }
 
 // restoreName records a timeout that the kernel has without a Grant's knowledge.
@@ -132,11 +127,6 @@ func (cache *Cache) AddLocker(directory uint64, delta int32) {
 // one of names with a timeout, which PrepareMutation can remove only by blocking path walks. A new
 // LOOKUP of the name removes it cheaply.
 func (cache *Cache) BeginMutation(names ...volume.Name) (isCached bool) {
-	for _, name := range names {
-		for _, nodeID := range cache.listNodeIDs(name.Directory) {
-			cache.updateNode(nodeID, func(directory *node) { directory.lockedAt = getNow() })
-		}
-	}
 	return len(cache.markMutated(names)) > 0
 }
 

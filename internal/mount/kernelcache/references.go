@@ -24,24 +24,75 @@ type dentryTable struct {
 	mutex   sync.RWMutex
 	nodeIDs map[Name]uint64
 	names   map[uint64][]Name
+	// outdatedNames has those of nodeIDs that are no link of their inode any more, and that no new call resolves.
+	outdatedNames map[Name]struct{}
+	// outdatedAt has, by node ID, the latest time at which a name of that inode was found to be gone.
+	outdatedAt map[uint64]instant
 }
 
 // RecordDentry records that a reply resolves name to nodeID, a result of AddInode, or to nothing if that is 0.
 func (cache *Cache) RecordDentry(name Name, nodeID uint64) {
 	table := &cache.dentries
-	previous := table.getNodeID(name)
-	if previous == nodeID {
+	if table.getNodeID(name) == nodeID && !table.isOutdated(name) {
 		return
 	}
-	if fragment.IsDirectory(cache.GetFragmentID(nodeID)) {
-		table.deleteNode(nodeID) // The kernel moves the only dentry of a directory.
-	}
-	table.mutex.Lock()
-	table.setLocked(name, nodeID)
-	table.mutex.Unlock()
+	previous := table.replaceDentry(name, nodeID, fragment.IsDirectory(cache.GetFragmentID(nodeID)))
 	if id := cache.GetFragmentID(previous); fragment.IsSealedRoot(cache.GetFragmentID(nodeID)) && fragment.IsDirectory(id) && !fragment.IsSealed(id) {
 		cache.trackDetachedTrees(previous)
 	}
+}
+
+// replaceDentry returns the node ID that name had. A call in progress can still hold the dentries that it removes.
+func (table *dentryTable) replaceDentry(name Name, nodeID uint64, isDirectory bool) (previous uint64) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if previous = table.nodeIDs[name]; previous != 0 && previous != nodeID {
+		table.outdatedAt[previous] = getNow()
+	}
+	if isDirectory { // The kernel moves the only dentry of a directory, unless the reply is that of a revalidation.
+		for _, former := range slices.Clone(table.names[nodeID]) {
+			if former != name && !table.isOutdatedLocked(former) {
+				table.outdatedAt[nodeID] = getNow()
+			}
+			table.setLocked(former, 0)
+		}
+	}
+	table.setLocked(name, nodeID)
+	return previous
+}
+
+// markOutdated records that name is no link of nodeID. With hasTimeout, it stays in the results of ListOtherNames.
+func (table *dentryTable) markOutdated(name Name, nodeID uint64, hasTimeout bool) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.nodeIDs[name] != nodeID || nodeID == 0 {
+		return // replaceDentry has recorded it.
+	}
+	if table.outdatedAt[nodeID] = getNow(); !hasTimeout {
+		table.outdatedNames[name] = struct{}{}
+	}
+}
+
+func (table *dentryTable) isOutdated(name Name) bool {
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return table.isOutdatedLocked(name)
+}
+
+func (table *dentryTable) isOutdatedLocked(name Name) bool {
+	_, isOutdated := table.outdatedNames[name]
+	return isOutdated
+}
+
+func (table *dentryTable) getOutdatedTime(nodeID uint64) instant {
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return table.outdatedAt[nodeID]
+}
+
+// HasDentry reports whether the kernel was last given the fragment child for name.
+func (cache *Cache) HasDentry(name Name, child uint64) bool {
+	return cache.GetFragmentID(cache.dentries.getNodeID(name)) == child
 }
 
 // MoveDentry records a rename. With isExchange, the dentry of target gets the name source.
@@ -74,12 +125,14 @@ func (table *dentryTable) setLocked(name Name, nodeID uint64) {
 	if previous, isKnown := table.nodeIDs[name]; isKnown {
 		table.names[previous] = slices.DeleteFunc(table.names[previous], func(other Name) bool { return other == name })
 		delete(table.nodeIDs, name)
+		delete(table.outdatedNames, name)
 	}
 	if nodeID == 0 {
 		return
 	}
 	if table.nodeIDs == nil {
 		table.nodeIDs, table.names = map[Name]uint64{}, map[uint64][]Name{}
+		table.outdatedNames, table.outdatedAt = map[Name]struct{}{}, map[uint64]instant{}
 	}
 	if names := table.names[nodeID]; len(names) >= fragment.MaxLinkCount {
 		table.setLocked(names[0], 0)
@@ -92,8 +145,10 @@ func (table *dentryTable) deleteNode(nodeID uint64) {
 	defer table.mutex.Unlock()
 	for _, name := range table.names[nodeID] {
 		delete(table.nodeIDs, name)
+		delete(table.outdatedNames, name)
 	}
 	delete(table.names, nodeID)
+	delete(table.outdatedAt, nodeID)
 }
 
 // ListReferenced returns those of orphans, which have no name any more, that a process still refers to.

@@ -35,7 +35,6 @@ func (cache *Cache) WatchSuspend(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		cache.recordTick()
 		current := clock.GetSuspendedTime()
 		if current-previous > ReplyMargin/2 {
 			cache.invalidateAll()
