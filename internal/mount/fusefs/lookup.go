@@ -27,7 +27,9 @@ func (fs *fileSystem) lookUpName(request request) error {
 		if entry, err = fs.backend.LookUpForWalk(request.getReadContext(), name.Directory, name.Name); err != nil || entry.Attributes.ID == 0 {
 			return entry.Attributes, err
 		}
-		fs.relocateDirectory(request, &entry.Attributes)
+		if fs.relocateDirectory(request, &entry.Attributes) {
+			return entry.Attributes, errPlaceholder
+		}
 		isPlaceholder, err := fs.needsPlaceholder(request, &lookup, name, &entry.Attributes)
 		if isPlaceholder {
 			err = errPlaceholder

@@ -25,9 +25,9 @@ import (
 const (
 	// lockProbePrefix starts the names whose LOOKUP shows that the kernel has given this process a directory's lock.
 	lockProbePrefix = ".roamfs-lock-"
-	// A probe that was blocked at blockedPollCount polls in a row is taken to wait for the lock. That only chooses a placeholder.
-	lockProbePollInterval = 250 * time.Microsecond
-	blockedPollCount      = 8
+	// A thread that was blocked at blockedPollCount polls in a row is taken to wait for a lock. That only chooses a placeholder.
+	blockedPollInterval = 250 * time.Microsecond
+	blockedPollCount    = 8
 )
 
 var errPlaceholder = fmt.Errorf("another mount has just renamed the file: %w", syscall.ESTALE)
@@ -56,28 +56,39 @@ func (fs *fileSystem) probeDirectoryLock(nodeID uint64) {
 	if !isKnown {
 		return
 	}
+	fs.runUnlessBlocked(func(mountPoint string) error {
+		descriptor, err := openBelow(mountPoint, filepath.Join(path, lockProbePrefix+rand.Text()))
+		if err != nil {
+			return err
+		}
+		return unix.Close(descriptor)
+	})
+}
+
+// runUnlessBlocked starts useOwnMount, and waits for at most refreshTimeout. It returns early, with true, if
+// makeCalls waits for a lock of the kernel, which the requester may hold.
+func (fs *fileSystem) runUnlessBlocked(makeCalls func(mountPoint string) error) (isBlocked bool) {
 	var thread atomic.Uint32
 	done := make(chan error, 1)
 	go func() {
 		done <- fs.useOwnMount(func(mountPoint string) error {
 			thread.Store(uint32(unix.Gettid()))
-			descriptor, err := openBelow(mountPoint, filepath.Join(path, lockProbePrefix+rand.Text()))
-			if err != nil {
-				return err
-			}
-			return unix.Close(descriptor)
+			return makeCalls(mountPoint)
 		})
 	}()
-	for blockedCount, deadline := 0, time.Now().Add(refreshTimeout); blockedCount < blockedPollCount && time.Now().Before(deadline); {
+	for blockedCount, deadline := 0, time.Now().Add(refreshTimeout); time.Now().Before(deadline); {
 		select {
 		case <-done:
-			return
-		case <-time.After(lockProbePollInterval):
+			return false
+		case <-time.After(blockedPollInterval):
 		}
-		if blockedCount++; !procfs.IsOwnThreadBlocked(int(thread.Load())) {
+		if !procfs.IsOwnThreadBlocked(int(thread.Load())) {
 			blockedCount = 0
+		} else if blockedCount++; blockedCount == blockedPollCount {
+			return true
 		}
 	}
+	return false
 }
 
 // serveLockProbe reports whether request is the LOOKUP of a probe, whose name is missing.

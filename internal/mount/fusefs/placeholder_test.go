@@ -49,7 +49,9 @@ func TestStalledRenameOfAnUnknownThreadHasItsEffect(t *testing.T) {
 			}
 			var err error
 			delay := ReplyDelay{Opcode: fusedev.OpLookup, Duration: 2 * kernelcache.ReplyMargin, IsBeforeHandler: true, SkipCount: 1}
-			mount.runDuringDelayedReply(delay, func() { err = unix.Renameat2(unix.AT_FDCWD, source, unix.AT_FDCWD, mount.getPath("target"), test.flags) }, func() {
+			mount.runDuringDelayedReply(delay, func() {
+				err = unix.Renameat2(unix.AT_FDCWD, source, unix.AT_FDCWD, mount.getPath("target"), test.flags)
+			}, func() {
 				mount.callDaemon("RenameName", [2]string{"source", "target"})
 			})
 			if !errors.Is(err, test.expectedErr) {
@@ -137,5 +139,5 @@ func TestUnknownThreadsFindAFileThatIsBeingReplaced(t *testing.T) {
 		_, err := os.Stat(temporary)
 		return errors.Join(err, openAndClose(scene, os.O_RDONLY))
 	}
-	repeatConcurrently(t, 500, replace, read, read, read, read)
+	repeatConcurrently(t, 2000, replace, read, read, read, read)
 }

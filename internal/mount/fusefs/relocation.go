@@ -31,39 +31,42 @@ type relocation struct {
 }
 
 // relocateDirectory precedes the reply to a LOOKUP that has found child. If the kernel has that directory under another parent,
-// it moves the dentry. After a failure, the directory gets a second node ID.
-func (fs *fileSystem) relocateDirectory(request request, child *volume.Attributes) {
+// it moves the dentry. If that must wait for the requester, a directory in use needs a placeholder, and moves after the reply.
+// After any other failure, the directory gets a second node ID.
+func (fs *fileSystem) relocateDirectory(request request, child *volume.Attributes) (needsPlaceholder bool) {
 	nodeID := fs.cache.FindMovedNode(child.ID, request.NodeId)
-	parentPath, isKnown := "", false
-	if nodeID != 0 && fs.isWorthRelocating(request, nodeID) {
-		parentPath, isKnown = fs.cache.GetKernelPath(request.NodeId)
+	// A rename has the locks for certain.
+	if nodeID == 0 || isRenameCall(request.readSystemCall()) && !fs.isInUse(nodeID) {
+		return false
 	}
+	parentPath, isKnown := fs.cache.GetKernelPath(request.NodeId)
 	if !isKnown {
-		return
+		return false
 	}
-	name, parentNodeID, moved := ".roamfs-"+rand.Text(), request.NodeId, relocation{nodeID, *child}
-	fs.refresher.relocations.Store(name, moved)
-	defer fs.refresher.relocations.Delete(name)
-	fs.runOwnCalls(name, func(mountPoint string) error {
-		for ; ; time.Sleep(relocationRetryInterval) {
+	name, parentNodeID := ".roamfs-"+rand.Text(), request.NodeId
+	fs.refresher.relocations.Store(name, relocation{nodeID, *child})
+	isBlocked := fs.runUnlessBlocked(func(mountPoint string) error {
+		defer fs.refresher.relocations.Delete(name)
+		for deadline := time.Now().Add(refreshTimeout); ; time.Sleep(relocationRetryInterval) {
 			descriptor, err := openBelow(mountPoint, filepath.Join(parentPath, name))
 			if err == nil {
 				fs.cache.RecordRelocation(nodeID, parentNodeID)
 				return unix.Close(descriptor)
 			}
-			if _, isAwaited := fs.refresher.relocations.Load(name); !isAwaited || !errors.Is(err, syscall.ESTALE) {
+			if _, isAwaited := fs.refresher.relocations.Load(name); !isAwaited || !errors.Is(err, syscall.ESTALE) || time.Now().After(deadline) {
 				return err
 			}
 		}
 	})
-}
-
-// isWorthRelocating reports whether the directory nodeID is in use, or the request is that of a call which holds no lock
-// of the new parent. Under that lock, as in a rename of the new name, the attempt would only wait for refreshTimeout.
-func (fs *fileSystem) isWorthRelocating(request request, nodeID uint64) bool {
-	if hasCallNumber(request.readSystemCall(), unix.SYS_OPENAT, unix.SYS_OPENAT2, unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_CHDIR) || fs.refresher.isOwnRequest(request) {
+	if isBlocked && fs.cache.FindMovedNode(child.ID, parentNodeID) != 0 && fs.isInUse(nodeID) {
 		return true
 	}
+	fs.refresher.relocations.Delete(name)
+	return false
+}
+
+// isInUse reports whether the directory nodeID is open, or is or contains the working directory of a visible process.
+func (fs *fileSystem) isInUse(nodeID uint64) bool {
 	isInUse := map[uint64]bool{}
 	fs.directories.addNodeIDs(isInUse)
 	fs.cache.AddAncestors(fs.listWorkingDirectories(), isInUse)
