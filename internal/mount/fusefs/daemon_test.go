@@ -107,7 +107,7 @@ func runDaemon(mountPoint string) error {
 		return err
 	}
 	daemon.backend = &memoryBackend{invalidator: mount.cache, names: map[string]uint64{}, files: map[uint64]*memoryFile{}, leased: map[uint64]bool{}, expiries: map[uint64]clock.Instant{}}
-	daemon.fs = newFileSystem(mount, daemon.backend)
+	daemon.fs = newFileSystem(mount, databaseBackend{daemon.backend})
 	mount.cache.SetBackend(lookupCounter{cacheBackend{daemon.backend, daemon.fs}, &daemon.lookupCount})
 	if err := rpc.Register(daemon); err != nil {
 		return err

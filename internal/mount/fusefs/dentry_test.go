@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -155,28 +154,6 @@ func TestCreateFollowsSymlinkThatAnotherMountCreated(t *testing.T) {
 	mount.expectSize(overtakenName, -1)
 	checkError(t, os.WriteFile(mount.getPath(overtakenName), []byte("line"), 0o666))
 	mount.expectContent("target", "line")
-}
-
-func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
-	t.Parallel()
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	mount := startMount(t, directReadsVariable+"=1")
-	mount.addFile("database", "header")
-	database := mount.openFile("database", os.O_RDWR)
-	for _, test := range []struct {
-		lockStart   int64
-		journalName string
-		expected    error
-	}{
-		{sqliteSharedStart, refusedName, syscall.EHOSTUNREACH}, {sqliteSharedStart, "missing", nil}, {sqliteSharedStart + 1, refusedName, nil},
-	} {
-		_ = unix.FcntlFlock(database.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: test.lockStart, Len: 510}) // The backend grants no lock.
-		_, _ = os.Stat(mount.getPath(test.journalName))
-		if _, err := database.ReadAt(make([]byte, 1), 0); !errors.Is(err, test.expected) {
-			t.Errorf("a read after a lock at %d and a stat of %q returned %v, expected %v", test.lockStart, test.journalName, err, test.expected)
-		}
-	}
 }
 
 // The mount sees all threads as thread 0, so another thread's lookup comes between those of the rename.

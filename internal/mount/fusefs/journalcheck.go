@@ -2,58 +2,84 @@ package fusefs
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 )
 
-// SQLite takes its shared lock on a database, calls stat(2) on the journal, and then reads. It takes any error of that stat
-// for "no journal", and would read a transaction that is rolled back later. So after a refusal, that read fails too.
+// SQLite takes its shared lock on a database, calls stat(2) on the journal, and then read(2) or fstat(2) on the database. It takes any
+// error of that stat for "no journal", and would read a transaction that is rolled back later. So after a refusal, the next call fails too.
+// The page cache can serve the read, but fstat reaches the mount, because the attributes get no timeout meanwhile.
 
 const (
 	// sqliteSharedStart and sqliteSharedEnd are the bytes that SQLite's file format reserves for its shared lock.
 	sqliteSharedStart, sqliteSharedEnd = 1<<30 + 2, 1<<30 + 511
-	// maxJournalCheckCount limits the threads in journalChecks.
-	maxJournalCheckCount = 16 << 10
+	// maxRefusedThreadCount limits the threads in journalChecks.refusals.
+	maxRefusedThreadCount = 16 << 10
 )
 
-var errJournalUnknown = fmt.Errorf("a path was refused since the thread has locked this SQLite database: %w", syscall.EHOSTUNREACH)
+var errJournalUnknown = fmt.Errorf("a path was refused since the process has locked this SQLite database: %w", syscall.EHOSTUNREACH)
 
-// journalChecks knows the threads that may be between SQLite's shared lock and its first read.
+// journalChecks knows the processes that are between SQLite's shared lock and their first use of the database.
 type journalChecks struct {
 	// eventCount orders locks and refusals.
 	eventCount atomic.Uint64
-	locks      *lru.Cache[lockingThread, sharedLock]
-	// refusals has the latest one of each thread.
+	// refusals has the latest one of each thread. Thread 0 stands for all that are in another PID namespace.
 	refusals *lru.Cache[uint32, uint64]
+	mutex    sync.RWMutex
+	// locks has the granted shared locks, by file and lock owner.
+	locks map[uint64]map[uint64]*sharedLock
 }
 
-// lockingThread has the owner too, because thread 0 stands for all that are in another PID namespace.
-type lockingThread struct {
-	thread uint32
-	owner  uint64
+type sharedLock struct {
+	thread, process uint32
+	eventNumber     uint64
+	// isVerified states that a thread has used the database without a refusal. No writer can leave a journal until the unlock.
+	isVerified atomic.Bool
 }
-
-type sharedLock struct{ file, eventNumber uint64 }
 
 func newJournalChecks() *journalChecks {
-	checks := new(journalChecks)
-	checks.locks, _ = lru.New[lockingThread, sharedLock](maxJournalCheckCount) // It fails only for a size below 1.
-	checks.refusals, _ = lru.New[uint32, uint64](maxJournalCheckCount)
+	checks := &journalChecks{locks: map[uint64]map[uint64]*sharedLock{}}
+	checks.refusals, _ = lru.New[uint32, uint64](maxRefusedThreadCount) // It fails only for a size below 1.
 	return checks
 }
 
-// recordLock takes each request to set or release a lock.
-func (checks *journalChecks) recordLock(request request, lock *pb.Lock) {
-	key := lockingThread{request.Pid, lock.Owner}
-	switch held, _ := checks.locks.Peek(key); {
-	case lock.Type == pb.LockType_LOCK_TYPE_SHARED && lock.Start == sqliteSharedStart && lock.End == sqliteSharedEnd:
-		checks.locks.Add(key, sharedLock{request.id, checks.eventCount.Add(1)})
-	case held.file != request.id || lock.End >= sqliteSharedStart:
-		checks.locks.Remove(key)
+// recordLockResult takes each request to set or release a lock, with its result.
+func (fs *fileSystem) recordLockResult(request request, lock *pb.Lock, err error) {
+	switch {
+	case fragment.IsSealed(request.id), lock.IsFlock || lock.Start > sqliteSharedStart || lock.End < sqliteSharedEnd:
+	case lock.Type == pb.LockType_LOCK_TYPE_UNLOCK:
+		fs.journals.removeLock(request.id, lock.Owner)
+	case err == nil && lock.Type == pb.LockType_LOCK_TYPE_SHARED && lock.Start == sqliteSharedStart && lock.End == sqliteSharedEnd:
+		if fs.journals.addLock(request, lock) {
+			fs.cache.ExpireAttributes(request.NodeId)
+		}
+	}
+}
+
+// addLock reports false for the downgrade of an exclusive lock, which no check of the journal follows.
+func (checks *journalChecks) addLock(request request, lock *pb.Lock) bool {
+	checks.mutex.Lock()
+	defer checks.mutex.Unlock()
+	if checks.locks[request.id] == nil {
+		checks.locks[request.id] = map[uint64]*sharedLock{}
+	} else if checks.locks[request.id][lock.Owner] != nil {
+		return false
+	}
+	checks.locks[request.id][lock.Owner] = &sharedLock{thread: request.Pid, process: lock.Pid, eventNumber: checks.eventCount.Add(1)}
+	return true
+}
+
+func (checks *journalChecks) removeLock(file, owner uint64) {
+	checks.mutex.Lock()
+	defer checks.mutex.Unlock()
+	if delete(checks.locks[file], owner); len(checks.locks[file]) == 0 {
+		delete(checks.locks, file)
 	}
 }
 
@@ -62,11 +88,55 @@ func (checks *journalChecks) recordRefusal(request request) {
 	checks.refusals.Add(request.Pid, checks.eventCount.Add(1))
 }
 
+// listUnverified returns the locks on file whose holders have not used it yet, by lock owner.
+func (checks *journalChecks) listUnverified(file uint64) (unverified map[uint64]*sharedLock) {
+	checks.mutex.RLock()
+	defer checks.mutex.RUnlock()
+	for owner, lock := range checks.locks[file] {
+		if !lock.isVerified.Load() {
+			if unverified == nil {
+				unverified = map[uint64]*sharedLock{}
+			}
+			unverified[owner] = lock
+		}
+	}
+	return unverified
+}
+
+// mayCacheAttributes reports whether a reply may give the attributes of file a timeout.
+func (checks *journalChecks) mayCacheAttributes(file uint64) bool {
+	return checks.listUnverified(file) == nil
+}
+
+func (checks *journalChecks) isRefusedSince(thread uint32, lock *sharedLock) bool {
+	refusal, _ := checks.refusals.Peek(thread)
+	return refusal > lock.eventNumber
+}
+
 // checkRead takes a READ of the process with the lock owner ID owner.
 func (checks *journalChecks) checkRead(request request, owner uint64) error {
-	if refusal, isRefused := checks.refusals.Peek(request.Pid); isRefused {
-		if held, _ := checks.locks.Peek(lockingThread{request.Pid, owner}); held.file == request.id && held.eventNumber < refusal {
+	if lock := checks.listUnverified(request.id)[owner]; lock != nil {
+		if checks.isRefusedSince(request.Pid, lock) {
 			return errJournalUnknown
+		}
+		lock.isVerified.Store(true)
+	}
+	return nil
+}
+
+// checkGetattr takes a GETATTR, which names no lock owner. That of thread 0 may be another process's, so it verifies no lock.
+func (checks *journalChecks) checkGetattr(request request) error {
+	for _, lock := range checks.listUnverified(request.id) {
+		if lock.thread != request.Pid {
+			if process, _ := GetProcess(request.Pid); process == 0 || process != lock.process {
+				continue
+			}
+		}
+		if checks.isRefusedSince(request.Pid, lock) {
+			return errJournalUnknown
+		}
+		if request.Pid != 0 {
+			lock.isVerified.Store(true)
 		}
 	}
 	return nil

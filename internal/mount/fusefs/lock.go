@@ -28,9 +28,6 @@ func (fs *fileSystem) beginLockRequest(request request) (Handle, *pb.Lock, error
 		IsFlock: input.LkFlags&fuse.LK_FLOCK != 0, Pid: input.Lk.Pid,
 	}
 	fs.files.getState(input.Fh).lockOptions.applyToLock(lock)
-	if request.Opcode != fusedev.OpGetlk {
-		fs.journals.recordLock(request, lock)
-	}
 	return fs.getHandle(input.Fh), lock, fs.translateLockRange(request.id, lock)
 }
 
@@ -39,13 +36,18 @@ func (fs *fileSystem) setLock(request request) error {
 	if err != nil {
 		return err
 	}
-	return handle.SetLock(uninterruptible, lock, false)
+	err = handle.SetLock(uninterruptible, lock, false)
+	fs.recordLockResult(request, lock, err)
+	return err
 }
 
 func (fs *fileSystem) waitForLock(request request) error {
 	handle, lock, err := fs.beginLockRequest(request)
 	if err != nil {
 		return err
+	}
+	if lock.Type == pb.LockType_LOCK_TYPE_UNLOCK {
+		fs.recordLockResult(request, lock, nil)
 	}
 	request.Detach(func(ctx context.Context) syscall.Errno { return volume.GetErrno(handle.SetLock(ctx, lock, true)) })
 	return nil
@@ -67,10 +69,15 @@ func (fs *fileSystem) findConflictingLock(request request) error {
 	return err
 }
 
-// checkLockOwner fails an access by a process whose lock on the file is lost. The kernel names the process
-// in direct reads and writes and in truncations.
+// checkLockOwner fails an access by a process whose lock on the file is lost, or whose check of a journal was refused. The
+// kernel names the process in direct reads and writes, in truncations, and at a close, which ends its locks.
 func (fs *fileSystem) checkLockOwner(request request) error {
 	switch request.Opcode {
+	case fusedev.OpGetattr:
+		return fs.journals.checkGetattr(request)
+	case fusedev.OpFlush:
+		input, _ := fusedev.ParseInput[fuse.FlushIn](request.Request)
+		fs.journals.removeLock(request.id, input.LockOwner)
 	case fusedev.OpRead:
 		if input, _ := fusedev.ParseInput[fuse.ReadIn](request.Request); input.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 			return cmp.Or(fs.getHandle(input.Fh).CheckLockOwner(input.LockOwner), fs.journals.checkRead(request, input.LockOwner))

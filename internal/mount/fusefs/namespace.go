@@ -34,7 +34,9 @@ func (fs *fileSystem) fillInode(name kernelcache.Name, output *fuse.EntryOut, gr
 	nodeID, timeout := grant.AddInode(name.DirectoryNodeID, attributes)
 	fs.cache.RecordDentry(name, nodeID)
 	output.NodeId, output.Attr = nodeID, convertAttributes(attributes)
-	output.SetAttrTimeout(timeout)
+	if fs.journals.mayCacheAttributes(attributes.ID) {
+		output.SetAttrTimeout(timeout)
+	}
 }
 
 // fillCreatedInode gives no timeouts: the kernel applies the reply to a creation even if it raced

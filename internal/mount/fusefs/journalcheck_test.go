@@ -1,0 +1,94 @@
+package fusefs
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/volume"
+	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
+)
+
+// databaseBackend grants all locks through the descriptors that have databaseFlag.
+type databaseBackend struct{ *memoryBackend }
+
+const databaseFlag = syscall.O_NOATIME
+
+type databaseHandle struct{ Handle }
+
+func (databaseHandle) SetLock(context.Context, *pb.Lock, bool) error { return nil }
+
+func (backend databaseBackend) Open(ctx context.Context, caller *pb.Credentials, file uint64, flags int) (Handle, volume.Attributes, error) {
+	handle, attributes, err := backend.memoryBackend.Open(ctx, caller, file, flags)
+	if flags&databaseFlag != 0 {
+		handle = databaseHandle{handle}
+	}
+	return handle, attributes, err
+}
+
+func TestSQLiteReadFailsAfterRefusedJournal(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	path := mount.addFile("database", "header")
+	var database *os.File
+	setLock := func(file *os.File, lockType int16, start int64) {
+		_ = unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType, Start: start, Len: 510})
+	}
+	lock := func() { setLock(database, unix.F_RDLCK, sqliteSharedStart) }
+	unlock := func() { setLock(database, unix.F_UNLCK, sqliteSharedStart) }
+	refuse := func() { _, _ = os.Stat(mount.getPath(refusedName)) }
+	read := func() { _, _ = database.ReadAt(make([]byte, 1), 0) }
+	stat := func() { _, _ = database.Stat() }
+	closeDuplicate := func() {
+		duplicate, err := unix.Dup(int(database.Fd()))
+		checkError(t, errors.Join(err, unix.Close(duplicate)))
+	}
+	inOtherThread := func(step func()) func() {
+		return func() {
+			done := make(chan struct{})
+			go func() { step(); close(done) }()
+			<-done
+		}
+	}
+	inOtherProcess := func() { checkError(t, exec.Command("stat", path).Run()) }
+	for name, test := range map[string]struct {
+		steps    []func()
+		expected error
+	}{
+		"refused journal":             {[]func(){stat, lock, refuse}, syscall.EHOSTUNREACH},
+		"stat of another process":     {[]func(){inOtherProcess, lock, refuse}, syscall.EHOSTUNREACH},
+		"lock of another thread":      {[]func(){inOtherThread(lock), refuse}, syscall.EHOSTUNREACH},
+		"missing journal":             {[]func(){refuse, lock, func() { mount.getSize("missing") }}, nil},
+		"refusal of another thread":   {[]func(){lock, inOtherThread(refuse)}, nil},
+		"refusal after a read":        {[]func(){lock, read, refuse}, nil},
+		"refusal after fstat":         {[]func(){stat, lock, stat, refuse}, nil},
+		"refusal after a downgrade":   {[]func(){lock, read, lock, refuse}, nil},
+		"refusal before the unlock":   {[]func(){lock, refuse, unlock}, nil},
+		"refusal before a close":      {[]func(){lock, refuse, closeDuplicate}, nil},
+		"lock that was not granted":   {[]func(){func() { setLock(mount.openFile("database", os.O_RDWR), unix.F_RDLCK, sqliteSharedStart) }, refuse}, nil},
+		"lock of a different program": {[]func(){func() { setLock(database, unix.F_RDLCK, sqliteSharedStart+1) }, refuse}, nil},
+	} {
+		// With a mapping or cached reads, only fstat reaches the mount.
+		for callName, call := range map[string]func() error{
+			"read":  func() error { _, err := database.ReadAt(make([]byte, 1), 0); return err },
+			"fstat": func() error { _, err := database.Stat(); return err },
+		} {
+			runtime.LockOSThread()
+			database = mount.openFile("database", os.O_RDWR|databaseFlag)
+			for _, step := range test.steps {
+				step()
+			}
+			if err := call(); !errors.Is(err, test.expected) {
+				t.Errorf("%s: %s returned %v, expected %v", name, callName, err, test.expected)
+			}
+			checkError(t, database.Close())
+			runtime.UnlockOSThread()
+		}
+	}
+}
