@@ -28,7 +28,7 @@ type Session struct {
 func (connection *Connection) NewSession(handler holder.Handler, cacheBytes int) *Session {
 	session := &Session{connection: connection, timerReset: make(chan struct{}, 1), closed: make(chan struct{})}
 	session.Session = holder.NewSession(holder.Config{
-		Site: connection.identity.Site, ShardCount: connection.shardCount, Mount: 1 + rand.Uint64N(lease.MaxMountID),
+		Site: connection.identity.Site, ShardCount: connection.shardCount, Mount: lease.NewMountID(rand.Uint64(), connection.identity.RootSquash),
 		CacheBytes: cacheBytes, FirstRenewalDelay: rand.N(lease.RenewalInterval),
 	}, &environment{connection: connection, session: session}, handler)
 	return session

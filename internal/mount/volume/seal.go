@@ -158,6 +158,8 @@ func (cluster *treeCluster) LoadTree(root uint64) (*sealedtree.Tree, error) {
 func (cluster *treeCluster) NewExtent() *pb.Extent { return cluster.volume.newExtent() }
 
 func (cluster *treeCluster) PutExtent(claim *pb.ExtentClaim, data []byte) error {
+	id := cluster.volume.getStoredID(claim, data)
+	claim.Extent.Mount, claim.Extent.Sequence = id.Mount, id.Sequence
 	_, err := cluster.volume.config.Connection.GetExtentClient().Put(cluster.ctx, claim, data)
 	return cluster.volume.convertExtentError(cluster.ctx, claim.File, err)
 }

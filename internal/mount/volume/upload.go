@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/filebuffer"
+	"github.com/guhl-pictures/roamfs/internal/protocol/block"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/transport"
@@ -28,6 +29,14 @@ func (volume *Volume) newExtent() *pb.Extent {
 	return &pb.Extent{Mount: volume.session.GetMountID(), Sequence: volume.lastExtentSequence.Add(1), Site: volume.GetSite()}
 }
 
+// getStoredID returns the ID under which the nodes accept data for claim.
+func (volume *Volume) getStoredID(claim *pb.ExtentClaim, data []byte) block.ID {
+	if volume.HasRootSquash() {
+		return block.ComputeBoundID(claim, data)
+	}
+	return block.GetID(claim.Extent)
+}
+
 func (writer *fileWriter) updateDirtyBytesLocked() {
 	residentBytes := writer.buffer.GetResidentBytes()
 	writer.volume.dirtyBytes.Add(int64(residentBytes - writer.uploads.chargedBytes))
@@ -49,6 +58,11 @@ func (writer *fileWriter) startUploadsLocked(uploads []filebuffer.Upload) {
 func (writer *fileWriter) runUpload(buffer *filebuffer.Buffer, upload filebuffer.Upload, fence uint64) {
 	volume, file := writer.volume, writer.state.id
 	claim := &pb.ExtentClaim{Extent: upload.Extent, File: file, Fence: fence}
+	if id := volume.getStoredID(claim, upload.Data); id != block.GetID(claim.Extent) {
+		writer.mutex.Lock()
+		upload.Extent.Mount, upload.Extent.Sequence = id.Mount, id.Sequence // The buffer knows a resident extent only by its address.
+		writer.mutex.Unlock()
+	}
 	waitForTransfers, err := volume.config.Connection.GetExtentClient().Put(volume.background, claim, upload.Data)
 	writer.finishUpload(buffer, upload, volume.convertExtentError(volume.background, file, err))
 	if err == nil {

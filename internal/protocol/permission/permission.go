@@ -33,6 +33,7 @@ func SquashRoot(caller *pb.Credentials) *pb.Credentials {
 		Uid: cmp.Or(caller.GetUid(), NobodyID), Gid: cmp.Or(caller.GetGid(), NobodyID),
 		Groups:     slices.DeleteFunc(slices.Clone(caller.GetGroups()), func(group uint32) bool { return group == 0 }),
 		IsSquashed: true, IsChecked: true, Owned: caller.GetOwned(),
+		HasUnknownGroups: caller.GetHasUnknownGroups() && caller.Uid != 0, // The kernel checks no group of root.
 	}
 }
 
@@ -41,11 +42,16 @@ func IsMember(caller *pb.Credentials, gid uint32) bool {
 	return caller.GetGid() == gid || slices.Contains(caller.GetGroups(), gid)
 }
 
+// mayBeUnknownMember reports whether gid may be among the groups of caller that only its kernel knows.
+func mayBeUnknownMember(caller *pb.Credentials, gid uint32) bool {
+	return caller.GetHasUnknownGroups() && (gid != 0 || !caller.IsSquashed)
+}
+
 // IsGivenAway reports whether change is a chown that needs root: to a user other than uid, or from
 // gid to a group that caller is not in.
 func IsGivenAway(caller *pb.Credentials, change *pb.SetAttributes, uid, gid uint32) bool {
 	return change.Uid != nil && *change.Uid != uid ||
-		change.Gid != nil && *change.Gid != gid && !IsMember(caller, *change.Gid) && !caller.GetHasUnknownGroups()
+		change.Gid != nil && *change.Gid != gid && !IsMember(caller, *change.Gid) && !mayBeUnknownMember(caller, *change.Gid)
 }
 
 // IsGranted reports whether caller has all of access to an inode with the given mode, uid and gid.
@@ -59,7 +65,7 @@ func IsGranted(caller *pb.Credentials, access Access, mode, uid, gid uint32) boo
 		return true
 	case caller.Uid == uid:
 		return hasBits(userShift)
-	case caller.HasUnknownGroups && caller.Gid != gid:
+	case mayBeUnknownMember(caller, gid) && caller.Gid != gid:
 		return hasBits(groupShift) || hasBits(0)
 	case IsMember(caller, gid):
 		return hasBits(groupShift)

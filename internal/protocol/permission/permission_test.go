@@ -25,3 +25,16 @@ func TestOnlyTheFirstMatchingClassApplies(t *testing.T) {
 		}
 	}
 }
+
+func TestRootSquashKeepsUnknownGroupsOfOtherUsers(t *testing.T) {
+	for _, test := range []struct {
+		uid, gid uint32
+		expected bool
+	}{{2001, 3000, true}, {2001, 0, false}, {0, 3000, false}} {
+		caller := SquashRoot(&pb.Credentials{Uid: test.uid, Gid: 2001, IsChecked: true, HasUnknownGroups: true})
+		isGranted, mayChange := IsGranted(caller, Write, 0o770, 7, test.gid), !IsGivenAway(caller, &pb.SetAttributes{Gid: &test.gid}, 7, 7)
+		if isGranted != test.expected || mayChange != test.expected {
+			t.Errorf("user %d has the access of group %d: %t, and may give files to it: %t, expected %t", test.uid, test.gid, isGranted, mayChange, test.expected)
+		}
+	}
+}

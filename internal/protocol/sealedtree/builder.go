@@ -261,7 +261,9 @@ func (build *builder) storePack(stored *pack) error {
 	stored.extent.Length, stored.extent.ClaimFile = uint32(len(stored.data)), build.draft
 	claim := &pb.ExtentClaim{Extent: stored.extent.CloneVT(), File: build.draft, Fence: firstFence}
 	stored.extent.Site = fragment.GetHome(build.draft)
-	return build.cluster.PutExtent(claim, stored.data)
+	err := build.cluster.PutExtent(claim, stored.data)
+	stored.extent.Mount, stored.extent.Sequence = claim.Extent.Mount, claim.Extent.Sequence // Root squash binds the ID to the bytes.
+	return err
 }
 
 // storeManifest returns the seal of the walked tree, and all its extents.

@@ -131,6 +131,9 @@ func (tree *Tree) decodeNode(id uint64) (*pb.SealedNode, error) {
 	if stored.Inode = copyAttributes(inode); tree.Root.Seal.GetIsSquashed() {
 		removePrivileges(stored.Inode, inode.Uid == 0, inode.Gid == 0)
 		stored.Inode.Rdev = 0
+		if inode.Uid == 0 && tree.Root.Seal.ReplacesRootUser {
+			stored.Inode.Uid = tree.Root.Seal.Uid
+		}
 	}
 	stored.Inode.Id, stored.Inode.Links = id, inode.Links
 	return stored, nil

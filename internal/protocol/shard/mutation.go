@@ -139,6 +139,11 @@ func (server *mutationServer) executeMutation(run *execution, mutation *pb.Mutat
 	if server.writers.declinesWriteLease(mutation) {
 		return server.recordFailure(run, makeErrno(syscall.EBUSY))
 	}
+	if failure := server.checkReplacedTree(mutation); failure.GetCode() == pb.Code_CODE_ERRNO {
+		return server.recordFailure(run, failure)
+	} else if failure != nil {
+		return nil, failure
+	}
 	if mutation.GetUpdate().GetWriteThrough() != nil {
 		return server.executeWriteThrough(run)
 	}
@@ -225,24 +230,27 @@ func (server *mutationServer) attachExtents(run *execution) (unmark func(), fail
 	operation := run.operations[index]
 	file, commit := operation.Fragment, operation.GetCommitWrite()
 	detached := listUnattachedExtents(commit.Change.Slices, server.config.Site)
-	unmark = server.stagingCounts.markExtents(detached...)
+	staged := detached
+	if run.origin.Credentials.GetIsSquashed() { // Staging fails for an extent that is missing, or was stored for another file.
+		staged = fragment.ListExtents(commit.Change.Slices)
+	}
+	unmark = server.stagingCounts.markExtents(staged...)
 	if inode := server.view.GetHeader(file); inode != nil && inode.Writer.GetFence() != commit.Fence {
 		return unmark, nil // The commit fails, and its extents may be gone.
 	}
-	if len(detached) == 0 {
+	if len(staged) == 0 {
 		return unmark, nil
 	}
-	if server.placer.moveToWriter(file, run.origin.Site) {
+	if len(detached) > 0 && server.placer.moveToWriter(file, run.origin.Site) {
 		return unmark, makeCode(pb.Code_CODE_NOT_OWNER)
 	}
-	claims := makeClaims(file, commit.Fence, detached)
-	if failure := server.stager.stageExtents(claims, pb.Class_CLASS_DEMAND); failure != nil {
+	if failure := server.stager.stageExtents(makeClaims(file, commit.Fence, staged), pb.Class_CLASS_DEMAND); failure != nil {
 		return unmark, failure
 	}
 	commit = commit.CloneVT()
 	state.RelocateExtents(file, commit.Change.Slices, detached, server.config.Site)
 	operation.Kind = &pb.Operation_CommitWrite{CommitWrite: commit}
-	server.suggestAudits(claims)
+	server.suggestAudits(makeClaims(file, commit.Fence, detached))
 	return unmark, nil
 }
 

@@ -104,8 +104,12 @@ func (edit *change) applyOperations(operations []*pb.Operation) error {
 		if err := cmp.Or(edit.checkMutable(inode.Inode, operation), edit.checkPermission(inode.Inode, operation)); err != nil {
 			return err
 		}
+		dataVersion := inode.DataVersion
 		if err := edit.applyOperation(inode, operation); err != nil {
 			return err
+		}
+		if inode.DataVersion != dataVersion && inode.Id != edit.created {
+			clearSquashedPrivileges(edit.origin.GetCredentials(), inode.Inode)
 		}
 	}
 	return nil

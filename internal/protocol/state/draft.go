@@ -48,6 +48,9 @@ func (edit *change) publishDraft(draft *pb.Inode, operation *pb.PublishDraft) er
 	if draft.Seal = operation.Seal.CloneVT(); draft.Seal != nil {
 		caller := edit.origin.GetCredentials()
 		draft.Seal.TimeNs, draft.Seal.Uid, draft.Seal.IsSquashed, draft.Seal.CompleteSites = edit.timeNs, caller.GetUid(), caller.GetIsSquashed(), 0
+		if draft.Seal.ReplacesRootUser = caller.GetIsSquashed() && caller.IsChecked; draft.Seal.ReplacesRootUser && draft.Uid == 0 {
+			draft.Uid = caller.Uid
+		}
 		edit.indexIncompleteCopies(draft)
 	}
 	draft.IsDraft, draft.Links, draft.CtimeNs = false, []*pb.ParentLink{operation.Link}, edit.getChangeTime(draft)

@@ -69,6 +69,16 @@ func checkSquashedAttributes(caller *pb.Credentials, inode *pb.Inode, change *pb
 	return checkOwnerOrWriter(caller, inode)
 }
 
+// clearSquashedPrivileges follows a change of the content of inode, for which a modified client would not clear them.
+// It keeps the set-ID bits only for a caller who could set them again.
+func clearSquashedPrivileges(caller *pb.Credentials, inode *pb.Inode) {
+	if !caller.GetIsSquashed() || !caller.IsChecked || fragment.IsDirectory(inode.Id) {
+		return
+	}
+	mayKeepBits := caller.Uid == inode.Uid && checkSetGID(caller, inode.Mode, inode.Gid) == nil
+	clearPrivileges(nil, inode, &pb.Privileges{SetId: !mayKeepBits, Capabilities: true})
+}
+
 // checkSquashedXattr admits the user namespace, and the removal of file capabilities that a write causes.
 func checkSquashedXattr(caller *pb.Credentials, inode *pb.Inode, change *pb.SetXattr) error {
 	if !isUserXattr(change.Name) && (string(change.Name) != CapabilityXattr || !change.Remove) {

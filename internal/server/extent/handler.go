@@ -29,9 +29,19 @@ func (service *Service) HandleCall(ctx context.Context, conn *transport.Conn, re
 		return transport.Payload{}, fmt.Errorf("%s may not call the extent service of site %d", peer, service.config.Site)
 	case peer.Role == pki.RoleNode:
 		return service.serveRequest(ctx, request, service.handleNodeRequest), nil
+	case peer.RootSquash:
+		return service.serveRequest(ctx, request, service.handleSquashedRequest), nil
 	default:
 		return service.serveRequest(ctx, request, service.handleMountRequest), nil
 	}
+}
+
+// handleSquashedRequest is handleMountRequest for a certificate with root squash, which is not trusted to choose unused IDs.
+func (service *Service) handleSquashedRequest(ctx context.Context, request *pb.ExtentRequest) (extentrpc.Response, error) {
+	if claim := request.GetPut().GetClaim(); claim.GetExtent() != nil && block.GetID(claim.Extent) != block.ComputeBoundID(claim, request.Data) {
+		return extentrpc.Response{}, fmt.Errorf("%w: with root squash, the ID %v must be derived from the claim and the bytes", extentrpc.ErrInvalid, block.GetID(claim.Extent))
+	}
+	return service.handleMountRequest(ctx, request)
 }
 
 // serveRequest returns the encoded response, which does not reference encoded.

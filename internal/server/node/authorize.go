@@ -22,6 +22,9 @@ func authorizeMessage(identity pki.Identity, message *pb.Message) error {
 	if from.GetMount() == 0 || from.Mount > lease.MaxMountID || from.Site != identity.Site || from.Node != 0 {
 		return fmt.Errorf("the sender {%v} is not a mount of the certificate's site %d", from, identity.Site)
 	}
+	if identity.RootSquash && !lease.IsSquashedMountID(from.Mount) {
+		return fmt.Errorf("a certificate with root squash may not use the mount ID %x", from.Mount)
+	}
 	switch body := message.Body.(type) {
 	case nil:
 		return nil

@@ -47,7 +47,7 @@ func newTestMount(c *testcluster.Cluster, site uint32) *testMount {
 }
 
 func newTestMountWithIdentity(c *testcluster.Cluster, identity pki.Identity) *testMount {
-	mount := &testMount{address: &pb.Address{Site: identity.Site, Mount: 1 + rand.Uint64N(lease.MaxMountID)}, clusterFile: c.GetConfig(identity.Site)}
+	mount := &testMount{address: &pb.Address{Site: identity.Site, Mount: lease.NewMountID(rand.Uint64(), identity.RootSquash)}, clusterFile: c.GetConfig(identity.Site)}
 	mount.watcher = sitemap.NewWatcher(sitemap.BuildInitial(mount.clusterFile, identity.Site), sitemap.Hooks{OnMap: mount.connectToNodes})
 	endpoint := c.NewEndpoint(identity)
 	endpoint.HandleMessages(transport.ServiceShard, pki.RoleNode, mount.receiveMessage)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 	"github.com/guhl-pictures/roamfs/internal/protocol/state"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pki"
@@ -159,9 +160,10 @@ func TestAuditorResolvesEachFileAndToleratesASilentShard(t *testing.T) {
 }
 
 func FuzzMessageParsers(f *testing.F) {
+	mount := lease.NewMountID(7, true)
 	f.Add(state.Encode(&pb.Message{
-		From: &pb.Address{Site: 1, Mount: 7}, To: &pb.Address{Site: 1, Shard: 3},
-		Body: &pb.Message_Mutation{Mutation: &pb.Mutation{Mount: 7, Site: 1}},
+		From: &pb.Address{Site: 1, Mount: mount}, To: &pb.Address{Site: 1, Shard: 3},
+		Body: &pb.Message_Mutation{Mutation: &pb.Mutation{Mount: mount, Site: 1}},
 	}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_, _ = parseEnvelope(payload, 0)

@@ -53,7 +53,7 @@ func (store *Store) Put(claim *pb.ExtentClaim, run block.Run, options PutOptions
 	return store.lanes.selectLane(len(run.Data), options.IsBackground).putRecord(claim, run, !options.IsSecondary || len(run.Data) <= maxSmallLength)
 }
 
-// Touch has the effect of Put on each claim that has an undamaged replica, demoted or not, and
+// Touch has the effect of Put on each claim that has an undamaged replica for its file, demoted or not, and
 // reports which ones have.
 func (store *Store) Touch(claims []*pb.ExtentClaim) ([]bool, error) {
 	isTouched := make([]bool, len(claims))
@@ -61,7 +61,7 @@ func (store *Store) Touch(claims []*pb.ExtentClaim) ([]bool, error) {
 		for index, claim := range claims {
 			id := block.GetID(claim.Extent)
 			replica := update.getReplica(id)
-			if replica == nil || replica.IsDamaged {
+			if replica == nil || replica.IsDamaged || replica.Claim.File != claim.File { // As in Put.
 				continue
 			}
 			update.removeReplica(replica)
