@@ -204,10 +204,10 @@ func (o *Operation) HasResult() bool {
 	return false
 }
 
-// IsRejectedWrite reports whether the operation is an io_uring write that failed with EAGAIN, and so
+// IsRejectedWrite reports whether the operation is an io_uring or AIO write that failed with EAGAIN, and so
 // had no effect. A mount cannot tell whether it has RWF_APPEND, which matters if the size changes meanwhile.
 func (o *Operation) IsRejectedWrite() bool {
-	return o.Errno == syscall.EAGAIN && o.Method == MethodIOUring && o.Kind.IsMutation()
+	return o.Errno == syscall.EAGAIN && (o.Method == MethodIOUring || o.Method == MethodAIO) && o.Kind.IsMutation()
 }
 
 // Precedes reports whether the operation returned before other was called.

@@ -62,6 +62,8 @@ type Device struct {
 	// orderStates has the *orderState of each worker as a key.
 	orderStates       sync.Map
 	pageNotifications notificationCounter
+	writeBacks        writeBackLog
+	background        backgroundCounts
 }
 
 // Mount mounts an empty FUSE file system whose permissions the kernel checks. Calls on it block until Serve.

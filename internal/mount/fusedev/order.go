@@ -102,3 +102,17 @@ func waitWhile(isPending func() bool) {
 		}
 	}
 }
+
+// backgroundCounts counts the requests that the kernel may have limited to maxBackgroundCount.
+type backgroundCounts struct{ received, answered atomic.Uint64 }
+
+func mayBeBackground(opcode uint32) bool {
+	return opcode == OpRead || opcode == OpWrite || opcode == OpRelease || opcode == OpReleasedir
+}
+
+// WatchBacklog returns a function that reports whether the kernel may have held back an asynchronous request since this
+// call, so that a later synchronous one has overtaken it. It must follow the reply to that one.
+func (device *Device) WatchBacklog() (mayHaveBacklog func() bool) {
+	answeredCount := device.background.answered.Load()
+	return func() bool { return device.background.received.Load()-answeredCount >= maxBackgroundCount }
+}

@@ -147,6 +147,9 @@ func (worker *worker) serveRequests() {
 }
 
 func (worker *worker) serveRequest(request *Request) {
+	if mayBeBackground(request.Opcode) {
+		defer worker.device.background.answered.Add(1)
+	}
 	request.output, request.isAnswered, request.onLate = request.output[:outHeaderSize], false, nil
 	if worker.workerCount.Load() > maxBufferCount {
 		request.releaseInputBuffer()
@@ -249,10 +252,16 @@ func (worker *worker) tryRead() bool {
 		return false
 	}
 	buffer := worker.request.getInputBuffer()
+	writeBacks := &worker.device.writeBacks
+	writeBacks.readLock.RLock()
+	defer writeBacks.readLock.RUnlock()
 	worker.order.phase.Add(1)
 	length, err := unix.Read(worker.request.descriptor, buffer)
 	if err == nil {
 		worker.request.input = buffer[:length]
+		if writeBacks.recordRequest(&worker.request); mayBeBackground(worker.request.Opcode) {
+			worker.device.background.received.Add(1)
+		}
 		worker.order.publishRequest(&worker.request)
 		return true
 	}

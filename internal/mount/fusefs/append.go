@@ -41,3 +41,5 @@ func (fs *fileSystem) writeInOrder(request request) error {
 	}
 	return err
 }
+
+func (backend cacheBackend) WatchBacklog() func() bool { return backend.fs.device.WatchBacklog() }

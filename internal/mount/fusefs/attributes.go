@@ -90,17 +90,19 @@ func (request request) replyAttributes(grant *kernelcache.Grant, attributes *vol
 
 func (fs *fileSystem) setAttributes(request request) error {
 	input, _ := fusedev.ParseInput[fuse.SetAttrIn](request.Request)
-	if err := fs.checkTruncation(request, input); err != nil {
-		return err
-	}
 	fs.writeBackBeforeTimes(request, input)
-	change := convertChange(input)
-	size := uint64(math.MaxUint64)
-	if change.Size != nil {
-		size = *change.Size
+	size, hasSize := input.GetSize()
+	if !hasSize {
+		size = math.MaxUint64
 	}
 	fs.cache.BeginTruncation(request.id, size)
 	defer fs.cache.FinishTruncation(request.id)
+	if hasSize {
+		if err := fs.checkTruncation(request, input); err != nil {
+			return err
+		}
+	}
+	change := convertChange(input)
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}

@@ -29,19 +29,7 @@ func (fs *fileSystem) readFile(request request) error {
 	file := fs.files.getState(input.Fh)
 	handle, buffer := file.handle, request.NewOutputBuffer(int(input.Size))
 	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only direct reads have an owner.
-		destination, finishRead := fs.findMappedDestination(request, input)
-		defer finishRead()
-		if err := fs.mappings.WaitForStores(request.id); err != nil {
-			return err
-		}
-		offset, err := file.translateOffset(input.Offset)
-		if err != nil {
-			return err
-		}
-		if destination != nil {
-			return fs.readIntoMapping(request, handle, buffer, offset, destination)
-		}
-		return handle.ReadVector(file.lockOptions.applyToAccess(uninterruptible), buffer, offset, request.Request)
+		return fs.readDirectly(request, input, file, buffer)
 	}
 	var err error
 	if fragment.IsSealed(request.id) {
@@ -73,6 +61,7 @@ func (fs *fileSystem) writeFile(request request) error {
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}
+	fs.recordEarlierRequest(request)
 	ctx := privilegedWrite
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		ctx = unprivilegedWrite
@@ -152,6 +141,7 @@ func (fs *fileSystem) writeBackBeforeTimes(request request, input *fuse.SetAttrI
 func (fs *fileSystem) syncFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.FsyncIn](request.Request)
 	defer fs.cache.BeginSync(request.id)()
+	fs.recordEarlierRequest(request)
 	if err := fs.mappings.WaitForStores(request.id); err != nil {
 		return err
 	}

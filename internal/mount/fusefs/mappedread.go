@@ -3,14 +3,13 @@ package fusefs
 import (
 	"bytes"
 	"fmt"
-	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
@@ -18,18 +17,25 @@ import (
 
 // The kernel pins the destination pages of a direct READ, and fills them at the reply. If they are those of a shared
 // mapping, a recall or any mmap(2) of that file can drop them in between, and the bytes then go to pages of no file. So the
-// mount first copies the bytes into the caller's memory itself, until it reads them back (journal/bug-302-read-into-mapping.md).
+// mount first copies the bytes into the caller's memory itself, until it reads them back.
+//
+// If the destination is unknown or that copy fails, the READ fails whenever such a drop is possible. A page is dirty when it is pinned, so a
+// write-back precedes its drop (journal/bug-302-read-into-mapping.md).
 
 const (
 	// maxCopyAttempts limits the copies of one segment.
 	maxCopyAttempts = 1000
 	// maxSegmentCount is IOV_MAX.
 	maxSegmentCount = 1024
-	// maxReadingThreadCount bounds readingThreads.
-	maxReadingThreadCount = 16 << 10
+	// maxReadingThreadCount bounds readingThreads, and maxEarlierRequestCount the requests that each element remembers.
+	maxReadingThreadCount  = 16 << 10
+	maxEarlierRequestCount = 64
 )
 
-var errCopyDropped = fmt.Errorf("the destination pages of a read were dropped after each of %d copies: %w", maxCopyAttempts, syscall.EIO)
+var (
+	errCopyDropped            = fmt.Errorf("the destination pages of a read were dropped after each of %d copies: %w", maxCopyAttempts, syscall.EIO)
+	errDestinationWrittenBack = fmt.Errorf("a shared mapping that may be the destination of a read was written back during it: %w", syscall.EINTR)
+)
 
 // readingThread orders the READ requests of one thread. Nothing in a request says whether it is asynchronous, so one of those can
 // match a later call of its thread. That call must not return while such a request writes into its buffer.
@@ -38,91 +44,118 @@ type readingThread struct {
 	mutex sync.Mutex
 	// latestRequest is the highest unique ID among those that have held mutex.
 	latestRequest uint64
+
+	// earlierRequests has the unique IDs of the thread's latest requests that no page fault has sent.
+	earlierRequests []uint64
+	earlierMutex    sync.Mutex
+}
+
+// readerKey identifies a readingThread. Thread 0 stands for all that are in another PID namespace, so the other fields then
+// identify the repetitions of one READ.
+type readerKey struct {
+	thread                    uint32
+	handle, lockOwner, offset uint64
 }
 
 // readingThreads has the latest threads with such a request. The zero value is empty.
 type readingThreads struct {
 	once    sync.Once
-	threads *lru.Cache[uint32, *readingThread]
+	threads *lru.Cache[readerKey, *readingThread]
 	// copyCount counts the requests that write into their caller's memory.
 	copyCount atomic.Int64
 }
 
-func (table *readingThreads) getThread(id uint32) *readingThread {
-	table.once.Do(func() { table.threads, _ = lru.New[uint32, *readingThread](maxReadingThreadCount) }) // It fails only for a size below 1.
+func (table *readingThreads) getThread(key readerKey) *readingThread {
+	table.once.Do(func() { table.threads, _ = lru.New[readerKey, *readingThread](maxReadingThreadCount) }) // It fails only for a size below 1.
 	for {
-		if thread, isFound := table.threads.Get(id); isFound {
+		if thread, isFound := table.threads.Get(key); isFound {
 			return thread
 		}
-		table.threads.ContainsOrAdd(id, new(readingThread))
+		table.threads.ContainsOrAdd(key, new(readingThread))
 	}
 }
 
-// findMappedDestination returns the memory that a direct READ fills, if that is known and may belong to a shared
-// mapping. finish must follow the reply.
-func (fs *fileSystem) findMappedDestination(request request, input *fuse.ReadIn) (destination []procfs.Segment, finish func()) {
-	table := &fs.readingThreads
+// addRequest returns the latest known request that the thread had sent before it pinned the pages of unique, or 0.
+func (thread *readingThread) addRequest(unique uint64) (previous uint64) {
+	thread.earlierMutex.Lock()
+	defer thread.earlierMutex.Unlock()
+	index, _ := slices.BinarySearch(thread.earlierRequests, unique)
+	if index > 0 {
+		previous = thread.earlierRequests[index-1]
+	}
+	thread.earlierRequests = slices.Insert(thread.earlierRequests, index, unique)
+	thread.earlierRequests = thread.earlierRequests[max(len(thread.earlierRequests)-maxEarlierRequestCount, 0):]
+	return previous
+}
+
+// recordEarlierRequest takes a request that follows write-backs of its thread, so that those fail none of its later reads.
+func (fs *fileSystem) recordEarlierRequest(request request) {
+	if request.Pid != 0 && fs.mappings.MayHaveMappings() {
+		fs.readingThreads.getThread(readerKey{thread: request.Pid}).addRequest(request.Unique)
+	}
+}
+
+// readDirectly serves a direct READ.
+func (fs *fileSystem) readDirectly(request request, input *fuse.ReadIn, file *openFile, buffer []byte) error {
+	if err := fs.mappings.WaitForStores(request.id); err != nil {
+		return err
+	}
+	offset, err := file.translateOffset(input.Offset)
+	if err != nil {
+		return err
+	}
+	ctx, table := file.lockOptions.applyToAccess(uninterruptible), &fs.readingThreads
 	if !fs.mappings.MayHaveMappings() && table.copyCount.Load() == 0 {
-		return nil, func() {}
+		return file.handle.ReadVector(ctx, buffer, offset, request.Request)
 	}
-	if destination = fs.findDestination(request, input); destination == nil {
-		return nil, func() {}
+	key := readerKey{thread: request.Pid}
+	if request.Pid == 0 {
+		key = readerKey{handle: input.Fh, lockOwner: input.LockOwner, offset: input.Offset}
 	}
-	thread := table.getThread(request.Pid)
-	thread.mutex.Lock()
-	thread.latestRequest = max(thread.latestRequest, request.Unique)
-	// The call's own request follows the asynchronous ones. Without a later one, the call that is read now has not been answered.
-	if thread.latestRequest != request.Unique || procfs.Thread(request.Pid).IsPrivateMemory(destination) {
-		return nil, thread.mutex.Unlock
+	thread := table.getThread(key)
+	earlierRequest, destination := max(thread.addRequest(request.Unique), file.openRequest), fs.findDestination(request, input)
+	if destination != nil {
+		thread.mutex.Lock()
+		defer thread.mutex.Unlock()
+		// The call's own request follows the asynchronous ones. Without a later one, the call that is read now has not been answered.
+		switch thread.latestRequest = max(thread.latestRequest, request.Unique); {
+		case thread.latestRequest != request.Unique:
+			destination = nil
+		case procfs.Thread(request.Pid).IsPrivateMemory(destination):
+			return file.handle.ReadVector(ctx, buffer, offset, request.Request)
+		default:
+			table.copyCount.Add(1)
+			defer table.copyCount.Add(-1)
+			destination = fs.findDestination(request, input)
+		}
 	}
-	table.copyCount.Add(1)
-	return fs.findDestination(request, input), func() {
-		table.copyCount.Add(-1)
-		thread.mutex.Unlock()
+	length, _, err := file.handle.Read(ctx, buffer, offset)
+	switch {
+	case err != nil || length == 0:
+		request.TruncateOutput(0)
+		return err
+	case destination != nil && fs.copyToCaller(request, buffer[:length], destination) == nil:
+		request.WriteVector([][]byte{buffer[:length]})
+		return nil
+	default:
+		return fs.replyUnlessWrittenBack(request, buffer[:length], earlierRequest)
 	}
 }
 
 // findDestination returns the part of the buffers of the thread's present call that corresponds to input, or nil.
 func (fs *fileSystem) findDestination(request request, input *fuse.ReadIn) []procfs.Segment {
-	segments, start := fs.findReadBuffers(request)
-	if input.Offset < start {
-		return nil
-	}
-	return sliceSegments(segments, input.Offset-start, uint64(input.Size))
-}
-
-// findReadBuffers returns the buffers and the file offset of the call in which the thread of request reads its file, or nil.
-func (fs *fileSystem) findReadBuffers(request request) (segments []procfs.Segment, offset uint64) {
 	thread := procfs.Thread(request.Pid)
 	call, err := thread.ReadSystemCall()
-	descriptor, address, count, offset := uint32(call.Arguments[0]), call.Arguments[1], call.Arguments[2], call.Arguments[3]
-	isVector := call.Number == unix.SYS_READV || call.Number == unix.SYS_PREADV || call.Number == unix.SYS_PREADV2
-	if err != nil || !isVector && call.Number != unix.SYS_READ && call.Number != unix.SYS_PREAD64 || !fs.isDescriptorOf(request, descriptor) {
-		return nil, 0
+	read, isTransfer := parseTransfer(call)
+	if err != nil || !isTransfer || read.isWrite || !fs.isDescriptorOf(request, read.descriptor) {
+		return nil
 	}
 	// A call through the page cache does not wait for readingThread.mutex, and pins no destination.
-	position, flags, err := thread.ReadDescriptor(descriptor)
-	if err != nil || fragment.IsSealed(request.id) || fs.readPolicy != cacheNever && isReadOnly(flags) {
-		return nil, 0
+	flags, err := read.resolvePosition(thread)
+	if err != nil || input.Offset < read.offset || fragment.IsSealed(request.id) || fs.readPolicy != cacheNever && isReadOnly(flags) {
+		return nil
 	}
-	if call.Number == unix.SYS_READ || call.Number == unix.SYS_READV || offset == math.MaxUint64 {
-		offset = position
-	}
-	if !isVector {
-		return []procfs.Segment{{Address: address, Length: count}}, offset
-	}
-	segments = make([]procfs.Segment, min(count, maxSegmentCount))
-	if fs.device.UseOwnMount(func(string) error { return thread.ReadValue(address, segments) }) != nil {
-		return nil, 0
-	}
-	return segments, offset
-}
-
-// isDescriptorOf reports whether descriptor of the thread of request is known to refer to the file of request.
-func (fs *fileSystem) isDescriptorOf(request request, descriptor uint32) bool {
-	status, err := procfs.Thread(request.Pid).StatDescriptor(descriptor)
-	major, minor := fs.device.GetNumber()
-	return err == nil && int(status.Dev_major) == major && int(status.Dev_minor) == minor && status.Ino == request.id
+	return sliceSegments(fs.listSegments(thread, read), input.Offset-read.offset, uint64(input.Size))
 }
 
 // sliceSegments returns length bytes of segments after the first skippedLength, or nil if there are fewer.
@@ -140,25 +173,30 @@ func sliceSegments(segments []procfs.Segment, skippedLength, length uint64) (par
 	return parts
 }
 
-func (fs *fileSystem) readIntoMapping(request request, handle Handle, buffer []byte, offset uint64, destination []procfs.Segment) error {
-	length, _, err := handle.Read(uninterruptible, buffer, offset)
-	if err != nil {
-		return err
-	}
-	err = fs.device.UseOwnMount(func(string) error {
-		data := buffer[:length]
-		for _, segment := range sliceSegments(destination, 0, uint64(length)) {
-			if err := copyVerified(procfs.Thread(request.Pid), segment.Address, data[:segment.Length]); err != nil {
+// copyToCaller fails for memory that the kernel can fill but this process cannot read, such as a mapping without PROT_READ.
+func (fs *fileSystem) copyToCaller(request request, data []byte, destination []procfs.Segment) error {
+	return fs.device.UseOwnMount(func(string) error {
+		remaining := data
+		for _, segment := range sliceSegments(destination, 0, uint64(len(data))) {
+			if err := copyVerified(procfs.Thread(request.Pid), segment.Address, remaining[:segment.Length]); err != nil {
 				return err
 			}
-			data = data[segment.Length:]
+			remaining = remaining[segment.Length:]
 		}
 		return nil
 	})
-	if err == nil {
-		request.WriteVector([][]byte{buffer[:length]})
+}
+
+// replyUnlessWrittenBack replies with data if no file that the caller may have mapped was written back since earlierRequest.
+func (fs *fileSystem) replyUnlessWrittenBack(request request, data []byte, earlierRequest uint64) error {
+	if request.WriteUnlessWrittenBack(data, earlierRequest, func(uint64) bool { return true }) {
+		return nil
 	}
-	return err
+	mapped, err := procfs.Thread(request.Pid).ListWritableMappings(fs.device.GetNumber())
+	if err == nil && request.WriteUnlessWrittenBack(data, earlierRequest, func(id uint64) bool { return slices.Contains(mapped, id) }) {
+		return nil
+	}
+	return errDestinationWrittenBack
 }
 
 // copyVerified returns once each byte of data has been read back from thread's memory. It is then in a page of the

@@ -1,15 +1,18 @@
 package fusefs
 
 import (
+	"errors"
 	"io"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/guhl-pictures/roamfs/internal/mount/fusedev"
+	"github.com/guhl-pictures/roamfs/internal/mount/kernelcache"
 )
 
 // hangTimeout is longer than any call of these tests.
@@ -131,4 +134,49 @@ func TestStoresAreWrittenBackBeforeAChangeOfTimes(t *testing.T) {
 	if count := mount.takeCounts().Requests[fusedev.OpWrite]; count != 1 {
 		t.Errorf("%d write-backs preceded the end of utimensat, expected 1", count)
 	}
+}
+
+// The reply to the capability probe is delayed beyond the hold of the page faults, and the truncation beyond the lease.
+func TestTruncationThatMeetsADirtyPageLeavesNoStalePage(t *testing.T) {
+	t.Parallel()
+	mount := startMount(t, directReadsVariable+"=1")
+	mount.abortOnHang()
+	mount.addFile("file", "old.")
+	file := mount.openFile("file", os.O_RDWR)
+	mapping := mount.mapForStores(file, 4)
+	mount.callDaemon("DelayTruncations", 4*memoryLeaseDuration)
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpGetxattr, Duration: 400 * time.Millisecond}, func() {
+		if err := unix.Ftruncate(int(file.Fd()), 5); err != nil && !errors.Is(err, syscall.EINTR) {
+			t.Error(err)
+		}
+	}, func() {
+		mapping[3] = 'S'
+		time.Sleep(2 * memoryLeaseDuration)
+		mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Data: []byte("new"), Size: 4, IsExpired: true})
+		data, err := readWithSendfile(file, 4, 0)
+		expectBytes(t, "sendfile", data, err, "newS")
+	})
+}
+
+// The recall begins after the mount has chosen the true size for its reply, and before the kernel has applied that.
+func TestRecallAtTheEndOfATruncationFailsNoPageFault(t *testing.T) {
+	t.Parallel()
+	mount, length := startMount(t, directReadsVariable+"=1"), 2*os.Getpagesize()
+	mount.abortOnHang()
+	mount.addFile("file", strings.Repeat(".", length))
+	file := mount.openFile("file", os.O_RDWR)
+	mapping := mount.mapForStores(file, length)
+	mapping[0] = 'S'
+	mount.runDuringDelayedReply(ReplyDelay{Opcode: fusedev.OpSetattr, Duration: 200 * time.Millisecond}, func() {
+		checkError(t, file.Truncate(int64(length-1)))
+	}, func() {
+		start := time.Now()
+		mount.callDaemon("WriteFile", RemoteWrite{Name: "file", Data: []byte("W"), Offset: 1, Size: length - 1})
+		size, err := getKernelSize(int(file.Fd()), "")
+		if duration := time.Since(start); duration < 100*time.Millisecond || size != kernelcache.SizeMarker || err != nil {
+			t.Errorf("the recall ended after %v with the size %d (error %v), expected the marker after the truncation", duration, size, err)
+		}
+		data, err := readMapping(mapping[:length-1])
+		expectBytes(t, "the mapping", data, err, "SW"+strings.Repeat(".", length-3))
+	})
 }

@@ -32,6 +32,7 @@ type memoryBackend struct {
 	// turn orders remote changes and AcquireReadLease.
 	turn             sync.Mutex
 	overtakingAppend atomic.Pointer[[]byte]
+	truncationDelay  atomic.Int64
 
 	mutex sync.Mutex
 	names map[string]uint64
@@ -195,9 +196,15 @@ func (backend *memoryBackend) Open(_ context.Context, _ *pb.Credentials, id uint
 
 func (backend *memoryBackend) SetAttributes(ctx context.Context, _ *pb.Credentials, id uint64, change *pb.SetAttributes) (volume.Attributes, error) {
 	if change.Size != nil {
+		time.Sleep(time.Duration(backend.truncationDelay.Load()))
 		backend.truncateFile(id, int(*change.Size))
 	}
 	return backend.GetAttributes(ctx, id)
+}
+
+func (daemon *Daemon) DelayTruncations(delay time.Duration, _ *bool) error {
+	daemon.backend.truncationDelay.Store(int64(delay))
+	return nil
 }
 
 // truncateFile takes effect some time before it returns, as a mutation does.

@@ -5,7 +5,7 @@
 //   - The kernel checks permissions first. The mount checks reads again, and the owners changes. The kernel caches no writes, except in shared memory mappings.
 //   - Handles bypass the page cache. Those of sealed files do not, nor read-only ones with Mount.HasCachedReads.
 //   - Only a blocking lock request can be interrupted. A mutation always runs to its result.
-//   - The process uses its own mount only through internalNames, for the names that package lookahead predicts, in copyVerified,
+//   - The process uses its own mount only through internalNames, for the names that package lookahead predicts, in its callers' memory,
 //     and in refreshPermissions.
 package fusefs
 
@@ -28,6 +28,7 @@ import (
 // capabilities are enabled where the kernel offers them. With EXPLICIT_INVAL_DATA, new attributes drop no page, into which
 // a read may be in progress. HANDLE_KILLPRIV_V2 is left out, because direct writes send no GETXATTR without it either, and
 // a truncation needs its own (truncation.go). With ATOMIC_O_TRUNC, the kernel would set its size to 0 after a later write.
+// Without ASYNC_DIO, io_uring would continue a short read at its first offset, and return the same bytes again.
 const capabilities = fuse.CAP_ASYNC_READ | fuse.CAP_ASYNC_DIO | fuse.CAP_PARALLEL_DIROPS |
 	fuse.CAP_EXPLICIT_INVAL_DATA | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_CACHE_SYMLINKS |
 	fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO | fuse.CAP_POSIX_LOCKS | fuse.CAP_FLOCK_LOCKS |

@@ -34,7 +34,9 @@ type openFile struct {
 	handle Handle
 	kind   kernelcache.HandleKind
 	// isSynchronous states that the handle was opened with O_DSYNC.
-	isSynchronous    bool
+	isSynchronous bool
+	// openRequest is the unique ID of the OPEN or CREATE.
+	openRequest      uint64
 	failedPart       atomic.Pointer[failedPart]
 	lastMarkedAppend atomic.Pointer[markedAppend]
 	lockOptions      lockOptions
@@ -77,7 +79,7 @@ func (fs *fileSystem) openInode(request request, file uint64, flags uint32) (Han
 // requests: OPEN, RELEASE, and the FLUSH that ends the fcntl(2) locks of the closing process.
 func (fs *fileSystem) registerHandle(request request, grant *kernelcache.Grant, handle Handle, attributes *volume.Attributes, flags uint32) fuse.OpenOut {
 	number, file := fs.files.addHandle(request.Unique, attributes.ID)
-	*file = openFile{handle: handle, isSynchronous: flags&syscall.O_DSYNC != 0, kind: kernelcache.HandleKind{
+	*file = openFile{handle: handle, openRequest: request.Unique, isSynchronous: flags&syscall.O_DSYNC != 0, kind: kernelcache.HandleKind{
 		NeedsNoLease: attributes.IsSealed || flags&(syscall.O_ACCMODE|syscall.O_APPEND) == syscall.O_WRONLY|syscall.O_APPEND,
 		IsAppending:  flags&syscall.O_APPEND != 0 && !isReadOnly(flags),
 		IsWritable:   !isReadOnly(flags), MayStore: flags&syscall.O_ACCMODE == syscall.O_RDWR,
@@ -149,6 +151,7 @@ func (request request) checkOpenAccess(attributes *volume.Attributes, flags uint
 func (fs *fileSystem) flushFile(request request) error {
 	input, _ := fusedev.ParseInput[fuse.FlushIn](request.Request)
 	file := fs.files.getState(input.Fh)
+	fs.recordEarlierRequest(request)
 	var err error
 	if file.kind.MayStore {
 		err = fs.mappings.WaitForStores(request.id)

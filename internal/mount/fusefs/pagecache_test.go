@@ -229,7 +229,8 @@ func (file *memoryFile) WriteAtEnd(ctx context.Context, data []byte, size uint64
 	if attributes, _ := file.backend.GetCachedAttributes(file.id); attributes.Size != size {
 		return volume.ErrSizeChanged
 	}
-	return file.Write(ctx, data, size)
+	_, err := file.Append(ctx, data)
+	return err
 }
 
 // submitWrite writes data with io_submit(2), and waits for it. With isMixed, the call also has an empty write without flags.
@@ -285,15 +286,14 @@ func TestAppendFlagOfAWriteThatArrivesAfterRemoteAppends(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the mount needs root to read the system call of another process")
 	}
-	for expected, write := range map[string]func(file *os.File) error{
-		"abbc": func(file *os.File) error {
+	for name, write := range map[string]func(file *os.File) error{
+		"pwritev2": func(file *os.File) error {
 			_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("c")}, 0, unix.RWF_APPEND)
 			return err
 		},
-		// Like that of io_uring, this write fails.
-		"abb": func(file *os.File) error { return submitWrite(file, []byte("c"), 0, unix.RWF_APPEND, true) },
+		"io_submit with another write": func(file *os.File) error { return submitWrite(file, []byte("c"), 0, unix.RWF_APPEND, true) },
 	} {
-		t.Run(expected, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mount := startMount(t, directReadsVariable+"=1")
 			mount.addFile("file", "a")
@@ -309,7 +309,7 @@ func TestAppendFlagOfAWriteThatArrivesAfterRemoteAppends(t *testing.T) {
 				expectBytes(t, "sendfile", data, err, "ab")
 				mount.writeRemotely("file", "abb")
 			})
-			mount.expectContent("file", expected)
+			mount.expectContent("file", "abbc")
 		})
 	}
 }

@@ -24,27 +24,33 @@ var otherProbingCalls = []int{
 	unix.SYS_FALLOCATE, unix.SYS_FCHOWN, unix.SYS_FCHOWNAT, unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_FGETXATTR,
 }
 
+// truncatingCalls send a SETATTR that checkTruncation passes without a probe.
+var truncatingCalls = []int{unix.SYS_FTRUNCATE, unix.SYS_TRUNCATE, unix.SYS_OPENAT}
+
 // recordCapabilityProbe precedes the reply to a request for the length of a file's capabilities.
 func (fs *fileSystem) recordCapabilityProbe(request request) {
-	fs.cache.RecordCapabilityProbe(uninterruptible, request.id, func() bool {
-		call, err := procfs.Thread(request.Pid).ReadSystemCall()
-		return err != nil || !slices.Contains(otherProbingCalls, call.Number)
-	})
+	call, err := procfs.Thread(request.Pid).ReadSystemCall()
+	isKnown := err == nil && !call.MayBe32Bit // On i386, ftruncate has the number of fchown.
+	isOtherCall := isKnown && slices.Contains(otherProbingCalls, call.Number)
+	isTraceable := isOtherCall || isKnown && slices.Contains(truncatingCalls, call.Number)
+	fs.cache.RecordCapabilityProbe(uninterruptible, request.id, !isOtherCall, isTraceable)
 }
 
 // checkTruncation keeps the kernel's own truncation, whose result the kernel ignores, from changing the size. If the request
 // may be either kind, it removes a size from input that the file already has, and refuses another one that the kernel has had.
+// It fails for any truncation that meets a dirty page.
 func (fs *fileSystem) checkTruncation(request request, input *fuse.SetAttrIn) error {
-	if input.Valid != fuse.FATTR_SIZE|fuse.FATTR_FH|fuse.FATTR_LOCKOWNER {
-		return nil
+	mayBeUndo := input.Valid == fuse.FATTR_SIZE|fuse.FATTR_FH|fuse.FATTR_LOCKOWNER
+	if mayBeUndo {
+		isProbed, isKernelSize := fs.cache.CheckCapabilityProbe(request.id, input.Size)
+		call, err := procfs.Thread(request.Pid).ReadSystemCall()
+		isExplicit := err == nil && call.Number == unix.SYS_FTRUNCATE
+		if mayBeUndo = isKernelSize && !isExplicit; !isExplicit && (!isProbed || err == nil && call.Number == unix.SYS_IO_SUBMIT) {
+			return errUnannouncedTruncation
+		}
 	}
-	isProbed, isKernelSize := fs.cache.CheckCapabilityProbe(request.id, input.Size)
-	if call, err := procfs.Thread(request.Pid).ReadSystemCall(); err == nil && call.Number == unix.SYS_FTRUNCATE {
-		return nil
-	} else if !isProbed || err == nil && call.Number == unix.SYS_IO_SUBMIT {
-		return errUnannouncedTruncation
-	} else if !isKernelSize {
-		return nil
+	if err := fs.cache.RequireCleanPages(request.id); err != nil || !mayBeUndo {
+		return err
 	}
 	attributes, err := fs.backend.GetAttributes(uninterruptible, request.id)
 	if err == nil && attributes.Size != input.Size {

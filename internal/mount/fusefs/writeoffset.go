@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -18,26 +17,34 @@ import (
 )
 
 // offsetSource says who chose the offset of a WRITE. The request does not: the kernel sends a call with
-// RWF_APPEND as a write at its cached size (journal/append-offsets.md).
+// RWF_APPEND as a write at its cached size, and one with RWF_NOAPPEND with the O_APPEND of its descriptor (journal/append-offsets.md).
 type offsetSource int
 
 const (
 	offsetFromCaller offsetSource = iota
 	offsetFromKernel
-	// offsetUnknown is that of io_uring, of an io_submit(2) that mixes both kinds, and of a thread that appends other bytes.
+	// offsetUnknown is that of io_uring, of an io_submit(2) that has both kinds, and of a thread that has gone on to another call.
 	offsetUnknown
 	// offsetHidden is that of a thread whose system call this process cannot read.
 	offsetHidden
 )
 
+// copyTargetIndexes has, by system call, the index of the argument with the descriptor that it writes.
+var copyTargetIndexes = map[int]int{unix.SYS_SENDFILE: 0, unix.SYS_SPLICE: 2, unix.SYS_COPY_FILE_RANGE: 2}
+
 // errOvertaken has an errno after which most runtimes repeat a synchronous write.
 var errOvertaken = fmt.Errorf("another mount has changed the file's size during a write that may have RWF_APPEND: %w", syscall.EINTR)
+
+// errUnknownOffset has the errno of kernels that lack the flag.
+var errUnknownOffset = fmt.Errorf("a write with O_APPEND is not at the kernel's file size, and its call cannot be read to confirm RWF_NOAPPEND: %w", syscall.EOPNOTSUPP)
 
 // storeWrite writes data where its caller expects it, and returns that offset.
 func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fuse.WriteIn, data []byte, write *kernelcache.Write) (uint64, error) {
 	handle, offset := fs.getHandle(input.Fh), input.Offset
 	switch {
-	case input.Flags&syscall.O_APPEND != 0 || write.IsAtMarker && !isExplicitOffset(procfs.Thread(request.Pid), offset):
+	case input.Flags&syscall.O_APPEND != 0:
+		return fs.storeAppend(ctx, request, input, data, write)
+	case write.IsAtMarker && !isExplicitOffset(procfs.Thread(request.Pid), offset):
 		return handle.Append(ctx, data)
 	case !write.MayBeAtEnd || write.IsAtMarker:
 		return offset, handle.Write(ctx, data, offset)
@@ -46,7 +53,7 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	if !errors.Is(err, volume.ErrSizeChanged) {
 		return offset, err
 	}
-	switch fs.getOffsetSource(request, data) {
+	switch fs.getOffsetSource(request, input, data) {
 	case offsetFromKernel:
 		return handle.Append(ctx, data)
 	case offsetFromCaller:
@@ -59,6 +66,32 @@ func (fs *fileSystem) storeWrite(ctx context.Context, request request, input *fu
 	return offset, err
 }
 
+// storeAppend is storeWrite for a descriptor with O_APPEND.
+func (fs *fileSystem) storeAppend(ctx context.Context, request request, input *fuse.WriteIn, data []byte, write *kernelcache.Write) (uint64, error) {
+	handle, offset := fs.getHandle(input.Fh), input.Offset
+	if attributes, isCached := fs.backend.GetCachedAttributes(request.id); isCached && attributes.Size == offset { // Both kinds then have one result.
+		if err := handle.WriteAtEnd(ctx, data, offset); !errors.Is(err, volume.ErrSizeChanged) {
+			return offset, err
+		}
+	}
+	if write.IsAtMarker || fs.cache.MayHaveReadSize(request.id, offset) {
+		call, err := procfs.Thread(request.Pid).ReadSystemCall()
+		mayHaveFlag := err == nil && (call.Number == unix.SYS_PWRITEV2 || call.Number == unix.SYS_IO_SUBMIT)
+		if mayHaveFlag && fs.getOffsetSource(request, input, data) == offsetFromCaller {
+			return offset, handle.Write(ctx, data, offset)
+		}
+		return handle.Append(ctx, data)
+	}
+	switch fs.getOffsetSource(request, input, data) {
+	case offsetFromCaller:
+		return offset, handle.Write(ctx, data, offset)
+	case offsetFromKernel:
+		return handle.Append(ctx, data)
+	default:
+		return offset, errUnknownOffset
+	}
+}
+
 // isExplicitOffset reports whether thread is known to wait in a positional write at offset.
 func isExplicitOffset(thread procfs.Thread, offset uint64) bool {
 	call, err := thread.ReadSystemCall()
@@ -66,48 +99,51 @@ func isExplicitOffset(thread procfs.Thread, offset uint64) bool {
 	return err == nil && isPositional && call.Arguments[3] == offset
 }
 
-// getOffsetSource reads the system call in which the thread of request waits. An append extends the kernel's size, so
-// the kernel keeps its thread waiting, also if it is asynchronous.
-func (fs *fileSystem) getOffsetSource(request request, data []byte) offsetSource {
+// getOffsetSource reads the system call in which the thread of request waits. An asynchronous write that does not extend the
+// kernel's size arrives while its thread goes on. An append is such a write if the marker arrives just after it has read its offset.
+func (fs *fileSystem) getOffsetSource(request request, input *fuse.WriteIn, data []byte) offsetSource {
 	thread := procfs.Thread(request.Pid)
-	if name, _ := thread.ReadFile("comm"); strings.HasPrefix(name, "iou-") {
-		return offsetUnknown
-	}
 	call, err := thread.ReadSystemCall()
-	if errors.Is(err, procfs.ErrNoSystemCall) {
-		return offsetFromCaller
-	} else if err != nil {
-		return offsetHidden
-	}
-	switch call.Number {
-	case unix.SYS_PWRITEV2:
-		if call.Arguments[5]&unix.RWF_APPEND == 0 {
-			return offsetFromCaller
-		} else if !fs.isPartOf(request, data, call.Arguments[1], call.Arguments[2], true) || !fs.isDescriptorOf(request, uint32(call.Arguments[0])) {
-			return offsetUnknown
-		}
-		return offsetFromKernel
-	case unix.SYS_IO_SUBMIT:
-		return fs.getSubmittedOffsetSource(request, data, call.Arguments[1], call.Arguments[2])
-	case unix.SYS_IO_URING_ENTER:
+	if errors.Is(err, procfs.ErrRingWorker) || errors.Is(err, procfs.ErrNoSystemCall) {
 		return offsetUnknown
-	case 379, 248, 393, 246: // These are pwritev2 and io_submit of 32-bit x86 and Arm.
+	} else if err != nil || call.MayBe32Bit {
 		return offsetHidden
 	}
-	return offsetFromCaller
+	var writes []transfer
+	if single, isTransfer := parseTransfer(call); isTransfer && single.isWrite {
+		writes = []transfer{single}
+	} else if call.Number == unix.SYS_IO_SUBMIT {
+		writes, err = fs.readSubmittedWrites(thread, call.Arguments[1], call.Arguments[2])
+	} else if index, isCopy := copyTargetIndexes[call.Number]; isCopy && input.Flags&syscall.O_APPEND == 0 && fs.isDescriptorOf(request, uint32(call.Arguments[index])) {
+		return offsetFromCaller
+	}
+	var isAppended, isPositional bool
+	for index := 0; err == nil && index < len(writes); index++ {
+		write := &writes[index]
+		if !fs.isDescriptorOf(request, write.descriptor) {
+			continue
+		}
+		var flags uint32
+		flags, err = write.resolvePosition(thread)
+		if write.flags&unix.RWF_APPEND != 0 || flags&syscall.O_APPEND != 0 && write.flags&unix.RWF_NOAPPEND == 0 {
+			isAppended = isAppended || fs.isPartOf(thread, data, fs.listSegments(thread, *write))
+		} else if write.offset <= input.Offset {
+			isPositional = isPositional || sliceSegments(fs.listSegments(thread, *write), input.Offset-write.offset, uint64(len(data))) != nil
+		}
+	}
+	switch {
+	case err != nil || isAppended == isPositional:
+		return offsetUnknown
+	case isAppended:
+		return offsetFromKernel
+	default:
+		return offsetFromCaller
+	}
 }
 
-// isPartOf reports whether data is a part into which the kernel splits the buffer of length bytes at address, or
-// the vector of length segments. An earlier asynchronous write can arrive while its thread waits in a later call.
-func (fs *fileSystem) isPartOf(request request, data []byte, address, length uint64, isVector bool) (isPart bool) {
-	thread, segments := procfs.Thread(request.Pid), []procfs.Segment{{Address: address, Length: length}}
+// isPartOf reports whether data is a part into which the kernel splits the buffers segments of thread.
+func (fs *fileSystem) isPartOf(thread procfs.Thread, data []byte, segments []procfs.Segment) (isPart bool) {
 	_ = fs.device.UseOwnMount(func(string) error { // Unreadable memory is no match.
-		if isVector {
-			segments = make([]procfs.Segment, min(length, maxSegmentCount))
-			if err := thread.ReadValue(address, segments); err != nil {
-				return err
-			}
-		}
 		for start := uint64(0); !isPart; start += fusedev.MaxTransferSize {
 			parts := sliceSegments(segments, start, uint64(len(data)))
 			if parts == nil {
@@ -126,49 +162,4 @@ func (fs *fileSystem) isPartOf(request request, data []byte, address, length uin
 		return nil
 	})
 	return isPart
-}
-
-// controlBlock is the start of struct iocb on a little-endian machine.
-type controlBlock struct {
-	_               uint64
-	_               uint32
-	Flags           uint32
-	Opcode          uint16
-	_               uint16
-	Descriptor      uint32
-	Address, Length uint64
-}
-
-// getSubmittedOffsetSource reads the flags of the count control blocks whose pointers the thread of request has at address.
-func (fs *fileSystem) getSubmittedOffsetSource(request request, data []byte, count, address uint64) offsetSource {
-	const opcodeWrite, opcodeWriteVector, maxCount = 1, 8, 1 << 12
-	if count > maxCount {
-		return offsetUnknown
-	}
-	thread, pointers, blocks := procfs.Thread(request.Pid), make([]uint64, count), make([]controlBlock, count)
-	if fs.device.UseOwnMount(func(string) error {
-		err := thread.ReadValue(address, pointers)
-		for index := 0; err == nil && index < len(blocks); index++ {
-			err = thread.ReadValue(pointers[index], &blocks[index])
-		}
-		return err
-	}) != nil {
-		return offsetUnknown
-	}
-	var hasAppend, hasPositionalWrite, isAppended bool
-	for _, block := range blocks {
-		if (block.Opcode == opcodeWrite || block.Opcode == opcodeWriteVector) && fs.isDescriptorOf(request, block.Descriptor) {
-			isAppend := block.Flags&unix.RWF_APPEND != 0
-			hasAppend, hasPositionalWrite = hasAppend || isAppend, hasPositionalWrite || !isAppend
-			isAppended = isAppended || isAppend && fs.isPartOf(request, data, block.Address, block.Length, block.Opcode == opcodeWriteVector)
-		}
-	}
-	switch {
-	case !hasAppend:
-		return offsetFromCaller
-	case isAppended && !hasPositionalWrite:
-		return offsetFromKernel
-	default:
-		return offsetUnknown
-	}
 }

@@ -1,6 +1,7 @@
 package fusefs
 
 import (
+	"math"
 	"strings"
 	"syscall"
 
@@ -75,6 +76,9 @@ func (fs *fileSystem) setXattr(request request) error {
 
 func (fs *fileSystem) removeXattr(request request) error {
 	_, name, _ := parseName[fuse.InHeader](request)
+	if name.Name == lockXattrName { // An asynchronous write can have released the lock before its request is served.
+		request.WaitForLowerWrites(math.MaxInt64)
+	}
 	return fs.changeXattr(request, &pb.SetXattr{Name: []byte(name.Name), Remove: true})
 }
 

@@ -63,6 +63,7 @@ func (grant *Grant) IsIgnored() bool { return grant.isIgnored }
 // recordSize records the size in a reply, and reports whether the kernel may store its attributes. The
 // caller holds the stripe's lock.
 func (grant *Grant) recordSize(file uint64, pages *pageState, size uint64) (mayBeStored bool) {
+	pages.size.addReadableSize(size)
 	// A change of this mount has overtaken the reply. The kernel ignores the reply, or applies that change after it.
 	if state := &pages.size; state.ownChangeCount > grant.invalidationCount && !grant.isIgnored {
 		if size = max(size, state.ownEnd); state.announced < SizeMarker {

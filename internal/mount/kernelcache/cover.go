@@ -42,6 +42,8 @@ type Backend interface {
 	// UseInode makes the kernel send a LOOKUP that is answered with file if admitReply returns true, and then
 	// calls use. waitForLock takes and releases the lock of the inode, and returns the kernel's size after that.
 	UseInode(file uint64, admitReply func() bool, use func(waitForLock func() (kernelSize uint64, err error))) error
+	// WatchBacklog is that of *fusedev.Device.
+	WatchBacklog() (mayHaveBacklog func() bool)
 }
 
 // Leases is the part of volume.Volume that keeps open files covered.

@@ -16,8 +16,8 @@
 //   - If this process is paused or dies, the watchdog revokes each open file before its lease ends (watchdog.go).
 //   - The kernel's file size is raised before a GETATTR reports a larger one, unless the kernel must
 //     apply new permissions from that reply. It is exact before a short READ is answered.
-//   - Each size that a call in progress may have read from the kernel is recorded (formersize.go).
-//   - No page is dirty during a truncation, unless its thread has stalled before it. It never waits for one without a timeout (truncation.go).
+//   - Each size that a call in progress may have read from the kernel is recorded (formersize.go, readablesize.go).
+//   - A truncation takes effect only if no page is dirty during it (truncation.go).
 //   - A write of this mount drops the padded last page before it extends the file (write.go).
 //   - No call returns the marker or a page's padding, unless its thread stalls between two steps in the
 //     kernel for longer than settleDuration while the size changes (size.go, lowering.go).

@@ -143,6 +143,7 @@ func (pages *pageState) commitFill(committed *fill, fileSize uint64, thread uint
 		return
 	}
 	size := &pages.size
+	size.addReadableSize(max(fileSize, committed.start)) // A short reply can lower the size.
 	if !size.hasLastPage && size.droppedAt <= size.settledAt || fileSize < size.paddedSize {
 		size.paddedSize = fileSize
 	}

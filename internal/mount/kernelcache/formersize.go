@@ -1,6 +1,7 @@
 package kernelcache
 
 import (
+	"errors"
 	"maps"
 	"sync"
 	"time"
@@ -12,6 +13,8 @@ import (
 
 // barrierLookupTimeout is how long a revocation waits for the lookup with which a lock barrier begins.
 const barrierLookupTimeout = 100 * time.Millisecond
+
+var errBacklog = errors.New("the kernel may have held back an asynchronous write during each wait for the lock of its file")
 
 type formerSizes struct {
 	// sizes has the value of count at the latest addition of each size.
@@ -113,7 +116,7 @@ func (cache *Cache) admitIgnoredLookup(file uint64) bool {
 
 // runLockBarrier forgets the first count sizes, which a marker has replaced. It reports whether there are newer ones, and otherwise ends the barrier.
 func (cache *Cache) runLockBarrier(file, count uint64, waitForLock func() (uint64, error)) (mustRepeat bool) {
-	kernelSize, err := waitForLock()
+	kernelSize, err := cache.waitForSubmittedWrites(waitForLock)
 	var mustRevoke bool
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
@@ -130,4 +133,16 @@ func (cache *Cache) runLockBarrier(file, count uint64, waitForLock func() (uint6
 		go cache.revokeFile(file) // This thread has no descriptor of the device.
 	}
 	return mustRepeat
+}
+
+// waitForSubmittedWrites is waitForLock, and fails unless that has also followed each asynchronous write that had released the lock.
+func (cache *Cache) waitForSubmittedWrites(waitForLock func() (uint64, error)) (uint64, error) {
+	const attemptCount = 3
+	for range attemptCount {
+		mayHaveBacklog := cache.backend.WatchBacklog()
+		if kernelSize, err := waitForLock(); err != nil || !mayHaveBacklog() {
+			return kernelSize, err
+		}
+	}
+	return 0, errBacklog
 }

@@ -45,6 +45,9 @@ func (grant *Grant) AddInode(directoryNodeID uint64, attributes *volume.Attribut
 		grant.cache.insertNode(stripe, attributes.ID, nodeID, &node{pages: pageState{size: sizeState{lowerBound: attributes.Size, announced: attributes.Size}}})
 	}
 	grant.isInodeKnown = stripe.nodes[nodeID].lookupCount > 0
+	if known := stripe.nodes[nodeID]; known.openCount > 0 && !grant.isAdmitted { // The kernel applies the reply to a creation even after a later write.
+		known.pages.size.readable.addSizesBelow(SizeMarker)
+	}
 	stripe.nodes[nodeID].lookupCount++
 	stripe.nodes[nodeID].parentNodeID = directoryNodeID
 	stripe.mutex.Unlock()

@@ -21,6 +21,8 @@ const (
 	// lowerSize fails after minMismatchCount ignored lookups in a row that span mismatchTimeout.
 	minMismatchCount = 20
 	mismatchTimeout  = 2 * time.Second
+	// resizeTimeout is how long after a truncation a recall waits for the kernel to finish it, if no READ is waiting.
+	resizeTimeout = time.Second
 	// truncatingLookupTimeout is how long a READ waits for a lookup before it fails.
 	truncatingLookupTimeout = ReplyMargin
 )
@@ -139,9 +141,17 @@ func (cache *Cache) refreshKernelSize(ctx context.Context, file uint64) (uint64,
 // answered, waits for one. It requires changeMutex.
 func (cache *Cache) finishLookups(file uint64) {
 	cache.checkNotification(cache.kernel.InvalidateAttributes(file)) // Later replies are ignored.
+	var awaitedCount uint64
 	cache.waitWhile(file, lookupTimeout, func(pages *pageState) bool {
-		isTruncating := pages.size.truncatedAt != 0 && getNow() < pages.size.truncatedAt.addDuration(settleDuration)
-		if pages.isFinishingLookups = (len(pages.size.lookups) > 0 || isTruncating && pages.filledAt != 0) && pages.hasGrace(); pages.isFinishingLookups {
+		size := &pages.size
+		// The next holder of the lock can be waiting for this recall, with a request that is not recorded.
+		isRecent := size.truncationCount > 0 || pages.filledAt != 0 && getNow() < size.truncatedAt.addDuration(resizeTimeout)
+		isResizing := size.isResizePending && (isRecent || len(pages.fills) > 0)
+		if isResizing && awaitedCount != size.resizeCount {
+			awaitedCount = size.resizeCount
+			go cache.startLockWait(file)
+		}
+		if pages.isFinishingLookups = (len(size.lookups) > 0 || isResizing) && pages.hasGrace(); pages.isFinishingLookups {
 			pages.wakeFills(0)
 		}
 		return pages.isFinishingLookups

@@ -35,9 +35,11 @@ type pageState struct {
 	refused  *refusedFill
 	// fillsHeldUntil ends the wait of READ requests for a truncation (truncation.go).
 	fillsHeldUntil instant
+	// isWriteBackSuspended states that the SETATTR of a truncation holds them, also against a lookup.
+	isWriteBackSuspended bool
 	// isProbeWaiting states that a capability probe is about to hold them.
 	isProbeWaiting bool
-	// probedAt is when the latest probe that held them was answered. syncStartedAt is 0 unless an FSYNC is in progress.
+	// probedAt is when the latest probe that held them was answered. syncStartedAt is 0 unless an FSYNC, a WRITE or a FALLOCATE is in progress.
 	probedAt, syncStartedAt instant
 	// priorityUntil is when the READ requests after one that has waited stop delaying writers.
 	priorityUntil instant

@@ -50,10 +50,16 @@ type sizeState struct {
 	// ownChangeCount is the Cache.invalidationCount of this mount's latest write, extension or truncation. ownEnd
 	// is the highest end of its writes and extensions since the marker was set.
 	ownChangeCount, ownEnd uint64
-	// probedSizes has each size that the kernel may have had since RecordCapabilityProbe. It is nil without a probe.
-	probedSizes []uint64
-	// isResized states that the truncation in progress has taken effect.
-	isResized bool
+	readable               readableSizes
+	// isProbed states that RecordCapabilityProbe has been called.
+	isProbed bool
+	// isResized states that the truncation in progress, to truncatedSize, has taken effect.
+	isResized     bool
+	truncatedSize uint64
+	// isResizePending states that the kernel may still be applying the true size from the latest of resizeCount truncations and
+	// extensions. It waits for each READ meanwhile, and ignores all other sizes.
+	isResizePending bool
+	resizeCount     uint64
 	// The lookups of lowerSize have been ignored mismatchCount times in a row, first at mismatchedAt.
 	mismatchCount int
 	mismatchedAt  instant
@@ -95,10 +101,8 @@ type sizeState struct {
 
 // setAnnounced is the only function that changes announced.
 func (size *sizeState) setAnnounced(value uint64) {
-	if value != size.announced && size.probedSizes != nil {
-		if size.probedSizes = append(size.probedSizes, value); len(size.probedSizes) > maxProbedSizeCount {
-			size.probedSizes = nil
-		}
+	if value != size.announced {
+		size.readable.addSize(size.announced)
 	}
 	size.announced = value
 }
@@ -124,6 +128,7 @@ func (size *sizeState) recordExcess(value uint64, delay time.Duration) {
 func (size *sizeState) recordWrite(end uint64, receivedAt instant, isWrong bool) (mayStayBelow bool) {
 	mayStayBelow = !isWrong && !size.isMarked && end > size.lowerBound && size.decreasedAt != 0 && receivedAt < size.decreasedAt.addDuration(ReplyMargin)
 	size.setAnnounced(max(size.announced, end))
+	size.addReadableSize(end)
 	if isWrong {
 		size.marker = max(size.marker, end)
 		size.recordExcess(end, ReplyMargin)
@@ -239,6 +244,7 @@ func (cache *Cache) raiseSize(attributes *volume.Attributes, use SizeUse, isSupe
 	cache.updateNode(file, func(node *node) {
 		if mustRaise = node.mustRaiseSize(attributes, use) && !isSuperseded(&node.pages.size); mustRaise {
 			node.pages.size.setAnnounced(max(node.pages.size.announced, size))
+			node.pages.size.addReadableSize(size)
 			loweringCount = node.pages.size.loweringCount
 		}
 	})

@@ -3,48 +3,51 @@ package kernelcache
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
-	"slices"
+	"syscall"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
+	"github.com/guhl-pictures/roamfs/internal/protocol/lease"
 )
 
 // From before it sends the SETATTR of a truncation until the reply, the kernel sends no write-back of that file, so a
 // dirty page blocks each drop and each recall. It reads the file's capabilities first. That request, the capability
-// probe, writes the pages back, and no page is filled from then until the reply.
+// probe, writes the pages back, and no page is filled from then until the reply. If that hold has ended before the SETATTR, and
+// a page has become dirty, the truncation fails before it takes effect.
 
 const (
-	// truncationRevokeTimeout ends the wait of a truncation for a revocation. Only the reply ends one that has met a dirty page.
-	truncationRevokeTimeout = time.Second
-	// maxProbedSizeCount bounds sizeState.probedSizes, after which the probe no longer counts.
-	maxProbedSizeCount = 64
+	// truncationRevokeTimeout ends the wait of a truncation for a revocation.
+	truncationRevokeTimeout = lease.Duration
+	// cleanDropTimeout is how long a truncation waits for a drop before it takes a page for dirty. ReplyMargin is if a revocation waits too.
+	cleanDropTimeout = time.Second
 	// refreshAttemptCount is the number of attempts to replace an outdated size. A change delay and a reply that raced with another each cost one.
 	refreshAttemptCount = 3
 )
 
+var errDirtyPage = fmt.Errorf("a mapped page became dirty before the truncation began, and would block each recall during it: %w", syscall.EINTR)
+
 // RecordCapabilityProbe precedes the reply to a request for the length of file's capabilities, with which
-// each truncation begins. mayTruncate is called only if file can have dirty pages.
-func (cache *Cache) RecordCapabilityProbe(ctx context.Context, file uint64, mayTruncate func() bool) {
+// each truncation begins. isTraceable states that the call of its SETATTR can be read, so it needs no CheckCapabilityProbe.
+func (cache *Cache) RecordCapabilityProbe(ctx context.Context, file uint64, mayTruncate, isTraceable bool) {
 	var hasStorers bool
-	pages := cache.updatePages(file, func(node *node) { hasStorers = node.pages.storerCount > 0 })
+	pages := cache.updatePages(file, func(node *node) { hasStorers, node.pages.size.isProbed = node.pages.storerCount > 0, true })
 	if pages == nil {
 		return
 	}
 	cache.refreshUnleasedSize(ctx, file)
-	if hasStorers && mayTruncate() {
+	var hasOutdatedSizes bool
+	if cache.updateNode(file, func(*node) { hasOutdatedSizes = pages.size.hasOutdatedReadableSizes() }); hasOutdatedSizes && !isTraceable {
+		cache.waitForInodeLock(file)
+	}
+	if hasStorers && mayTruncate {
 		cache.waitForEarlierTruncations(file)
 		// A lookup of the old size would discard the stores into an extension.
 		cache.waitWhile(file, lookupTimeout, func(pages *pageState) bool { return pages.size.pendingLookupCount > 0 })
 		cache.DropPages(file)
 		cache.updateNode(file, func(*node) { pages.probedAt, pages.fillsHeldUntil = getNow(), getNow().addDuration(ReplyMargin) })
 	}
-	cache.updateNode(file, func(*node) {
-		// The first user's open has verified the kernel's size.
-		if pages.size.probedSizes = []uint64{pages.size.announced}; pages.size.excessSize != 0 && pages.userCount == 0 {
-			pages.size.probedSizes = append(pages.size.probedSizes, pages.size.excessSize)
-		}
-	})
 }
 
 // waitForEarlierTruncations holds the READ requests of file once no earlier truncation needs them. The kernel sends a probe before
@@ -68,34 +71,50 @@ func (cache *Cache) waitForEarlierTruncations(file uint64) {
 
 // waitForInodeLock returns when the calls that have the lock of file have ended, or after ReplyMargin. The caller's own call may be one.
 func (cache *Cache) waitForInodeLock(file uint64) {
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		// A failure only lets a page become dirty.
-		_ = cache.backend.UseInode(file, func() bool { return cache.admitIgnoredLookup(file) }, func(waitForLock func() (uint64, error)) { _, _ = waitForLock() })
-	}()
 	select {
-	case <-ended:
+	case <-cache.startLockWait(file):
 	case <-time.After(ReplyMargin):
 	}
 }
 
-// CheckCapabilityProbe reports whether a probe of file precedes a truncation to size, and whether the kernel may have had size since
-// that or the latest truncation. A probe is not used up, because the kernel sends it before it takes the inode's lock.
+// startLockWait takes and releases the lock of file on another goroutine, and records that the earlier calls have ended. It then closes the result.
+func (cache *Cache) startLockWait(file uint64) <-chan struct{} {
+	var count, resizeCount uint64
+	cache.updateNode(file, func(node *node) { count, resizeCount = node.pages.size.readable.count, node.pages.size.resizeCount })
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		// A failure can only delay a recall, or make a truncation fail.
+		_ = cache.backend.UseInode(file, func() bool { return cache.admitIgnoredLookup(file) }, func(waitForLock func() (uint64, error)) {
+			if kernelSize, err := waitForLock(); err == nil {
+				cache.updateNode(file, func(node *node) {
+					size := &node.pages.size
+					size.readable.removeOlderSizes(count, kernelSize)
+					size.isResizePending = size.isResizePending && size.resizeCount != resizeCount
+				})
+			}
+		})
+	}()
+	return ended
+}
+
+// CheckCapabilityProbe reports whether a probe of file precedes a truncation to size, and whether the holder of the inode's lock
+// may have read size from the kernel. A probe is not used up, because the kernel sends it before it takes the inode's lock.
 func (cache *Cache) CheckCapabilityProbe(file, size uint64) (isProbed, isKernelSize bool) {
 	cache.updateNode(file, func(node *node) {
 		state := &node.pages.size
-		isProbed, isKernelSize = state.probedSizes != nil, slices.Contains(state.probedSizes, size)
+		isProbed, isKernelSize = state.isProbed, state.mayHaveRead(size)
 	})
 	return isProbed, isKernelSize
 }
 
 // areFillsHeld reports whether a READ must wait for a truncation. It must not if a lookup or a recall waits for the READ.
 func (pages *pageState) areFillsHeld() bool {
-	return pages.isTruncationExpected() && len(pages.size.lookups) == 0 && !pages.size.isDraining
+	isHeld := pages.isTruncationExpected() && len(pages.size.lookups) == 0 || pages.isWriteBackSuspended && pages.storerCount > 0
+	return isHeld && !pages.size.isDraining
 }
 
-// isTruncationExpected includes the time for which a probed truncation waits for the inode's lock behind an fsync(2), which needs no READ.
+// isTruncationExpected includes the time for which a probed truncation waits for the inode's lock behind an FSYNC or a WRITE, which need no READ.
 func (pages *pageState) isTruncationExpected() bool {
 	if pages.fillsHeldUntil == 0 {
 		return false
@@ -107,16 +126,20 @@ func (pages *pageState) isTruncationExpected() bool {
 
 // BeginSync precedes an FSYNC of file, for which the kernel holds the inode's lock. finish must follow.
 func (cache *Cache) BeginSync(file uint64) (finish func()) {
-	cache.updateNode(file, func(node *node) { node.pages.syncStartedAt = getNow() })
-	return func() {
-		cache.updateNode(file, func(node *node) {
-			pages := &node.pages
-			if pages.isTruncationExpected() && getNow() < pages.probedAt.addDuration(fragment.RefusalTimeout) {
-				pages.fillsHeldUntil = max(pages.fillsHeldUntil, getNow().addDuration(ReplyMargin))
-			}
-			pages.syncStartedAt = 0
-		})
+	cache.updateNode(file, func(node *node) { node.pages.beginLockedRequest() })
+	return func() { cache.updateNode(file, func(node *node) { node.pages.finishLockedRequest() }) }
+}
+
+// beginLockedRequest records the arrival of a request for which the kernel holds the inode's lock.
+func (pages *pageState) beginLockedRequest() {
+	pages.syncStartedAt, pages.size.isResizePending = getNow(), false
+}
+
+func (pages *pageState) finishLockedRequest() {
+	if pages.isTruncationExpected() && getNow() < pages.probedAt.addDuration(fragment.RefusalTimeout) {
+		pages.fillsHeldUntil = max(pages.fillsHeldUntil, getNow().addDuration(ReplyMargin))
 	}
+	pages.syncStartedAt = 0
 }
 
 // refreshUnleasedSize gives the kernel the present size of a file without users, for which no recall sets the marker.
@@ -144,10 +167,45 @@ func (cache *Cache) BeginTruncation(file, size uint64) {
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
 		pages.size.truncationCount++
+		pages.size.truncatedSize, pages.size.isResizePending = size, false
 		if pages.size.lowerBound = min(pages.size.lowerBound, size); size != math.MaxUint64 && pages.storerCount > 0 {
 			pages.fillsHeldUntil = math.MaxInt64
 		}
 	})
+}
+
+// RequireCleanPages follows the BeginTruncation of a request with a size. Unless it fails, no page of file is dirty until FinishTruncation.
+func (cache *Cache) RequireCleanPages(file uint64) error {
+	var isSuspended, mayBeDirty bool
+	var dropped chan struct{}
+	for start := getNow(); ; time.Sleep(retryInterval) {
+		timeout := cleanDropTimeout
+		cache.updateNode(file, func(node *node) {
+			pages := &node.pages
+			// A lookup that was answered before the request may be waiting for a READ. The kernel ignores later ones.
+			pages.isWriteBackSuspended = pages.isWriteBackSuspended || len(pages.size.lookups) == 0 || pages.storerCount == 0
+			if isSuspended, mayBeDirty = pages.isWriteBackSuspended, pages.mayHaveStores(); pages.revocationCount > 0 {
+				timeout = ReplyMargin
+			}
+		})
+		if isSuspended && !mayBeDirty {
+			return nil
+		} else if isSuspended && dropped == nil {
+			dropped = make(chan struct{})
+			go func() {
+				defer close(dropped)
+				cache.dropRange(file, wholeFile)
+			}()
+		}
+		select {
+		case <-dropped:
+			return nil
+		default:
+		}
+		if getNow() > start.addDuration(timeout) {
+			return errDirtyPage
+		}
+	}
 }
 
 // FinishTruncation must be followed by the reply without a wait for the pages of file.
@@ -155,10 +213,14 @@ func (cache *Cache) FinishTruncation(file uint64) {
 	cache.updateNode(file, func(node *node) {
 		node.pages.size.truncationCount--
 		node.pages.size.truncatedAt = getNow()
-		if size := &node.pages.size; size.isResized && size.probedSizes != nil {
-			size.probedSizes = []uint64{size.announced}
+		if size := &node.pages.size; size.isResized {
+			size.readable.removeSizesBelow(SizeMarker)
+			size.addReadableSize(size.truncatedSize)
 		}
-		node.pages.size.isResized, node.pages.fillsHeldUntil = false, 0
+		if node.pages.size.truncatedSize != math.MaxUint64 { // After another change, a probed truncation can still be waiting for the lock.
+			node.pages.fillsHeldUntil = 0
+		}
+		node.pages.size.isResized, node.pages.isWriteBackSuspended = false, false
 	})
 }
 
@@ -177,8 +239,8 @@ func (cache *Cache) markIfContended(file uint64) (marker uint64, isMarked bool) 
 		pages := &node.pages
 		isInUse := len(pages.fills) > 0 || pages.filledAt != 0 && getNow() < pages.filledAt.addDuration(contentionDuration)
 		isMarked = pages.userCount > 0 && (pages.expiry == 0 || isInUse && getNow() < node.contendedUntil)
-		// With a dirty page, a revocation would set the marker after the reply, while the kernel waits for a READ.
-		isMarked = isMarked && (pages.size.truncationCount == 0 || pages.storerCount == 0 || !pages.mayExist)
+		pages.size.isResizePending = !isMarked
+		pages.size.resizeCount++
 	})
 	if !isMarked {
 		return 0, false
@@ -191,7 +253,7 @@ func (cache *Cache) markIfContended(file uint64) (marker uint64, isMarked bool) 
 	select {
 	case <-revoked:
 	case <-time.After(truncationRevokeTimeout):
-		return 0, false // With the marker, the kernel would write back dirty pages beyond the new end.
+		return 0, false
 	}
 	cache.updateNode(file, func(node *node) {
 		marker, isMarked = node.pages.size.marker, node.pages.userCount > 0 && node.pages.size.marker >= SizeMarker

@@ -18,6 +18,8 @@ type Write struct {
 	// MayBeAtEnd states that the offset is a size that the kernel has had.
 	IsAtMarker, MayBeAtEnd       bool
 	isPrepared, isWrittenThrough bool
+	// hasLock states that the kernel holds the inode's lock until it has applied the result.
+	hasLock bool
 
 	cache      *Cache
 	file       uint64
@@ -37,10 +39,11 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 		cache.adoptWatchdogMarker(file, node)
 		size := &node.pages.size
 		node.pages.writeCount++
+		node.pages.beginLockedRequest()
 		size.misplacedAt = 0 // The inode's lock has ordered this write after that one.
 		write.IsAtMarker, write.MayBeAtEnd = size.markedAt != 0 && isMarker(kernelOffset), size.mayHaveBeen(kernelOffset)
 	})
-	if isAppend || write.MayBeAtEnd {
+	if write.hasLock = isAppend || write.IsAtMarker; isAppend || write.MayBeAtEnd {
 		write.maxEnd = math.MaxUint64
 	}
 	return write
@@ -50,7 +53,7 @@ func (cache *Cache) BeginWrite(file uint64, thread uint32, kernelOffset uint64, 
 // right for an extension with zeros, so that page is kept.
 func (cache *Cache) BeginExtension(file uint64, thread uint32) *Write {
 	write := cache.BeginWrite(file, thread, 0, 0, false)
-	write.maxEnd = 0
+	write.maxEnd, write.hasLock = 0, true
 	cache.updateNode(file, func(node *node) { node.pages.fillsHeldUntil = 0 })
 	return write
 }
@@ -169,8 +172,10 @@ func (write *Write) Finish(offset uint64, length int) {
 // then wait for each READ in the new range and ignore all sizes meanwhile, as they do after a truncation.
 func (write *Write) FinishExtension(size uint64) {
 	if write.recordEnd(size, size > 0, false); size > 0 {
+		recordTime := func(node *node) { node.pages.size.truncatedAt = getNow() }
+		write.cache.updateNode(write.file, recordTime)
 		write.cache.markIfContended(write.file)
-		write.cache.updateNode(write.file, func(node *node) { node.pages.size.truncatedAt = getNow() })
+		write.cache.updateNode(write.file, recordTime)
 	}
 }
 
@@ -179,13 +184,18 @@ func (write *Write) recordEnd(kernelEnd uint64, hasEffect, isMisplaced bool) (mu
 	cache, file := write.cache, write.file
 	cache.updateNode(file, func(node *node) {
 		pages := &node.pages
+		pages.finishLockedRequest()
 		if pages.writeCount--; write.isPrepared {
 			pages.preparedWrites = slices.DeleteFunc(pages.preparedWrites, func(other *Write) bool { return other == write })
 			pages.writeNumber++
 		}
 		if hasEffect {
 			pages.version.isBuffered, pages.restoration.delay, pages.size.ownChangeCount = true, 0, cache.invalidationCount.Add(1)
-			mustRaise = pages.size.recordWrite(kernelEnd, write.receivedAt, isMisplaced) && pages.userCount > 0
+			// An asynchronous write holds the lock only if it was an extension when it was submitted.
+			hasLock := write.hasLock || !pages.size.mayHaveReached(kernelEnd)
+			if mustRaise = pages.size.recordWrite(kernelEnd, write.receivedAt, isMisplaced) && pages.userCount > 0; hasLock {
+				pages.size.readable.removeSizesBelow(kernelEnd)
+			}
 			loweringCount = pages.size.loweringCount
 		}
 		if isMisplaced {

@@ -2,8 +2,11 @@ package procfs
 
 import (
 	"encoding/binary"
+	"fmt"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -67,4 +70,23 @@ func (thread Thread) IsPrivateMemory(segments []Segment) bool {
 		}
 	}
 	return true
+}
+
+// ListWritableMappings returns the inode numbers of the files on the device major:minor that thread has mapped shared and writable.
+func (thread Thread) ListWritableMappings(major, minor int) (inodes []uint64, err error) {
+	const permissionsIndex, deviceIndex, inodeIndex = 1, 3, 4
+	content, err := thread.ReadFile("maps")
+	device := fmt.Sprintf("%02x:%02x", major, minor)
+	for line := range strings.Lines(content) {
+		fields := strings.Fields(line)
+		if len(fields) <= inodeIndex || fields[deviceIndex] != device || !strings.Contains(fields[permissionsIndex], "w") || !strings.HasSuffix(fields[permissionsIndex], "s") {
+			continue
+		}
+		inode, err := strconv.ParseUint(fields[inodeIndex], 10, 64)
+		if err != nil {
+			return nil, err
+		}
+		inodes = append(inodes, inode)
+	}
+	return inodes, err
 }

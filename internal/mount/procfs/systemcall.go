@@ -3,6 +3,8 @@ package procfs
 import (
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,10 +22,15 @@ const (
 // ErrNoSystemCall is the result of ReadSystemCall for a thread that waits in none.
 var ErrNoSystemCall = errors.New("the thread waits in no system call")
 
+// ErrRingWorker is the result of ReadSystemCall for a worker of io_uring, which shows the call during which it was created.
+var ErrRingWorker = errors.New("the thread is a worker of io_uring")
+
 // SystemCall is the call in which a thread waits. Number is that of the thread's architecture.
 type SystemCall struct {
 	Number    int
 	Arguments [6]uint64
+	// MayBe32Bit states that the stack pointer and the program counter have 32 bits.
+	MayBe32Bit bool
 }
 
 // ReadSystemCall waits for a preempted thread, until that sleeps or has shown that it waits for nothing.
@@ -48,9 +55,13 @@ func (thread Thread) ReadSystemCall() (call SystemCall, err error) {
 
 func parseSystemCall(line string) (call SystemCall, err error) {
 	fields := strings.Fields(line)
-	if len(fields) <= len(call.Arguments) {
+	if len(fields) > 0 && fields[len(fields)-1] == "0x0" { // This is the program counter.
+		return call, ErrRingWorker
+	} else if len(fields) <= len(call.Arguments) {
 		return call, ErrNoSystemCall
 	}
+	isWide := func(register string) bool { return len(register) > len("0xffffffff") }
+	call.MayBe32Bit = !slices.ContainsFunc(fields[1+len(call.Arguments):], isWide)
 	call.Number, err = strconv.Atoi(fields[0])
 	for index := 0; err == nil && index < len(call.Arguments); index++ {
 		call.Arguments[index], err = strconv.ParseUint(fields[1+index], 0, 64)
@@ -74,4 +85,19 @@ func (thread Thread) ReadDescriptor(descriptor uint32) (position uint64, flags u
 		_, err = fmt.Sscanf(content, "pos:%d\nflags:%o", &position, &flags)
 	}
 	return position, flags, err
+}
+
+// OwnThread is the directory of a thread of this process, relative to /proc. That can belong to another PID namespace.
+type OwnThread string
+
+// GetOwnThread returns the calling thread, to which the goroutine must be locked.
+func GetOwnThread() (OwnThread, error) {
+	directory, err := os.Readlink("/proc/thread-self")
+	return OwnThread(directory), err
+}
+
+// IsBlocked reports whether thread is in an uninterruptible sleep.
+func (thread OwnThread) IsBlocked() bool {
+	content, _ := os.ReadFile("/proc/" + string(thread) + "/status") // An empty status has no state.
+	return strings.HasPrefix(Status(content).getField("State"), "D")
 }

@@ -25,6 +25,7 @@ import (
 type Kernel interface {
 	DropPages(file uint64)
 	HasPageNotification(nodeID uint64) bool
+	ForgetWriteBacks(nodeID uint64)
 }
 
 // Handle is an open file. volume.Handle documents the methods.
@@ -118,6 +119,7 @@ func (tracker *Tracker) RemoveHandle(id uint64, handle Handle) {
 		return
 	}
 	tracker.files.Delete(id)
+	tracker.kernel.ForgetWriteBacks(id)
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	tracker.pageCount.Add(-int64(len(file.cleanPages)))

@@ -1,10 +1,11 @@
 """Bytes that an AIO read delivers into a shared mapping are lost if the file is mapped again meanwhile.
 
-The mount cannot learn the destination of an asynchronous read, so it cannot copy the bytes itself.
+A read that fails with EINTR is repeated. One that succeeds must be in the file.
 
 With --control, the file is mapped again after the read has ended.
 """
 import ctypes
+import errno
 import mmap
 import os
 import struct
@@ -12,7 +13,7 @@ import struct
 from mount_common import libc, read_file, report_result, run_main, write_file
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209  # x86-64
-LENGTH = 1 << 18
+LENGTH, MAX_ATTEMPT_COUNT = 1 << 18, 3
 
 
 def check_read(simulation, is_control):
@@ -25,11 +26,15 @@ def check_read(simulation, is_control):
         address, context = ctypes.addressof(ctypes.c_char.from_buffer(mapping)), ctypes.c_ulong(0)
         assert libc.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0, "io_setup failed"
         block = ctypes.create_string_buffer(struct.pack("QIIHhIQQqQII", 0, 0, 0, 0, 0, source.fileno(), address, LENGTH, 0, 0, 0, 0))
-        assert libc.syscall(SYS_IO_SUBMIT, context, 1, ctypes.byref(ctypes.c_void_p(ctypes.addressof(block)))) == 1, "io_submit failed"
-        if not is_control:
-            mmap.mmap(output.fileno(), LENGTH).close()
         event = (ctypes.c_int64 * 4)()
-        assert libc.syscall(SYS_IO_GETEVENTS, context, 1, 1, event, None) == 1 and event[2] == LENGTH, "the read failed"
+        for attempt in range(MAX_ATTEMPT_COUNT):
+            assert libc.syscall(SYS_IO_SUBMIT, context, 1, ctypes.byref(ctypes.c_void_p(ctypes.addressof(block)))) == 1, "io_submit failed"
+            if not is_control and attempt == 0:
+                mmap.mmap(output.fileno(), LENGTH).close()
+            assert libc.syscall(SYS_IO_GETEVENTS, context, 1, 1, event, None) == 1, "io_getevents failed"
+            if is_control or event[2] != -errno.EINTR:
+                break
+        assert event[2] == LENGTH, f"the read returned {event[2]}"
         if is_control:
             mmap.mmap(output.fileno(), LENGTH).close()
         mapping.flush()

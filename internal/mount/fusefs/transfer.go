@@ -1,0 +1,113 @@
+package fusefs
+
+import (
+	"errors"
+	"math"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/guhl-pictures/roamfs/internal/mount/procfs"
+)
+
+// maxControlBlockCount limits the control blocks of one io_submit(2) that are read.
+const maxControlBlockCount = 1 << 12
+
+var errTooManyControlBlocks = errors.New("io_submit has too many control blocks")
+
+// transfer is one read or write of a system call.
+type transfer struct {
+	descriptor uint32
+	// With isVector, buffer has the address and the number of the segments.
+	buffer            procfs.Segment
+	isVector, isWrite bool
+	// offset is math.MaxUint64 for the descriptor's position.
+	offset uint64
+	// flags has the RWF_ bits.
+	flags uint32
+}
+
+// controlBlock is the start of struct iocb on a little-endian machine.
+type controlBlock struct {
+	_          uint64
+	_          uint32
+	Flags      uint32
+	Opcode     uint16
+	_          uint16
+	Descriptor uint32
+	Buffer     procfs.Segment
+	Offset     uint64
+}
+
+// parseTransfer reports whether call is read(2), write(2) or one of their positional and vector forms.
+func parseTransfer(call procfs.SystemCall) (parsed transfer, isTransfer bool) {
+	arguments := call.Arguments
+	parsed = transfer{descriptor: uint32(arguments[0]), buffer: procfs.Segment{Address: arguments[1], Length: arguments[2]}, offset: arguments[3]}
+	switch call.Number {
+	case unix.SYS_READ, unix.SYS_WRITE:
+		parsed.isWrite, parsed.offset = call.Number == unix.SYS_WRITE, math.MaxUint64
+	case unix.SYS_READV, unix.SYS_WRITEV:
+		parsed.isWrite, parsed.offset, parsed.isVector = call.Number == unix.SYS_WRITEV, math.MaxUint64, true
+	case unix.SYS_PREAD64, unix.SYS_PWRITE64:
+		parsed.isWrite = call.Number == unix.SYS_PWRITE64
+	case unix.SYS_PREADV, unix.SYS_PWRITEV:
+		parsed.isWrite, parsed.isVector = call.Number == unix.SYS_PWRITEV, true
+	case unix.SYS_PREADV2, unix.SYS_PWRITEV2:
+		parsed.isWrite, parsed.isVector, parsed.flags = call.Number == unix.SYS_PWRITEV2, true, uint32(arguments[5])
+	default:
+		return parsed, false
+	}
+	return parsed, !call.MayBe32Bit
+}
+
+// resolvePosition replaces an offset of math.MaxUint64, and returns the open(2) flags of the descriptor.
+func (current *transfer) resolvePosition(thread procfs.Thread) (flags uint32, err error) {
+	position, flags, err := thread.ReadDescriptor(current.descriptor)
+	if current.offset == math.MaxUint64 {
+		current.offset = position
+	}
+	return flags, err
+}
+
+// listSegments returns the buffers of a transfer of thread, or nil if it cannot read them.
+func (fs *fileSystem) listSegments(thread procfs.Thread, current transfer) []procfs.Segment {
+	if !current.isVector {
+		return []procfs.Segment{current.buffer}
+	}
+	segments := make([]procfs.Segment, min(current.buffer.Length, maxSegmentCount))
+	if fs.device.UseOwnMount(func(string) error { return thread.ReadValue(current.buffer.Address, segments) }) != nil {
+		return nil
+	}
+	return segments
+}
+
+// readSubmittedWrites returns the writes among the count control blocks whose pointers thread has at address.
+func (fs *fileSystem) readSubmittedWrites(thread procfs.Thread, count, address uint64) (transfers []transfer, err error) {
+	const opcodeWrite, opcodeWriteVector = 1, 8
+	if count > maxControlBlockCount {
+		return nil, errTooManyControlBlocks
+	}
+	err = fs.device.UseOwnMount(func(string) error {
+		pointers := make([]uint64, count)
+		if err := thread.ReadValue(address, pointers); err != nil {
+			return err
+		}
+		for _, pointer := range pointers {
+			var block controlBlock
+			if err := thread.ReadValue(pointer, &block); err != nil {
+				return err
+			}
+			if isVector := block.Opcode == opcodeWriteVector; isVector || block.Opcode == opcodeWrite {
+				transfers = append(transfers, transfer{block.Descriptor, block.Buffer, isVector, true, block.Offset, block.Flags})
+			}
+		}
+		return nil
+	})
+	return transfers, err
+}
+
+// isDescriptorOf reports whether descriptor of the thread of request is known to refer to the file of request.
+func (fs *fileSystem) isDescriptorOf(request request, descriptor uint32) bool {
+	status, err := procfs.Thread(request.Pid).StatDescriptor(descriptor)
+	major, minor := fs.device.GetNumber()
+	return err == nil && int(status.Dev_major) == major && int(status.Dev_minor) == minor && status.Ino == request.id
+}
