@@ -20,10 +20,12 @@ A first version also counted the size before this mount's own truncation. An unt
 | No barrier | The first `pwrite` at an old size would fail hours later. |
 | Keep the marker unless the mount has the write lease | Not built. It would end the failures too, but readers with `O_RDWR` would pass that lease around for each `SEEK_END` and last page, and recalls would wait for the inode's lock. |
 
-**What remains.** An asynchronous append does not hold the lock if the marker arrives between the kernel's two adjacent reads of the size. Its thread then goes on, and the write counts as positional. This was not provoked.
-Failing each write whose thread had gone on narrowed that, but gave plain AIO writes `EAGAIN` one to three times in a load of 300 s, so it was undone.
+**The last race.** An asynchronous append does not hold the lock if the marker arrives between the kernel's two reads of the size, in `generic_write_checks` and `fuse_direct_IO`. Its thread then goes on, and the write counted as positional.
+The barrier could also pass it. Now the barrier waits for the WRITE requests that were queued before it, and is repeated if the kernel's limit of 256 background requests may have held one back. A write at a replaced size is positional only if its
+thread still waits in a call that writes this range. An earlier attempt at that rule gave plain AIO writes `EAGAIN` one to three times in a load of 300 s, and was undone; an error is better than an overwrite, so it is back, and the history checker accepts
+it for AIO as it does for io_uring. The window is a few instructions, and no script provokes it. The test sends the same request, by raising the size first. Bug 302 says why `ASYNC_DIO` cannot go instead.
 
 **Cost.** One lookup and one request per recall of a file that is open for writing. A positional write at the end that another mount's extension overtakes now fails with `EINTR` also if it goes into a hole, if the mount may not trace its caller.
 
-**Tests.** `TestAppendFlagFollowsAnyNumberOfRemoteAppends`, `TestAppendFlagDoesNotLandInAHole`, `TestWriteAtAFormerSizeSucceedsAfterTheLockBarrier`, `TestPartsOfAnAsynchronousWriteWithAppendFlagStayInOrder`.
+**Tests.** `TestAppendFlagFollowsAnyNumberOfRemoteAppends`, `TestAppendFlagDoesNotLandInAHole`, `TestWriteAtAFormerSizeSucceedsAfterTheLockBarrier`, `TestPartsOfAnAsynchronousWriteWithAppendFlagStayInOrder`, `TestAsynchronousWriteAtAReplacedSizeOverwritesNothing`.
 `TestOvertakenWriteOfAHiddenThreadOverwritesNothing` no longer requires that a write into a hole succeeds at once, which was the bug.

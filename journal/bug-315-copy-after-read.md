@@ -8,6 +8,6 @@
 `O_DIRECT` in the request cannot tell the two kinds apart: Linux 7.3 sends asynchronous requests without it.
 
 **Second mistake.** The next independent tester (a model) showed that a `pread` through the page cache takes no such mutex: one of a sealed file, or with `--cached-reads`. The mount now copies only for a call
-whose descriptor always reads directly. An `O_DIRECT` read of the others into a shared mapping is part of what remains of bug 302.
+whose descriptor always reads directly. An `O_DIRECT` read of the others into a shared mapping has an unknown destination (bug 302).
 
 **Test.** The scripts `mount_overwrites_buffer_after_read.py` and `mount_overwrites_buffer_after_cached_read.py`. It has no deterministic Go test.
