@@ -61,6 +61,7 @@ func newRootCommand() *cobra.Command {
 		newPrefetchCommand(),
 		newSealCommand(),
 		newUnsealCommand(),
+		newRestoreCommand(),
 		newSiteCommand(),
 		newStatusCommand(),
 		newDashboardCommand(),

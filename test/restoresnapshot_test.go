@@ -1,0 +1,49 @@
+package test
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/guhl-pictures/roamfs/test/harness"
+)
+
+func TestRestoreAddsOnlyMissingNames(t *testing.T) {
+	cluster := startRecoveryCluster(t, 1)
+	owner := cmp.Or(os.Geteuid(), 1000)
+	getPath := func(path string) string { return cluster.GetPath("tokyo-1", path) }
+	writeRecoveryFiles(t, cluster, "tokyo-1", "work/kept/large", "work/kept/small", "work/lost/large", "work/linked/small", "work/sealed/small", "work/sealed/large")
+	harness.RequireNoError(t, errors.Join(os.Link(getPath("work/lost/large"), getPath("work/kept/link")), os.Chown(getPath("work"), owner, -1),
+		os.Chmod(getPath("work"), 0o770|os.ModeSetgid), os.Mkdir(getPath("elsewhere"), 0o755)))
+	cluster.RunCommand("seal", getPath("work"), "--as", getPath("snapshot"))
+	harness.RequireNoError(t, errors.Join(
+		os.RemoveAll(getPath("work/lost")), os.Remove(getPath("work/kept/small")), os.Remove(getPath("work/sealed/small")), os.Chmod(getPath("work/kept"), 0o700),
+		os.Remove(getPath("work/kept/link")), os.WriteFile(getPath("work/kept/link"), []byte("newer"), 0o644),
+		os.RemoveAll(getPath("work/linked")), os.Symlink("../elsewhere", getPath("work/linked"))))
+	cluster.RunCommand("seal", getPath("work/sealed"))
+
+	for _, target := range []string{"work", "work", "absent"} {
+		cluster.RunCommand("restore", getPath("snapshot"), getPath(target))
+	}
+	harness.RequireNoError(t, errors.Join(checkRecoveryFiles(cluster, "london-1", "work/kept/large", "work/kept/small", "work/lost/large"),
+		harness.CheckContent(getPath("work/kept/link"), []byte("newer")), harness.CheckContent(getPath("absent/kept/link"), buildRecoveryContent("work/lost/large"))))
+	for path, expected := range map[string][2]uint32{"absent": {uint32(owner), 0o2770}, "work/kept": {uint32(os.Geteuid()), 0o700}} {
+		var status syscall.Stat_t
+		harness.RequireNoError(t, syscall.Stat(getPath(path), &status))
+		if actual := [2]uint32{status.Uid, status.Mode &^ syscall.S_IFMT}; actual != expected {
+			t.Errorf("%s has the owner and mode %o, expected %o", path, actual, expected)
+		}
+	}
+	if _, err := harness.Program.RunCommand(t.Context(), "restore", getPath("missing"), getPath("work")); err == nil {
+		t.Error("the restore of a missing snapshot succeeded")
+	}
+	for _, pattern := range []string{"elsewhere/*", ".roamfs-*", "work/.roamfs-*"} {
+		if paths, err := filepath.Glob(getPath(pattern)); err != nil || len(paths) > 0 {
+			t.Errorf("the restore has left %q, with error %v", paths, err)
+		}
+	}
+	cluster.RequireCleanAudit("tokyo-1")
+}
