@@ -20,21 +20,46 @@ A file in `/run` would have needed an administrator after each power loss of a c
 
 The independent tester of the storage fixes (a model) then reverted a whole machine while a second node lagged and the third booted late. The site was suspended, but the first two had
 elected leaders, and their logs replaced that of the current disk. Shards now elect only once the site is admitted (`TestRevertedMachineWritesNothingToALaggingVoterBeforeTheAdmission`).
-The site map group must elect earlier, so it can still take the wrong history. In that scenario the files are intact and are served at their own site after `site accept-disks`, but no other
-site confirms the site again: `reverted_machine_overwrites_current_disk.py` still fails. Asking the other sites before that election might fix it; I have not tried.
+The site map group must elect earlier; [bug 113](bug-113-reverted-machine.md) protects it.
+
+### A running node vouched for copies
+
+A node that kept running in isolation passed its admission to two peers that returned on copies from after its isolation began. A cluster of one site then served the
+old version of a file, and did not recover when the current disks returned (`operator/isolated_node_vouches_for_copies`, 3 of 3 checks failed).
+Such a node cannot tell whether its silent peers have stopped or served on, so its word proves nothing. Now:
+
+- A node takes an admission that is older than its process only if a majority has current disks. Otherwise it counts only confirmations that other sites have given since it started.
+- Until it is admitted, it neither votes nor acknowledges in a shard, so the admitted node has no majority.
+- The admitted node withdraws its admission when it sees such a majority, and reports to other sites only as a query.
+
+I rejected dropping the admission after some time without a majority: a restore can be faster than any timeout. My first version had no withdrawal. Nothing wrong was served, but the
+running node gave mounts the history of the copies, and they then refused the current disks.
 
 ## Cost
 
 One `pwrite` of 41 bytes per log batch. A site whose machines have all rebooted does not start in a complete cut without an administrator. A cluster of one site needs
 the command after a restore or a move. The witness file must be writable.
+The same wait applies in a complete cut if two of three machines have rebooted, or one has while another is down.
 
 ## What remains
 
-docs/backup.md lists the cases without any witness. They cannot be detected: every bit that the nodes can read is that of a correct earlier start.
-One more case could be: a node that keeps running in isolation passes its admission to two peers that return on copies from after its isolation began. They then serve
-until another site objects.
+docs/backup.md lists the cases without any witness. No fix exists for them. Take two executions:
+
+- A: the nodes stop in state S, and start again. No other site, node or mount answers.
+- B: they stop in S, start, save a file, and stop. Their machines are reverted to S, with the witness files and boot IDs, and start. Nobody answers.
+
+From the last start on, a node reads the same disks and receives the same messages in both. Its clock is later in B, but A may have paused as long. So it decides alike. It must serve in A,
+because saved data has to survive a restart and a site has to work in a cut. So it serves in B. Only state outside the reverted machines breaks the symmetry, which is what a witness is.
+`operator/reverted_site_without_witness_serves` runs B on Linux 7.3 and reads the old version; with the witness files left alone, the read is refused. A reverted machine whose only informed
+peer is down is the same argument for one shard, where A is a power loss that one node does not survive.
+
+### Why a site that reboots in a complete cut waits
+
+Replace the restart in A by a power loss, and the revert in B by one of the machines' disks alone. Both have a new boot ID, the original `origin` inodes, and witness files that match, so the same
+argument applies: current disks cannot be told from old ones. Here the choice is open, since only one of the two can be had. Serving in B gives a file that the site has
+since handed over a second owner, and waiting in A costs one command. So the site waits. A cluster of one site has no second owner to fear and nobody to ask, and serves.
 
 ## Tests
 
 `TestWrongDisksServeNothingAndTheCurrentOnesServeAgain`, `TestCopyOfARunningSiteNeedsAcceptance`, `TestCopyThatLacksSavesFromACutNeedsAcceptance`,
-`TestRebootedSiteNeedsOneOtherSiteOrAcceptance`, `TestOldCopyFormsNoMajorityWithANodeThatIsOlder`, `TestRollbackThatNoPeerRemembersLosesNoCommand`.
+`TestRebootedSiteNeedsOneOtherSiteOrAcceptance`, `TestOldCopyFormsNoMajorityWithANodeThatIsOlder`, `TestRollbackThatNoPeerRemembersLosesNoCommand`, `TestRunningNodeDoesNotVouchForTwoPeers`.

@@ -582,9 +582,11 @@ type SiteUpdate struct {
 	// verified_run_id is the sender's RaftEnvelope.run_id, or 0 while it takes no part in its groups.
 	VerifiedRunId uint64 `protobuf:"fixed64,17,opt,name=verified_run_id,json=verifiedRunId,proto3" json:"verified_run_id,omitempty"`
 	// is_serving is that of RaftVerdict.
-	IsServing     bool `protobuf:"varint,18,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsServing bool `protobuf:"varint,18,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
+	// confirmation_times has, at the number of each other site, the sender's clock when that site last recorded a report of the sender itself.
+	ConfirmationTimes []int64 `protobuf:"varint,19,rep,packed,name=confirmation_times,json=confirmationTimes,proto3" json:"confirmation_times,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SiteUpdate) Reset() {
@@ -727,6 +729,13 @@ func (x *SiteUpdate) GetIsServing() bool {
 		return x.IsServing
 	}
 	return false
+}
+
+func (x *SiteUpdate) GetConfirmationTimes() []int64 {
+	if x != nil {
+		return x.ConfirmationTimes
+	}
+	return nil
 }
 
 // SiteAdmission is what the running nodes of a site know about the age of its disks. It is never
@@ -940,9 +949,12 @@ func (x *SiteRun) GetFirstTick() uint64 {
 
 // SitePosition is one point of a SiteHistory.
 type SitePosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	Tick          uint64                 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Tick  uint64                 `protobuf:"varint,2,opt,name=tick,proto3" json:"tick,omitempty"`
+	// log_term and log_index are those of the SiteReport that another site has stored.
+	LogTerm       uint64 `protobuf:"varint,3,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex      uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +1003,20 @@ func (x *SitePosition) GetTick() uint64 {
 	return 0
 }
 
+func (x *SitePosition) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *SitePosition) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
 // SiteReport asks another site to record the end of history.
 type SiteReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1000,7 +1026,12 @@ type SiteReport struct {
 	// is_query asks only for the stored position, because the sender's site may not be admitted.
 	IsQuery bool `protobuf:"varint,4,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
 	// is_new means that the sender's site has never served from its disks.
-	IsNew         bool `protobuf:"varint,5,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	IsNew bool `protobuf:"varint,5,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	// log_term and log_index name an entry that the sender's site map group has committed.
+	LogTerm  uint64 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,7,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// is_lookup asks for the position that the receiver's replicas store, which needs no leader. There is no history.
+	IsLookup      bool `protobuf:"varint,8,opt,name=is_lookup,json=isLookup,proto3" json:"is_lookup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1097,27 @@ func (x *SiteReport) GetIsQuery() bool {
 func (x *SiteReport) GetIsNew() bool {
 	if x != nil {
 		return x.IsNew
+	}
+	return false
+}
+
+func (x *SiteReport) GetLogTerm() uint64 {
+	if x != nil {
+		return x.LogTerm
+	}
+	return 0
+}
+
+func (x *SiteReport) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *SiteReport) GetIsLookup() bool {
+	if x != nil {
+		return x.IsLookup
 	}
 	return false
 }
@@ -1385,7 +1437,7 @@ const file_sitemap_proto_rawDesc = "" +
 	"\fdrained_node\x18\x02 \x01(\rR\vdrainedNode\x12)\n" +
 	"\x10reactivated_node\x18\x03 \x01(\rR\x0freactivatedNode\x12!\n" +
 	"\fremoved_node\x18\x04 \x01(\rR\vremovedNode\x12#\n" +
-	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\"\xa1\x05\n" +
+	"\rremoved_sites\x18\x05 \x01(\aR\fremovedSites\"\xd0\x05\n" +
 	"\n" +
 	"SiteUpdate\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12!\n" +
@@ -1411,7 +1463,8 @@ const file_sitemap_proto_rawDesc = "" +
 	"disk_state\x18\x10 \x01(\x0e2\x11.roamfs.DiskStateR\tdiskState\x12&\n" +
 	"\x0fverified_run_id\x18\x11 \x01(\x06R\rverifiedRunId\x12\x1d\n" +
 	"\n" +
-	"is_serving\x18\x12 \x01(\bR\tisServingJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"\xd8\x01\n" +
+	"is_serving\x18\x12 \x01(\bR\tisServing\x12-\n" +
+	"\x12confirmation_times\x18\x13 \x03(\x03R\x11confirmationTimesJ\x04\b\f\x10\rJ\x04\b\x0e\x10\x0f\"\xd8\x01\n" +
 	"\rSiteAdmission\x12\x1f\n" +
 	"\vis_admitted\x18\x01 \x01(\bR\n" +
 	"isAdmitted\x12'\n" +
@@ -1427,10 +1480,12 @@ const file_sitemap_proto_rawDesc = "" +
 	"\aSiteRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
-	"first_tick\x18\x02 \x01(\x04R\tfirstTick\"4\n" +
+	"first_tick\x18\x02 \x01(\x04R\tfirstTick\"l\n" +
 	"\fSitePosition\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
-	"\x04tick\x18\x02 \x01(\x04R\x04tick\"\xa2\x01\n" +
+	"\x04tick\x18\x02 \x01(\x04R\x04tick\x12\x19\n" +
+	"\blog_term\x18\x03 \x01(\x04R\alogTerm\x12\x1b\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xf7\x01\n" +
 	"\n" +
 	"SiteReport\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1f\n" +
@@ -1438,7 +1493,10 @@ const file_sitemap_proto_rawDesc = "" +
 	"shardCount\x12-\n" +
 	"\ahistory\x18\x03 \x01(\v2\x13.roamfs.SiteHistoryR\ahistory\x12\x19\n" +
 	"\bis_query\x18\x04 \x01(\bR\aisQuery\x12\x15\n" +
-	"\x06is_new\x18\x05 \x01(\bR\x05isNew\"\xca\x01\n" +
+	"\x06is_new\x18\x05 \x01(\bR\x05isNew\x12\x19\n" +
+	"\blog_term\x18\x06 \x01(\x04R\alogTerm\x12\x1b\n" +
+	"\tlog_index\x18\a \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\tis_lookup\x18\b \x01(\bR\bisLookup\"\xca\x01\n" +
 	"\x0eHistoryCommand\x12!\n" +
 	"\vadvance_run\x18\x01 \x01(\x06H\x00R\n" +
 	"advanceRun\x129\n" +

@@ -100,6 +100,7 @@ type Config struct {
 	OnDurable                            func(DiskPosition)
 	IsSiteAdmitted, HasCurrentPlacements func() bool
 	NeedsAdmission                       func(group uint32) bool
+	MayElect                             func(group uint32, lastTerm, lastIndex uint64) bool
 	OnIdentityChange                     func()
 }
 
@@ -162,7 +163,7 @@ func (host *Host) recoverNode(config Config) error {
 		Node: config.Node, Peers: config.Peers, InitialGroups: config.InitialGroups, IsReadyToVote: config.IsReadyToVote, Logger: config.Logger,
 		GetLogLimit: config.GetLogLimit, MayRebalance: config.MayRebalance, GetConditions: config.GetConditions, OnHealthChange: config.OnHealthChange,
 		AssessDisk: config.AssessDisk, OnDurable: config.OnDurable, OnIdentityChange: config.OnIdentityChange,
-		IsSiteAdmitted: config.IsSiteAdmitted, HasCurrentPlacements: config.HasCurrentPlacements, NeedsAdmission: config.NeedsAdmission,
+		IsSiteAdmitted: config.IsSiteAdmitted, HasCurrentPlacements: config.HasCurrentPlacements, NeedsAdmission: config.NeedsAdmission, MayElect: config.MayElect,
 		NewApplication: func(group *Group) Application { return host.registerApplication(config.NewApplication(group)) },
 	}, core.Environment{Now: clock.Now, TickOrigin: clock.GetTickOrigin(), Seed: rand.Uint64(), Network: coreNetwork{host}, Log: host.log, Store: host.store}, recovery)
 	if err != nil {

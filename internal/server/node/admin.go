@@ -87,6 +87,9 @@ func (node *Node) serveAdminRequest(ctx context.Context, request *pb.AdminReques
 		}
 		return node.changeMembership(ctx, kind.ChangeMembership)
 	case *pb.AdminRequest_ReportHistory:
+		if kind.ReportHistory.GetIsLookup() {
+			return node.servePositionLookup(ctx, request)
+		}
 		if request.Node == 0 {
 			return node.callLeader(ctx, sitemap.MapGroup, request)
 		}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
+	"github.com/guhl-pictures/roamfs/internal/protocol/fragment"
 	"github.com/guhl-pictures/roamfs/internal/rpc/pb"
 	"github.com/guhl-pictures/roamfs/internal/topology/sitemap"
 )
@@ -29,14 +30,19 @@ const (
 //
 // The less its nodes can prove about their disks, the more other sites must confirm its history; see areSufficient.
 // It exchanges no shard message with a site that has not. One objection suspends the site until all its nodes have stopped.
-// Only nodes whose disks belong to one history share this state.
+// Only nodes whose disks belong to one history share this state; see mergePeerState.
 type siteAdmission struct {
 	node *Node
 	wake chan struct{}
-	// state is immutable. Each field only grows, until the node takes a new incarnation.
+	// state is immutable. Each field only grows, until resetState or withdrawIfOutvoted.
 	state atomic.Pointer[pb.SiteAdmission]
 	// history is pb.SiteUpdate.history, or nil.
 	history atomic.Pointer[pb.SiteHistory]
+	// confirmationTimes is pb.SiteUpdate.confirmation_times.
+	confirmationTimes [fragment.MaxSite + 1]atomic.Int64
+	// isAccepted follows acceptDisk, and hasInherited an admission by mayInherit.
+	isAccepted, hasInherited atomic.Bool
+	election                 electionGuard
 	// waitOrigin is the clock.Instant from which confirmationTimeout counts.
 	waitOrigin atomic.Int64
 	// reportErrors maps a site number to the error of this node's last report to that site, if it failed.
@@ -46,6 +52,7 @@ type siteAdmission struct {
 func newSiteAdmission(node *Node) *siteAdmission {
 	created := &siteAdmission{node: node, wake: make(chan struct{}, 1)}
 	created.state.Store(&pb.SiteAdmission{})
+	created.election.admission, created.election.positions = created, map[uint32]*pb.SitePosition{}
 	created.restartWait()
 	return created
 }
@@ -85,9 +92,97 @@ func (admission *siteAdmission) mergeState(learnt *pb.SiteAdmission) {
 	}
 }
 
+// mergePeerState takes only objections from a peer whose admission is older than this process, unless mayInherit has held.
+// That peer may have been isolated while the others served from disks that they have left since.
+func (admission *siteAdmission) mergePeerState(peer peerRecord) {
+	learnt := peer.update.Admission
+	if peer.isLate && !learnt.GetIsAdmitted() {
+		admission.withdrawIfOutvoted()
+	}
+	if peer.firstUpdate.Admission.GetIsAdmitted() && !admission.hasInherited.Load() {
+		learnt = &pb.SiteAdmission{ObjectingSites: learnt.GetObjectingSites(), LastingObjections: learnt.GetLastingObjections()}
+	}
+	admission.mergeState(learnt)
+	var confirmedSites uint32
+	firstTimes := peer.firstUpdate.ConfirmationTimes
+	for site, confirmationTime := range peer.update.ConfirmationTimes {
+		if confirmationTime != 0 && (site >= len(firstTimes) || confirmationTime > firstTimes[site]) {
+			confirmedSites |= 1 << site
+		}
+	}
+	admission.mergeState(&pb.SiteAdmission{ConfirmedSites: confirmedSites, AgreeingSites: confirmedSites})
+	if state := admission.state.Load(); !state.IsAdmitted && state.ObjectingSites == 0 {
+		sendWakeup(admission.wake)
+	}
+}
+
+// withdrawIfOutvoted ends this node's admission once a majority has restarted on disks that it cannot prove current.
+// Otherwise the node would tell mounts and other sites that the history which they continue serves.
+func (admission *siteAdmission) withdrawIfOutvoted() {
+	peers := admission.node.announcer.getPeers()
+	majorityState := admission.findMajorityState(func(number uint32) pb.DiskState {
+		if peer := peers[number]; peer.isLate && peer.isAgreed && !peer.update.Admission.GetIsAdmitted() {
+			return peer.update.DiskState
+		}
+		return pb.DiskState_DISK_STATE_CURRENT
+	})
+	if current := admission.state.Load(); majorityState < pb.DiskState_DISK_STATE_CURRENT && isServing(current) {
+		admission.node.announcer.restartPeerRecords()
+		admission.hasInherited.Store(false)
+		admission.restartWait()
+		for isServing(current) && !admission.state.CompareAndSwap(current, &pb.SiteAdmission{}) {
+			current = admission.state.Load()
+		}
+		admission.announceChange()
+	}
+}
+
+// mayInherit reports whether a peer is admitted, and a majority can prove that it has served from no other disks since.
+func (admission *siteAdmission) mayInherit() bool {
+	for number, peer := range admission.node.announcer.getPeers() {
+		if peer.isAgreed && number != admission.node.number && peer.update.Admission.GetIsAdmitted() {
+			return !admission.isAccepted.Load() && admission.getSiteDiskState() == pb.DiskState_DISK_STATE_CURRENT
+		}
+	}
+	return false
+}
+
+func (admission *siteAdmission) inheritAdmission() {
+	admission.hasInherited.Store(true)
+	for _, peer := range admission.node.announcer.getPeers() {
+		if peer.isAgreed && peer.update.Node != admission.node.number {
+			admission.mergePeerState(peer)
+		}
+	}
+}
+
+// recordConfirmation notes that site has just recorded a report of this node.
+func (admission *siteAdmission) recordConfirmation(site uint32) {
+	admission.confirmationTimes[site].Store(int64(clock.Now()))
+	admission.mergeState(&pb.SiteAdmission{ConfirmedSites: 1 << site, AgreeingSites: 1 << site})
+	for number, peer := range admission.node.announcer.getPeers() {
+		if peer.isAgreed && peer.update.Admission.GetConfirmedSites()&(1<<site) == 0 {
+			admission.node.announcer.updateNode(number)
+		}
+	}
+}
+
+func (admission *siteAdmission) listConfirmationTimes() []int64 {
+	times := make([]int64, slices.Max(admission.node.getConfig().GetSiteNumbers())+1)
+	for site := range times {
+		times[site] = admission.confirmationTimes[site].Load()
+	}
+	return times
+}
+
 // resetState forgets what the node has learnt in a history that it leaves.
 func (admission *siteAdmission) resetState() {
 	admission.history.Store(nil)
+	admission.hasInherited.Store(false)
+	admission.isAccepted.Store(false)
+	for site := range admission.confirmationTimes {
+		admission.confirmationTimes[site].Store(0)
+	}
 	admission.state.Store(&pb.SiteAdmission{})
 	admission.announceChange()
 }
@@ -115,6 +210,7 @@ func (admission *siteAdmission) recordLastingObjection(site uint32) {
 // acceptDisk is an administrator's statement that the node's disk is to be taken as current.
 func (admission *siteAdmission) acceptDisk() {
 	admission.node.logger.Warn("an administrator has accepted the data directory", "state", admission.node.evidence.getState())
+	admission.isAccepted.Store(true)
 	admission.restartWait()
 	admission.node.evidence.setState(pb.DiskState_DISK_STATE_CURRENT)
 	admission.node.host.AcceptDisk()
@@ -123,8 +219,10 @@ func (admission *siteAdmission) acceptDisk() {
 
 func (admission *siteAdmission) runLoop(ctx context.Context) {
 	node, hasWarned := admission.node, false
+	defer admission.election.lookups.Wait()
 	for ctx.Err() == nil {
 		delay := originRenewalInterval
+		admission.election.updateRequirement(ctx)
 		switch state := admission.state.Load(); {
 		case state.ObjectingSites != 0:
 			cause, _ := admission.describeSuspension()
@@ -136,7 +234,10 @@ func (admission *siteAdmission) runLoop(ctx context.Context) {
 			if err := node.evidence.markServing(); err != nil {
 				node.logger.Warn("cannot mark the data directory as serving", "error", err)
 			}
-		case admission.areSufficient(state.ConfirmedSites):
+			sendWakeup(node.announcer.wake)
+		case admission.mayInherit():
+			admission.inheritAdmission()
+		case admission.areSufficient(state.ConfirmedSites) && admission.election.getLaterSite() == 0:
 			admission.mergeState(&pb.SiteAdmission{IsAdmitted: true})
 		default:
 			if delay = admissionPollInterval; admission.hasTimedOut() && !hasWarned {

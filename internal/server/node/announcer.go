@@ -26,6 +26,10 @@ const (
 // peerRecord is the last update of another node of the site.
 type peerRecord struct {
 	update *pb.SiteUpdate
+	// firstUpdate is the first that this process has received from the process that sent update.
+	firstUpdate *pb.SiteUpdate
+	// isLate means that this node was admitted before firstUpdate.
+	isLate bool
 	// heardAt is the time of the last update with which the node took part in its groups, or 0.
 	heardAt clock.Instant
 	// isAgreed means that its disk and this node's belong to one history. Only then has all of update been applied.
@@ -118,6 +122,16 @@ func (announcer *announcer) forgetAgreements() {
 	})
 }
 
+// restartPeerRecords treats the last update of each peer as its first, as if this process had just started.
+func (announcer *announcer) restartPeerRecords() {
+	announcer.modifyState(func() {
+		for number, record := range announcer.peers {
+			record.firstUpdate, record.isLate = record.update, false
+			announcer.peers[number] = record
+		}
+	})
+}
+
 func (announcer *announcer) updateSubscribers() {
 	announcer.modifyState(announcer.markSubscribersLocked)
 }
@@ -154,13 +168,16 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 	announcer.node.lan.shareConn(conn)
 	announcer.node.space.recordCapacity(sender, update.Capacity)
 	announcer.mutex.Lock()
-	record := peerRecord{update: update, heardAt: announcer.peers[sender].heardAt}
+	record := announcer.peers[sender]
+	if record.update = update; record.firstUpdate == nil || record.firstUpdate.ProcessId != update.ProcessId {
+		record.firstUpdate, record.isLate = update, announcer.node.admission.isServing()
+	}
 	if record.isAgreed = announcer.peers[sender].isAgreed && announcer.peers[sender].update.VerifiedRunId == update.VerifiedRunId; update.VerifiedRunId != 0 {
 		record.heardAt = clock.Now()
 	}
 	announcer.peers[sender], announcer.peerVersions[sender] = record, update.MapVersion
 	announcer.mutex.Unlock()
-	announcer.applyUpdate(update)
+	announcer.applyUpdate(record)
 	if update.MapVersion < siteMap.Version && sharesMap(announcer.node.identity.Load()) {
 		announcer.updateNode(sender)
 	}
@@ -169,8 +186,8 @@ func (announcer *announcer) receiveUpdate(conn *transport.Conn, payload []byte) 
 
 // applyUpdate keeps the site map, the admission and the leaders of one history from reaching the nodes of another.
 // A node that has yet to join follows the nodes that serve.
-func (announcer *announcer) applyUpdate(update *pb.SiteUpdate) {
-	node := announcer.node
+func (announcer *announcer) applyUpdate(peer peerRecord) {
+	node, update := announcer.node, peer.update
 	identity, isAgreed := node.identity.Load(), node.host.AgreesWith(update.Node, update.VerifiedRunId)
 	announcer.mutex.Lock()
 	if record := announcer.peers[update.Node]; record.update == update {
@@ -180,8 +197,8 @@ func (announcer *announcer) applyUpdate(update *pb.SiteUpdate) {
 	announcer.mutex.Unlock()
 	switch {
 	case isAgreed:
+		node.admission.mergePeerState(peer)
 		node.admission.mergeHistory(update.History)
-		node.admission.mergeState(update.Admission)
 		node.offerMap(update.Map)
 	case update.IsServing && slices.Contains(identity.LeadingNodes, update.Node):
 		node.offerServingMap(update)
@@ -221,7 +238,7 @@ func (announcer *announcer) runSender(ctx context.Context) {
 		announcer.node.refreshIdentity()
 		for _, peer := range announcer.getPeers() {
 			if !peer.isAgreed && peer.update.Node != announcer.node.number {
-				announcer.applyUpdate(peer.update)
+				announcer.applyUpdate(peer)
 			}
 		}
 		announcer.sendUpdates()
@@ -250,6 +267,7 @@ func (announcer *announcer) sendUpdates() {
 	nodeUpdate := update.CloneVT()
 	nodeUpdate.Admission, nodeUpdate.History = node.admission.state.Load(), node.admission.history.Load()
 	nodeUpdate.VerifiedRunId, nodeUpdate.IsServing, nodeUpdate.DiskState = role.verifiedRunID, role.isServing, role.diskState
+	nodeUpdate.ConfirmationTimes = node.admission.listConfirmationTimes()
 	nodeUpdate.ReadyLearners, nodeUpdate.Capacity = node.learners.listReady(), node.getCapacity()
 	// Version 0 is never sent, and makes the peers send their maps.
 	nodeMap, mountMap := &pb.SiteMap{}, &pb.SiteMap{}

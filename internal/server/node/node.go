@@ -252,6 +252,7 @@ func (node *Node) openHost(config *Config) (err error) {
 		GetConditions: node.health.getConditions, OnHealthChange: node.announceHealth, OnWriteFailure: node.health.handleWriteFailure,
 		AssessDisk: node.evidence.assessDisk, OnDurable: node.evidence.recordPosition, OnIdentityChange: func() { sendWakeup(node.announcer.wake) },
 		IsSiteAdmitted: node.admission.isServing, HasCurrentPlacements: node.hasServingMap.Load,
+		MayElect:       node.admission.election.mayElect,
 		NeedsAdmission: func(group uint32) bool { return group != sitemap.MapGroup },
 		HasSpace:       node.extents.HasSpaceForSnapshot, ScrubPause: config.Cluster.GetScrubPause(), OnDamage: node.recordDamage, ReadMeter: &node.health.reads,
 	})

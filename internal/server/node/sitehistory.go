@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/guhl-pictures/roamfs/internal/base/clock"
@@ -35,6 +36,8 @@ type historyRun struct {
 	busySites sync.Map
 	// recordingSites has the numbers of the sites that have recorded a position of this run.
 	recordingSites sync.Map
+	// agreeingSites is pb.SiteAdmission.agreeing_sites for this run alone.
+	agreeingSites atomic.Uint32
 }
 
 // runHistory returns when the site is outdated or ctx, which must end with term, has ended.
@@ -92,9 +95,11 @@ func (run *historyRun) reportUntilAnswered(ctx context.Context, site uint32, his
 		history = sitemap.GetLastRuns(history, 1)
 	}
 	for delay := time.Duration(0); clock.SleepFor(ctx, delay) == nil && !admission.isOutdated(); {
-		state := admission.state.Load()
-		isQuery := !state.IsAdmitted && !admission.areSufficient(state.AgreeingSites)
-		if isQuery && state.AgreeingSites&(1<<site) != 0 {
+		agreeingSites := run.agreeingSites.Load()
+		// This node's admission may be from before its peers returned on other disks.
+		isAdmitted := admission.state.Load().IsAdmitted && admission.getSiteDiskState() == pb.DiskState_DISK_STATE_CURRENT
+		isQuery := !isAdmitted && !admission.areSufficient(agreeingSites)
+		if isQuery && agreeingSites&(1<<site) != 0 {
 			delay = agreementPollInterval
 			continue
 		}
@@ -120,19 +125,23 @@ func (run *historyRun) reportHistory(ctx context.Context, site uint32, history *
 		pb.DiskState_DISK_STATE_COPIED, pb.DiskState_DISK_STATE_UPGRADED, pb.DiskState_DISK_STATE_ORIGINAL, pb.DiskState_DISK_STATE_CURRENT,
 	}, node.admission.getSiteDiskState())
 	response, err := node.routeAdminRequest(ctx, &pb.AdminRequest{Site: site, Kind: &pb.AdminRequest_ReportHistory{
-		ReportHistory: &pb.SiteReport{Site: node.site, ShardCount: node.clusterFile.ShardCount, History: history, IsQuery: isQuery, IsNew: isNew},
+		ReportHistory: &pb.SiteReport{
+			Site: node.site, ShardCount: node.clusterFile.ShardCount, History: history, IsQuery: isQuery, IsNew: isNew,
+			LogTerm: run.term, LogIndex: run.replica.group.GetStatus().CommitIndex,
+		},
 	}})
 	if err != nil {
 		return err
 	}
 	recorded := response.RecordedPosition
 	if recorded.GetRun() == run.id && recorded.Tick <= history.Tick {
-		learnt := &pb.SiteAdmission{AgreeingSites: 1 << site}
-		if !isQuery {
+		run.agreeingSites.Or(1 << site)
+		if isQuery {
+			node.admission.mergeState(&pb.SiteAdmission{AgreeingSites: 1 << site})
+		} else {
 			run.recordingSites.Store(site, true)
-			learnt.ConfirmedSites = 1 << site
+			node.admission.recordConfirmation(site)
 		}
-		node.admission.mergeState(learnt)
 		return nil
 	}
 	// A deposed leader would mistake its successor's position for a lost one. It cannot commit.

@@ -50,6 +50,10 @@ func (admission *siteAdmission) describeSuspension() (cause string, needsAdminis
 	case identity.VerifiedRunID == 0 && len(identity.MissingNodes) > 0:
 		return fmt.Sprintf("%s is waiting for %s", node.formatNodeNames(node.number), node.formatNodeNames(identity.MissingNodes[0])), false
 	}
+	if site := admission.election.getLaterSite(); site != 0 {
+		return fmt.Sprintf("%s has seen a state that the disk of %s lacks. Start all nodes of %s on their current disks",
+			node.getSiteName(site), node.formatNodeNames(node.number), siteName), admission.hasTimedOut()
+	}
 	var names []string
 	for _, site := range admission.listMissingSites(state.AgreeingSites) {
 		name := node.getSiteName(site)

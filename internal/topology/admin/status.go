@@ -125,10 +125,10 @@ func (client *Client) GetSiteStatus(ctx context.Context, site uint32) SiteStatus
 	}
 	status.IsReachable, status.Map = true, response.Map
 	status.CapacityBytes, status.AvailableBytes = response.Capacity.GetTotalBytes(), response.Capacity.GetAvailableBytes()
-	status.Suspension = findSuspension(response.Nodes)
-	status.IsOutdated = status.Suspension != "" && slices.ContainsFunc(response.Nodes, (*pb.NodeStatus).GetIsOutdated)
 	leaders := findLeaders(response.Nodes)
 	status.summarizeShards(leaders, response.Nodes)
+	status.Suspension = findSuspension(response.Nodes, len(status.LeaderlessShards) < len(response.Map.GetShards()))
+	status.IsOutdated = status.Suspension != "" && slices.ContainsFunc(response.Nodes, (*pb.NodeStatus).GetIsOutdated)
 	status.IsMapUnderReplicated = lacksVoter(leaders[sitemap.MapGroup], response.Map.GetMapGroup(), response.Nodes)
 	for _, node := range response.Nodes {
 		status.Mobility.addCounters(node.Mobility)
@@ -148,11 +148,13 @@ func (status SiteStatus) GetNode(number uint32) NodeStatus {
 	return NodeStatus{}
 }
 
-// findSuspension returns "" if any node serves, and otherwise the most detailed cause.
-func findSuspension(nodes []*pb.NodeStatus) (cause string) {
+// findSuspension returns "" if any node serves, and otherwise the most detailed cause. A node that is still
+// admitted serves nothing if no shard has a leader because its peers are not.
+func findSuspension(nodes []*pb.NodeStatus, hasLeader bool) (cause string) {
 	isOutdated := false
+	isBlocked := !hasLeader && slices.ContainsFunc(nodes, func(node *pb.NodeStatus) bool { return node.IsVerified && node.Suspension != "" })
 	for _, node := range nodes {
-		if node.Error == "" && node.Suspension == "" {
+		if node.Error == "" && node.Suspension == "" && !isBlocked {
 			return ""
 		}
 		if node.IsOutdated && !isOutdated || node.IsOutdated == isOutdated && len(node.Suspension) > len(cause) {

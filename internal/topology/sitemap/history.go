@@ -71,19 +71,27 @@ func advanceHistory(history *pb.SiteHistory, run uint64) {
 
 // recordReport replaces a position only by a descendant, so an outdated site stays outdated however long it runs.
 func recordReport(store kv.Store, report *pb.SiteReport) *pb.SitePosition {
-	key := makePositionKey(report.Site)
-	if value, found := store.Get(key); found {
-		if recorded := decodeCommitted(value, new(pb.SitePosition)); !ContainsPosition(report.History, recorded) {
+	if recorded := LoadPosition(store, report.Site); recorded != nil {
+		if !ContainsPosition(report.History, recorded) {
 			return recorded
 		}
 	} else if history := loadHistory(store); report.IsNew && (history.Tick == 0 || history.EarlierSites&(1<<report.Site) != 0) {
 		return nil
 	}
 	position := GetPosition(report.History)
+	position.LogTerm, position.LogIndex = report.LogTerm, report.LogIndex
 	if !report.IsQuery {
-		store.Set(key, state.Encode(position))
+		store.Set(makePositionKey(report.Site), state.Encode(position))
 	}
 	return position
+}
+
+// LoadPosition returns the latest position that site has reported, or nil.
+func LoadPosition(reader kv.Reader, site uint32) *pb.SitePosition {
+	if value, found := reader.Get(makePositionKey(site)); found {
+		return decodeCommitted(value, new(pb.SitePosition))
+	}
+	return nil
 }
 
 // GetPosition returns the end of history, which must have a run.

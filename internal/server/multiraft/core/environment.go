@@ -59,8 +59,11 @@ type Config struct {
 	// IsSiteAdmitted reports whether the site's disks were found current, and HasCurrentPlacements whether SetPlacement has
 	// been given the placements of the peers that serve. The rules of IsReadyToVote apply. nil means true.
 	IsSiteAdmitted, HasCurrentPlacements func() bool
-	// NeedsAdmission reports whether a group elects a leader only while IsSiteAdmitted. The rules of IsReadyToVote apply. nil means false.
+	// NeedsAdmission reports whether a local replica takes part in its group only while IsSiteAdmitted. The rules of IsReadyToVote apply. nil means false.
 	NeedsAdmission func(group uint32) bool
+	// MayElect reports whether this node may vote for a replica, its own included, whose log ends with the given
+	// entry. The rules of IsReadyToVote apply. nil means true.
+	MayElect func(group uint32, lastTerm, lastIndex uint64) bool
 	// OnIdentityChange reports that GetIdentityStatus or AgreesWith has another result. The rules of IsReadyToVote apply. It may be nil.
 	OnIdentityChange func()
 	Logger           *slog.Logger

@@ -54,16 +54,28 @@ func (local *replica) runElectionTimer() {
 	}
 }
 
-// mayCampaign keeps disks that may be old from writing to the log of a voter that has only fallen behind. A new site has nothing to lose.
-func (local *replica) mayCampaign() bool {
-	config := &local.node.config
-	return config.NeedsAdmission == nil || !config.NeedsAdmission(local.group.number) || local.node.identity.startGeneration == 0 || config.IsSiteAdmitted()
+// mayParticipate keeps a disk that may be old from forming a majority with a voter that has only fallen behind, even if that
+// voter is still admitted. A new site has nothing to lose.
+func (node *Node) mayParticipate(group uint32) bool {
+	config := &node.config
+	return config.NeedsAdmission == nil || !config.NeedsAdmission(group) || node.identity.startGeneration == 0 || config.IsSiteAdmitted()
 }
 
-// admitVoteRequest reports whether answering request is compatible with all leases.
+func (local *replica) mayElect(lastTerm, lastIndex uint64) bool {
+	mayElect := local.node.config.MayElect
+	return mayElect == nil || local.node.identity.startGeneration == 0 || mayElect(local.group.number, lastTerm, lastIndex)
+}
+
+func (local *replica) mayCampaign() bool {
+	lastIndex := local.log.getLastIndex()
+	lastTerm, _ := local.log.Term(lastIndex) // The log knows the term of its last entry.
+	return local.node.mayParticipate(local.group.number) && local.mayElect(lastTerm, lastIndex)
+}
+
+// admitVoteRequest reports whether answering request is compatible with all leases, and with Config.MayElect.
 func (local *replica) admitVoteRequest(request *raftpb.Message) bool {
 	isTransfer := string(request.GetContext()) == transferContext
-	if !isTransfer && (local.leader != nil || local.node.now < local.voteTime) {
+	if !isTransfer && (local.leader != nil || local.node.now < local.voteTime) || !local.mayElect(request.GetLogTerm(), request.GetIndex()) {
 		return false
 	}
 	if request.GetType() == raftpb.MsgVote && request.GetTerm() > local.term {
@@ -82,7 +94,7 @@ func (node *Node) receiveHeartbeat(remote *peer, heartbeat *pb.RaftHeartbeat) {
 	}
 	local := node.findReplica(heartbeat.Group, heartbeat.To)
 	switch {
-	case node.identity.phase != phaseVerified:
+	case node.identity.phase != phaseVerified || !node.mayParticipate(heartbeat.Group):
 		return
 	case local == nil:
 		reply.IsAbsent = true
