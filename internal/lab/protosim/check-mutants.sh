@@ -130,6 +130,9 @@ check_mutant lease-end-hand-over DelaysNoSystemCall 'the refusal took' \
 check_mutant lease-end-after-resumption AfterShortCut 'stale or wrong read' \
   protocol/shard/lease_ends.go 'if ends[change.Site] = 0; change' 'if change'
 
+check_mutant renewal-suspension CannotLog 'stale or wrong read' \
+  protocol/shard/grantor.go ' || !grantor.registry.isRenewable(session.Holder)' ''
+
 check_mutant shared-ancestor-walk LinearInDepth 'pin requests|after the faults ended' \
   protocol/shard/pin_ancestors.go 'found && walk.parent == parent' 'false && found && walk.parent == parent'
 

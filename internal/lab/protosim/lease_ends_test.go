@@ -65,3 +65,28 @@ func TestFailoverAfterShortCutWaitsForRenewedLeases(t *testing.T) {
 		sim.waitForSettlement()
 	})
 }
+
+// The successor relies on a logged suspension, so a leader that cannot log its end must renew nothing.
+func TestLeaderThatCannotLogResumesNoRenewals(t *testing.T) {
+	for cutDuration := time.Second; cutDuration < 3*time.Second; cutDuration += 50 * time.Millisecond {
+		runScenario(t, func(sim *simulation) {
+			started := newFixture(sim)
+			owner, reader := started.mounts[0], started.mounts[1]
+			reader.runTask(func() { reader.readFragment(started.source, query{list: true}) })
+			heal := sim.network.cutSite(reader.site.number)
+			sim.runFor(cutDuration)
+			// The leader keeps its lease and its link to the other site for a moment, but commits nothing.
+			leaderNode := owner.site.groups[0].leader.node
+			owner.site.raft.IsolateNode(leaderNode.machine.Node)
+			heal()
+			sim.runFor(300 * time.Millisecond)
+			heal = sim.network.cutSite(reader.site.number)
+			restart := crashNode(leaderNode)
+			owner.site.raft.HealLinks()
+			owner.runTask(func() { owner.createFragment(subject{started.source, "b"}, syscall.S_IFREG) }) // The model checks all caches.
+			restart()
+			heal()
+			sim.waitForSettlement()
+		})
+	}
+}
