@@ -15,7 +15,7 @@ import (
 func TestPromisesHoldUnderEveryFault(t *testing.T) {
 	profiles := "general"
 	kinds := []history.Kind{
-		history.KindRead, history.KindWrite, history.KindAppend, history.KindTruncate, history.KindSync, history.KindReplace,
+		history.KindRead, history.KindWrite, history.KindAppend, history.KindTruncate, history.KindExtend, history.KindSync, history.KindReplace,
 		history.KindRename, history.KindList, history.KindUnlink, history.KindLock, history.KindMove,
 		history.KindSetAttribute, history.KindGetAttribute,
 	}

@@ -51,8 +51,10 @@ const (
 	KindWrite Kind = "write"
 	// KindAppend writes Count blocks with O_APPEND or RWF_APPEND.
 	KindAppend Kind = "append"
-	// KindTruncate sets the size to Size.
+	// KindTruncate sets the size to Size. Without a Handle, it is an open with O_TRUNC and a close.
 	KindTruncate Kind = "truncate"
+	// KindExtend is fallocate(2) of the first Size blocks.
+	KindExtend Kind = "extend"
 	// KindReplace writes Count blocks to a new file, closes it and renames it over the object.
 	KindReplace Kind = "replace"
 
@@ -64,7 +66,7 @@ const (
 	KindCreate Kind = "create"
 	// KindUnlink removes Position.
 	KindUnlink Kind = "unlink"
-	// KindRename renames Position to Target with RENAME_NOREPLACE.
+	// KindRename renames Position to Target, with or without RENAME_NOREPLACE.
 	KindRename Kind = "rename"
 
 	// KindSetAttribute sets the attribute to Value, and KindGetAttribute returns it in Value.
@@ -97,7 +99,7 @@ func (k Kind) IsCommand() bool {
 // IsMutation reports whether operations of this kind change content, attributes or names.
 func (k Kind) IsMutation() bool {
 	switch k {
-	case KindWrite, KindAppend, KindTruncate, KindReplace, KindCreate, KindUnlink, KindRename, KindSetAttribute:
+	case KindWrite, KindAppend, KindTruncate, KindExtend, KindReplace, KindCreate, KindUnlink, KindRename, KindSetAttribute:
 		return true
 	}
 	return false
@@ -235,7 +237,7 @@ func (o *Operation) String() string {
 		fmt.Fprintf(&text, " offset=%d count=%d runs=%.400s", o.Offset, o.Count, fmt.Sprint(o.Runs))
 	case KindWrite, KindAppend, KindReplace:
 		fmt.Fprintf(&text, " offset=%d count=%d", o.Offset, o.Count)
-	case KindSize, KindTruncate:
+	case KindSize, KindTruncate, KindExtend:
 		fmt.Fprintf(&text, " size=%d", o.Size)
 	case KindLookUp, KindCreate, KindUnlink:
 		fmt.Fprintf(&text, " position=%d", o.Position)

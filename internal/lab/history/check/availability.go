@@ -93,17 +93,20 @@ func (c *checker) canReportLoss(operation *history.Operation, leaseNs int64) boo
 	})
 }
 
-// canReportLossAfterClose reports whether operation is a sync with EIO that follows a refused close of its file on its
-// mount, and no sync has told the outcome of that close before its descriptor was opened.
+// canReportLossAfterClose reports whether operation is a sync with EIO that follows a refused close with unsaved writes to
+// its file on its mount, and no sync has told the outcome of that close before its descriptor was opened.
 func (c *checker) canReportLossAfterClose(operation *history.Operation) bool {
 	if operation.Kind != history.KindSync || operation.Errno != syscall.EIO {
 		return false
 	}
 	var lastRefusalNs, lastAnswerNs int64
+	hasUnsavedWrites := map[history.ID]bool{}
 	for _, other := range c.Operations {
 		switch {
 		case other.Path != operation.Path || other.Mount != operation.Mount || other.IsPending() || operation.Precedes(other):
-		case other.Kind == history.KindClose && isRefusal(other):
+		case c.isRevocable(other):
+			hasUnsavedWrites[other.Handle] = true
+		case other.Kind == history.KindClose && isRefusal(other) && hasUnsavedWrites[other.Handle]:
 			lastRefusalNs = max(lastRefusalNs, other.ReturnNs)
 		case other.Kind == history.KindSync && !isRefusal(other) && other.ReturnNs < c.getOpenTime(operation):
 			lastAnswerNs = max(lastAnswerNs, other.CallNs)

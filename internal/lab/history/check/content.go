@@ -96,6 +96,8 @@ func applyMutation(content history.Runs, operation *history.Operation) history.R
 	switch operation.Kind {
 	case history.KindTruncate:
 		return resizeContent(content, operation.Size)
+	case history.KindExtend:
+		return resizeContent(content, max(operation.Size, content.CountBlocks()))
 	case history.KindAppend:
 		return slices.Clone(content).AppendRuns(written)
 	case history.KindWrite:

@@ -27,6 +27,15 @@ func TestSyncReportsARefusedCloseOnce(t *testing.T) {
 		"second report":          {RuleAvailable, syncAfterClose(syscall.EHOSTUNREACH, "a", syscall.EIO, syscall.EIO)},
 		"report after a success": {RuleAvailable, syncAfterClose(syscall.EHOSTUNREACH, "a", 0, syscall.EIO)},
 		"other mount":            {RuleAvailable, syncAfterClose(syscall.EHOSTUNREACH, "b", syscall.EIO)},
-		"successful close":       {RuleAvailable, syncAfterClose(0, "a", syscall.EIO)},
+		"nothing written": {RuleAvailable, func(b *builder) {
+			b.addFault(history.FaultPartition, "a", time.Second)
+			closed := b.addOperation("a", history.Operation{Kind: history.KindOpen}).ID
+			b.addOperation("a", history.Operation{Kind: history.KindClose, Handle: closed, Errno: syscall.EHOSTUNREACH})
+			b.nowNs += int64(time.Minute)
+			synced := b.addOperation("a", history.Operation{Kind: history.KindOpen}).ID
+			b.addOperation("a", history.Operation{Kind: history.KindSync, Handle: synced, Errno: syscall.EIO})
+			b.addRead("b")
+		}},
+		"successful close": {RuleAvailable, syncAfterClose(0, "a", syscall.EIO)},
 	})
 }

@@ -127,9 +127,7 @@ func (c *client) useFile(o *object, canMutate bool) {
 	case percentile < 26 && canMutate:
 		c.writeBlocks(o, appendFlags, &history.Operation{Kind: history.KindAppend, Count: c.drawLength(callLimit / 4)})
 	case percentile < 32 && canMutate:
-		c.useHandle(o, os.O_RDWR, &history.Operation{Kind: history.KindTruncate, Size: offset}, func(file File) error {
-			return file.Truncate(offset * history.BlockSize)
-		})
+		c.resizeFile(o, os.O_RDWR, offset)
 	case percentile < 40:
 		c.statPath(o)
 	case percentile < 48:
@@ -143,6 +141,24 @@ func (c *client) useFile(o *object, canMutate bool) {
 		c.readBlocks(o, readFlags, 0, callLimit)
 	default:
 		c.readBlocks(o, readFlags, offset, c.drawLength(callLimit))
+	}
+}
+
+// resizeFile calls ftruncate or fallocate with size blocks on a descriptor with flags, or opens the file with O_TRUNC.
+func (c *client) resizeFile(o *object, flags int, size int64) {
+	switch percentile := c.random.IntN(100); {
+	case percentile < 15:
+		c.runCalls(o, &history.Operation{Kind: history.KindTruncate}, func(runCall callRunner) error {
+			file, err := c.openWithin(runCall, o.Path, flags|os.O_TRUNC)
+			if err != nil {
+				return err
+			}
+			return runCall(file.Close)
+		})
+	case percentile < 45 && size > 0 && !c.IsGoClient:
+		c.useHandle(o, flags, &history.Operation{Kind: history.KindExtend, Size: size}, func(file File) error { return file.Extend(size * history.BlockSize) })
+	default:
+		c.useHandle(o, flags, &history.Operation{Kind: history.KindTruncate, Size: size}, func(file File) error { return file.Truncate(size * history.BlockSize) })
 	}
 }
 

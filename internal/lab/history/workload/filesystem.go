@@ -53,6 +53,8 @@ type File interface {
 	// Append writes all of data to a file that was opened with O_APPEND.
 	Append(data []byte) error
 	Truncate(size int64) error
+	// Extend is fallocate(2) of the first size bytes. The Go client lacks it.
+	Extend(size int64) error
 	GetSize() (int64, error)
 	Sync() error
 	// TryLock locks the whole file until Close, or fails with EAGAIN.

@@ -30,6 +30,8 @@ type goClient struct {
 type goFile struct {
 	*roamfs.File
 	client goClient
+	// hasUnsavedWrites states that a write has succeeded since the last successful Sync.
+	hasUnsavedWrites *atomic.Bool
 }
 
 // ConnectGoClients returns count instances of the Go client that share sockets but no caches.
@@ -52,7 +54,7 @@ func ConnectGoClients(clusterPath, certificatePath, name string, count int) (tar
 	}, nil
 }
 
-// closeClient accepts the report of a loss only after a refused close. The record has every other loss.
+// closeClient accepts the report of a loss only after a refused close with unsaved writes. The record has every other loss.
 func (g goClient) closeClient() error {
 	if err := g.Close(context.Background()); !errors.Is(err, unix.EIO) || !g.hasRefusedClose.Load() {
 		return err
@@ -65,7 +67,7 @@ func (g goClient) OpenFile(path string, flags int, method history.Method) (File,
 		return nil, fmt.Errorf("the Go client has no method %s", method)
 	}
 	file, err := g.Client.OpenFile(context.Background(), path, flags, 0o644)
-	return goFile{file, g}, err
+	return goFile{file, g, new(atomic.Bool)}, err
 }
 
 func (g goClient) GetSize(path string) (int64, error) {
@@ -130,7 +132,7 @@ func (g goClient) UnsealTree(ctx context.Context, path string) error { return g.
 
 func (f goFile) Close() error {
 	err := f.File.Close()
-	if errors.Is(err, unix.EHOSTUNREACH) {
+	if errors.Is(err, unix.EHOSTUNREACH) && f.hasUnsavedWrites.Load() {
 		f.client.hasRefusedClose.Store(true)
 	}
 	return err
@@ -146,13 +148,23 @@ func (f goFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (f goFile) WriteAt(data []byte, offset int64) error {
 	length, err := f.File.WriteAt(data, offset)
+	f.hasUnsavedWrites.CompareAndSwap(false, length > 0)
 	return checkWritten("WriteAt", length, len(data), err)
 }
 
 func (f goFile) Append(data []byte) error {
 	length, err := f.Write(data)
+	f.hasUnsavedWrites.CompareAndSwap(false, length > 0)
 	return checkWritten("Write", length, len(data), err)
 }
+
+func (f goFile) Sync() error {
+	err := f.File.Sync()
+	f.hasUnsavedWrites.CompareAndSwap(true, err != nil)
+	return err
+}
+
+func (f goFile) Extend(int64) error { return errors.ErrUnsupported }
 
 func (f goFile) GetSize() (int64, error) {
 	info, err := f.Stat()

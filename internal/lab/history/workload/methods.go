@@ -35,9 +35,7 @@ func (c *client) useResizedFile(o *object) {
 	case percentile < 65:
 		c.appendByMethod(o, count)
 	default:
-		c.useHandle(o, os.O_WRONLY, &history.Operation{Kind: history.KindTruncate, Size: offset}, func(file File) error {
-			return file.Truncate(offset * history.BlockSize)
-		})
+		c.resizeFile(o, os.O_WRONLY, offset)
 	}
 }
 

@@ -216,6 +216,10 @@ func (f mountFile) Truncate(size int64) error {
 	return os.NewSyscallError("ftruncate", unix.Ftruncate(int(f), size))
 }
 
+func (f mountFile) Extend(size int64) error {
+	return os.NewSyscallError("fallocate", unix.Fallocate(int(f), 0, 0, size))
+}
+
 func (f mountFile) GetSize() (int64, error) {
 	var attributes unix.Stat_t
 	err := unix.Fstat(int(f), &attributes)

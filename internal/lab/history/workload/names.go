@@ -33,9 +33,10 @@ func (c *client) useName(o *object, canMutate bool) {
 	case positionCount == 1:
 		c.runOperation(o, &history.Operation{Kind: history.KindUnlink}, func() error { return c.Unlink(o.positions[0]) })
 	case found >= 0:
-		target := (found + 1 + c.random.IntN(2)) % positionCount
+		// No other object has these names, so both kinds of rename have the same results, and one of several wins.
+		target, flags := (found+1+c.random.IntN(2))%positionCount, uint(c.random.IntN(2))*unix.RENAME_NOREPLACE
 		c.runOperation(o, &history.Operation{Kind: history.KindRename, Position: found, Target: target}, func() error {
-			return c.Rename(o.positions[found], o.positions[target], unix.RENAME_NOREPLACE)
+			return c.Rename(o.positions[found], o.positions[target], flags)
 		})
 	}
 }

@@ -39,6 +39,7 @@ func (l *localFileSystem) MoveTree(context.Context, string, string) error { retu
 func (l *localFileSystem) HoldTree(context.Context, string, string) error { return nil }
 
 func (l *localFileSystem) OpenFile(path string, flags int, method history.Method) (File, error) {
+	defer l.acquireLock()() // O_TRUNC changes the content.
 	file, err := l.Mount.OpenFile(path, flags, method)
 	return localFile{file, l}, err
 }
@@ -84,6 +85,11 @@ func (f localFile) Append(data []byte) error {
 func (f localFile) Truncate(size int64) error {
 	defer f.localFileSystem.acquireLock()()
 	return f.File.Truncate(size)
+}
+
+func (f localFile) Extend(size int64) error {
+	defer f.localFileSystem.acquireLock()()
+	return f.File.Extend(size)
 }
 
 func (f localFile) GetSize() (int64, error) {
